@@ -1,1 +1,72 @@
+//! The Buttonwood protocol: types, canonical encodings and the rules that a checker enforces.
+//!
+//! This crate is pure: no IO, clock, randomness or async. `docs/protocol.md` is its specification.
 
+mod address;
+mod attestation;
+mod balance_tree;
+mod checkpoint;
+mod checkpoint_cache;
+mod claim;
+mod claim_set;
+mod encoding;
+mod epoch;
+mod exit;
+mod exit_tree;
+mod genesis;
+mod header;
+mod keys;
+mod ledger;
+pub mod limits;
+mod map_key;
+mod node_record;
+mod nullifier_set;
+mod operation;
+mod receipt;
+mod record;
+mod registry;
+mod units;
+mod witness;
+
+pub use address::{Address, WalletKey};
+pub use attestation::{Attestation, SignedHeader};
+pub use balance_tree::{BalanceTree, SupplyError, TokenOperation, TokenSupply};
+pub use buttonwood_merkle::Hash;
+pub use checkpoint::{
+    Certificate, CertificateError, Checkpoint, CheckpointInclusion, SignedCheckpoint,
+    hash_checkpoint_leaf, hash_network_leaf, hash_retired_checkpoint_leaf,
+};
+pub use checkpoint_cache::CheckpointCache;
+pub use claim::{ClaimBundle, ClaimError, ClaimedExit, VerifiedClaims};
+pub use claim_set::{CheckpointClaims, SourceClaims, merge_claims};
+pub use encoding::{DecodeError, decode, encode};
+pub use epoch::{ChainState, EpochError, EpochInput, ExecutedEpoch};
+pub use exit::{ClaimMode, Exit, Payment, Withdrawal};
+pub use exit_tree::{ExitTreeProof, hash_epoch_exits};
+pub use genesis::{
+    Allocation, ChainGenesis, Genesis, GenesisChain, GenesisError, GenesisToken,
+    assign_issued_amounts,
+};
+pub use header::{EpochHeader, ExitSummary};
+pub use keys::{PublicKey, SecretKey, Signature, SignatureCheck, verify_signatures};
+pub use ledger::{Ledger, LedgerBatch, LedgerError, LedgerState};
+pub use node_record::{
+    GroupId, NodeId, NodeRecord, NodeRecordError, REPLICA_COUNT, SignedNodeRecord,
+};
+pub use nullifier_set::{Gap, NullifierSet};
+pub use operation::{Action, Operation, OperationError, Output, SignedOperation};
+pub use receipt::{
+    ClaimReceipt, EpochTransfers, OperationInclusion, OperationReceipt, ReceiptError, TransferKind,
+};
+pub use record::{CertifiedEpoch, EpochRecord};
+pub use registry::{
+    ChainRecord, CheckerRecord, KeyRetirement, Quota, Registry, RegistryChange, RegistryEntry,
+    RegistryError, RegistryUpdate,
+};
+pub use units::{
+    Amount, ChainId, CheckerId, Height, NetworkId, ParseError, Position, RegistryVersion, TokenId,
+    TransferId,
+};
+pub use witness::{
+    PrunedState, WITNESS_VERSION, Witness, WitnessError, verify_witness, verify_witness_cached,
+};

@@ -1,0 +1,102 @@
+//! The RFC 6962 Merkle log: leaf and node hashes, roots, and a log held in memory.
+
+mod frontier;
+mod partial;
+mod proof;
+
+use std::ops::Range;
+
+pub use frontier::Frontier;
+pub use partial::PartialLog;
+pub use proof::{ProofError, compute_root_from_proof, list_proof_subtrees};
+
+use crate::{Hash, hash_parts};
+
+/// The first byte of every leaf's hash input.
+pub const LEAF_TAG: u8 = 0x00;
+const NODE_TAG: u8 = 0x01;
+
+pub fn hash_leaf(data: &[u8]) -> Hash {
+    hash_parts(&[&[LEAF_TAG], data])
+}
+
+#[inline]
+pub fn hash_node(left: &Hash, right: &Hash) -> Hash {
+    hash_parts(&[&[NODE_TAG], left, right])
+}
+
+/// Splits a subtree of at least two leaves after the largest power of two below its size.
+fn split_subtree(subtree: &Range<u64>) -> (Range<u64>, Range<u64>) {
+    let middle = subtree.start + (1 << (subtree.end - subtree.start - 1).ilog2());
+    (subtree.start..middle, middle..subtree.end)
+}
+
+/// Returns the root of the log with these leaf hashes.
+pub fn compute_root(leaves: &[Hash]) -> Hash {
+    match leaves {
+        [] => hash_parts(&[]),
+        [leaf] => *leaf,
+        _ => {
+            let (left, right) = leaves.split_at(1 << (leaves.len() - 1).ilog2());
+            hash_node(&compute_root(left), &compute_root(right))
+        }
+    }
+}
+
+/// Returns the hash of `subtree`, given `get_perfect_subtree(level, index)`, which returns the hash
+/// of the `2^level` leaves that start at `index << level`.
+pub fn compute_subtree_hash(
+    subtree: Range<u64>,
+    get_perfect_subtree: &mut impl FnMut(u32, u64) -> Hash,
+) -> Hash {
+    let size = subtree.end - subtree.start;
+    if size.is_power_of_two() {
+        return get_perfect_subtree(size.ilog2(), subtree.start >> size.ilog2());
+    }
+    let (left, right) = split_subtree(&subtree);
+    let left = compute_subtree_hash(left, get_perfect_subtree);
+    hash_node(&left, &compute_subtree_hash(right, get_perfect_subtree))
+}
+
+/// A log with all of its nodes in memory, from which a proof costs no hashing.
+#[derive(Clone, Debug)]
+pub struct MerkleLog {
+    /// `levels[0]` holds the leaves. An unpaired last node is copied to the next level.
+    levels: Vec<Vec<Hash>>,
+}
+
+impl MerkleLog {
+    pub fn new(leaves: Vec<Hash>) -> Self {
+        let mut levels = vec![leaves];
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            let parents = level.chunks(2).map(|pair| match pair {
+                [left, right] => hash_node(left, right),
+                _ => pair[0],
+            });
+            levels.push(parents.collect());
+        }
+        Self { levels }
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.levels[0].len() as u64
+    }
+
+    pub fn get_leaves(&self) -> &[Hash] {
+        &self.levels[0]
+    }
+
+    pub fn get_root(&self) -> Hash {
+        compute_root(&self.levels[self.levels.len() - 1])
+    }
+
+    /// Returns the multiproof of the leaves at `indexes`.
+    pub fn prove(&self, indexes: &[u64]) -> Result<Vec<Hash>, ProofError> {
+        let subtrees = list_proof_subtrees(self.get_size(), indexes)?;
+        let get_hash = |subtree: Range<u64>| {
+            let level = (subtree.end - subtree.start).next_power_of_two().ilog2();
+            self.levels[level as usize][(subtree.start >> level) as usize]
+        };
+        Ok(subtrees.into_iter().map(get_hash).collect())
+    }
+}

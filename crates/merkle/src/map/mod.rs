@@ -1,0 +1,141 @@
+//! The Merkle map: a path-compressed binary trie from `u128` to `u128`, whose root depends only on
+//! its contents.
+//!
+//! Any subtree may be absent from memory. A chain loads such a node from its [`NodeSource`]; a
+//! checker has none, so reaching one is an error, never absence.
+
+mod node;
+mod pruned;
+mod trie;
+
+use node::{Content, Node};
+pub use node::{StoredNode, compute_empty_root};
+pub use pruned::{PrunedMap, PrunedNode};
+use trie::{Deletion, Tracker};
+
+use crate::Hash;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MapError {
+    #[error("an operation reached a pruned node")]
+    PrunedNode,
+    #[error("the pruned map is malformed: {0}")]
+    Malformed(&'static str),
+}
+
+/// Supplies the nodes that a map does not hold in memory.
+pub trait NodeSource {
+    fn load_node(&self, hash: &Hash) -> Option<StoredNode>;
+}
+
+/// The source of a map that has only the nodes in its memory.
+pub struct NoSource;
+
+impl NodeSource for NoSource {
+    fn load_node(&self, _: &Hash) -> Option<StoredNode> {
+        None
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct MerkleMap {
+    root: Option<Node>,
+    recorded_root: Option<Hash>,
+    tracker: Tracker,
+}
+
+impl MerkleMap {
+    /// Opens a map whose nodes are all in a [`NodeSource`].
+    pub fn from_root(root: Hash) -> Self {
+        let root = (root != compute_empty_root()).then_some(Node::Pruned(root));
+        Self { root, ..Self::default() }
+    }
+
+    pub fn from_pruned(pruned: &PrunedMap) -> Result<Self, MapError> {
+        if pruned.nodes == [PrunedNode::Hash(compute_empty_root())] {
+            return Err(MapError::Malformed("an empty map is encoded without nodes"));
+        }
+        Ok(Self { root: pruned.build_trie()?, ..Self::default() })
+    }
+
+    pub fn compute_root(&mut self) -> Hash {
+        self.root.as_mut().map_or_else(compute_empty_root, Node::compute_hash)
+    }
+
+    pub fn get(&mut self, key: u128, source: &impl NodeSource) -> Result<Option<u128>, MapError> {
+        self.root.as_mut().map_or(Ok(None), |root| self.tracker.get(root, key, source))
+    }
+
+    /// Returns the entry with the smallest key that is at least `key`.
+    pub fn find_successor(
+        &mut self,
+        key: u128,
+        source: &impl NodeSource,
+    ) -> Result<Option<(u128, u128)>, MapError> {
+        self.root.as_mut().map_or(Ok(None), |root| self.tracker.find_successor(root, key, source))
+    }
+
+    pub fn put(
+        &mut self,
+        key: u128,
+        value: u128,
+        source: &impl NodeSource,
+    ) -> Result<(), MapError> {
+        match &mut self.root {
+            Some(root) => self.tracker.put(root, key, value, source)?,
+            None => self.root = Some(Node::new(Content::Leaf { key, value })),
+        }
+        Ok(())
+    }
+
+    pub fn delete(&mut self, key: u128, source: &impl NodeSource) -> Result<(), MapError> {
+        if let Some(root) = &mut self.root
+            && self.tracker.delete(root, key, source)? == Deletion::ThisNode
+        {
+            self.root = None;
+        }
+        Ok(())
+    }
+
+    /// Starts to note the nodes that operations visit.
+    pub fn start_recording(&mut self) {
+        self.recorded_root = self.root.as_mut().map(Node::compute_hash);
+        self.tracker.recording_id += 1;
+        self.tracker.visited = Some(Default::default());
+    }
+
+    /// Returns the smallest copy of the map, as it was at [`Self::start_recording`], on which the
+    /// operations since then can be repeated.
+    pub fn finish_recording(&mut self) -> PrunedMap {
+        let visited = self.tracker.visited.take().unwrap_or_default();
+        PrunedMap::from_visited(self.recorded_root, &visited)
+    }
+
+    /// Passes each change since the last call to `write`, in the order in which to apply them: a
+    /// node to store under its hash, or `None` to delete that hash. Afterwards the map drops its
+    /// nodes from memory if it holds more than `max_loaded_nodes`.
+    pub fn store_changes(
+        &mut self,
+        max_loaded_nodes: usize,
+        mut write: impl FnMut(&Hash, Option<&StoredNode>),
+    ) {
+        for hash in std::mem::take(&mut self.tracker.obsolete) {
+            write(&hash, None);
+        }
+        let mut stack = Vec::from_iter(&mut self.root);
+        while let Some(node) = stack.pop() {
+            let hash = node.compute_hash();
+            if let Node::Loaded(node) = node
+                && !std::mem::replace(&mut node.is_stored, true)
+            {
+                write(&hash, Some(&node.compute_stored_form()));
+                if let Content::Branch { children, .. } = &mut node.content {
+                    stack.extend(children);
+                }
+            }
+        }
+        if self.tracker.loaded_count > max_loaded_nodes {
+            *self = Self::from_root(self.compute_root());
+        }
+    }
+}

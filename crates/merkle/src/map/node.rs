@@ -1,0 +1,116 @@
+//! The nodes of the Merkle map and their hashes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Hash, hash_parts};
+
+const LEAF_TAG: u8 = 0x02;
+const BRANCH_TAG: u8 = 0x03;
+const EMPTY_TAG: u8 = 0x04;
+
+pub fn compute_empty_root() -> Hash {
+    hash_parts(&[&[EMPTY_TAG]])
+}
+
+/// One node, with each child given by its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StoredNode {
+    Leaf { key: u128, value: u128 },
+    Branch { split: u128, children: [Hash; 2] },
+}
+
+impl StoredNode {
+    fn compute_hash(&self) -> Hash {
+        match self {
+            Self::Leaf { key, value } => {
+                hash_parts(&[&[LEAF_TAG], &key.to_le_bytes(), &value.to_le_bytes()])
+            }
+            Self::Branch { split, children: [left, right] } => {
+                hash_parts(&[&[BRANCH_TAG], &split.to_le_bytes(), left, right])
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) enum Node {
+    Pruned(Hash),
+    Loaded(Box<LoadedNode>),
+}
+
+#[derive(Debug)]
+pub(super) struct LoadedNode {
+    pub content: Content,
+    /// `None` while the node or a descendant has changed since it was last hashed.
+    pub hash: Option<Hash>,
+    /// Whether the node source holds this node under `hash`.
+    pub is_stored: bool,
+    /// The last recording that has seen this node.
+    pub recording_id: u64,
+}
+
+#[derive(Debug)]
+pub(super) enum Content {
+    Leaf {
+        key: u128,
+        value: u128,
+    },
+    /// `split` is the children's common key prefix, a one bit, then zeros: the smallest key that
+    /// belongs in the right child.
+    Branch {
+        split: u128,
+        children: [Node; 2],
+    },
+}
+
+/// Returns the mask of the key bits that vary below a branch.
+pub(super) fn get_suffix_mask(split: u128) -> u128 {
+    split ^ split.wrapping_sub(1)
+}
+
+pub(super) fn is_under_branch(split: u128, key: u128) -> bool {
+    (key ^ split) & !get_suffix_mask(split) == 0
+}
+
+impl Node {
+    pub fn new(content: Content) -> Self {
+        let node = LoadedNode { content, hash: None, is_stored: false, recording_id: 0 };
+        Self::Loaded(Box::new(node))
+    }
+
+    pub fn from_stored(hash: Hash, node: StoredNode) -> Self {
+        let content = match node {
+            StoredNode::Leaf { key, value } => Content::Leaf { key, value },
+            StoredNode::Branch { split, children } => {
+                Content::Branch { split, children: children.map(Self::Pruned) }
+            }
+        };
+        let node = LoadedNode { content, hash: Some(hash), is_stored: true, recording_id: 0 };
+        Self::Loaded(Box::new(node))
+    }
+
+    pub fn compute_hash(&mut self) -> Hash {
+        match self {
+            Self::Pruned(hash) => *hash,
+            Self::Loaded(node) => match node.hash {
+                Some(hash) => hash,
+                None => {
+                    let hash = node.compute_stored_form().compute_hash();
+                    *node.hash.insert(hash)
+                }
+            },
+        }
+    }
+}
+
+impl LoadedNode {
+    pub fn compute_stored_form(&mut self) -> StoredNode {
+        match &mut self.content {
+            Content::Leaf { key, value } => StoredNode::Leaf { key: *key, value: *value },
+            Content::Branch { split, children } => StoredNode::Branch {
+                split: *split,
+                children: children.each_mut().map(Node::compute_hash),
+            },
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Wallet keys, and addresses with their checksummed text form.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bech32::primitives::decode::CheckedHrpstring;
+use bech32::{Bech32m, Hrp};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::{Domain, hash_value};
+use crate::{ParseError, PublicKey};
+
+const ADDRESS_PREFIX: Hrp = Hrp::parse_unchecked("bw");
+/// The prefix, the separator, 32 data characters and 6 checksum characters.
+const ADDRESS_TEXT_LENGTH: usize = 41;
+
+/// A wallet's public key. The variant names the signature scheme.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum WalletKey {
+    Ed25519(PublicKey),
+}
+
+impl WalletKey {
+    pub fn compute_address(&self) -> Address {
+        let hash = hash_value(Domain::Address, self);
+        Address(std::array::from_fn(|index| hash[index]))
+    }
+}
+
+/// The first 20 bytes of the hash of a [`WalletKey`]. Written in bech32m with the prefix `bw`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Address(pub [u8; 20]);
+
+impl From<PublicKey> for Address {
+    fn from(key: PublicKey) -> Self {
+        WalletKey::Ed25519(key).compute_address()
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        bech32::encode_lower_to_fmt::<Bech32m, _>(formatter, ADDRESS_PREFIX, &self.0)
+            .map_err(|_| fmt::Error)
+    }
+}
+
+impl fmt::Debug for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for Address {
+    type Err = ParseError;
+
+    /// Ignores case and surrounding white space. The checksum still catches a mistyped character.
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let refuse = |cause: &dyn fmt::Display| ParseError::new(text, "address", cause);
+        let trimmed = text.trim();
+        if trimmed.len() != ADDRESS_TEXT_LENGTH {
+            let length = trimmed.chars().count();
+            return Err(refuse(&format!(
+                "expected {ADDRESS_TEXT_LENGTH} ASCII characters, found {length} characters"
+            )));
+        }
+        let lowercase = trimmed.to_ascii_lowercase();
+        let decoded = CheckedHrpstring::new::<Bech32m>(&lowercase)
+            .map_err(|error| refuse(&format!("it may be mistyped ({error})")))?;
+        let bytes = decoded.byte_iter().collect::<Vec<_>>().try_into();
+        match bytes {
+            Ok(bytes) if decoded.hrp() == ADDRESS_PREFIX => Ok(Self(bytes)),
+            _ => Err(refuse(&"expected the prefix bw1")),
+        }
+    }
+}

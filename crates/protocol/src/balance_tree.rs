@@ -1,0 +1,106 @@
+//! The balance tree: what a chain holds of each token, and the supply of the tokens that it issues.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource};
+
+use crate::map_key::{KeyKind, build_map_key};
+use crate::{Amount, TokenId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TokenSupply {
+    pub issued: Amount,
+    /// Immutable, and at least `issued`.
+    pub cap: Amount,
+}
+
+/// Acts on the executing chain's own token with `index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TokenOperation {
+    Create { index: u32, amount: Amount, cap: Amount },
+    Mint { index: u32, amount: Amount },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SupplyError {
+    #[error("this chain already issues a token with index {0}")]
+    TokenExists(u32),
+    #[error("this chain issues no token with index {0}")]
+    UnknownToken(u32),
+    #[error("issuing {amount} on top of {issued} would pass the supply cap {cap}")]
+    CapExceeded { amount: Amount, issued: Amount, cap: Amount },
+}
+
+impl TokenOperation {
+    /// Returns the token's index and the amount that the operation issues.
+    pub fn get_issuance(&self) -> (u32, Amount) {
+        let (Self::Create { index, amount, .. } | Self::Mint { index, amount }) = *self;
+        (index, amount)
+    }
+
+    /// Returns the token's supply after this operation, given its `supply` before.
+    pub fn apply(&self, supply: Option<TokenSupply>) -> Result<TokenSupply, SupplyError> {
+        let (index, amount) = self.get_issuance();
+        let TokenSupply { issued, cap } = match (self, supply) {
+            (Self::Create { cap, .. }, None) => TokenSupply { issued: Amount::ZERO, cap: *cap },
+            (Self::Create { .. }, Some(_)) => return Err(SupplyError::TokenExists(index)),
+            (Self::Mint { .. }, Some(supply)) => supply,
+            (Self::Mint { .. }, None) => return Err(SupplyError::UnknownToken(index)),
+        };
+        match issued.checked_add(amount) {
+            Some(issued) if issued <= cap => Ok(TokenSupply { issued, cap }),
+            _ => Err(SupplyError::CapExceeded { amount, issued, cap }),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct BalanceTree(pub(crate) MerkleMap);
+
+fn build_token_key(kind: KeyKind, token: TokenId) -> u128 {
+    build_map_key(kind, token.issuer, token.index.into())
+}
+
+impl BalanceTree {
+    pub fn get_balance(
+        &mut self,
+        token: TokenId,
+        nodes: &impl NodeSource,
+    ) -> Result<Amount, MapError> {
+        Ok(Amount(self.0.get(build_token_key(KeyKind::Balance, token), nodes)?.unwrap_or(0)))
+    }
+
+    pub(crate) fn set_balance(
+        &mut self,
+        token: TokenId,
+        amount: Amount,
+        nodes: &impl NodeSource,
+    ) -> Result<(), MapError> {
+        let key = build_token_key(KeyKind::Balance, token);
+        match amount {
+            Amount::ZERO => self.0.delete(key, nodes),
+            _ => self.0.put(key, amount.0, nodes),
+        }
+    }
+
+    pub fn get_supply(
+        &mut self,
+        token: TokenId,
+        nodes: &impl NodeSource,
+    ) -> Result<Option<TokenSupply>, MapError> {
+        let issued = self.0.get(build_token_key(KeyKind::IssuedAmount, token), nodes)?;
+        let cap = self.0.get(build_token_key(KeyKind::SupplyCap, token), nodes)?;
+        Ok(issued
+            .zip(cap)
+            .map(|(issued, cap)| TokenSupply { issued: Amount(issued), cap: Amount(cap) }))
+    }
+
+    pub(crate) fn set_supply(
+        &mut self,
+        token: TokenId,
+        supply: TokenSupply,
+        nodes: &impl NodeSource,
+    ) -> Result<(), MapError> {
+        self.0.put(build_token_key(KeyKind::IssuedAmount, token), supply.issued.0, nodes)?;
+        self.0.put(build_token_key(KeyKind::SupplyCap, token), supply.cap.0, nodes)
+    }
+}

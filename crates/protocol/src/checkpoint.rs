@@ -1,0 +1,164 @@
+//! Checkpoints, and the certificates that place a header in one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::log::compute_root_from_proof;
+
+use crate::encoding::{Domain, hash_log_leaf, hash_value};
+use crate::keys::Statement;
+use crate::{
+    CheckpointCache, EpochHeader, Hash, NetworkId, Registry, RegistryVersion, SecretKey, Signature,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    /// Counts from 1.
+    pub sequence: u64,
+    pub time_ms: u64,
+    /// The network id for the first checkpoint.
+    pub previous_hash: Hash,
+    pub registry_version: RegistryVersion,
+    pub header_count: u32,
+    /// The root of the Merkle log of the headers accepted since the previous checkpoint.
+    pub headers_root: Hash,
+    pub chain_count: u32,
+    /// The root of the Merkle log of every chain's latest header, by chain id.
+    pub network_root: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedCheckpoint {
+    pub checkpoint: Checkpoint,
+    pub signature: Signature,
+}
+
+/// A header's path in a signed checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointInclusion {
+    pub checkpoint: SignedCheckpoint,
+    pub leaf_index: u32,
+    /// The exits of an epoch that exceeded its chain's quota are never delivered automatically.
+    pub is_over_quota: bool,
+    pub proof: Vec<Hash>,
+    /// The checkpoint's path to the root pinned for its key. Empty until that key is retired.
+    pub retirement_proof: Vec<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    pub header: EpochHeader,
+    pub inclusion: CheckpointInclusion,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    /// Never final: the verifier fetches that version and tries again.
+    #[error("registry version {0} is not known here yet")]
+    UnknownRegistryVersion(RegistryVersion),
+    #[error("checkpoint {sequence} is not signed by this network's aggregator")]
+    InvalidSignature { sequence: u64 },
+    #[error("checkpoint {sequence} has a retired key and no valid path to that key's pinned root")]
+    InvalidRetirementProof { sequence: u64 },
+    #[error("checkpoint {sequence} has a retirement proof, but its key is not retired")]
+    UnusedRetirementProof { sequence: u64 },
+    #[error("the header is not included in checkpoint {sequence}")]
+    HeaderNotIncluded { sequence: u64 },
+}
+
+/// Returns a header's leaf hash under `headers_root`.
+pub fn hash_checkpoint_leaf(header_hash: &Hash, is_over_quota: bool) -> Hash {
+    hash_log_leaf(Domain::CheckpointHeader, &(header_hash, is_over_quota))
+}
+
+/// Returns a header's leaf hash under `network_root`.
+pub fn hash_network_leaf(header_hash: &Hash) -> Hash {
+    hash_log_leaf(Domain::NetworkHeader, header_hash)
+}
+
+/// Returns a checkpoint's leaf hash under the root that is pinned when its key is retired.
+pub fn hash_retired_checkpoint_leaf(checkpoint_hash: &Hash) -> Hash {
+    hash_log_leaf(Domain::RetiredCheckpoint, checkpoint_hash)
+}
+
+impl Checkpoint {
+    pub fn compute_hash(&self) -> Hash {
+        hash_value(Domain::Checkpoint, self)
+    }
+
+    pub fn sign(self, network: NetworkId, aggregator_key: &SecretKey) -> SignedCheckpoint {
+        let statement = Statement::new(Domain::Checkpoint, network, &self.compute_hash());
+        SignedCheckpoint { checkpoint: self, signature: aggregator_key.sign(statement) }
+    }
+
+    /// Checks a multiproof of `(leaf index, leaf hash)` pairs against `headers_root`.
+    pub(crate) fn verify_headers(
+        &self,
+        leaves: &[(u64, Hash)],
+        proof: &[Hash],
+    ) -> Result<(), CertificateError> {
+        match compute_root_from_proof(self.header_count.into(), leaves, proof) {
+            Ok(root) if root == self.headers_root => Ok(()),
+            _ => Err(CertificateError::HeaderNotIncluded { sequence: self.sequence }),
+        }
+    }
+}
+
+impl SignedCheckpoint {
+    pub fn verify(
+        &self,
+        retirement_proof: &[Hash],
+        registry: &Registry,
+        cache: &CheckpointCache,
+    ) -> Result<(), CertificateError> {
+        let Checkpoint { sequence, registry_version, .. } = self.checkpoint;
+        if registry_version > registry.get_version() {
+            return Err(CertificateError::UnknownRegistryVersion(registry_version));
+        }
+        let hash = self.checkpoint.compute_hash();
+        let period = registry.get_key_period(sequence);
+        let statement = Statement::new(Domain::Checkpoint, registry.get_network(), &hash);
+        let check = statement.to_check(period.key, self.signature);
+        if sequence < period.first_sequence
+            || !cache.verify_once((hash, period.key, self.signature), || check.is_valid())
+        {
+            return Err(CertificateError::InvalidSignature { sequence });
+        }
+        let Some(retirement) = &period.retirement else {
+            return match retirement_proof {
+                [] => Ok(()),
+                _ => Err(CertificateError::UnusedRetirementProof { sequence }),
+            };
+        };
+        let leaf = (sequence - period.first_sequence, hash_retired_checkpoint_leaf(&hash));
+        match compute_root_from_proof(retirement.checkpoint_count, &[leaf], retirement_proof) {
+            Ok(root) if root == retirement.checkpoints_root => Ok(()),
+            _ => Err(CertificateError::InvalidRetirementProof { sequence }),
+        }
+    }
+}
+
+impl CheckpointInclusion {
+    pub fn verify(
+        &self,
+        header_hash: &Hash,
+        registry: &Registry,
+        cache: &CheckpointCache,
+    ) -> Result<(), CertificateError> {
+        let leaf = (self.leaf_index.into(), hash_checkpoint_leaf(header_hash, self.is_over_quota));
+        self.checkpoint.checkpoint.verify_headers(&[leaf], &self.proof)?;
+        self.checkpoint.verify(&self.retirement_proof, registry, cache)
+    }
+
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint.checkpoint
+    }
+}
+
+impl Certificate {
+    pub fn verify(
+        &self,
+        registry: &Registry,
+        cache: &CheckpointCache,
+    ) -> Result<(), CertificateError> {
+        self.inclusion.verify(&self.header.compute_hash(), registry, cache)
+    }
+}

@@ -1,0 +1,275 @@
+//! The state transition of one epoch. A replica runs it on its full state and a checker on the
+//! pruned state in a witness.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::log::{Frontier, MerkleLog};
+use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource};
+
+use crate::exit_tree::assign_positions;
+use crate::limits::{
+    MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_TOKEN_OPERATIONS,
+    MAX_UNSTORED_EPOCHS,
+};
+use crate::nullifier_set::check_range;
+use crate::{
+    Amount, BalanceTree, ChainId, CheckpointClaims, EpochHeader, Exit, Hash, Height, NullifierSet,
+    Position, PrunedState, RegistryVersion, SupplyError, TokenId, TokenOperation, Withdrawal,
+    hash_epoch_exits,
+};
+
+/// All that an epoch adds to its chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochInput {
+    pub timestamp_ms: u64,
+    pub registry_version: RegistryVersion,
+    pub stored_height: Height,
+    pub ledger_hash: Hash,
+    /// In ascending order of checkpoint sequence.
+    pub claims: Vec<CheckpointClaims>,
+    pub token_operations: Vec<TokenOperation>,
+    /// In ascending order of destination, then claim mode.
+    pub withdrawals: Vec<Withdrawal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EpochError {
+    #[error("the epoch has {count} {name}; the limit is {limit}")]
+    LimitExceeded { name: &'static str, count: usize, limit: usize },
+    #[error("{0} is below that of the previous header")]
+    Decreased(&'static str),
+    #[error(
+        "stored_height {stored_height} is not 1 to {MAX_UNSTORED_EPOCHS} below height {height}"
+    )]
+    InvalidStoredHeight { stored_height: Height, height: Height },
+    #[error("the chain's {0} would pass 2^64 - 1")]
+    Exhausted(&'static str),
+    #[error("the claims are not in strictly ascending order of checkpoint sequence")]
+    CheckpointOrder,
+    #[error("exit {position} of chain {chain} has the invalid range_start {range_start}")]
+    InvalidRange { chain: ChainId, range_start: Position, position: Position },
+    #[error("positions {first} to {last} of chain {chain} are not all unclaimed")]
+    AlreadyClaimed { chain: ChainId, first: Position, last: Position },
+    #[error("the withdrawals are not sorted by destination, then claim mode")]
+    WithdrawalOrder,
+    #[error("a withdrawal has its own chain as its destination")]
+    WithdrawalToSelf,
+    #[error("a withdrawal has the amount 0")]
+    ZeroWithdrawal,
+    #[error("the chain withdraws more of token {0} than it holds")]
+    Overdraft(TokenId),
+    #[error("the chain's balance of token {0} would pass 2^128 - 1")]
+    BalanceOverflow(TokenId),
+    #[error(transparent)]
+    Supply(#[from] SupplyError),
+    #[error(transparent)]
+    Map(#[from] MapError),
+}
+
+/// What executing an epoch yields, and what proofs about it are made from.
+#[derive(Clone, Debug)]
+pub struct ExecutedEpoch {
+    pub header: EpochHeader,
+    /// In order of position.
+    pub exits: Vec<Exit>,
+    pub exit_log: MerkleLog,
+    /// The claimed exits, in the order of `claim_root`.
+    pub credits: Vec<Exit>,
+    pub claim_log: MerkleLog,
+    /// By level, the perfect subtrees of the exit tree that end with this epoch.
+    pub completed_subtrees: Vec<Hash>,
+}
+
+/// The state to which a header commits.
+#[derive(Debug)]
+pub struct ChainState {
+    header: EpochHeader,
+    frontier: Frontier,
+    pub balances: BalanceTree,
+    pub nullifiers: NullifierSet,
+    pub(crate) exit_cursors: MerkleMap,
+}
+
+impl ChainState {
+    /// Opens the state at `header`, with the maps' nodes in a node source. Returns `None` unless
+    /// `frontier` is that of the header's exit tree.
+    pub fn open(header: EpochHeader, frontier: Vec<Hash>) -> Option<Self> {
+        let frontier = Frontier::from_peaks(header.height.0, frontier)?;
+        (frontier.compute_root() == header.exit_root).then(|| Self {
+            frontier,
+            balances: BalanceTree(MerkleMap::from_root(header.balance_root)),
+            nullifiers: NullifierSet(MerkleMap::from_root(header.nullifier_root)),
+            exit_cursors: MerkleMap::from_root(header.exit_cursor_root),
+            header,
+        })
+    }
+
+    pub fn get_header(&self) -> &EpochHeader {
+        &self.header
+    }
+
+    pub fn get_frontier(&self) -> &[Hash] {
+        self.frontier.get_peaks()
+    }
+
+    /// Returns the balance, nullifier and exit cursor maps. They share no node.
+    pub fn get_maps(&mut self) -> [&mut MerkleMap; 3] {
+        [&mut self.balances.0, &mut self.nullifiers.0, &mut self.exit_cursors]
+    }
+
+    /// Applies `input`, whose claim proofs the caller verifies. Also returns the part of the
+    /// previous state that it read. After an error the state is unusable.
+    pub fn execute(
+        &mut self,
+        input: &EpochInput,
+        nodes: &impl NodeSource,
+    ) -> Result<(ExecutedEpoch, PrunedState), EpochError> {
+        let height = check_input(&self.header, input)?;
+        let (previous, frontier) = (self.header.clone(), self.get_frontier().to_vec());
+        self.get_maps().into_iter().for_each(MerkleMap::start_recording);
+
+        let credits = self.spend_claims(&input.claims, nodes)?;
+        let exits = assign_positions(&previous, &input.withdrawals, &mut self.exit_cursors, nodes)?;
+        self.update_balances(&credits, input, nodes)?;
+
+        let build_log =
+            |exits: &[Exit]| MerkleLog::new(exits.iter().map(Exit::compute_leaf_hash).collect());
+        let (exit_log, claim_log) = (build_log(&exits), build_log(&credits));
+        let (first_position, exit_count) = (previous.get_next_position(), exits.len() as u32);
+        let epoch_exit_root = exit_log.get_root();
+        let completed_subtrees =
+            self.frontier.append(hash_epoch_exits(first_position, exit_count, &epoch_exit_root));
+        let [balances, nullifiers, exit_cursors] = self.get_maps().map(MerkleMap::finish_recording);
+        let [balance_root, nullifier_root, exit_cursor_root] =
+            self.get_maps().map(MerkleMap::compute_root);
+        self.header = EpochHeader {
+            chain: previous.chain,
+            height,
+            first_position,
+            exit_count,
+            epoch_exit_root,
+            previous_hash: previous.compute_hash(),
+            timestamp_ms: input.timestamp_ms,
+            registry_version: input.registry_version,
+            stored_height: input.stored_height,
+            balance_root,
+            nullifier_root,
+            exit_cursor_root,
+            exit_root: self.frontier.compute_root(),
+            claim_count: credits.len() as u32,
+            claim_root: claim_log.get_root(),
+            ledger_hash: input.ledger_hash,
+        };
+        let header = self.header.clone();
+        Ok((
+            ExecutedEpoch { header, exits, exit_log, credits, claim_log, completed_subtrees },
+            PrunedState { header: previous, frontier, balances, nullifiers, exit_cursors },
+        ))
+    }
+
+    /// Spends each run of adjoining ranges with one update of the nullifier set.
+    fn spend_claims(
+        &mut self,
+        claims: &[CheckpointClaims],
+        nodes: &impl NodeSource,
+    ) -> Result<Vec<Exit>, EpochError> {
+        let mut credits = Vec::with_capacity(count_claims(claims));
+        for claims in claims.iter().flat_map(|claims| &claims.sources) {
+            let source = claims.source.chain;
+            for exit in &claims.exits {
+                check_range(source, exit.range_start, exit.position)?;
+                credits.push(exit.to_exit(source, self.header.chain));
+            }
+            let runs =
+                claims.exits.chunk_by(|left, right| left.position.next() == right.range_start);
+            for run in runs {
+                let (first, last) = (run[0].range_start, run[run.len() - 1].position);
+                self.nullifiers.spend_range(source, first, last, nodes)?;
+            }
+        }
+        Ok(credits)
+    }
+
+    fn update_balances(
+        &mut self,
+        credits: &[Exit],
+        input: &EpochInput,
+        nodes: &impl NodeSource,
+    ) -> Result<(), EpochError> {
+        let mut flows = BTreeMap::<TokenId, Flow>::new();
+        for Exit { payment, .. } in credits {
+            flows.entry(payment.token).or_default().add_credit(payment.token, payment.amount)?;
+        }
+        for operation in &input.token_operations {
+            let (index, amount) = operation.get_issuance();
+            let token = TokenId { issuer: self.header.chain, index };
+            let supply = operation.apply(self.balances.get_supply(token, nodes)?)?;
+            self.balances.set_supply(token, supply, nodes)?;
+            flows.entry(token).or_default().add_credit(token, amount)?;
+        }
+        for Withdrawal { payment, .. } in &input.withdrawals {
+            let debit = &mut flows.entry(payment.token).or_default().debit;
+            *debit =
+                debit.checked_add(payment.amount).ok_or(EpochError::Overdraft(payment.token))?;
+        }
+        for (token, mut flow) in flows {
+            flow.add_credit(token, self.balances.get_balance(token, nodes)?)?;
+            let balance =
+                flow.credit.checked_sub(flow.debit).ok_or(EpochError::Overdraft(token))?;
+            self.balances.set_balance(token, balance, nodes)?;
+        }
+        Ok(())
+    }
+}
+
+/// The sums that enter and leave one token's balance in one epoch.
+#[derive(Default)]
+struct Flow {
+    credit: Amount,
+    debit: Amount,
+}
+
+impl Flow {
+    fn add_credit(&mut self, token: TokenId, amount: Amount) -> Result<(), EpochError> {
+        self.credit = self.credit.checked_add(amount).ok_or(EpochError::BalanceOverflow(token))?;
+        Ok(())
+    }
+}
+
+fn count_claims(claims: &[CheckpointClaims]) -> usize {
+    claims.iter().flat_map(|claims| &claims.sources).map(|claims| claims.exits.len()).sum()
+}
+
+/// Checks the rules that need no state, and returns the new height.
+fn check_input(previous: &EpochHeader, input: &EpochInput) -> Result<Height, EpochError> {
+    for (name, count, limit) in [
+        ("checkpoints", input.claims.len(), MAX_EPOCH_CHECKPOINTS),
+        ("claims", count_claims(&input.claims), MAX_EPOCH_CLAIMS),
+        ("token operations", input.token_operations.len(), MAX_EPOCH_TOKEN_OPERATIONS),
+        ("withdrawals", input.withdrawals.len(), MAX_EPOCH_EXITS),
+    ] {
+        if count > limit {
+            return Err(EpochError::LimitExceeded { name, count, limit });
+        }
+    }
+    for (name, has_decreased) in [
+        ("timestamp_ms", input.timestamp_ms < previous.timestamp_ms),
+        ("registry_version", input.registry_version < previous.registry_version),
+        ("stored_height", input.stored_height < previous.stored_height),
+    ] {
+        if has_decreased {
+            return Err(EpochError::Decreased(name));
+        }
+    }
+    let height = Height(previous.height.0.checked_add(1).ok_or(EpochError::Exhausted("height"))?);
+    let stored_height = input.stored_height;
+    if !(1..=MAX_UNSTORED_EPOCHS).contains(&height.0.saturating_sub(stored_height.0)) {
+        return Err(EpochError::InvalidStoredHeight { stored_height, height });
+    }
+    let sequences = input.claims.iter().map(|claims| claims.checkpoint.checkpoint.sequence);
+    if !sequences.is_sorted_by(|left, right| left < right) {
+        return Err(EpochError::CheckpointOrder);
+    }
+    Ok(height)
+}

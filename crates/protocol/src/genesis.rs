@@ -1,0 +1,136 @@
+//! The genesis of a network, which every node holds, and of one chain, which only that chain holds.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::map::NoSource;
+
+use crate::encoding::{Domain, hash_value};
+use crate::{
+    Address, Amount, BalanceTree, ChainId, ChainState, EpochHeader, NetworkId, Position, PublicKey,
+    Quota, TokenId, TokenSupply,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Genesis {
+    /// Where checkpoint time starts, in milliseconds since 1970.
+    pub time_ms: u64,
+    pub operator_key: PublicKey,
+    pub aggregator_key: PublicKey,
+    pub attestation_threshold: u8,
+    /// By checker id.
+    pub checker_keys: Vec<PublicKey>,
+    /// By chain id.
+    pub chains: Vec<GenesisChain>,
+    pub listed_tokens: Vec<TokenId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GenesisChain {
+    pub key: PublicKey,
+    pub quota: Quota,
+    pub first_header: EpochHeader,
+}
+
+impl Genesis {
+    pub fn compute_network_id(&self) -> NetworkId {
+        NetworkId(hash_value(Domain::Genesis, self))
+    }
+}
+
+/// The `ledger_hash` of the chain's first header is the hash of this value.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainGenesis {
+    pub chain: ChainId,
+    /// The only wallet that may create and mint this chain's tokens.
+    pub token_authority: Address,
+    /// The position of the chain's first exit.
+    pub first_position: Position,
+    /// The tokens that this chain issues.
+    pub tokens: Vec<GenesisToken>,
+    /// A wallet's balance is the sum of its allocations.
+    pub allocations: Vec<Allocation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GenesisToken {
+    pub index: u32,
+    pub supply: TokenSupply,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Allocation {
+    pub wallet: Address,
+    pub token: TokenId,
+    pub amount: Amount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("the allocations of token {0} add up to more than 2^128 - 1")]
+    SupplyOverflow(TokenId),
+    #[error("token {0} is allocated or capped, but its issuing chain is not in the genesis")]
+    UnknownIssuer(TokenId),
+    #[error("the allocations of token {token} add up to {issued}, above its supply cap {cap}")]
+    CapExceeded { token: TokenId, issued: Amount, cap: Amount },
+}
+
+fn sum_allocations<'a>(
+    allocations: impl IntoIterator<Item = &'a Allocation>,
+) -> Result<BTreeMap<TokenId, Amount>, GenesisError> {
+    let mut sums = BTreeMap::<TokenId, Amount>::new();
+    for Allocation { token, amount, .. } in allocations {
+        let sum = sums.entry(*token).or_default();
+        *sum = sum.checked_add(*amount).ok_or(GenesisError::SupplyOverflow(*token))?;
+    }
+    Ok(sums)
+}
+
+/// Fills in each chain's `tokens`: a token's issued amount is the sum of its allocations on all
+/// `chains`, which are in id order, and so is its cap unless `supply_caps` gives one.
+pub fn assign_issued_amounts(
+    chains: &mut [ChainGenesis],
+    supply_caps: &BTreeMap<TokenId, Amount>,
+) -> Result<(), GenesisError> {
+    let mut sums = sum_allocations(chains.iter().flat_map(|chain| &chain.allocations))?;
+    for token in supply_caps.keys() {
+        sums.entry(*token).or_default();
+    }
+    for chain in chains.iter_mut() {
+        chain.tokens.clear();
+    }
+    for (token, issued) in sums {
+        let cap = supply_caps.get(&token).copied().unwrap_or(issued);
+        if issued > cap {
+            return Err(GenesisError::CapExceeded { token, issued, cap });
+        }
+        let issuer = chains.get_mut(token.issuer.0 as usize);
+        let issuer = issuer.ok_or(GenesisError::UnknownIssuer(token))?;
+        issuer
+            .tokens
+            .push(GenesisToken { index: token.index, supply: TokenSupply { issued, cap } });
+    }
+    Ok(())
+}
+
+impl ChainGenesis {
+    /// Returns the chain's state at height 0, whose header is its first header.
+    pub fn build_state(&self) -> Result<ChainState, GenesisError> {
+        let mut balances = BalanceTree::default();
+        for (token, amount) in sum_allocations(&self.allocations)? {
+            balances.set_balance(token, amount, &NoSource).expect("the new map is in memory");
+        }
+        for GenesisToken { index, supply } in &self.tokens {
+            let token = TokenId { issuer: self.chain, index: *index };
+            balances.set_supply(token, *supply, &NoSource).expect("the new map is in memory");
+        }
+        let header = EpochHeader {
+            first_position: self.first_position,
+            balance_root: balances.0.compute_root(),
+            ..EpochHeader::new_empty(self.chain, hash_value(Domain::ChainGenesis, self))
+        };
+        let mut state = ChainState::open(header, Vec::new()).expect("height 0 has no frontier");
+        state.balances = balances;
+        Ok(state)
+    }
+}

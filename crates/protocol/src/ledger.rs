@@ -1,0 +1,186 @@
+//! The wallet ledger's rules. The sequencer, every replica and the audit run this same code; the
+//! checker never does.
+
+use buttonwood_merkle::log::MerkleLog;
+
+use crate::encoding::{Domain, hash_log_leaf, hash_value};
+use crate::{
+    Action, Address, Amount, ChainGenesis, ChainId, Hash, Operation, Payment, SignedOperation,
+    SupplyError, TokenId, TokenOperation, TokenSupply, Withdrawal,
+};
+
+/// Where a ledger keeps its balances and the supplies of the chain's own tokens.
+pub trait LedgerState {
+    fn get_balance(&mut self, wallet: Address, token: TokenId) -> Amount;
+    fn set_balance(&mut self, wallet: Address, token: TokenId, amount: Amount);
+    fn get_supply(&mut self, index: u32) -> Option<TokenSupply>;
+    fn set_supply(&mut self, index: u32, supply: TokenSupply);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LedgerError {
+    #[error("valid_until_ms {valid_until_ms} is before the chain's time {timestamp_ms}")]
+    Expired { valid_until_ms: u64, timestamp_ms: u64 },
+    #[error("wallet {wallet} holds {balance} of token {token}, less than the {required} required")]
+    InsufficientBalance { wallet: Address, token: TokenId, balance: Amount, required: Amount },
+    #[error("the outputs of token {0} add up to more than 2^128 - 1")]
+    AmountOverflow(TokenId),
+    #[error("wallet {0} is not this chain's token authority")]
+    NotTokenAuthority(Address),
+    #[error(transparent)]
+    Supply(#[from] SupplyError),
+}
+
+/// In an epoch, all credits apply first, then the operations in order.
+pub struct Ledger<S> {
+    pub chain: ChainId,
+    pub token_authority: Address,
+    pub state: S,
+}
+
+impl<S: LedgerState> Ledger<S> {
+    /// Fills an empty `state` from a `genesis` for which [`ChainGenesis::build_state`] succeeds.
+    pub fn from_genesis(genesis: &ChainGenesis, state: S) -> Self {
+        let mut ledger =
+            Self { chain: genesis.chain, token_authority: genesis.token_authority, state };
+        for allocation in &genesis.allocations {
+            ledger.add_balance(allocation.wallet, allocation.token, allocation.amount);
+        }
+        for token in &genesis.tokens {
+            ledger.state.set_supply(token.index, token.supply);
+        }
+        ledger
+    }
+
+    /// Credits a claimed exit.
+    pub fn apply_credit(&mut self, payment: &Payment) {
+        self.add_balance(payment.recipient, payment.token, payment.amount);
+    }
+
+    /// Applies a validated operation in an epoch with `timestamp_ms`. An error changes nothing. The
+    /// caller checks the signature and that the transfer id is new.
+    pub fn apply_operation(
+        &mut self,
+        sender: Address,
+        operation: &Operation,
+        timestamp_ms: u64,
+    ) -> Result<(), LedgerError> {
+        let valid_until_ms = operation.valid_until_ms;
+        if valid_until_ms < timestamp_ms {
+            return Err(LedgerError::Expired { valid_until_ms, timestamp_ms });
+        }
+        match operation.action {
+            Action::Withdraw { ref outputs } => {
+                let mut debits =
+                    outputs.iter().map(|output| (output.token, output.amount)).collect::<Vec<_>>();
+                debits.sort_unstable();
+                let mut balances = Vec::new();
+                for group in debits.chunk_by(|left, right| left.0 == right.0) {
+                    let token = group[0].0;
+                    let sum =
+                        group.iter().try_fold(Amount::ZERO, |sum, debit| sum.checked_add(debit.1));
+                    let required = sum.ok_or(LedgerError::AmountOverflow(token))?;
+                    balances.push((token, self.compute_remainder(sender, token, required)?));
+                }
+                for (token, balance) in balances {
+                    self.state.set_balance(sender, token, balance);
+                }
+            }
+            Action::Transfer { recipient, token, amount } => {
+                let balance = self.compute_remainder(sender, token, amount)?;
+                self.state.set_balance(sender, token, balance);
+                self.add_balance(recipient, token, amount);
+            }
+            Action::Issue { recipient, operation } => {
+                if sender != self.token_authority {
+                    return Err(LedgerError::NotTokenAuthority(sender));
+                }
+                let (index, amount) = operation.get_issuance();
+                let supply = operation.apply(self.state.get_supply(index))?;
+                self.state.set_supply(index, supply);
+                self.add_balance(recipient, TokenId { issuer: self.chain, index }, amount);
+            }
+        }
+        Ok(())
+    }
+
+    fn compute_remainder(
+        &mut self,
+        wallet: Address,
+        token: TokenId,
+        required: Amount,
+    ) -> Result<Amount, LedgerError> {
+        let balance = self.state.get_balance(wallet, token);
+        let error = LedgerError::InsufficientBalance { wallet, token, balance, required };
+        balance.checked_sub(required).ok_or(error)
+    }
+
+    fn add_balance(&mut self, wallet: Address, token: TokenId, amount: Amount) {
+        let balance = self.state.get_balance(wallet, token).checked_add(amount);
+        let balance = balance.expect("a wallet holds at most the token's supply cap");
+        self.state.set_balance(wallet, token, balance);
+    }
+}
+
+/// What an epoch's operations contribute to its witness and header.
+#[derive(Clone, Debug)]
+pub struct LedgerBatch {
+    pub token_operations: Vec<TokenOperation>,
+    /// All outputs, stably sorted by destination, then claim mode.
+    pub withdrawals: Vec<Withdrawal>,
+    /// For each output, in order of operation and then output, its index in `withdrawals`.
+    pub exit_indexes: Vec<u32>,
+    /// By operation.
+    pub content_hashes: Vec<Hash>,
+    pub operation_log: MerkleLog,
+    /// Commits to each operation's `valid_until_ms` and signature.
+    pub authorizations_hash: Hash,
+}
+
+pub(crate) fn hash_operation_leaf(content_hash: &Hash) -> Hash {
+    hash_log_leaf(Domain::LedgerOperation, content_hash)
+}
+
+pub(crate) fn hash_ledger(operation_count: u32, root: &Hash, authorizations_hash: &Hash) -> Hash {
+    hash_value(Domain::Ledger, &(operation_count, root, authorizations_hash))
+}
+
+impl LedgerBatch {
+    pub fn new(operations: &[SignedOperation]) -> Self {
+        let (mut token_operations, mut outputs) =
+            (Vec::new(), Vec::with_capacity(operations.len()));
+        for signed in operations {
+            let Operation { transfer_id, action, .. } = &signed.operation;
+            if let Action::Issue { operation, .. } = action {
+                token_operations.push(*operation);
+            }
+            let sender = signed.compute_sender();
+            let withdrawals = signed.operation.get_outputs().iter();
+            outputs.extend(withdrawals.map(|output| output.to_withdrawal(sender, *transfer_id)));
+        }
+        let mut order = outputs.iter().map(Withdrawal::get_sort_key).zip(0..).collect::<Vec<_>>();
+        order.sort_unstable();
+        let mut exit_indexes = vec![0; outputs.len()];
+        for (exit_index, (_, output_index)) in (0..).zip(&order) {
+            exit_indexes[*output_index] = exit_index;
+        }
+        let content_hashes =
+            Vec::from_iter(operations.iter().map(SignedOperation::compute_content_hash));
+        let authorizations = Vec::from_iter(
+            operations.iter().map(|signed| (signed.operation.valid_until_ms, &signed.signature)),
+        );
+        Self {
+            token_operations,
+            withdrawals: order.iter().map(|(_, output_index)| outputs[*output_index]).collect(),
+            exit_indexes,
+            operation_log: MerkleLog::new(content_hashes.iter().map(hash_operation_leaf).collect()),
+            content_hashes,
+            authorizations_hash: hash_value(Domain::LedgerAuthorizations, &authorizations),
+        }
+    }
+
+    pub fn compute_ledger_hash(&self) -> Hash {
+        let root = self.operation_log.get_root();
+        hash_ledger(self.content_hashes.len() as u32, &root, &self.authorizations_hash)
+    }
+}

@@ -1,0 +1,24 @@
+//! Protocol constants that bound every encoding and the work of checking it.
+
+/// The most chains that a registry lists.
+pub const MAX_CHAINS: usize = 1 << 16;
+/// The most checker keys that a registry has ever listed.
+pub const MAX_CHECKERS: usize = 1 << 16;
+/// The largest encoded witness.
+pub const MAX_WITNESS_BYTES: usize = 48 << 20;
+pub const MAX_EPOCH_EXITS: usize = 1 << 18;
+pub const MAX_EPOCH_CLAIMS: usize = 1 << 16;
+/// The most checkpoints, and so signatures, that one epoch's claims refer to.
+pub const MAX_EPOCH_CHECKPOINTS: usize = 1 << 10;
+pub const MAX_EPOCH_TOKEN_OPERATIONS: usize = 1 << 10;
+/// The bound on a header's `height - stored_height`.
+pub const MAX_UNSTORED_EPOCHS: u64 = 64;
+/// The most outputs of one batch withdrawal.
+pub const MAX_WITHDRAWAL_OUTPUTS: usize = 1_000;
+/// The most exits of one claim bundle.
+pub const MAX_BUNDLE_EXITS: usize = 1_000;
+
+/// An upper bound on the pruned-map bytes that one run of claims, one token or one destination adds
+/// to a witness: three paths of 81 branches (16 bits of chain id, 64 further key bits and the kind),
+/// each with a pruned sibling.
+pub const MAX_MAP_UPDATE_BYTES: usize = 3 * 81 * (17 + 33);

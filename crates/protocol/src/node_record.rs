@@ -1,0 +1,132 @@
+//! Node identities, and the operator-signed record that binds one to an address and a credential.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::{Domain, hash_value};
+use crate::keys::Statement;
+use crate::{ChainId, NetworkId, ParseError, PublicKey, SecretKey, Signature};
+
+/// The number of replicas in every Raft group.
+pub const REPLICA_COUNT: u8 = 3;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum GroupId {
+    Aggregator,
+    Chain(ChainId),
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum NodeId {
+    Operator,
+    Replica { group: GroupId, index: u8 },
+    Checker(u16),
+    Relayer(u16),
+    Gateway(u16),
+}
+
+impl NodeId {
+    /// Returns the chain of which this node is a replica.
+    pub fn get_chain(self) -> Option<ChainId> {
+        match self {
+            Self::Replica { group: GroupId::Chain(chain), .. } => Some(chain),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Aggregator => write!(formatter, "aggregator"),
+            Self::Chain(chain) => write!(formatter, "chain-{chain}"),
+        }
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Operator => write!(formatter, "operator"),
+            Self::Replica { group, index } => write!(formatter, "{group}-replica-{index}"),
+            Self::Checker(index) => write!(formatter, "checker-{index}"),
+            Self::Relayer(index) => write!(formatter, "relayer-{index}"),
+            Self::Gateway(index) => write!(formatter, "gateway-{index}"),
+        }
+    }
+}
+
+impl FromStr for NodeId {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let parse_replica = |group, index: &str| {
+            let index = index.parse().ok().filter(|index| *index < REPLICA_COUNT)?;
+            Some(Self::Replica { group, index })
+        };
+        let node = match text.trim().split('-').collect::<Vec<_>>()[..] {
+            ["operator"] => Some(Self::Operator),
+            ["aggregator", "replica", index] => parse_replica(GroupId::Aggregator, index),
+            ["chain", chain, "replica", index] => {
+                chain.parse().ok().and_then(|chain| parse_replica(GroupId::Chain(chain), index))
+            }
+            ["checker", index] => index.parse().ok().map(Self::Checker),
+            ["relayer", index] => index.parse().ok().map(Self::Relayer),
+            ["gateway", index] => index.parse().ok().map(Self::Gateway),
+            _ => None,
+        };
+        let cause = "expected a name such as chain-7-replica-0, aggregator-replica-2 or checker-1";
+        node.ok_or_else(|| ParseError::new(text, "node name", cause))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeRecord {
+    pub node: NodeId,
+    /// Higher for each replacement of the node.
+    pub incarnation: u64,
+    /// Where other nodes connect, as `host:port`.
+    pub address: String,
+    /// Where clients reach the public API, for a gateway or a chain replica.
+    pub public_address: Option<String>,
+    /// The node's TLS key.
+    pub credential: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedNodeRecord {
+    pub record: NodeRecord,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the record of {0} is not signed by this network's operator")]
+pub struct NodeRecordError(pub NodeId);
+
+impl NodeRecord {
+    fn build_statement(&self, network: NetworkId) -> Statement {
+        Statement::new(Domain::NodeRecord, network, &hash_value(Domain::NodeRecord, self))
+    }
+
+    pub fn sign(self, network: NetworkId, operator_key: &SecretKey) -> SignedNodeRecord {
+        let signature = operator_key.sign(self.build_statement(network));
+        SignedNodeRecord { record: self, signature }
+    }
+}
+
+impl SignedNodeRecord {
+    pub fn verify(
+        &self,
+        network: NetworkId,
+        operator_key: &PublicKey,
+    ) -> Result<(), NodeRecordError> {
+        let check = self.record.build_statement(network).to_check(*operator_key, self.signature);
+        check.is_valid().then_some(()).ok_or(NodeRecordError(self.record.node))
+    }
+}

@@ -1,0 +1,82 @@
+//! The nullifier set: for each source, the gaps of positions that are not yet spent.
+//!
+//! It is a Merkle map `(source, gap end) -> gap start`. The last gap of a source ends at `u64::MAX`
+//! and is never deleted, because a source with no entry has one gap that starts at 0.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource};
+
+use crate::map_key::{KeyKind, build_map_key};
+use crate::{ChainId, EpochError, Position};
+
+/// The positions from `start` up to, but not including, `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Gap {
+    pub start: Position,
+    pub end: Position,
+}
+
+impl Gap {
+    /// The end of each source's last gap.
+    pub const OPEN_END: Position = Position(u64::MAX);
+}
+
+#[derive(Debug, Default)]
+pub struct NullifierSet(pub(crate) MerkleMap);
+
+fn build_gap_key(source: ChainId, end: Position) -> u128 {
+    build_map_key(KeyKind::Gap, source, end.0)
+}
+
+impl NullifierSet {
+    /// Returns the first gap of `source` that ends after `position`.
+    pub fn find_gap(
+        &mut self,
+        source: ChainId,
+        position: Position,
+        nodes: &impl NodeSource,
+    ) -> Result<Gap, MapError> {
+        Ok(match self.0.find_successor(build_gap_key(source, position.next()), nodes)? {
+            Some((key, start)) if key <= build_gap_key(source, Gap::OPEN_END) => {
+                Gap { start: Position(start as u64), end: Position(key as u64) }
+            }
+            _ => Gap { start: Position(0), end: Gap::OPEN_END },
+        })
+    }
+
+    /// Spends the positions from `first` to `last`, inclusive, which must lie in one gap.
+    pub fn spend_range(
+        &mut self,
+        source: ChainId,
+        first: Position,
+        last: Position,
+        nodes: &impl NodeSource,
+    ) -> Result<(), EpochError> {
+        check_range(source, first, last)?;
+        let gap = self.find_gap(source, last, nodes)?;
+        if gap.start > first {
+            return Err(EpochError::AlreadyClaimed { chain: source, first, last });
+        }
+        let key = build_gap_key(source, gap.end);
+        if last.next() < gap.end || gap.end == Gap::OPEN_END {
+            self.0.put(key, last.next().0.into(), nodes)?;
+        } else {
+            self.0.delete(key, nodes)?;
+        }
+        if gap.start < first {
+            self.0.put(build_gap_key(source, first), gap.start.0.into(), nodes)?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn check_range(
+    source: ChainId,
+    range_start: Position,
+    position: Position,
+) -> Result<(), EpochError> {
+    if range_start <= position && position < Gap::OPEN_END {
+        return Ok(());
+    }
+    Err(EpochError::InvalidRange { chain: source, range_start, position })
+}

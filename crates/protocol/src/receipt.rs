@@ -1,0 +1,197 @@
+//! Receipts: proofs, checkable with the registry alone, that a certified epoch holds an operation,
+//! a credit, or exactly some list of exits or credits.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::log::{PartialLog, compute_root, compute_root_from_proof};
+
+use crate::ledger::{hash_ledger, hash_operation_leaf};
+use crate::{
+    Certificate, CertificateError, ChainId, CheckpointCache, ClaimBundle, EpochHeader, Exit, Hash,
+    Height, Registry, SignedOperation, Withdrawal,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReceiptError {
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error("the receipt's contents are not included in epoch {height} of chain {chain}")]
+    NotIncluded { chain: ChainId, height: Height },
+}
+
+fn verify_inclusion(
+    is_included: bool,
+    certificate: &Certificate,
+    registry: &Registry,
+    cache: &CheckpointCache,
+) -> Result<(), ReceiptError> {
+    let EpochHeader { chain, height, .. } = certificate.header;
+    if !is_included {
+        return Err(ReceiptError::NotIncluded { chain, height });
+    }
+    Ok(certificate.verify(registry, cache)?)
+}
+
+/// Acknowledges a wallet operation on the chain that executed it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OperationReceipt {
+    pub certificate: Arc<Certificate>,
+    pub inclusion: OperationInclusion,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum OperationInclusion {
+    /// A withdrawal's exits, in output order, and their multiproof under `epoch_exit_root`.
+    Exits { exits: Vec<Exit>, proof: Vec<Hash> },
+    /// Another operation's path under `ledger_hash`.
+    Ledger {
+        content_hash: Hash,
+        index: u32,
+        count: u32,
+        authorizations_hash: Hash,
+        proof: Vec<Hash>,
+    },
+}
+
+impl OperationReceipt {
+    /// Returns a withdrawal's exits in output order, and none for another operation.
+    pub fn get_exits(&self) -> &[Exit] {
+        match &self.inclusion {
+            OperationInclusion::Exits { exits, .. } => exits,
+            OperationInclusion::Ledger { .. } => &[],
+        }
+    }
+
+    /// Returns the exits' `(index, leaf hash)` pairs in order of position. An exit before the epoch
+    /// gets an index that every proof refuses.
+    fn list_exit_leaves(&self) -> Vec<(u64, Hash)> {
+        let first_position = self.certificate.header.first_position;
+        let mut leaves = Vec::from_iter(self.get_exits().iter().map(|exit| {
+            let index = exit.position.0.checked_sub(first_position.0).unwrap_or(u64::MAX);
+            (index, exit.compute_leaf_hash())
+        }));
+        leaves.sort_unstable();
+        leaves
+    }
+
+    /// Checks that the receipt's contents are in a certified epoch. See also [`Self::is_for`].
+    pub fn verify(&self, registry: &Registry, cache: &CheckpointCache) -> Result<(), ReceiptError> {
+        let header = &self.certificate.header;
+        let is_included = match &self.inclusion {
+            OperationInclusion::Exits { proof, .. } => {
+                compute_root_from_proof(header.exit_count.into(), &self.list_exit_leaves(), proof)
+                    == Ok(header.epoch_exit_root)
+            }
+            OperationInclusion::Ledger {
+                content_hash,
+                index,
+                count,
+                authorizations_hash,
+                proof,
+            } => {
+                let leaf = (u64::from(*index), hash_operation_leaf(content_hash));
+                compute_root_from_proof(u64::from(*count), &[leaf], proof).is_ok_and(|root| {
+                    hash_ledger(*count, &root, authorizations_hash) == header.ledger_hash
+                })
+            }
+        };
+        verify_inclusion(is_included, &self.certificate, registry, cache)
+    }
+
+    /// Returns whether the receipt's contents are those of `signed`.
+    pub fn is_for(&self, signed: &SignedOperation) -> bool {
+        let operation = &signed.operation;
+        self.certificate.header.chain == operation.chain
+            && match &self.inclusion {
+                OperationInclusion::Exits { exits, .. } => {
+                    let sender = signed.compute_sender();
+                    let outputs = operation.get_outputs().iter();
+                    outputs.map(|output| output.to_withdrawal(sender, operation.transfer_id)).eq(
+                        exits.iter().map(|&Exit { destination, payment, .. }| Withdrawal {
+                            destination,
+                            payment,
+                        }),
+                    )
+                }
+                OperationInclusion::Ledger { content_hash, .. } => {
+                    operation.get_outputs().is_empty()
+                        && *content_hash == signed.compute_content_hash()
+                }
+            }
+    }
+
+    /// Derives the claim proof of one output of a withdrawal, without asking the source again.
+    /// Returns `None` if there is no such output or the receipt is malformed.
+    pub fn build_claim_bundle(&self, output_index: usize) -> Option<ClaimBundle> {
+        let OperationInclusion::Exits { exits, proof } = &self.inclusion else { return None };
+        let exit = exits.get(output_index)?;
+        let source = self.certificate.header.compute_summary();
+        let leaves = self.list_exit_leaves();
+        let mut log = PartialLog::new(source.exit_count.into());
+        log.insert_proof(&Vec::from_iter(leaves.iter().map(|leaf| leaf.0)), proof).ok()?;
+        for (index, leaf) in leaves {
+            log.insert_leaf(index, leaf);
+        }
+        Some(ClaimBundle {
+            destination: exit.destination,
+            source,
+            inclusion: self.certificate.inclusion.clone(),
+            exits: vec![exit.into()],
+            exit_proof: log.prove(&[source.get_exit_index(exit.position)?]).ok()?,
+        })
+    }
+}
+
+/// Acknowledges the credit of one exit on its destination.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClaimReceipt {
+    pub certificate: Arc<Certificate>,
+    pub exit: Exit,
+    /// The exit's leaf index under `claim_root`.
+    pub claim_index: u32,
+    pub proof: Vec<Hash>,
+}
+
+impl ClaimReceipt {
+    pub fn verify(&self, registry: &Registry, cache: &CheckpointCache) -> Result<(), ReceiptError> {
+        let header = &self.certificate.header;
+        let leaf = (self.claim_index.into(), self.exit.compute_leaf_hash());
+        let root = compute_root_from_proof(header.claim_count.into(), &[leaf], &self.proof);
+        verify_inclusion(root == Ok(header.claim_root), &self.certificate, registry, cache)
+    }
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum TransferKind {
+    Exits,
+    Credits,
+}
+
+/// All exits, or all credits, of one certified epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochTransfers {
+    pub certificate: Arc<Certificate>,
+    pub transfers: Vec<Exit>,
+    /// The size of the epoch's witness. Informational: no proof covers it.
+    pub witness_bytes: u32,
+}
+
+impl EpochTransfers {
+    /// Checks that `transfers` is the complete list of its `kind` in a certified epoch.
+    pub fn verify(
+        &self,
+        kind: TransferKind,
+        registry: &Registry,
+        cache: &CheckpointCache,
+    ) -> Result<(), ReceiptError> {
+        let expected_root = match kind {
+            TransferKind::Exits => self.certificate.header.epoch_exit_root,
+            TransferKind::Credits => self.certificate.header.claim_root,
+        };
+        let leaves = Vec::from_iter(self.transfers.iter().map(Exit::compute_leaf_hash));
+        verify_inclusion(compute_root(&leaves) == expected_root, &self.certificate, registry, cache)
+    }
+}

@@ -1,0 +1,159 @@
+//! The witness of an epoch, and [`verify_witness`], which stands in for a zero-knowledge proof.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::map::{MerkleMap, NoSource, PrunedMap};
+
+use crate::limits::MAX_WITNESS_BYTES;
+use crate::{
+    CertificateError, ChainId, ChainState, CheckpointCache, ClaimError, DecodeError, EpochError,
+    EpochHeader, EpochInput, ExecutedEpoch, Hash, Registry, RegistryVersion, decode,
+};
+
+/// The first byte of an encoded witness.
+pub const WITNESS_VERSION: u8 = 1;
+
+/// The previous header, and exactly the part of its state that an epoch reads.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PrunedState {
+    pub header: EpochHeader,
+    pub frontier: Vec<Hash>,
+    pub balances: PrunedMap,
+    pub nullifiers: PrunedMap,
+    pub exit_cursors: PrunedMap,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Witness {
+    pub version: u8,
+    pub previous: PrunedState,
+    pub input: EpochInput,
+    /// One path for each checkpoint in `input.claims` whose key is retired, in order. They do not
+    /// affect the header, so a committed epoch survives a key rotation.
+    pub retirement_proofs: Vec<Vec<Hash>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WitnessError {
+    #[error("the witness has {0} bytes; the limit is {MAX_WITNESS_BYTES}")]
+    TooLarge(usize),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("witness version {0} is not the supported version {WITNESS_VERSION}")]
+    UnsupportedVersion(u8),
+    /// Never final: the verifier fetches that version and tries again.
+    #[error("registry version {0} is not known here yet")]
+    UnknownRegistryVersion(RegistryVersion),
+    #[error("registry version {version} does not list chain {chain}")]
+    UnlistedChain { chain: ChainId, version: RegistryVersion },
+    #[error("the witness does not match the {0} of its previous header")]
+    RootMismatch(&'static str),
+    #[error("a pruned map holds nodes that the epoch does not visit")]
+    UnusedNodes,
+    #[error("the witness has more retirement proofs than checkpoints with a retired key")]
+    UnusedRetirementProofs,
+    #[error("checkpoint {sequence} has a retired key, and the witness has no path for it")]
+    MissingRetirementProof { sequence: u64 },
+    #[error(transparent)]
+    Claim(#[from] ClaimError),
+    #[error(transparent)]
+    Epoch(#[from] EpochError),
+}
+
+impl Witness {
+    pub fn new(previous: PrunedState, input: EpochInput) -> Self {
+        Self { version: WITNESS_VERSION, previous, input, retirement_proofs: Vec::new() }
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, WitnessError> {
+        if bytes.len() > MAX_WITNESS_BYTES {
+            return Err(WitnessError::TooLarge(bytes.len()));
+        }
+        Ok(decode(bytes)?)
+    }
+
+    /// Runs the state transition alone, without checking the claims' proofs or the registry. For a
+    /// witness that is already trusted.
+    pub fn execute(&self) -> Result<ExecutedEpoch, WitnessError> {
+        let PrunedState { header, frontier, balances, nullifiers, exit_cursors } = &self.previous;
+        let mut state = ChainState::open(header.clone(), frontier.clone())
+            .ok_or(WitnessError::RootMismatch("exit_root"))?;
+        let pruned_maps = [
+            ("balance_root", balances),
+            ("nullifier_root", nullifiers),
+            ("exit_cursor_root", exit_cursors),
+        ];
+        for (map, (name, pruned)) in state.get_maps().into_iter().zip(pruned_maps) {
+            let expected_root = map.compute_root();
+            *map = MerkleMap::from_pruned(pruned).map_err(EpochError::from)?;
+            if map.compute_root() != expected_root {
+                return Err(WitnessError::RootMismatch(name));
+            }
+        }
+        let (epoch, visited) = state.execute(&self.input, &NoSource)?;
+        if visited != self.previous {
+            return Err(WitnessError::UnusedNodes);
+        }
+        Ok(epoch)
+    }
+
+    fn verify_chains(&self, registry: &Registry) -> Result<(), WitnessError> {
+        let version = self.input.registry_version;
+        if version > registry.get_version() {
+            return Err(WitnessError::UnknownRegistryVersion(version));
+        }
+        // Execution checks that the withdrawals are sorted, so the last has the highest chain id.
+        let destination = self.input.withdrawals.last().map(|withdrawal| withdrawal.destination);
+        let chain = self.previous.header.chain.max(destination.unwrap_or_default());
+        if chain.0 >= registry.get_chain_count_at(version) {
+            return Err(WitnessError::UnlistedChain { chain, version });
+        }
+        Ok(())
+    }
+
+    fn verify_claims(
+        &self,
+        claim_leaves: &[Hash],
+        registry: &Registry,
+        cache: &CheckpointCache,
+    ) -> Result<(), WitnessError> {
+        let mut leaves = claim_leaves.iter().copied();
+        let mut retirement_proofs = self.retirement_proofs.iter().map(Vec::as_slice);
+        for claims in &self.input.claims {
+            claims.verify_inclusion(&mut leaves)?;
+            let sequence = claims.checkpoint.checkpoint.sequence;
+            let retirement_proof = if registry.is_checkpoint_key_retired(sequence) {
+                retirement_proofs.next().ok_or(WitnessError::MissingRetirementProof { sequence })?
+            } else {
+                &[]
+            };
+            let verified = claims.checkpoint.verify(retirement_proof, registry, cache);
+            verified.map_err(|error| match error {
+                CertificateError::UnknownRegistryVersion(version) => {
+                    WitnessError::UnknownRegistryVersion(version)
+                }
+                error => ClaimError::from(error).into(),
+            })?;
+        }
+        retirement_proofs.next().map_or(Ok(()), |_| Err(WitnessError::UnusedRetirementProofs))
+    }
+}
+
+/// Checks an epoch from its witness alone, and returns its header.
+pub fn verify_witness(registry: &Registry, witness: &Witness) -> Result<EpochHeader, WitnessError> {
+    Ok(verify_witness_cached(registry, witness, &CheckpointCache::default())?.header)
+}
+
+/// [`verify_witness`] for a caller that checks many witnesses or needs the epoch's exits and credits.
+pub fn verify_witness_cached(
+    registry: &Registry,
+    witness: &Witness,
+    cache: &CheckpointCache,
+) -> Result<ExecutedEpoch, WitnessError> {
+    if witness.version != WITNESS_VERSION {
+        return Err(WitnessError::UnsupportedVersion(witness.version));
+    }
+    witness.verify_chains(registry)?;
+    let epoch = witness.execute()?;
+    witness.verify_claims(epoch.claim_log.get_leaves(), registry, cache)?;
+    Ok(epoch)
+}
