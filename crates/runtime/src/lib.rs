@@ -1,1 +1,17 @@
+//! What a node takes from its machine, and the pure scheduling primitives that every role uses.
+//!
+//! Node code gets sockets, files, the wall clock, randomness and blocking threads only from
+//! [`Host`], and monotonic time only from `tokio::time`. The same code therefore runs on a real
+//! machine and in the deterministic simulation (feature `simulation`).
 
+mod fair_queue;
+mod file_system;
+mod host;
+mod native_file_system;
+mod native_platform;
+mod rate_limiter;
+
+pub use fair_queue::{FairQueue, FairQueueLimits};
+pub use file_system::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileSystem};
+pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
+pub use rate_limiter::RateLimiter;

@@ -1,0 +1,83 @@
+//! The synchronous file interface. Calls that sync belong inside `Host::run_blocking`.
+//!
+//! A file's contents and length survive a power loss only after [`File::sync`]. Its creation,
+//! renaming or removal survives only after [`FileSystem::sync_directory`] on its parent.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+/// Offsets and lengths on a file from [`FileSystem::open_direct`] are multiples of this.
+pub const DIRECT_IO_ALIGNMENT_BYTES: usize = 4096;
+
+/// Releases the lock when it is dropped, or when the process ends.
+pub type FileLock = Box<dyn Send + Sync>;
+
+/// An open file. It stays usable after its path is renamed or removed.
+pub trait File: Send + Sync {
+    /// Fills all of `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes`, extending the file if necessary.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn get_length(&self) -> io::Result<u64>;
+    /// Truncates the file, or extends it with zeros without allocating blocks.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Makes the contents and the length durable (`fdatasync`).
+    fn sync(&self) -> io::Result<()>;
+}
+
+pub trait FileSystem: Send + Sync {
+    /// Opens an existing file for reading and writing, or fails with `NotFound`.
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Like `open`, but bypasses the page cache (`O_DIRECT`) where the file system supports that.
+    /// Offsets and lengths must be multiples of [`DIRECT_IO_ALIGNMENT_BYTES`]; buffers need no
+    /// alignment.
+    fn open_direct(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Creates an empty file for reading and writing, truncating an existing one.
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Atomically renames a file, replacing a file at `destination`.
+    fn rename(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Removes a file, or a directory with all its contents.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    /// Returns the names of the directory's entries in ascending order.
+    fn list(&self, directory: &Path) -> io::Result<Vec<String>>;
+    /// Creates the directory and any missing ancestors. An existing directory is not an error.
+    fn create_directory(&self, directory: &Path) -> io::Result<()>;
+    fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+    /// Locks an existing directory exclusively, or fails with `WouldBlock`.
+    fn lock_directory(&self, directory: &Path) -> io::Result<FileLock>;
+    /// Returns whether paths name the operating system's files, so that a library can open them.
+    fn is_native(&self) -> bool;
+
+    /// Returns the contents of a small file, or `None` if it does not exist.
+    fn read_file(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let mut contents = vec![0; file.get_length()? as usize];
+        file.read_at(0, &mut contents)?;
+        Ok(Some(contents))
+    }
+
+    /// Replaces a file durably. A crash leaves the old or the new contents, and possibly a file
+    /// whose name is `path` with `.tmp` appended.
+    fn write_file_atomically(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
+        let mut temporary_path = path.as_os_str().to_owned();
+        temporary_path.push(".tmp");
+        let file = self.create(temporary_path.as_ref())?;
+        file.write_at(0, contents)?;
+        file.sync()?;
+        self.rename(temporary_path.as_ref(), path)?;
+        self.sync_parent_directory(path)
+    }
+
+    /// Makes the creation, renaming or removal of `path` durable.
+    fn sync_parent_directory(&self, path: &Path) -> io::Result<()> {
+        match path.parent() {
+            Some(parent) if parent.as_os_str().is_empty() => self.sync_directory(Path::new(".")),
+            Some(parent) => self.sync_directory(parent),
+            None => Ok(()),
+        }
+    }
+}

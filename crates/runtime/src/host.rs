@@ -1,0 +1,145 @@
+//! `Host`: a node's only access to sockets, files, the wall clock, randomness and blocking threads.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::oneshot;
+
+use crate::FileSystem;
+use crate::native_platform::NativePlatform;
+
+/// A hand-off to a blocking thread and back costs two wake-ups, so cheaper work runs inline.
+const MAX_INLINE_COMPUTATION: Duration = Duration::from_micros(500);
+
+pub type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
+
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> ByteStream for T {}
+
+/// A reliable, ordered connection. Writes are sent without delay (`TCP_NODELAY`).
+pub type Socket = Box<dyn ByteStream>;
+
+/// The implementation of a [`Listener`].
+pub trait Acceptor: Send + Sync {
+    fn accept(&self) -> BoxFuture<'_, io::Result<Socket>>;
+}
+
+pub struct Listener {
+    acceptor: Box<dyn Acceptor>,
+    local_address: String,
+}
+
+impl Listener {
+    pub fn new(acceptor: impl Acceptor + 'static, local_address: String) -> Self {
+        Self { acceptor: Box::new(acceptor), local_address }
+    }
+
+    /// Waits for the next connection. Cancelling the call loses no connection.
+    pub async fn accept(&self) -> io::Result<Socket> {
+        self.acceptor.accept().await
+    }
+
+    /// Returns the bound address, with the assigned port if port 0 was requested.
+    pub fn get_local_address(&self) -> &str {
+        &self.local_address
+    }
+}
+
+/// The implementation of a [`Host`].
+pub trait Platform: Send + Sync {
+    fn get_unix_time_ms(&self) -> u64;
+    fn fill_random(&self, bytes: &mut [u8]);
+    /// Runs `work` without blocking the caller's thread, and propagates its panic.
+    fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Socket>>;
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Listener>>;
+}
+
+#[derive(Clone)]
+pub struct Host {
+    platform: Arc<dyn Platform>,
+    file_system: Arc<dyn FileSystem>,
+    clock_offset_ms: i64,
+}
+
+impl Host {
+    pub fn new(platform: Arc<dyn Platform>, file_system: Arc<dyn FileSystem>) -> Self {
+        Self { platform, file_system, clock_offset_ms: 0 }
+    }
+
+    /// Returns the host of the machine that this process runs on.
+    pub fn real() -> Self {
+        Self::new(Arc::new(NativePlatform), Arc::new(crate::native_file_system::NativeFileSystem))
+    }
+
+    /// Returns this host with its wall clock shifted by `clock_offset_ms`.
+    pub fn with_clock_offset_ms(self, clock_offset_ms: i64) -> Self {
+        Self { clock_offset_ms, ..self }
+    }
+
+    pub fn with_file_system(self, file_system: Arc<dyn FileSystem>) -> Self {
+        Self { file_system, ..self }
+    }
+
+    pub fn get_platform(&self) -> &Arc<dyn Platform> {
+        &self.platform
+    }
+
+    pub fn get_file_system(&self) -> &Arc<dyn FileSystem> {
+        &self.file_system
+    }
+
+    /// Returns the wall clock, which may be wrong and may move backwards.
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.platform.get_unix_time_ms().saturating_add_signed(self.clock_offset_ms)
+    }
+
+    pub fn get_random_u64(&self) -> u64 {
+        let mut bytes = [0; 8];
+        self.platform.fill_random(&mut bytes);
+        u64::from_le_bytes(bytes)
+    }
+
+    /// Returns random bytes that, on a real host, are suitable for a secret key.
+    pub fn get_random_seed(&self) -> [u8; 32] {
+        let mut bytes = [0; 32];
+        self.platform.fill_random(&mut bytes);
+        bytes
+    }
+
+    /// Runs `work` on a blocking thread. If the future is dropped, `work` may or may not run.
+    /// The simulation runs `work` on its only thread, so `work` must never wait for another task.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.platform.run_blocking(Box::new(move || drop(sender.send(work())))).await;
+        receiver.await.expect("the platform ran the blocking work")
+    }
+
+    /// Runs `work` inline if `estimated_cost` is small, and otherwise on a blocking thread.
+    pub async fn run_computation<T: Send + 'static>(
+        &self,
+        estimated_cost: Duration,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if estimated_cost <= MAX_INLINE_COMPUTATION {
+            work()
+        } else {
+            self.run_blocking(work).await
+        }
+    }
+
+    /// Connects to `address` (`host:port`). The caller sets the timeout.
+    pub async fn connect(&self, address: &str) -> io::Result<Socket> {
+        self.platform.connect(address).await
+    }
+
+    pub async fn listen(&self, address: &str) -> io::Result<Listener> {
+        self.platform.listen(address).await
+    }
+}

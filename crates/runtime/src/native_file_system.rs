@@ -1,0 +1,127 @@
+//! The operating system's files.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use crate::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileSystem};
+
+pub(crate) struct NativeFileSystem;
+
+struct NativeFile {
+    file: fs::File,
+    /// `O_DIRECT` needs aligned memory, so reads and writes go through an aligned copy.
+    is_direct: bool,
+}
+
+/// Calls `operation` with a zeroed buffer of `length` bytes that is aligned for `O_DIRECT`.
+fn with_aligned_buffer<T>(length: usize, operation: impl FnOnce(&mut [u8]) -> T) -> T {
+    let mut buffer = vec![0u8; length + DIRECT_IO_ALIGNMENT_BYTES];
+    let start = buffer.as_ptr().addr().wrapping_neg() % DIRECT_IO_ALIGNMENT_BYTES;
+    operation(&mut buffer[start..start + length])
+}
+
+impl File for NativeFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if !self.is_direct {
+            return self.file.read_exact_at(buffer, offset);
+        }
+        with_aligned_buffer(buffer.len(), |aligned| {
+            self.file.read_exact_at(aligned, offset)?;
+            buffer.copy_from_slice(aligned);
+            Ok(())
+        })
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if !self.is_direct {
+            return self.file.write_all_at(bytes, offset);
+        }
+        with_aligned_buffer(bytes.len(), |aligned| {
+            aligned.copy_from_slice(bytes);
+            self.file.write_all_at(aligned, offset)
+        })
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
+fn build_open_options() -> fs::OpenOptions {
+    let mut options = fs::OpenOptions::new();
+    options.read(true).write(true);
+    options
+}
+
+impl FileSystem for NativeFileSystem {
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(NativeFile { file: build_open_options().open(path)?, is_direct: false }))
+    }
+
+    fn open_direct(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        #[cfg(target_os = "linux")]
+        {
+            use std::os::unix::fs::OpenOptionsExt;
+            match build_open_options().custom_flags(libc::O_DIRECT).open(path) {
+                // The file system does not support `O_DIRECT`.
+                Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {}
+                result => return Ok(Arc::new(NativeFile { file: result?, is_direct: true })),
+            }
+        }
+        self.open(path)
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let file = build_open_options().create(true).truncate(true).open(path)?;
+        Ok(Arc::new(NativeFile { file, is_direct: false }))
+    }
+
+    fn rename(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::rename(source, destination)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        if fs::symlink_metadata(path)?.is_dir() {
+            fs::remove_dir_all(path)
+        } else {
+            fs::remove_file(path)
+        }
+    }
+
+    fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(directory)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        fs::create_dir_all(directory)
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        fs::File::open(directory)?.sync_all()
+    }
+
+    fn lock_directory(&self, directory: &Path) -> io::Result<FileLock> {
+        let handle = fs::File::open(directory)?;
+        handle.try_lock()?;
+        Ok(Box::new(handle))
+    }
+
+    fn is_native(&self) -> bool {
+        true
+    }
+}
