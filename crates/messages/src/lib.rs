@@ -1,1 +1,10 @@
+//! The request and reply services between nodes, and the error codes that reach clients.
 
+pub mod aggregator;
+mod call;
+pub mod chain;
+pub mod checker;
+mod error;
+
+pub use call::Call;
+pub use error::{ApiError, ErrorCode};

@@ -1,0 +1,157 @@
+//! The aggregator's service. Only its leader answers, and every answer is linearizable.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{
+    Attestation, ChainId, CheckpointInclusion, EpochHeader, GroupId, Hash, Height, NodeId,
+    RegistryEntry, RegistryUpdate, RegistryVersion, SignedCheckpoint, SignedHeader,
+};
+use buttonwood_transport::{LeaderService, Redirect, Service};
+
+use crate::call::define_calls;
+
+pub struct AggregatorService;
+
+impl Service for AggregatorService {
+    const ID: u8 = 17;
+    const NAME: &str = "aggregator";
+    type Request = AggregatorRequest;
+    type Response = Result<AggregatorReply, AggregatorError>;
+    const MAX_REQUEST_BYTES: usize = 128 << 10;
+    const MAX_RESPONSE_BYTES: usize = 64 << 20;
+
+    fn is_allowed(_: NodeId, server: NodeId) -> bool {
+        matches!(server, NodeId::Replica { group: GroupId::Aggregator, .. })
+    }
+}
+
+impl LeaderService for AggregatorService {
+    fn get_redirect(response: &Self::Response) -> Option<Redirect> {
+        match response {
+            Err(AggregatorError::NotLeader { leader }) => Some(Redirect { leader: *leader }),
+            _ => None,
+        }
+    }
+}
+
+define_calls! {
+    AggregatorRequest, AggregatorReply:
+    SubmitHeaders -> Certifications,
+    GetChain -> ChainView,
+    GetRegistry -> Vec<RegistryEntry>,
+    UpdateRegistry -> RegistryVersion,
+    GetRetirementProof -> Vec<Hash>,
+    GetNetworkStatus -> NetworkStatus,
+}
+
+/// Consecutive headers of the calling chain, at most `MAX_UNSTORED_EPOCHS`. Answered once a prefix of
+/// at least one is certified, or with the first header's error.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubmitHeaders {
+    pub headers: Vec<AttestedHeader>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AttestedHeader {
+    pub signed: SignedHeader,
+    pub attestations: Vec<Attestation>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Certifications {
+    /// For a prefix of the submitted headers. A resubmitted header gets its original one.
+    pub inclusions: Vec<CheckpointInclusion>,
+    pub quota: QuotaLevel,
+}
+
+/// A chain's exit bucket at the latest checkpoint, after every header that is certified so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuotaLevel {
+    pub available_exits: u64,
+    /// The latest checkpoint's time, or the genesis time before the first.
+    pub time_ms: u64,
+    pub registry_version: RegistryVersion,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetChain {
+    pub chain: ChainId,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChainView {
+    /// The chain's latest certified header, or its first header.
+    pub header: EpochHeader,
+    /// For each height above `header.stored_height`, up to `header.height`.
+    pub inclusions: Vec<CheckpointInclusion>,
+    pub quota: QuotaLevel,
+}
+
+/// Asks for the entries that follow `after`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetRegistry {
+    pub after: RegistryVersion,
+}
+
+/// Only for the operator. Repeating an applied update succeeds.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct UpdateRegistry {
+    pub update: RegistryUpdate,
+}
+
+/// Asks for a checkpoint's path to the root pinned for its retired key.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetRetirementProof {
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetNetworkStatus;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct NetworkStatus {
+    pub checkpoint: SignedCheckpoint,
+    /// By chain id. The headers are the leaves of the checkpoint's `network_root`.
+    pub chains: Vec<ChainStanding>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChainStanding {
+    pub header: EpochHeader,
+    /// The time of the checkpoint that certified `header`, or at which the chain was admitted.
+    pub certified_at_ms: u64,
+    pub is_active: bool,
+    pub is_over_quota: bool,
+    pub available_exits: u64,
+    /// The cause of the leader's latest refusal, if no header has been certified since.
+    pub refusal: Option<String>,
+    /// Two headers that the chain signed for one height.
+    pub equivocation: Option<Box<[SignedHeader; 2]>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum AggregatorError {
+    #[error("this aggregator replica is not the leader")]
+    NotLeader { leader: Option<u8> },
+    #[error("the caller's queue or rate limit at the aggregator is exhausted")]
+    Overloaded,
+    #[error("{0}")]
+    PermissionDenied(String),
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("chain {0} is not in the registry")]
+    UnknownChain(ChainId),
+    #[error("chain {0} is paused in the registry")]
+    InactiveChain(ChainId),
+    #[error("the header is not signed by the chain's key of registry version {0}")]
+    InvalidSignature(RegistryVersion),
+    #[error("the header lacks the valid attestations that registry version {0} requires")]
+    InsufficientAttestations(RegistryVersion),
+    #[error("timestamp_ms {timestamp_ms} is after the last checkpoint's time {checkpoint_time_ms}")]
+    FutureTimestamp { timestamp_ms: u64, checkpoint_time_ms: u64 },
+    #[error("the header does not extend the chain's certified header at height {certified_height}")]
+    NotNextHeader { certified_height: Height },
+    #[error("another header is certified at height {height}")]
+    Equivocation { height: Height },
+    #[error("the chain has already stored its certificates up to height {stored_height}")]
+    AlreadyStored { stored_height: Height },
+}

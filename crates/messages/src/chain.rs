@@ -1,0 +1,231 @@
+//! A chain's service: the calls behind the public API.
+//!
+//! Only the sequencer answers, except for [`GetReplicaStatus`]. Every call is idempotent, reads are
+//! linearizable, and a receipt or balance is always of a certified epoch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{
+    Address, Amount, Certificate, CertifiedEpoch, ChainId, ClaimBundle, ClaimReceipt,
+    EpochTransfers, Exit, ExitTreeProof, Height, NodeId, OperationReceipt, Position,
+    SignedOperation, TokenId, TransferId, TransferKind,
+};
+use buttonwood_transport::{LeaderService, Redirect, Service};
+use bytes::Bytes;
+
+use crate::call::define_calls;
+use crate::{ApiError, ErrorCode};
+
+/// The most operations in one [`SubmitOperations`].
+pub const MAX_BATCH_OPERATIONS: usize = 1_000;
+/// The most outputs, over all operations, in one [`SubmitOperations`].
+pub const MAX_BATCH_OUTPUTS: usize = 10_000;
+/// A chain answers every call within this time, if only with a retriable error. It covers an epoch
+/// at a fixed 10 s cadence.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub struct ChainService;
+
+impl Service for ChainService {
+    const ID: u8 = 18;
+    const NAME: &str = "chain";
+    type Request = ClientRequest;
+    type Response = Result<ChainReply, ApiError>;
+    const MAX_REQUEST_BYTES: usize = 2 << 20;
+    const MAX_RESPONSE_BYTES: usize = 64 << 20;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        matches!(client, NodeId::Gateway(_) | NodeId::Operator) && server.get_chain().is_some()
+    }
+}
+
+impl LeaderService for ChainService {
+    fn get_redirect(response: &Self::Response) -> Option<Redirect> {
+        let error = response.as_ref().err()?;
+        (error.code == ErrorCode::NotSequencer).then_some(Redirect { leader: error.sequencer })
+    }
+}
+
+/// Identifies one client of a gateway, for fair queueing.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct ClientId(pub u64);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClientRequest {
+    pub client: ClientId,
+    pub request: ChainRequest,
+}
+
+define_calls! {
+    ChainRequest, ChainReply:
+    SubmitOperations -> Vec<Result<OperationReceipt, ApiError>>,
+    SubmitClaim -> Vec<Result<ClaimReceipt, ApiError>>,
+    GetOperation -> OperationStatus,
+    GetExitStatus -> ExitStatus,
+    GetClaim -> Option<ClaimReceipt>,
+    GetBalances -> Balances,
+    GetClaimProof -> ClaimProof,
+    GetCertificate -> Arc<Certificate>,
+    ReadEpochs -> Vec<CertifiedEpoch>,
+    ReadTransfers -> Vec<EpochTransfers>,
+    GetGenesisChunk -> GenesisChunk,
+    GetReplicaStatus -> ReplicaStatus,
+}
+
+/// Answered with one result for each operation, when all have one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubmitOperations {
+    pub operations: Vec<SignedOperation>,
+}
+
+/// Answered with one result for each exit. An exit that is already claimed gets its first receipt.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SubmitClaim {
+    pub bundle: ClaimBundle,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetOperation {
+    pub sender: Address,
+    pub transfer_id: TransferId,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum OperationStatus {
+    /// In no committed epoch. It has expired if its `valid_until_ms` is below the given time.
+    Unknown {
+        certified_timestamp_ms: u64,
+    },
+    /// In a committed epoch that is not known to be certified. It can no longer be lost.
+    Committed {
+        height: Height,
+    },
+    Certified(OperationReceipt),
+}
+
+/// Asks the destination where a certified exit stands. Unlike [`GetClaim`], it does not wait.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetExitStatus {
+    pub exit: Exit,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "a value lives for one call")]
+pub enum ExitStatus {
+    Unclaimed {
+        hold: Option<PolicyHold>,
+    },
+    /// In a committed epoch that is not known to be certified. It can no longer be lost.
+    Committed {
+        height: Height,
+    },
+    Claimed(ClaimReceipt),
+}
+
+/// Why a destination's policy does not claim an exit.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum PolicyHold {
+    #[error("the destination blocks source chain {0}")]
+    BlockedSource(ChainId),
+    #[error("the destination does not accept token {0}")]
+    UnacceptedToken(TokenId),
+    /// A manual claim succeeds.
+    #[error("the amount is below the destination's minimum for automatic claims of token {0}")]
+    BelowMinimum(TokenId),
+}
+
+/// Asks whether a source position is claimed on this chain.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetClaim {
+    pub source: ChainId,
+    pub position: Position,
+}
+
+/// The most wallets in one [`GetBalances`].
+pub const MAX_BATCH_WALLETS: usize = 10_000;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetBalances {
+    pub wallets: Vec<Address>,
+    /// `None` asks for every token.
+    pub token: Option<TokenId>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Balances {
+    /// The certified height at which the balances held.
+    pub height: Height,
+    /// For each requested wallet, its nonzero balances in token order.
+    pub wallets: Vec<Vec<(TokenId, Amount)>>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetClaimProof {
+    pub position: Position,
+    /// Asks for up to this many exits, from `position` on, while they share its epoch and destination.
+    pub max_exit_count: u32,
+    /// Also asks for a proof up to the `exit_root` at this height.
+    pub exit_root_height: Option<Height>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClaimProof {
+    pub bundle: ClaimBundle,
+    pub exit_tree_proof: Option<ExitTreeProof>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetCertificate {
+    /// `None` asks for the latest. Heights count from 1.
+    pub height: Option<Height>,
+}
+
+/// Asks for consecutive certified epochs: at least one, and as many as fit a few megabytes.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ReadEpochs {
+    pub from_height: Height,
+    pub max_count: u32,
+}
+
+/// A long poll for consecutive certified epochs, empty ones included. The reply is empty if
+/// `from_height` was not certified in time.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ReadTransfers {
+    pub kind: TransferKind,
+    pub from_height: Height,
+}
+
+/// Asks for one part of the encoded `ChainGenesis`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetGenesisChunk {
+    pub index: u32,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GenesisChunk {
+    pub chunk_count: u32,
+    pub bytes: Bytes,
+}
+
+/// Answered by any replica, in any state, about itself.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetReplicaStatus;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ReplicaStatus {
+    pub node: NodeId,
+    /// Whether this replica accepts operations now.
+    pub is_sequencer: bool,
+    /// The replica's Raft role, and what it waits for.
+    pub role: String,
+    /// Why the chain's epochs are not being certified, if this replica knows a reason.
+    pub problem: Option<String>,
+    /// The latest applied epoch and its header hash.
+    pub committed_height: Height,
+    pub header_hash: buttonwood_protocol::Hash,
+    pub certified_height: Height,
+}

@@ -1,0 +1,157 @@
+//! The errors that clients see: a stable code, whether to retry, and a message with the cause.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{
+    CertificateError, ClaimError, LedgerError, OperationError, ParseError, SupplyError,
+};
+
+macro_rules! define_error_codes {
+    ($($(#[$doc:meta])* $variant:ident = $name:literal, retriable: $is_retriable:literal;)*) => {
+        /// New codes go at the end: the order is part of the encoding between nodes.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(BorshSerialize, BorshDeserialize)]
+        pub enum ErrorCode {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl ErrorCode {
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            pub fn get_name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+
+            /// Whether the same request should be sent again. Its outcome is then unknown: an
+            /// earlier attempt may still take effect, and a retry gets its receipt.
+            pub fn is_retriable(self) -> bool {
+                match self {
+                    $(Self::$variant => $is_retriable,)*
+                }
+            }
+        }
+    };
+}
+
+define_error_codes! {
+    /// A node that the request needs did not answer in time, or leadership changed.
+    Unavailable = "UNAVAILABLE", retriable: true;
+    /// This replica does not lead its chain.
+    NotSequencer = "NOT_SEQUENCER", retriable: true;
+    /// A bounded queue, pipeline or budget is full.
+    Overloaded = "OVERLOADED", retriable: true;
+    /// The source chain has used up its exit quota for now.
+    QuotaExceeded = "QUOTA_EXCEEDED", retriable: true;
+    /// The requested epoch or exit is not certified yet.
+    NotCertified = "NOT_CERTIFIED", retriable: true;
+    /// The request names a registry version that the node has yet to fetch.
+    UnknownRegistryVersion = "UNKNOWN_REGISTRY_VERSION", retriable: true;
+    /// The chain is paused or halted, and needs an operator.
+    ChainStopped = "CHAIN_STOPPED", retriable: true;
+    /// A field is missing, malformed or out of range.
+    InvalidArgument = "INVALID_ARGUMENT", retriable: false;
+    InvalidAddress = "INVALID_ADDRESS", retriable: false;
+    RequestTooLarge = "REQUEST_TOO_LARGE", retriable: false;
+    UnknownChain = "UNKNOWN_CHAIN", retriable: false;
+    /// The operation or claim is for another chain than the one that received it.
+    WrongChain = "WRONG_CHAIN", retriable: false;
+    /// A withdrawal's destination is its own chain or is not in the registry.
+    InvalidDestination = "INVALID_DESTINATION", retriable: false;
+    InvalidAmount = "INVALID_AMOUNT", retriable: false;
+    InvalidSignature = "INVALID_SIGNATURE", retriable: false;
+    InsufficientBalance = "INSUFFICIENT_BALANCE", retriable: false;
+    /// The sender has used this transfer id for other contents.
+    TransferIdConflict = "TRANSFER_ID_CONFLICT", retriable: false;
+    /// The operation did not execute before its `valid_until_ms`, and never will.
+    Expired = "EXPIRED", retriable: false;
+    /// The exits are not in the source epoch that the proof names.
+    InvalidProof = "INVALID_PROOF", retriable: false;
+    /// The proof's source epoch is not in a checkpoint that the aggregator signed.
+    UncertifiedProof = "UNCERTIFIED_PROOF", retriable: false;
+    /// The destination refuses the token or source. The exit stays claimable if that changes.
+    RefusedByPolicy = "REFUSED_BY_POLICY", retriable: false;
+    PermissionDenied = "PERMISSION_DENIED", retriable: false;
+    TokenExists = "TOKEN_EXISTS", retriable: false;
+    UnknownToken = "UNKNOWN_TOKEN", retriable: false;
+    SupplyCapExceeded = "SUPPLY_CAP_EXCEEDED", retriable: false;
+    /// The requested item does not exist and never will.
+    NotFound = "NOT_FOUND", retriable: false;
+}
+
+impl fmt::Display for ErrorCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.get_name())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+    /// With [`ErrorCode::NotSequencer`], the index of the replica that is believed to lead.
+    pub sequencer: Option<u8>,
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
+        Self { code, message: message.to_string(), sequencer: None }
+    }
+
+    pub fn is_retriable(&self) -> bool {
+        self.code.is_retriable()
+    }
+}
+
+impl From<ParseError> for ApiError {
+    fn from(error: ParseError) -> Self {
+        Self::new(ErrorCode::InvalidArgument, error)
+    }
+}
+
+impl From<OperationError> for ApiError {
+    fn from(error: OperationError) -> Self {
+        let code = match error {
+            OperationError::WrongChain { .. } => ErrorCode::WrongChain,
+            OperationError::OutputCount(0) => ErrorCode::InvalidArgument,
+            OperationError::OutputCount(_) => ErrorCode::RequestTooLarge,
+            OperationError::ZeroAmount => ErrorCode::InvalidAmount,
+            OperationError::SameChain(_) | OperationError::UnknownDestination(_) => {
+                ErrorCode::InvalidDestination
+            }
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<LedgerError> for ApiError {
+    fn from(error: LedgerError) -> Self {
+        let code = match error {
+            LedgerError::Expired { .. } => ErrorCode::Expired,
+            LedgerError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
+            LedgerError::AmountOverflow(_) => ErrorCode::InvalidAmount,
+            LedgerError::NotTokenAuthority(_) => ErrorCode::PermissionDenied,
+            LedgerError::Supply(SupplyError::TokenExists(_)) => ErrorCode::TokenExists,
+            LedgerError::Supply(SupplyError::UnknownToken(_)) => ErrorCode::UnknownToken,
+            LedgerError::Supply(SupplyError::CapExceeded { .. }) => ErrorCode::SupplyCapExceeded,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<ClaimError> for ApiError {
+    fn from(error: ClaimError) -> Self {
+        let code = match error {
+            ClaimError::TooManyExits(_) => ErrorCode::RequestTooLarge,
+            ClaimError::ExitsNotIncluded { .. } => ErrorCode::InvalidProof,
+            ClaimError::Uncertified(CertificateError::UnknownRegistryVersion(_)) => {
+                ErrorCode::UnknownRegistryVersion
+            }
+            ClaimError::Uncertified(_) => ErrorCode::UncertifiedProof,
+        };
+        Self::new(code, error)
+    }
+}
