@@ -1,1 +1,34 @@
+//! Node-to-node traffic: mutually authenticated TLS, typed frames, RPC and leader following.
+//!
+//! A [`Service`] names a pair of message types and who may exchange them. It is used either as a
+//! duplex channel ([`Endpoint::open`], [`Endpoint::accept`]) or for calls ([`RpcClient`],
+//! [`GroupClient`], [`serve_rpc`]). Each connection serves one service and is driven by one task.
 
+mod channel;
+mod connection;
+mod connection_table;
+mod directory;
+mod endpoint;
+mod error;
+mod frame;
+mod group_client;
+mod handshake;
+mod leader_search;
+mod liveness;
+mod read_ahead;
+mod rpc_client;
+mod rpc_server;
+mod send_queue;
+mod service;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod tls;
+
+pub use channel::{Incoming, Receiver, Sender};
+pub use directory::Directory;
+pub use endpoint::Endpoint;
+pub use error::{Refusal, TransportError};
+pub use group_client::GroupClient;
+pub use rpc_client::RpcClient;
+pub use rpc_server::{RpcHandler, serve_rpc};
+pub use service::{LeaderService, Message, Redirect, Service};

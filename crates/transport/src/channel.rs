@@ -1,0 +1,215 @@
+//! Duplex channels of typed messages, one connection each.
+//!
+//! Dropping every clone of the [`Sender`] ends that direction: the peer receives the queued
+//! messages and then an error. Dropping the [`Receiver`] discards further messages. Dropping both
+//! closes the connection once the queued messages are sent.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use buttonwood_protocol::{NodeId, NodeRecord, decode};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_util::sync::PollSemaphore;
+
+use crate::connection::{Connection, ConnectionSettings, FrameHandler, compute_message_cost};
+use crate::frame::{Frame, FrameKind, encode_control_frame, encode_frame};
+use crate::send_queue::SendQueue;
+use crate::{Endpoint, Message, Service, TransportError};
+
+/// Reading stops while this many bytes of messages wait for [`Receiver::receive`].
+const RECEIVE_QUEUE_BYTES: usize = 512 << 10;
+
+impl Endpoint {
+    pub async fn open<S: Service>(
+        &self,
+        node: NodeId,
+    ) -> Result<(Sender<S::Request>, Receiver<S::Response>), TransportError> {
+        let queue = Arc::new(SendQueue::new(node, S::SEND_QUEUE_BYTES));
+        let connection = self.connect(S::ID, queue).await?;
+        let settings = ConnectionSettings {
+            max_received_message_bytes: S::MAX_RESPONSE_BYTES,
+            ping_interval: S::KEEPALIVE_INTERVAL.unwrap_or_default(),
+            ping_timeout: S::PING_TIMEOUT,
+        };
+        Ok(start_channel(connection, settings, S::MAX_REQUEST_BYTES))
+    }
+
+    /// Accepts channels of `S` until the result is dropped.
+    pub fn accept<S: Service>(&self) -> Incoming<S> {
+        let connections = self.register_service::<S>(S::SEND_QUEUE_BYTES);
+        Incoming { connections, service: PhantomData }
+    }
+}
+
+pub struct Incoming<S> {
+    connections: mpsc::Receiver<Connection>,
+    service: PhantomData<fn() -> S>,
+}
+
+impl<S: Service> Incoming<S> {
+    /// Waits for the next channel. Cancelling the call loses none.
+    pub async fn next(&mut self) -> (NodeRecord, Sender<S::Response>, Receiver<S::Request>) {
+        let Some(connection) = self.connections.recv().await else {
+            return std::future::pending().await;
+        };
+        let peer = connection.peer.clone();
+        let settings = ConnectionSettings {
+            max_received_message_bytes: S::MAX_REQUEST_BYTES,
+            // On an idle channel the client's pings come first, so only the client pings.
+            ping_interval: 2 * S::KEEPALIVE_INTERVAL.unwrap_or_default(),
+            ping_timeout: S::PING_TIMEOUT,
+        };
+        let (sender, receiver) = start_channel(connection, settings, S::MAX_RESPONSE_BYTES);
+        (peer, sender, receiver)
+    }
+}
+
+/// A zero `settings.ping_interval` turns the keepalive off.
+fn start_channel<Sent, Received: Message>(
+    connection: Connection,
+    settings: ConnectionSettings,
+    max_message_bytes: usize,
+) -> (Sender<Sent>, Receiver<Received>) {
+    let channel = Arc::new(ChannelGuard { queue: connection.queue.clone() });
+    let (message_sender, messages) = mpsc::unbounded_channel();
+    let handler = ChannelHandler {
+        messages: Some(message_sender),
+        budget: PollSemaphore::new(Arc::new(Semaphore::new(RECEIVE_QUEUE_BYTES))),
+        has_keepalive: !settings.ping_interval.is_zero(),
+    };
+    tokio::spawn(connection.run(handler, settings));
+    let guard = Arc::new(SenderGuard { channel: channel.clone() });
+    (Sender { guard, max_message_bytes, message: PhantomData }, Receiver { channel, messages })
+}
+
+/// Dropped with the last half of a channel.
+struct ChannelGuard {
+    queue: Arc<SendQueue>,
+}
+
+impl Drop for ChannelGuard {
+    fn drop(&mut self) {
+        self.queue.finish();
+    }
+}
+
+/// Dropped with the last clone of a sender.
+struct SenderGuard {
+    channel: Arc<ChannelGuard>,
+}
+
+impl Drop for SenderGuard {
+    fn drop(&mut self) {
+        self.channel.queue.push_control_frame(encode_control_frame(FrameKind::End, 0, &()));
+    }
+}
+
+pub struct Sender<T> {
+    guard: Arc<SenderGuard>,
+    max_message_bytes: usize,
+    message: PhantomData<fn(&T)>,
+}
+
+impl<T> Clone for Sender<T> {
+    fn clone(&self) -> Self {
+        Self { guard: self.guard.clone(), ..*self }
+    }
+}
+
+impl<T: Message> Sender<T> {
+    /// Queues `message`, or fails if the queue is full or the channel is closed.
+    pub fn try_send(&self, message: &T) -> Result<(), TransportError> {
+        self.get_queue().try_push(&mut self.encode_message(message)?)
+    }
+
+    /// Waits for capacity and queues `message`. If the future is dropped, nothing was queued.
+    pub async fn send(&self, message: &T) -> Result<(), TransportError> {
+        self.get_queue().push(self.encode_message(message)?).await
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.get_queue().is_full()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.get_queue().is_closed()
+    }
+
+    /// Closes both directions once the queued messages are sent.
+    pub fn close(&self) {
+        self.get_queue().finish();
+    }
+
+    pub async fn wait_until_closed(&self) -> TransportError {
+        self.get_queue().wait_until_closed().await
+    }
+
+    fn encode_message(&self, message: &T) -> Result<Vec<u8>, TransportError> {
+        encode_frame(FrameKind::Message, 0, message, self.max_message_bytes)
+    }
+
+    fn get_queue(&self) -> &SendQueue {
+        &self.guard.channel.queue
+    }
+}
+
+pub struct Receiver<T> {
+    channel: Arc<ChannelGuard>,
+    /// Bounded by the permits.
+    messages: mpsc::UnboundedReceiver<(T, OwnedSemaphorePermit)>,
+}
+
+impl<T> Receiver<T> {
+    /// Waits for the next message. Cancelling the call loses none. Every error is final.
+    pub async fn receive(&mut self) -> Result<T, TransportError> {
+        let message = self.messages.recv().await;
+        self.deliver_message(message.map(|(message, _)| message))
+    }
+
+    /// Returns the next message if it has already arrived.
+    pub fn try_receive(&mut self) -> Result<Option<T>, TransportError> {
+        match self.messages.try_recv() {
+            Err(mpsc::error::TryRecvError::Empty) => Ok(None),
+            result => self.deliver_message(result.ok().map(|(message, _)| message)).map(Some),
+        }
+    }
+
+    fn deliver_message(&self, message: Option<T>) -> Result<T, TransportError> {
+        let queue = &self.channel.queue;
+        match (message, queue.get_error()) {
+            (_, Some(error @ TransportError::Replaced { .. })) | (None, Some(error)) => Err(error),
+            (Some(message), _) => Ok(message),
+            (None, None) => Err(TransportError::closed_by_peer(queue.peer)),
+        }
+    }
+}
+
+struct ChannelHandler<T> {
+    /// `None` once the peer has ended its direction.
+    messages: Option<mpsc::UnboundedSender<(T, OwnedSemaphorePermit)>>,
+    budget: PollSemaphore,
+    has_keepalive: bool,
+}
+
+impl<T: Message> FrameHandler for ChannelHandler<T> {
+    fn poll_frame(&mut self, context: &mut Context, frame: &Frame) -> Poll<Result<(), String>> {
+        match (frame.kind, &self.messages) {
+            (FrameKind::Message, Some(messages)) => {
+                let cost = compute_message_cost(frame, RECEIVE_QUEUE_BYTES);
+                let permit = ready!(self.budget.poll_acquire_many(context, cost));
+                let permit = permit.expect("the semaphore is never closed");
+                let message = decode(frame.payload).map_err(|error| error.to_string())?;
+                // It fails only if the receiver was dropped.
+                let _ = messages.send((message, permit));
+            }
+            (FrameKind::End, Some(_)) => self.messages = None,
+            (kind, _) => return Poll::Ready(Err(format!("unexpected kind {kind:?} on a channel"))),
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn is_monitoring(&self) -> bool {
+        self.has_keepalive
+    }
+}

@@ -1,0 +1,120 @@
+//! The frame format, and reassembly of frames from a byte stream.
+//!
+//! A frame is the payload's length (`u32`), a [`FrameKind`] (`u8`), a call id (`u64`, zero outside
+//! RPC) and the Borsh payload. Integers are little-endian.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::decode;
+
+use crate::TransportError;
+
+const HEADER_BYTES: usize = 13;
+const INITIAL_FRAME_CAPACITY_BYTES: usize = 256;
+/// A larger reassembly buffer is freed when it is empty and the socket has nothing to read.
+const MAX_IDLE_BUFFER_BYTES: usize = 2048;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum FrameKind {
+    Ping,
+    /// Answers a ping, or reports unasked that the sender is alive but cannot see pings yet.
+    Pong,
+    Message,
+    /// No more messages follow in this direction.
+    End,
+    Request,
+    Response,
+    /// Replaces a response that did not fit in the send queue.
+    ResponseDiscarded,
+    /// Replaces a response above the size limit. The payload is its size (`u64`).
+    ResponseTooLarge,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    payload_bytes: u32,
+    kind: FrameKind,
+    call_id: u64,
+}
+
+pub(crate) struct Frame<'a> {
+    pub kind: FrameKind,
+    pub call_id: u64,
+    pub payload: &'a [u8],
+}
+
+pub(crate) fn encode_frame(
+    kind: FrameKind,
+    call_id: u64,
+    payload: &impl BorshSerialize,
+    limit_bytes: usize,
+) -> Result<Vec<u8>, TransportError> {
+    let mut bytes = Vec::with_capacity(INITIAL_FRAME_CAPACITY_BYTES);
+    let header = Header { payload_bytes: 0, kind, call_id };
+    (header, payload).serialize(&mut bytes).expect("a message can be encoded in memory");
+    let size_bytes = bytes.len() - HEADER_BYTES;
+    match u32::try_from(size_bytes) {
+        Ok(length) if size_bytes <= limit_bytes => {
+            bytes[..4].copy_from_slice(&length.to_le_bytes());
+            Ok(bytes)
+        }
+        _ => Err(TransportError::TooLarge { size_bytes, limit_bytes }),
+    }
+}
+
+/// Encodes a frame whose payload has a small fixed size.
+pub(crate) fn encode_control_frame(
+    kind: FrameKind,
+    call_id: u64,
+    payload: &impl BorshSerialize,
+) -> Vec<u8> {
+    encode_frame(kind, call_id, payload, usize::MAX).expect("a control frame is small")
+}
+
+/// Received bytes that are not consumed yet. It grows only as bytes arrive.
+pub(crate) struct FrameBuffer {
+    bytes: Vec<u8>,
+    consumed_bytes: usize,
+    max_payload_bytes: usize,
+}
+
+impl FrameBuffer {
+    pub fn new(max_message_bytes: usize) -> Self {
+        let max_payload_bytes = max_message_bytes.max(size_of::<u64>());
+        Self { bytes: Vec::new(), consumed_bytes: 0, max_payload_bytes }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.consumed_bytes == self.bytes.len()
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) {
+        self.bytes.drain(..std::mem::take(&mut self.consumed_bytes));
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Returns the next frame if it is complete, or what is wrong with its header.
+    pub fn peek_frame(&self) -> Result<Option<Frame<'_>>, String> {
+        let Some((header, rest)) = self.bytes[self.consumed_bytes..].split_at_checked(HEADER_BYTES)
+        else {
+            return Ok(None);
+        };
+        let Header { payload_bytes, kind, call_id } =
+            decode(header).map_err(|error| error.to_string())?;
+        if payload_bytes as usize > self.max_payload_bytes {
+            let limit = self.max_payload_bytes;
+            return Err(format!("its {payload_bytes} bytes exceed the limit of {limit} bytes"));
+        }
+        Ok(rest.get(..payload_bytes as usize).map(|payload| Frame { kind, call_id, payload }))
+    }
+
+    pub fn consume_frame(&mut self, payload_bytes: usize) {
+        self.consumed_bytes += HEADER_BYTES + payload_bytes;
+    }
+
+    pub fn release_memory(&mut self) {
+        if self.is_empty() && self.bytes.capacity() > MAX_IDLE_BUFFER_BYTES {
+            self.bytes = Vec::new();
+            self.consumed_bytes = 0;
+        }
+    }
+}

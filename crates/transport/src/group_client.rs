@@ -1,0 +1,194 @@
+//! Calls to whichever replica leads a Raft group.
+//!
+//! While the leader is unknown, one call at a time probes the replicas with its own request, and
+//! the others wait for its result. A probe uses only established connections, so a dead or paused
+//! replica delays a round by `CONNECT_WAIT` at most.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_protocol::{GroupId, NodeId, REPLICA_COUNT};
+use parking_lot::Mutex;
+use tokio::sync::{MutexGuard, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::leader_search::LeaderSearch;
+use crate::{Endpoint, LeaderService, RpcClient, TransportError};
+
+/// How long a search waits for a connection. The attempt continues in the background.
+const CONNECT_WAIT: Duration = Duration::from_millis(25);
+/// A replica that holds a probe this long without a redirect is taken to lead, so that a long poll
+/// does not block the other calls.
+const PROBE_WAIT: Duration = Duration::from_millis(100);
+
+/// Clones share their connections and their search.
+pub struct GroupClient<S: LeaderService>(Arc<Shared<S>>);
+
+struct Shared<S: LeaderService> {
+    endpoint: Endpoint,
+    group: GroupId,
+    replicas: [RpcClient<S>; REPLICA_COUNT as usize],
+    leader: watch::Sender<Option<u8>>,
+    /// Held by the call that probes.
+    probe_lock: tokio::sync::Mutex<()>,
+    search: Mutex<LeaderSearch>,
+    /// Each replica's latest failure since the last success.
+    failures: Mutex<[Option<String>; REPLICA_COUNT as usize]>,
+}
+
+impl<S: LeaderService> Clone for GroupClient<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<S: LeaderService> GroupClient<S> {
+    pub fn new(endpoint: &Endpoint, group: GroupId) -> Self {
+        Self(Arc::new(Shared {
+            endpoint: endpoint.clone(),
+            group,
+            replicas: std::array::from_fn(|index| {
+                RpcClient::new(endpoint, NodeId::Replica { group, index: index as u8 })
+            }),
+            leader: watch::Sender::new(None),
+            probe_lock: tokio::sync::Mutex::new(()),
+            search: Mutex::new(LeaderSearch::new(Instant::now())),
+            failures: Mutex::default(),
+        }))
+    }
+
+    pub fn get_group_id(&self) -> GroupId {
+        self.0.group
+    }
+
+    /// Returns the index of the replica believed to lead. Only calls update it.
+    pub fn find_leader_hint(&self) -> Option<u8> {
+        *self.0.leader.borrow()
+    }
+
+    pub fn watch_leader_hint(&self) -> watch::Receiver<Option<u8>> {
+        self.0.leader.subscribe()
+    }
+
+    /// Retries on other replicas until `timeout`, so `request` must be idempotent. At the timeout
+    /// it returns the last redirect that this call received, if any. Like an error, that redirect
+    /// does not mean that no replica executed the request.
+    pub async fn call(
+        &self,
+        request: &S::Request,
+        timeout: Duration,
+    ) -> Result<S::Response, TransportError> {
+        let mut last_redirect = None;
+        let result = tokio::time::timeout(timeout, self.retry_call(request, &mut last_redirect));
+        result.await.unwrap_or_else(|_| {
+            last_redirect.ok_or_else(|| {
+                let cause = self.describe_failures();
+                TransportError::GroupTimeout { group: self.0.group, timeout, cause }
+            })
+        })
+    }
+
+    async fn retry_call(
+        &self,
+        request: &S::Request,
+        last_redirect: &mut Option<S::Response>,
+    ) -> Result<S::Response, TransportError> {
+        loop {
+            let (index, probe_guard) = self.choose_replica().await;
+            let replica = &self.0.replicas[usize::from(index)];
+            let mut call = pin!(replica.call_without_timeout(request));
+            let probe_result = match probe_guard {
+                Some(_) => timeout(PROBE_WAIT, &mut call).await.ok(),
+                None => None,
+            };
+            let is_probe_answered = probe_result.is_some();
+            let (result, _probe_guard) = match probe_result {
+                Some(result) => (result, probe_guard),
+                None => {
+                    if probe_guard.is_some() {
+                        self.record_leader(index);
+                    }
+                    drop(probe_guard);
+                    (call.await, None)
+                }
+            };
+            match result {
+                Ok(response) => match S::get_redirect(&response) {
+                    Some(redirect) => {
+                        let cause = format!("{} does not lead", replica.get_node_id());
+                        self.record_failure(index, redirect.leader, cause);
+                        *last_redirect = Some(response);
+                    }
+                    None => {
+                        if is_probe_answered {
+                            self.record_leader(index);
+                        }
+                        return Ok(response);
+                    }
+                },
+                Err(error @ TransportError::TooLarge { .. }) => return Err(error),
+                Err(error) => self.record_failure(index, None, error.to_string()),
+            }
+        }
+    }
+
+    /// Returns a connected replica: the presumed leader, or a candidate with the right to probe it.
+    async fn choose_replica(&self) -> (u8, Option<MutexGuard<'_, ()>>) {
+        loop {
+            let (index, probe_guard) = match self.find_leader_hint() {
+                Some(index) => (index, None),
+                None => {
+                    let mut leader = self.watch_leader_hint();
+                    let probe_guard = tokio::select! {
+                        biased;
+                        _ = leader.wait_for(Option::is_some) => continue,
+                        probe_guard = self.0.probe_lock.lock() => probe_guard,
+                    };
+                    if self.find_leader_hint().is_some() {
+                        continue;
+                    }
+                    (self.wait_for_candidate().await, Some(probe_guard))
+                }
+            };
+            let replica = &self.0.replicas[usize::from(index)];
+            match timeout(CONNECT_WAIT, replica.connect()).await {
+                Ok(Ok(())) => return (index, probe_guard),
+                Ok(Err(error)) => self.record_failure(index, None, error.to_string()),
+                Err(_) => self.record_failure(index, None, replica.describe_disconnection()),
+            }
+        }
+    }
+
+    async fn wait_for_candidate(&self) -> u8 {
+        loop {
+            let random = self.0.endpoint.get_host().get_random_u64();
+            let choice = self.0.search.lock().choose_replica(Instant::now(), random);
+            match choice {
+                Ok(index) => return index,
+                Err(next_round_time) => sleep_until(next_round_time).await,
+            }
+        }
+    }
+
+    fn record_leader(&self, index: u8) {
+        self.0.search.lock().record_success();
+        *self.0.failures.lock() = Default::default();
+        self.0.leader.send_replace(Some(index));
+    }
+
+    fn record_failure(&self, index: u8, leader: Option<u8>, cause: String) {
+        self.0.failures.lock()[usize::from(index)] = Some(cause);
+        self.0.search.lock().record_failure(index, leader);
+        self.0.leader.send_if_modified(|hint| hint.take_if(|hint| *hint == index).is_some());
+    }
+
+    fn describe_failures(&self) -> String {
+        let causes: Vec<_> = self.0.failures.lock().iter().flatten().cloned().collect();
+        match self.find_leader_hint() {
+            Some(index) => format!("replica {index} is believed to lead and has not responded"),
+            None if causes.is_empty() => "no replica has responded".to_owned(),
+            None => causes.join("; "),
+        }
+    }
+}

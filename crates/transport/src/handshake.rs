@@ -1,0 +1,82 @@
+//! The first frame in each direction, and the check of the identity that it claims.
+//!
+//! A handshake frame is its length (`u16`), the format version (`u16`) and a Borsh body. The client
+//! sends a [`ClientHello`], and the server answers with a [`ServerHello`].
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{NetworkId, NodeId, PublicKey, SignedNodeRecord, decode, encode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::Refusal;
+use crate::tls::TlsStream;
+
+const FORMAT_VERSION: u16 = 1;
+const MAX_HANDSHAKE_BYTES: u16 = 2048;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Identity {
+    pub network: NetworkId,
+    pub record: SignedNodeRecord,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ClientHello {
+    pub identity: Identity,
+    pub server: NodeId,
+    pub service_id: u8,
+}
+
+pub(crate) type ServerHello = Result<Identity, Refusal>;
+
+impl Identity {
+    /// Checks that an operator of `network` bound this identity to `tls_key`.
+    pub fn verify(
+        &self,
+        network: NetworkId,
+        operator_keys: &[PublicKey],
+        tls_key: PublicKey,
+    ) -> Result<(), Refusal> {
+        let node = self.record.record.node;
+        if self.network != network {
+            Err(Refusal::WrongNetwork { expected: network, actual: self.network })
+        } else if self.record.record.credential != tls_key {
+            Err(Refusal::WrongCredential { node })
+        } else if !operator_keys.iter().any(|key| self.record.verify(network, key).is_ok()) {
+            Err(Refusal::InvalidSignature { node })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+pub(crate) async fn write_hello(
+    stream: &mut TlsStream,
+    hello: &(impl BorshSerialize + Sync),
+) -> io::Result<()> {
+    let body = encode(&(FORMAT_VERSION, hello));
+    let length = u16::try_from(body.len()).map_err(io::Error::other)?;
+    stream.write_all(&[&length.to_le_bytes()[..], &body].concat()).await?;
+    stream.flush().await
+}
+
+pub(crate) async fn read_hello<T: BorshDeserialize>(
+    stream: &mut TlsStream,
+) -> io::Result<Result<T, Refusal>> {
+    let length = stream.read_u16_le().await?;
+    if length > MAX_HANDSHAKE_BYTES {
+        return Ok(Err(Refusal::MalformedHandshake));
+    }
+    let mut bytes = vec![0; length.into()];
+    stream.read_exact(&mut bytes).await?;
+    Ok(decode_hello(&bytes))
+}
+
+fn decode_hello<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Refusal> {
+    let (version, body) = bytes.split_first_chunk().ok_or(Refusal::MalformedHandshake)?;
+    match u16::from_le_bytes(*version) {
+        FORMAT_VERSION => decode(body).map_err(|_| Refusal::MalformedHandshake),
+        actual => Err(Refusal::WrongVersion { expected: FORMAT_VERSION, actual }),
+    }
+}

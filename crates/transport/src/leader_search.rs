@@ -1,0 +1,62 @@
+//! Chooses which replica to try next while a group's leader is unknown. It does no IO.
+//!
+//! A round tries each replica at most once, in the order that redirects suggest, so a replica with
+//! a stale belief cannot hide the leader. Rounds are paced.
+
+use std::time::Duration;
+
+use buttonwood_protocol::REPLICA_COUNT;
+use tokio::time::Instant;
+
+use crate::rpc_client::add_jitter;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(70);
+/// An outage of more rounds than this is longer than an election, and is probed less often.
+const MAX_FAST_ROUNDS: u32 = 70;
+const SLOW_ROUND_INTERVAL: Duration = Duration::from_millis(300);
+
+pub(crate) struct LeaderSearch {
+    next_index: u8,
+    is_tried: [bool; REPLICA_COUNT as usize],
+    next_round_time: Instant,
+    failed_round_count: u32,
+}
+
+impl LeaderSearch {
+    pub fn new(now: Instant) -> Self {
+        let is_tried = [true; REPLICA_COUNT as usize];
+        Self { next_index: 0, is_tried, next_round_time: now, failed_round_count: 0 }
+    }
+
+    /// Returns the replica to try, or the time at which the next round starts.
+    pub fn choose_replica(&mut self, now: Instant, random: u64) -> Result<u8, Instant> {
+        if !self.is_tried.contains(&false) {
+            if now < self.next_round_time {
+                return Err(self.next_round_time);
+            }
+            let is_fast = self.failed_round_count < MAX_FAST_ROUNDS;
+            let interval = if is_fast { ROUND_INTERVAL } else { SLOW_ROUND_INTERVAL };
+            self.next_round_time = now + add_jitter(interval, random);
+            self.failed_round_count = self.failed_round_count.saturating_add(1);
+            self.is_tried.fill(false);
+        }
+        let index = (0..REPLICA_COUNT)
+            .map(|offset| (self.next_index + offset) % REPLICA_COUNT)
+            .find(|index| !self.is_tried[usize::from(*index)])
+            .expect("the round has an untried replica");
+        self.is_tried[usize::from(index)] = true;
+        Ok(index)
+    }
+
+    /// Records that replica `index` failed or redirected to `leader`, which is untrusted.
+    pub fn record_failure(&mut self, index: u8, leader: Option<u8>) {
+        let leader = leader.filter(|leader| *leader < REPLICA_COUNT && *leader != index);
+        self.next_index = leader.unwrap_or((index + 1) % REPLICA_COUNT);
+    }
+
+    /// Ends the round.
+    pub fn record_success(&mut self) {
+        self.is_tried.fill(true);
+        self.failed_round_count = 0;
+    }
+}

@@ -1,0 +1,240 @@
+//! The client side of RPC: calls multiplexed on one connection that is opened on demand.
+//!
+//! Call ids belong to one connection, so a response never reaches a call that was sent on another
+//! connection or by an earlier start of the process.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use buttonwood_protocol::{DecodeError, NodeId, decode};
+use parking_lot::Mutex;
+use tokio::sync::{SetOnce, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use crate::connection::{ConnectionSettings, FrameHandler};
+use crate::frame::{Frame, FrameKind, encode_frame};
+use crate::send_queue::SendQueue;
+use crate::{Endpoint, Service, TransportError};
+
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(400);
+
+/// Clones share one connection, which closes when the last clone is dropped.
+pub struct RpcClient<S: Service>(Arc<Shared<S>>);
+
+struct Shared<S: Service> {
+    endpoint: Endpoint,
+    node: NodeId,
+    session: Mutex<Option<Arc<Session<S>>>>,
+}
+
+/// One connection attempt and, if it succeeds, that connection.
+struct Session<S: Service> {
+    queue: Arc<SendQueue>,
+    connect_time: Instant,
+    reconnect_delay: Duration,
+    previous_error: Option<TransportError>,
+    is_established: SetOnce<()>,
+    calls: Mutex<Calls<S::Response>>,
+}
+
+struct Calls<T> {
+    next_id: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<Result<T, TransportError>>>,
+}
+
+impl<S: Service> Clone for RpcClient<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<S: Service> Drop for Shared<S> {
+    fn drop(&mut self) {
+        if let Some(session) = self.session.get_mut() {
+            session.queue.close(TransportError::closed(self.node, "the client was dropped"));
+        }
+    }
+}
+
+impl<S: Service> RpcClient<S> {
+    pub fn new(endpoint: &Endpoint, node: NodeId) -> Self {
+        Self(Arc::new(Shared { endpoint: endpoint.clone(), node, session: Mutex::default() }))
+    }
+
+    pub fn get_node_id(&self) -> NodeId {
+        self.0.node
+    }
+
+    /// Sends `request` at most once. After an error, the server may or may not have executed it.
+    /// Without a connection, the call waits for the backoff and shares the next attempt's outcome.
+    pub async fn call(
+        &self,
+        request: &S::Request,
+        timeout: Duration,
+    ) -> Result<S::Response, TransportError> {
+        let result = tokio::time::timeout(timeout, self.call_without_timeout(request)).await;
+        result.unwrap_or(Err(TransportError::Timeout { node: self.0.node, timeout }))
+    }
+
+    /// Waits until there is a connection. If the future is dropped, the attempt continues.
+    pub async fn connect(&self) -> Result<(), TransportError> {
+        self.get_session().wait_until_established().await
+    }
+
+    pub(crate) async fn call_without_timeout(
+        &self,
+        request: &S::Request,
+    ) -> Result<S::Response, TransportError> {
+        let session = self.get_session();
+        // Queueing earlier would send the requests of calls that have timed out meanwhile.
+        session.wait_until_established().await?;
+        let (sender, response) = oneshot::channel();
+        let call = session.register_call(sender);
+        let frame = encode_frame(FrameKind::Request, call.id, request, S::MAX_REQUEST_BYTES)?;
+        session.queue.push(frame).await?;
+        match response.await {
+            Ok(result) => result,
+            Err(_) => Err(session.queue.wait_until_closed().await),
+        }
+    }
+
+    /// Says why there is no connection while an attempt is in progress.
+    pub(crate) fn describe_disconnection(&self) -> String {
+        match self.0.session.lock().as_ref().and_then(|session| session.previous_error.as_ref()) {
+            Some(error) => error.to_string(),
+            None => format!("{} has not completed a handshake", self.0.node),
+        }
+    }
+
+    fn get_session(&self) -> Arc<Session<S>> {
+        let mut current = self.0.session.lock();
+        let now = Instant::now();
+        let (connect_time, reconnect_delay) = match &*current {
+            Some(session) if !session.queue.is_closed() => return session.clone(),
+            Some(session) => {
+                let delay = match session.is_established.initialized() {
+                    true => MIN_RECONNECT_DELAY,
+                    false => MAX_RECONNECT_DELAY.min(2 * session.reconnect_delay),
+                };
+                let jittered = add_jitter(delay, self.0.endpoint.get_host().get_random_u64());
+                (now.max(session.connect_time + jittered), delay)
+            }
+            None => (now, MIN_RECONNECT_DELAY),
+        };
+        let session = Arc::new(Session {
+            queue: Arc::new(SendQueue::new(self.0.node, S::SEND_QUEUE_BYTES)),
+            connect_time,
+            reconnect_delay,
+            previous_error: current.as_ref().and_then(|session| session.queue.get_error()),
+            is_established: SetOnce::new(),
+            calls: Mutex::new(Calls { next_id: 0, waiting: BTreeMap::new() }),
+        });
+        *current = Some(session.clone());
+        drop(current);
+        tokio::spawn(SessionTask(session.clone()).run(self.0.endpoint.clone()));
+        session
+    }
+}
+
+/// Returns between 0.75 and 1.25 times `delay`, so that clients do not retry in lockstep.
+pub(crate) fn add_jitter(delay: Duration, random: u64) -> Duration {
+    delay * (75 + (random % 51) as u32) / 100
+}
+
+impl<S: Service> Session<S> {
+    async fn wait_until_established(&self) -> Result<(), TransportError> {
+        tokio::select! {
+            biased;
+            _ = self.is_established.wait() => Ok(()),
+            error = self.queue.wait_until_closed() => Err(error),
+        }
+    }
+
+    fn register_call(
+        &self,
+        sender: oneshot::Sender<Result<S::Response, TransportError>>,
+    ) -> CallGuard<'_, S> {
+        let mut calls = self.calls.lock();
+        let id = calls.next_id;
+        calls.next_id += 1;
+        calls.waiting.insert(id, sender);
+        CallGuard { session: self, id }
+    }
+}
+
+/// Frees a call's entry when the call ends, times out or is dropped.
+struct CallGuard<'a, S: Service> {
+    session: &'a Session<S>,
+    id: u64,
+}
+
+impl<S: Service> Drop for CallGuard<'_, S> {
+    fn drop(&mut self) {
+        self.session.calls.lock().waiting.remove(&self.id);
+    }
+}
+
+/// Fails the waiting calls when dropped.
+struct SessionTask<S: Service>(Arc<Session<S>>);
+
+impl<S: Service> Drop for SessionTask<S> {
+    fn drop(&mut self) {
+        // Closing first makes the push of any call that registers after the `clear` fail.
+        self.0.queue.close(TransportError::closed(self.0.queue.peer, "its task was cancelled"));
+        self.0.calls.lock().waiting.clear();
+    }
+}
+
+impl<S: Service> SessionTask<S> {
+    async fn run(self, endpoint: Endpoint) {
+        if self.0.connect_time > Instant::now() {
+            sleep_until(self.0.connect_time).await;
+        }
+        match endpoint.connect(S::ID, self.0.queue.clone()).await {
+            Ok(connection) => {
+                self.0.is_established.set(()).expect("a session connects once");
+                let settings = ConnectionSettings {
+                    max_received_message_bytes: S::MAX_RESPONSE_BYTES,
+                    ping_interval: S::PING_INTERVAL,
+                    ping_timeout: S::PING_TIMEOUT,
+                };
+                connection.run(self, settings).await;
+            }
+            Err(error) => self.0.queue.close(error),
+        }
+    }
+
+    fn decode_outcome(&self, frame: &Frame) -> Result<Result<S::Response, TransportError>, String> {
+        let describe = |error: DecodeError| error.to_string();
+        Ok(match frame.kind {
+            FrameKind::Response => Ok(decode(frame.payload).map_err(describe)?),
+            FrameKind::ResponseDiscarded => {
+                Err(TransportError::Overloaded { node: self.0.queue.peer })
+            }
+            FrameKind::ResponseTooLarge => Err(TransportError::TooLarge {
+                size_bytes: decode(frame.payload).map_err(describe)?,
+                limit_bytes: S::MAX_RESPONSE_BYTES,
+            }),
+            kind => return Err(format!("its kind is {kind:?}, expected a response")),
+        })
+    }
+}
+
+impl<S: Service> FrameHandler for SessionTask<S> {
+    fn poll_frame(&mut self, _: &mut Context, frame: &Frame) -> Poll<Result<(), String>> {
+        let outcome = self.decode_outcome(frame)?;
+        let caller = self.0.calls.lock().waiting.remove(&frame.call_id);
+        if let Some(caller) = caller {
+            // It fails only if the call was dropped.
+            let _ = caller.send(outcome);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn is_monitoring(&self) -> bool {
+        !self.0.calls.lock().waiting.is_empty()
+    }
+}

@@ -1,0 +1,121 @@
+//! The server side of RPC: one task a request, under a memory budget for each peer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use buttonwood_protocol::{NodeRecord, decode};
+use buttonwood_runtime::BoxFuture;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio_util::sync::PollSemaphore;
+
+use crate::connection::{ConnectionSettings, FrameHandler, compute_message_cost};
+use crate::frame::{Frame, FrameKind, encode_control_frame, encode_frame};
+use crate::send_queue::SendQueue;
+use crate::{Endpoint, Service, TransportError};
+
+/// A closure `|peer, request| async move { response }`.
+pub trait RpcHandler<S: Service>:
+    Fn(Arc<NodeRecord>, S::Request) -> <Self as RpcHandler<S>>::Future + Send + Sync + 'static
+{
+    type Future: Future<Output = S::Response> + Send + 'static;
+}
+
+impl<S: Service, H, F> RpcHandler<S> for H
+where
+    H: Fn(Arc<NodeRecord>, S::Request) -> F + Send + Sync + 'static,
+    F: Future<Output = S::Response> + Send + 'static,
+{
+    type Future = F;
+}
+
+/// Registers `S` at once, and returns a future that serves it until it is dropped.
+///
+/// `handler` is called in the order in which a connection's requests arrive. Its future runs to
+/// completion even if the caller has gone, so it need not be cancellation safe, but it must end.
+pub fn serve_rpc<S: Service>(
+    endpoint: &Endpoint,
+    handler: impl RpcHandler<S>,
+) -> BoxFuture<'static, ()> {
+    let mut connections = endpoint.register_service::<S>(S::MAX_IN_FLIGHT_BYTES);
+    let handler = Arc::new(handler);
+    Box::pin(async move {
+        // Requests outlive their connection, so a peer must not get a new budget by reconnecting.
+        let mut budgets = BTreeMap::new();
+        let mut tasks = JoinSet::new();
+        while let Some(connection) = connections.recv().await {
+            while tasks.try_join_next().is_some() {}
+            let budget = budgets
+                .entry(connection.peer.node)
+                .or_insert_with(|| Arc::new(Semaphore::new(S::MAX_IN_FLIGHT_BYTES)));
+            let dispatcher = Dispatcher::<S, _> {
+                handler: handler.clone(),
+                peer: Arc::new(connection.peer.clone()),
+                queue: connection.queue.clone(),
+                budget: PollSemaphore::new(budget.clone()),
+                service: std::marker::PhantomData,
+            };
+            let settings = ConnectionSettings {
+                max_received_message_bytes: S::MAX_REQUEST_BYTES,
+                ping_interval: S::PING_INTERVAL,
+                ping_timeout: S::PING_TIMEOUT,
+            };
+            tasks.spawn(connection.run(dispatcher, settings));
+        }
+        std::future::pending().await
+    })
+}
+
+struct Dispatcher<S, H> {
+    handler: Arc<H>,
+    peer: Arc<NodeRecord>,
+    queue: Arc<SendQueue>,
+    budget: PollSemaphore,
+    service: std::marker::PhantomData<fn() -> S>,
+}
+
+impl<S: Service, H: RpcHandler<S>> FrameHandler for Dispatcher<S, H> {
+    fn poll_frame(&mut self, context: &mut Context, frame: &Frame) -> Poll<Result<(), String>> {
+        if frame.kind != FrameKind::Request {
+            return Poll::Ready(Err(format!("its kind is {:?}, expected Request", frame.kind)));
+        }
+        if self.queue.is_full() {
+            // A waiting acquisition holds permits that the peer's other connections may need.
+            self.budget = self.budget.clone();
+            return Poll::Pending;
+        }
+        let cost = compute_message_cost(frame, S::MAX_IN_FLIGHT_BYTES);
+        let permit = ready!(self.budget.poll_acquire_many(context, cost));
+        let request = decode(frame.payload).map_err(|error| error.to_string())?;
+        let response = (self.handler)(self.peer.clone(), request);
+        let (queue, call_id) = (self.queue.clone(), frame.call_id);
+        tokio::spawn(async move {
+            send_response::<S>(&queue, call_id, &response.await);
+            drop(permit);
+        });
+        Poll::Ready(Ok(()))
+    }
+
+    fn is_monitoring(&self) -> bool {
+        false
+    }
+}
+
+/// Never waits, so that responses cannot accumulate behind a slow reader. Control frames are
+/// bounded by the running requests, because none is started while the queue is full.
+fn send_response<S: Service>(queue: &SendQueue, call_id: u64, response: &S::Response) {
+    let result = encode_frame(FrameKind::Response, call_id, response, S::MAX_RESPONSE_BYTES)
+        .and_then(|mut frame| queue.try_push(&mut frame));
+    let replacement = match result {
+        Err(TransportError::QueueFull { .. }) => {
+            encode_control_frame(FrameKind::ResponseDiscarded, call_id, &())
+        }
+        Err(TransportError::TooLarge { size_bytes, .. }) => {
+            tracing::warn!(service = S::NAME, size_bytes, "a response exceeds the size limit");
+            encode_control_frame(FrameKind::ResponseTooLarge, call_id, &size_bytes)
+        }
+        _ => return,
+    };
+    queue.push_control_frame(replacement);
+}

@@ -1,0 +1,50 @@
+//! The declaration of a service: its messages, its callers and its limits.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::NodeId;
+
+pub trait Message: BorshSerialize + BorshDeserialize + Send + Sync + 'static {}
+impl<T: BorshSerialize + BorshDeserialize + Send + Sync + 'static> Message for T {}
+
+pub trait Service: 'static {
+    /// Unique in the network. 1 to 15 belong to replication.
+    const ID: u8;
+    const NAME: &str;
+    type Request: Message;
+    type Response: Message;
+    const MAX_REQUEST_BYTES: usize;
+    const MAX_RESPONSE_BYTES: usize;
+
+    /// Inbound connections from one peer. One more closes the oldest, which may be half open.
+    const MAX_CONNECTIONS_PER_PEER: usize = 16;
+    /// A channel or an RPC client queues a message while fewer bytes than this are unsent.
+    const SEND_QUEUE_BYTES: usize = 4 << 20;
+    /// Bounds both an RPC server's running requests from one peer, each counted as its size plus
+    /// 512 bytes, and its unsent responses on one connection.
+    const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
+
+    /// An RPC client pings after this much silence while a call is outstanding.
+    const PING_INTERVAL: Duration = Duration::from_millis(300);
+    /// A channel's client pings after this much silence. Without it, a channel does not detect a
+    /// paused or partitioned peer.
+    const KEEPALIVE_INTERVAL: Option<Duration> = None;
+    /// A connection is closed after this much further silence following a ping. It must exceed
+    /// 500 ms, because a peer that applies backpressure reports only every 250 ms.
+    const PING_TIMEOUT: Duration = Duration::from_secs(1);
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool;
+}
+
+/// A replica's answer that it does not lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Redirect {
+    /// The index of the replica that it believes to lead.
+    pub leader: Option<u8>,
+}
+
+/// A service that only the leader of a Raft group answers.
+pub trait LeaderService: Service {
+    fn get_redirect(response: &Self::Response) -> Option<Redirect>;
+}
