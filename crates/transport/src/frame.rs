@@ -118,3 +118,57 @@ impl FrameBuffer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frame_encoding_is_frozen() {
+        let bytes = encode_frame(FrameKind::Request, 0x0102, &0xaabb_u16, 2).unwrap();
+        assert_eq!(bytes, [2, 0, 0, 0, 4, 2, 1, 0, 0, 0, 0, 0, 0, 0xbb, 0xaa]);
+    }
+
+    #[test]
+    fn frames_are_reassembled_at_any_chunk_size() {
+        let payloads = [vec![], vec![1; 300], vec![2]];
+        let encode = |payload| encode_frame(FrameKind::Message, 0, payload, 1000).unwrap();
+        let stream: Vec<u8> = payloads.iter().flat_map(encode).collect();
+        for chunk_bytes in 1..=stream.len() {
+            let mut buffer = FrameBuffer::new(1000);
+            let mut received = Vec::<Vec<u8>>::new();
+            for chunk in stream.chunks(chunk_bytes) {
+                buffer.append_bytes(chunk);
+                while let Some(frame) = buffer.peek_frame().unwrap() {
+                    received.push(decode(frame.payload).unwrap());
+                    buffer.consume_frame(frame.payload.len());
+                }
+            }
+            assert_eq!(received, payloads);
+        }
+    }
+
+    #[test]
+    fn memory_follows_the_received_bytes_and_is_released() {
+        let bytes = encode_frame(FrameKind::Message, 0, &vec![0_u8; 1 << 20], 2 << 20).unwrap();
+        let mut buffer = FrameBuffer::new(2 << 20);
+        buffer.append_bytes(&bytes[..HEADER_BYTES]);
+        assert!(buffer.peek_frame().unwrap().is_none());
+        assert!(buffer.bytes.capacity() <= MAX_IDLE_BUFFER_BYTES);
+        buffer.append_bytes(&bytes[HEADER_BYTES..]);
+        buffer.consume_frame(bytes.len() - HEADER_BYTES);
+        buffer.release_memory();
+        assert_eq!(buffer.bytes.capacity(), 0);
+    }
+
+    #[test]
+    fn invalid_header_is_refused_before_its_payload_arrives() {
+        for (offset, value) in [(3, 1), (4, 0xff)] {
+            let mut header = [0; HEADER_BYTES];
+            header[offset] = value;
+            let mut buffer = FrameBuffer::new(1000);
+            buffer.append_bytes(&header);
+            assert!(buffer.peek_frame().is_err());
+        }
+    }
+}

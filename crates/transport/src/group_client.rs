@@ -95,23 +95,19 @@ impl<S: LeaderService> GroupClient<S> {
         last_redirect: &mut Option<S::Response>,
     ) -> Result<S::Response, TransportError> {
         loop {
-            let (index, probe_guard) = self.choose_replica().await;
+            let (index, mut probe_guard) = self.choose_replica().await;
+            let is_probe = probe_guard.is_some();
             let replica = &self.0.replicas[usize::from(index)];
             let mut call = pin!(replica.call_without_timeout(request));
-            let probe_result = match probe_guard {
-                Some(_) => timeout(PROBE_WAIT, &mut call).await.ok(),
-                None => None,
-            };
-            let is_probe_answered = probe_result.is_some();
-            let (result, _probe_guard) = match probe_result {
-                Some(result) => (result, probe_guard),
-                None => {
-                    if probe_guard.is_some() {
-                        self.record_leader(index);
-                    }
-                    drop(probe_guard);
-                    (call.await, None)
-                }
+            // A probe that is answered in time keeps the lock until its outcome is recorded.
+            let result = if !is_probe {
+                call.await
+            } else if let Ok(result) = timeout(PROBE_WAIT, &mut call).await {
+                result
+            } else {
+                self.0.leader.send_replace(Some(index));
+                probe_guard = None;
+                call.await
             };
             match result {
                 Ok(response) => match S::get_redirect(&response) {
@@ -121,7 +117,9 @@ impl<S: LeaderService> GroupClient<S> {
                         *last_redirect = Some(response);
                     }
                     None => {
-                        if is_probe_answered {
+                        if probe_guard.is_some()
+                            || is_probe && self.find_leader_hint() == Some(index)
+                        {
                             self.record_leader(index);
                         }
                         return Ok(response);
@@ -174,7 +172,7 @@ impl<S: LeaderService> GroupClient<S> {
     fn record_leader(&self, index: u8) {
         self.0.search.lock().record_success();
         *self.0.failures.lock() = Default::default();
-        self.0.leader.send_replace(Some(index));
+        self.0.leader.send_if_modified(|hint| hint.replace(index) != Some(index));
     }
 
     fn record_failure(&self, index: u8, leader: Option<u8>, cause: String) {

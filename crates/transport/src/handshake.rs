@@ -80,3 +80,21 @@ fn decode_hello<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Refusal> {
         actual => Err(Refusal::WrongVersion { expected: FORMAT_VERSION, actual }),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_version_is_refused_whatever_its_body() {
+        let expected = Refusal::WrongVersion { expected: FORMAT_VERSION, actual: 2 };
+        assert_eq!(decode_hello::<ClientHello>(&[2, 0, 0xff]).err(), Some(expected));
+    }
+
+    #[test]
+    fn truncated_hello_is_refused() {
+        for bytes in [&[][..], &[1], &[1, 0, 5]] {
+            assert_eq!(decode_hello::<ClientHello>(bytes).err(), Some(Refusal::MalformedHandshake));
+        }
+    }
+}

@@ -60,3 +60,21 @@ impl LeaderSearch {
         self.failed_round_count = 0;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_follows_redirects_tries_each_replica_once_and_is_paced() {
+        let now = Instant::now();
+        let mut search = LeaderSearch::new(now);
+        for (expected_index, redirect) in [(0, 2), (2, 0), (1, 200)] {
+            assert_eq!(search.choose_replica(now, 0), Ok(expected_index));
+            search.record_failure(expected_index, Some(redirect));
+        }
+        let next_round_time = search.choose_replica(now, 0).unwrap_err();
+        assert!(next_round_time > now + ROUND_INTERVAL / 2);
+        assert_eq!(search.choose_replica(next_round_time, 0), Ok(2));
+    }
+}

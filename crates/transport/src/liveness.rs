@@ -105,3 +105,77 @@ impl Liveness {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const IDLE: Observation = Observation {
+        has_received_bytes: false,
+        has_partial_frame: false,
+        is_backpressured: false,
+        is_monitoring: false,
+    };
+    const WAITING: Observation = Observation { is_monitoring: true, ..IDLE };
+
+    fn start_liveness(observation: Observation) -> (Liveness, Instant) {
+        let start = Instant::now();
+        let mut liveness = Liveness::new(Duration::from_millis(300), Duration::from_secs(1), start);
+        assert_eq!(liveness.update(observation, start), None);
+        (liveness, start)
+    }
+
+    /// Fires `timer_count` timers on time, and returns each action with its time in milliseconds.
+    fn fire_timers(
+        (liveness, start): &mut (Liveness, Instant),
+        observation: Observation,
+        timer_count: usize,
+    ) -> Vec<(u128, Action)> {
+        let actions = (0..timer_count).filter_map(|_| {
+            let now = liveness.get_deadline().unwrap();
+            Some(((now - *start).as_millis(), liveness.update(observation, now)?))
+        });
+        actions.collect()
+    }
+
+    #[test]
+    fn answered_call_leaves_no_timer() {
+        let (mut liveness, start) = start_liveness(WAITING);
+        liveness.update(Observation { has_received_bytes: true, ..IDLE }, start);
+        assert_eq!(liveness.get_deadline(), None);
+    }
+
+    #[test]
+    fn silent_peer_is_pinged_then_closed_even_if_the_call_was_dropped() {
+        for observation in [WAITING, IDLE] {
+            let actions = fire_timers(&mut start_liveness(WAITING), observation, 5);
+            assert_eq!(actions, [(300, Action::Ping), (1300, Action::Close)]);
+        }
+    }
+
+    #[test]
+    fn own_pause_at_any_tick_does_not_close_the_connection() {
+        for timer_count in 0..5 {
+            let mut state = start_liveness(WAITING);
+            fire_timers(&mut state, WAITING, timer_count);
+            let resume_time = state.1 + Duration::from_secs(60);
+            assert_ne!(state.0.update(WAITING, resume_time), Some(Action::Close));
+        }
+    }
+
+    #[test]
+    fn backpressured_side_reports_and_never_closes() {
+        let observation = Observation { is_backpressured: true, ..WAITING };
+        let actions = fire_timers(&mut start_liveness(observation), observation, 20);
+        let expected: Vec<_> = (1..=20).map(|index| (250 * index, Action::Pong)).collect();
+        assert_eq!(actions, expected);
+    }
+
+    #[test]
+    fn receiver_of_a_long_transfer_reports_progress() {
+        let (mut liveness, start) = start_liveness(IDLE);
+        let partial = Observation { has_received_bytes: true, has_partial_frame: true, ..IDLE };
+        assert_eq!(liveness.update(partial, start + UNSOLICITED_PONG_INTERVAL / 2), None);
+        assert_eq!(liveness.update(partial, start + UNSOLICITED_PONG_INTERVAL), Some(Action::Pong));
+    }
+}

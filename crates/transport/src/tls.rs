@@ -37,17 +37,17 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub fn new(credential: &SecretKey) -> Self {
+        Self::from_key(build_key(credential, credential.get_public_key()))
+    }
+
+    fn from_key(key: Arc<CertifiedKey>) -> Self {
+        #[expect(deprecated, reason = "ring has no post-quantum key exchange; none is required")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
         let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
-        let secret_key = [SECRET_KEY_PREFIX, &credential.get_seed()].concat();
-        let public_key = [PUBLIC_KEY_PREFIX, &credential.get_public_key().0].concat();
-        let signing_key = ring::sign::any_eddsa_type(&secret_key.into())
-            .expect("every seed is a valid Ed25519 key");
-        let key = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -81,6 +81,14 @@ impl Tls {
     pub async fn accept(&self, socket: Socket) -> io::Result<(TlsStream, PublicKey)> {
         attach_peer_key(self.acceptor.accept(ReadAheadSocket::new(socket)).await?.into())
     }
+}
+
+fn build_key(secret_key: &SecretKey, public_key: PublicKey) -> Arc<CertifiedKey> {
+    let secret_key = [SECRET_KEY_PREFIX, &secret_key.get_seed()].concat();
+    let public_key = [PUBLIC_KEY_PREFIX, &public_key.0].concat();
+    let signing_key =
+        ring::sign::any_eddsa_type(&secret_key.into()).expect("every seed is a valid Ed25519 key");
+    Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key))
 }
 
 fn attach_peer_key(stream: TlsStream) -> io::Result<(TlsStream, PublicKey)> {
@@ -161,5 +169,70 @@ impl ClientCertVerifier for RawKeyVerifier {
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         Ok(ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::client::ResolvesClientCert;
+
+    use super::*;
+
+    #[derive(Debug)]
+    struct NoCredential;
+
+    impl ResolvesClientCert for NoCredential {
+        fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+            None
+        }
+
+        fn only_raw_public_keys(&self) -> bool {
+            true
+        }
+
+        fn has_certs(&self) -> bool {
+            false
+        }
+    }
+
+    fn create_key(seed: u8) -> SecretKey {
+        SecretKey::from_seed([seed; 32])
+    }
+
+    /// Returns the peer's key as the client and as the server see it.
+    async fn run_handshake(client: Tls, server: Tls) -> [Result<PublicKey, String>; 2] {
+        let (client_socket, server_socket) = tokio::io::duplex(1 << 16);
+        let (connected, accepted) = tokio::join!(
+            client.connect(Box::new(client_socket)),
+            server.accept(Box::new(server_socket))
+        );
+        [connected, accepted].map(|end| end.map(|(_, key)| key).map_err(|error| error.to_string()))
+    }
+
+    #[tokio::test]
+    async fn each_side_learns_the_key_of_the_other() {
+        let keys = run_handshake(Tls::new(&create_key(1)), Tls::new(&create_key(2))).await;
+        assert_eq!(keys, [2, 1].map(|seed| Ok(create_key(seed).get_public_key())));
+    }
+
+    #[tokio::test]
+    async fn client_without_credential_is_refused() {
+        let mut client = Tls::new(&create_key(1));
+        let mut config = ClientConfig::clone(client.connector.config());
+        config.client_auth_cert_resolver = Arc::new(NoCredential);
+        client.connector = Arc::new(config).into();
+        let [_, accepted] = run_handshake(client, Tls::new(&create_key(2))).await;
+        assert_eq!(accepted, Err(Error::NoCertificatesPresented.to_string()));
+    }
+
+    #[tokio::test]
+    async fn public_key_without_its_secret_key_is_refused_by_either_side() {
+        let mismatched =
+            || Tls::from_key(build_key(&create_key(1), create_key(3).get_public_key()));
+        let expected = Err(Error::from(CertificateError::BadSignature).to_string());
+        let [_, accepted] = run_handshake(mismatched(), Tls::new(&create_key(2))).await;
+        assert_eq!(accepted, expected);
+        let [connected, _] = run_handshake(Tls::new(&create_key(2)), mismatched()).await;
+        assert_eq!(connected, expected);
     }
 }
