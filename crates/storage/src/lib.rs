@@ -1,1 +1,36 @@
+//! A replica's data directory and its derived state.
+//!
+//! The Raft log is the only write-ahead log. A [`Store`] keeps its writes in memory, and a
+//! [`FlushJob`] makes them durable atomically, together with the length of the append-only
+//! archive. After a crash the store reopens at its last flush, and the log is replayed from there.
+//!
+//! ```text
+//! identity                      format version, network and node
+//! state/current                 the number of the current generation; absent means 0
+//! state/generation-N/tables/    keys and values
+//! state/generation-N/archive-M  segment M of the archive
+//! ```
 
+mod archive;
+mod data_directory;
+mod error;
+mod generation;
+mod record;
+mod snapshot;
+mod store;
+mod tables;
+
+pub use data_directory::{DataDirectory, DirectoryIdentity, FORMAT_VERSION};
+pub use error::StorageError;
+pub use record::{MAX_RECORD_BYTES, RecordLocation};
+pub use snapshot::{ImportedSnapshot, SnapshotExporter, SnapshotImporter, StoreSnapshot};
+pub use store::{ArchiveReader, FlushJob, Store, StoreSettings};
+
+/// A key. Up to 64 bytes are stored inline.
+pub type Key = smallvec::SmallVec<[u8; 64]>;
+/// An immutable value. Up to 20 bytes are stored inline; a longer one is reference-counted.
+pub type Value = lsm_tree::Slice;
+
+pub const MAX_KEY_BYTES: usize = 1024;
+/// Larger data belongs in the archive.
+pub const MAX_VALUE_BYTES: usize = 16 << 20;

@@ -1,0 +1,226 @@
+//! The append-only archive: one byte sequence, split into segment files of a fixed size.
+//!
+//! A record may span segments. The archive does not record its own durable length; the tables do.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use buttonwood_runtime::{File, FileSystem};
+
+use crate::error::{IoContext, Result, StorageError};
+use crate::record::{HEADER_BYTES, MAX_RECORD_BYTES, RecordLocation};
+
+const SEGMENT_PREFIX: &str = "archive-";
+const SEGMENT_BYTES: u64 = 256 << 20;
+/// Appends are collected up to this size before they are written to the page cache.
+const WRITE_BUFFER_BYTES: usize = 128 << 10;
+
+pub(crate) struct Archive {
+    file_system: Arc<dyn FileSystem>,
+    directory: PathBuf,
+    segment_bytes: u64,
+    tail: Mutex<Tail>,
+}
+
+#[derive(Default)]
+struct Tail {
+    synced_length: u64,
+    /// The bytes below this offset are in files, and `buffer` holds the rest.
+    written_length: u64,
+    buffer: Vec<u8>,
+    /// The index and file of the segment that was written last. No other segment stays open.
+    segment: Option<(u64, Arc<dyn File>)>,
+}
+
+/// The part of a byte range that lies in one segment.
+struct Extent {
+    segment_index: u64,
+    segment_offset: u64,
+    /// Relative to the start of the byte range.
+    range: Range<usize>,
+}
+
+impl Archive {
+    /// Returns an empty archive. `directory` must exist before the first append.
+    pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path) -> Self {
+        let directory = directory.to_owned();
+        Self { file_system, directory, segment_bytes: SEGMENT_BYTES, tail: Mutex::default() }
+    }
+
+    /// Adopts the first `length` bytes of the files on disk, and removes everything after them.
+    pub fn recover(&self, length: u64) -> Result<()> {
+        let segment_count = length.div_ceil(self.segment_bytes);
+        let mut retained_count = 0;
+        for name in self.file_system.list(&self.directory).with_path("list", &self.directory)? {
+            let path = self.directory.join(&name);
+            match name.strip_prefix(SEGMENT_PREFIX).and_then(|index| index.parse::<u64>().ok()) {
+                Some(index) if index < segment_count => retained_count += 1,
+                Some(_) => self.file_system.remove(&path).with_path("remove", &path)?,
+                None => {}
+            }
+        }
+        if retained_count != segment_count {
+            let cause =
+                format!("found {retained_count} archive segments, expected {segment_count}");
+            return Err(StorageError::corrupt(&self.directory, cause));
+        }
+        let mut tail = Tail { synced_length: length, written_length: length, ..Tail::default() };
+        if let Some(index) = segment_count.checked_sub(1) {
+            let path = self.get_segment_path(index);
+            let file = self.file_system.open(&path).with_path("open", &path)?;
+            let expected = length - index * self.segment_bytes;
+            let found = file.get_length().with_path("read the length of", &path)?;
+            if found < expected {
+                let cause = format!("the length is {found} bytes, expected at least {expected}");
+                return Err(StorageError::corrupt(&path, cause));
+            }
+            file.set_length(expected).with_path("truncate", &path)?;
+            tail.segment = Some((index, file));
+        }
+        *self.lock_tail() = tail;
+        Ok(())
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.lock_tail().get_length()
+    }
+
+    pub fn append_record(&self, payload: &[u8]) -> Result<RecordLocation> {
+        let length = payload.len();
+        assert!(length <= MAX_RECORD_BYTES, "record length {length} exceeds {MAX_RECORD_BYTES}");
+        let mut tail = self.lock_tail();
+        let location = RecordLocation { offset: tail.get_length(), length: length as u32 };
+        tail.buffer.extend_from_slice(&location.build_header(payload));
+        self.append_to_tail(&mut tail, payload)?;
+        Ok(location)
+    }
+
+    /// Appends a piece of another archive's byte sequence.
+    pub fn append_bytes(&self, bytes: &[u8]) -> Result<()> {
+        self.append_to_tail(&mut self.lock_tail(), bytes)
+    }
+
+    pub fn read_record(&self, location: RecordLocation) -> Result<Vec<u8>> {
+        let mut record = self.read_bytes(location.offset, HEADER_BYTES + location.get_length())?;
+        let (header, payload) = record.split_at(HEADER_BYTES);
+        if header != location.build_header(payload) {
+            let path = self.get_segment_path(location.offset / self.segment_bytes);
+            return Err(StorageError::corrupt(&path, format!("checksum mismatch at {location:?}")));
+        }
+        record.drain(..HEADER_BYTES);
+        Ok(record)
+    }
+
+    pub fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let tail = self.lock_tail();
+        let (end, archive_length) = (offset.saturating_add(length as u64), tail.get_length());
+        if end > archive_length {
+            let cause = format!("range {offset}..{end} exceeds archive length {archive_length}");
+            return Err(StorageError::corrupt(&self.directory, cause));
+        }
+        let mut bytes = vec![0; length];
+        let file_bytes = (tail.written_length.clamp(offset, end) - offset) as usize;
+        let buffer_start = offset.saturating_sub(tail.written_length) as usize;
+        bytes[file_bytes..].copy_from_slice(&tail.buffer[buffer_start..][..length - file_bytes]);
+        let open_segment = tail.segment.clone();
+        drop(tail);
+        for extent in self.split_into_extents(offset, file_bytes) {
+            self.use_segment(&open_segment, extent.segment_index, "read", |file| {
+                file.read_at(extent.segment_offset, &mut bytes[extent.range])
+            })?;
+        }
+        Ok(bytes)
+    }
+
+    /// Makes everything that was appended before the call durable. Calls must not overlap.
+    pub fn sync(&self) -> Result<()> {
+        let mut tail = self.lock_tail();
+        self.write_buffer(&mut tail)?;
+        let (start, end) = (tail.synced_length, tail.written_length);
+        let open_segment = tail.segment.clone();
+        drop(tail);
+        for extent in self.split_into_extents(start, (end - start) as usize) {
+            self.use_segment(&open_segment, extent.segment_index, "sync", |file| file.sync())?;
+        }
+        if end.div_ceil(self.segment_bytes) > start.div_ceil(self.segment_bytes) {
+            self.file_system.sync_directory(&self.directory).with_path("sync", &self.directory)?;
+        }
+        self.lock_tail().synced_length = end;
+        Ok(())
+    }
+
+    fn append_to_tail(&self, tail: &mut Tail, bytes: &[u8]) -> Result<()> {
+        if tail.buffer.len() + bytes.len() > WRITE_BUFFER_BYTES {
+            self.write_buffer(tail)?;
+        }
+        if bytes.len() > WRITE_BUFFER_BYTES {
+            return self.write_to_segments(tail, bytes);
+        }
+        tail.buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn write_buffer(&self, tail: &mut Tail) -> Result<()> {
+        let buffer = std::mem::take(&mut tail.buffer);
+        self.write_to_segments(tail, &buffer)
+    }
+
+    fn write_to_segments(&self, tail: &mut Tail, bytes: &[u8]) -> Result<()> {
+        for extent in self.split_into_extents(tail.written_length, bytes.len()) {
+            if extent.segment_offset == 0 {
+                let path = self.get_segment_path(extent.segment_index);
+                let file = self.file_system.create(&path).with_path("create", &path)?;
+                tail.segment = Some((extent.segment_index, file));
+            }
+            self.use_segment(&tail.segment, extent.segment_index, "write", |file| {
+                file.write_at(extent.segment_offset, &bytes[extent.range])
+            })?;
+        }
+        tail.written_length += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// Calls `action` on segment `index`, which is opened unless it is `open_segment`.
+    fn use_segment(
+        &self,
+        open_segment: &Option<(u64, Arc<dyn File>)>,
+        index: u64,
+        operation: &'static str,
+        action: impl FnOnce(&dyn File) -> std::io::Result<()>,
+    ) -> Result<()> {
+        let result = match open_segment {
+            Some((open_index, file)) if *open_index == index => action(&**file),
+            _ => {
+                self.file_system.open(&self.get_segment_path(index)).and_then(|file| action(&*file))
+            }
+        };
+        result.or_else(|error| Err(error).with_path(operation, &self.get_segment_path(index)))
+    }
+
+    fn split_into_extents(&self, offset: u64, length: usize) -> impl Iterator<Item = Extent> {
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            let position = offset + start as u64;
+            let segment_offset = position % self.segment_bytes;
+            let range = start..length.min(start + (self.segment_bytes - segment_offset) as usize);
+            start = range.end;
+            let segment_index = position / self.segment_bytes;
+            (!range.is_empty()).then_some(Extent { segment_index, segment_offset, range })
+        })
+    }
+
+    fn get_segment_path(&self, index: u64) -> PathBuf {
+        self.directory.join(format!("{SEGMENT_PREFIX}{index:08}"))
+    }
+
+    fn lock_tail(&self) -> MutexGuard<'_, Tail> {
+        self.tail.lock().expect("no archive operation panicked")
+    }
+}
+
+impl Tail {
+    fn get_length(&self) -> u64 {
+        self.written_length + self.buffer.len() as u64
+    }
+}

@@ -1,0 +1,188 @@
+//! Generations: each is a directory with one set of tables and one archive.
+//!
+//! An import builds a new generation beside the current one, and replacing the file `current`
+//! switches to it. Any other generation is removed once nothing reads it, or at the next start.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+
+use buttonwood_runtime::FileSystem;
+
+use crate::archive::Archive;
+use crate::data_directory::create_directory_durably;
+use crate::error::{IoContext, Result, StorageError};
+use crate::tables::{Batch, TableView, Tables, build_empty_view, open_tables};
+use crate::{DataDirectory, StoreSettings};
+
+const STATE_DIRECTORY: &str = "state";
+const CURRENT_FILE: &str = "current";
+const GENERATION_PREFIX: &str = "generation-";
+const TABLES_NAME: &str = "tables";
+
+/// Every flush records the archive's length under this key, as a little-endian `u64`.
+pub(crate) const ARCHIVE_LENGTH_KEY: &[u8] = b"\0storage/archive_length";
+
+/// The directory that holds all generations of one store.
+pub(crate) struct StateDirectory {
+    data_directory: DataDirectory,
+    path: PathBuf,
+    settings: StoreSettings,
+    catalog: Mutex<Catalog>,
+}
+
+struct Catalog {
+    current_number: u64,
+    next_number: u64,
+    generations: BTreeMap<u64, Weak<Generation>>,
+}
+
+pub(crate) struct Generation {
+    pub archive: Archive,
+    /// `None` until the first batch, because creating the tables costs seven fsyncs.
+    tables: Mutex<Option<Box<dyn Tables>>>,
+    number: u64,
+    path: PathBuf,
+    pub parent: Arc<StateDirectory>,
+}
+
+impl StateDirectory {
+    /// Opens the current generation at its last flush, and removes all others.
+    pub fn open_current_generation(
+        data_directory: &DataDirectory,
+        settings: StoreSettings,
+    ) -> Result<Arc<Generation>> {
+        let file_system = data_directory.get_host().get_file_system();
+        let path = data_directory.create_subdirectory(STATE_DIRECTORY)?;
+        let current_path = path.join(CURRENT_FILE);
+        let current = file_system.read_file(&current_path).with_path("read", &current_path)?;
+        let names = file_system.list(&path).with_path("list", &path)?;
+        let current_number = match &current {
+            None => 0,
+            Some(contents) => {
+                let name = String::from_utf8_lossy(contents);
+                let is_present = names.iter().any(|present| *present == name);
+                parse_generation_name(&name).filter(|_| is_present).ok_or_else(|| {
+                    StorageError::corrupt(&current_path, format!("{name:?} is not a generation"))
+                })?
+            }
+        };
+        let numbers = names.iter().filter_map(|name| parse_generation_name(name));
+        let generations: BTreeMap<_, _> = numbers.map(|number| (number, Weak::new())).collect();
+        let next_number = generations.keys().max().map_or(1, |highest| highest + 1);
+        let catalog = Mutex::new(Catalog { current_number, next_number, generations });
+        let data_directory = data_directory.clone();
+        let directory = Arc::new(Self { data_directory, path, settings, catalog });
+        // This syncs the state directory, so `current` is durable before any generation is removed.
+        let generation = directory.open_generation(current_number)?;
+        directory.remove_unused_generations()?;
+        Ok(generation)
+    }
+
+    pub fn create_generation(self: &Arc<Self>) -> Result<Arc<Generation>> {
+        self.remove_unused_generations()?;
+        let mut catalog = self.lock_catalog();
+        let number = catalog.next_number;
+        catalog.next_number += 1;
+        drop(catalog);
+        self.open_generation(number)
+    }
+
+    /// Removes the generations that are neither current nor in use.
+    pub fn remove_unused_generations(&self) -> Result<()> {
+        let mut catalog = self.lock_catalog();
+        let current_number = catalog.current_number;
+        let mut unused_numbers = Vec::new();
+        catalog.generations.retain(|number, generation| {
+            let is_used = *number == current_number || generation.strong_count() > 0;
+            if !is_used {
+                unused_numbers.push(*number);
+            }
+            is_used
+        });
+        drop(catalog);
+        unused_numbers.into_iter().try_for_each(|number| {
+            let path = self.path.join(format_generation_name(number));
+            self.get_file_system().remove(&path).with_path("remove", &path)
+        })
+    }
+
+    fn open_generation(self: &Arc<Self>, number: u64) -> Result<Arc<Generation>> {
+        let file_system = self.get_file_system();
+        let path = self.path.join(format_generation_name(number));
+        create_directory_durably(&**file_system, &path).with_path("create", &path)?;
+        let archive = Archive::new(file_system.clone(), &path);
+        let (tables, parent) = (Mutex::new(None), self.clone());
+        let generation = Arc::new(Generation { archive, tables, number, path, parent });
+        let names = file_system.list(&generation.path).with_path("list", &generation.path)?;
+        if names.iter().any(|name| name == TABLES_NAME) {
+            *generation.lock_tables() = Some(generation.open_tables()?);
+        }
+        generation.archive.recover(generation.read_archive_length(&*generation.get_view())?)?;
+        self.lock_catalog().generations.insert(number, Arc::downgrade(&generation));
+        Ok(generation)
+    }
+
+    fn get_file_system(&self) -> &Arc<dyn FileSystem> {
+        self.data_directory.get_host().get_file_system()
+    }
+
+    fn lock_catalog(&self) -> MutexGuard<'_, Catalog> {
+        self.catalog.lock().expect("no catalog operation panicked")
+    }
+}
+
+fn format_generation_name(number: u64) -> String {
+    format!("{GENERATION_PREFIX}{number}")
+}
+
+fn parse_generation_name(name: &str) -> Option<u64> {
+    name.strip_prefix(GENERATION_PREFIX)?.parse().ok()
+}
+
+impl Generation {
+    /// Durably makes this the generation that the next start opens.
+    pub fn make_current(&self) -> Result<()> {
+        let mut catalog = self.parent.lock_catalog();
+        let (path, name) =
+            (self.parent.path.join(CURRENT_FILE), format_generation_name(self.number));
+        let result = self.parent.get_file_system().write_file_atomically(&path, name.as_bytes());
+        result.with_path("write", &path)?;
+        catalog.current_number = self.number;
+        Ok(())
+    }
+
+    pub fn write_batch(&self, batch: Batch) -> Result<()> {
+        match &mut *self.lock_tables() {
+            Some(tables) => tables.write_batch(batch),
+            absent => absent.insert(self.open_tables()?).write_batch(batch),
+        }
+    }
+
+    pub fn compact(&self) -> Result<()> {
+        self.lock_tables().as_mut().map_or(Ok(()), |tables| tables.compact())
+    }
+
+    /// Returns a view of the last batch. Waits for a running batch or compaction.
+    pub fn get_view(&self) -> Arc<dyn TableView> {
+        self.lock_tables().as_ref().map_or_else(build_empty_view, |tables| tables.get_view())
+    }
+
+    pub fn read_archive_length(&self, view: &dyn TableView) -> Result<u64> {
+        let Some(value) = view.get(ARCHIVE_LENGTH_KEY)? else { return Ok(0) };
+        value[..].try_into().map(u64::from_le_bytes).map_err(|_| {
+            StorageError::corrupt(&self.path, format!("invalid archive length {value:?}"))
+        })
+    }
+
+    fn open_tables(&self) -> Result<Box<dyn Tables>> {
+        let file_system = self.parent.get_file_system();
+        let tables = open_tables(file_system, &self.path.join(TABLES_NAME), self.parent.settings)?;
+        file_system.sync_directory(&self.path).with_path("sync", &self.path)?;
+        Ok(tables)
+    }
+
+    fn lock_tables(&self) -> MutexGuard<'_, Option<Box<dyn Tables>>> {
+        self.tables.lock().expect("no table operation panicked")
+    }
+}

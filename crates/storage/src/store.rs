@@ -1,0 +1,241 @@
+//! `Store`: an in-memory write-back overlay over durable tables, and an append-only archive.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::{Arc, RwLock};
+
+use itertools::{EitherOrBoth, Itertools};
+
+use crate::error::{Result, panic_on_failure};
+use crate::generation::{ARCHIVE_LENGTH_KEY, Generation, StateDirectory};
+use crate::tables::TableView;
+use crate::{
+    DataDirectory, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordLocation, SnapshotImporter,
+    StoreSnapshot, Value,
+};
+
+/// The memory of one overlay entry apart from its value's bytes, in a B-tree that is 2/3 full.
+const OVERLAY_ENTRY_BYTES: usize = size_of::<(Key, Option<Value>)>() * 3 / 2;
+const LOCK_IS_NOT_POISONED: &str = "nothing panics while it holds the lower layers";
+
+/// Unflushed writes. `None` is a deletion.
+type Overlay = BTreeMap<Key, Option<Value>>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct StoreSettings {
+    /// The limit of the cache for table data, filters and indexes. Only reads fill it.
+    pub block_cache_bytes: u64,
+}
+
+impl Default for StoreSettings {
+    fn default() -> Self {
+        Self { block_cache_bytes: 4 << 20 }
+    }
+}
+
+/// What a read consults after the overlay. A flush replaces it from its own thread.
+#[derive(Clone)]
+struct LowerLayers {
+    /// The overlay that is being flushed.
+    frozen: Option<Arc<Overlay>>,
+    tables: Arc<dyn TableView>,
+}
+
+/// Keys that start with byte 0 are reserved for storage and replication. Methods that return no
+/// `Result` panic on a storage failure.
+pub struct Store {
+    overlay: Overlay,
+    unflushed_bytes: usize,
+    lower_layers: Arc<RwLock<LowerLayers>>,
+    /// Each `FlushJob` holds a clone.
+    flush_token: Arc<()>,
+    generation: Arc<Generation>,
+}
+
+impl Store {
+    /// Opens the store at its last flush, which is durable when this returns. It may be empty.
+    pub fn open(directory: &DataDirectory) -> Result<Self> {
+        Self::open_with_settings(directory, StoreSettings::default())
+    }
+
+    pub fn open_with_settings(directory: &DataDirectory, settings: StoreSettings) -> Result<Self> {
+        StateDirectory::open_current_generation(directory, settings).map(Self::from_generation)
+    }
+
+    pub(crate) fn from_generation(generation: Arc<Generation>) -> Self {
+        let layers = LowerLayers { frozen: None, tables: generation.get_view() };
+        let (lower_layers, flush_token) = (Arc::new(RwLock::new(layers)), Arc::new(()));
+        Self { overlay: Overlay::new(), unflushed_bytes: 0, lower_layers, flush_token, generation }
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Value> {
+        if let Some(value) = self.overlay.get(key) {
+            return value.clone();
+        }
+        let layers = self.lower_layers.read().expect(LOCK_IS_NOT_POISONED);
+        match layers.frozen.as_ref().and_then(|frozen| frozen.get(key)) {
+            Some(value) => value.clone(),
+            None => panic_on_failure(layers.tables.get(key)),
+        }
+    }
+
+    /// `key` has 1 to `MAX_KEY_BYTES` bytes, and `value` at most `MAX_VALUE_BYTES`.
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        let length = value.len();
+        assert!(length <= MAX_VALUE_BYTES, "value length {length} exceeds {MAX_VALUE_BYTES}");
+        self.write_entry(key, Some(Value::new(value)));
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.write_entry(key, None);
+    }
+
+    /// Returns the first `limit` entries of the range in ascending key order.
+    pub fn scan(&self, start: &[u8], end_exclusive: &[u8], limit: usize) -> Vec<(Key, Value)> {
+        if start >= end_exclusive {
+            return Vec::new();
+        }
+        let range = (Bound::Included(start), Bound::Excluded(end_exclusive));
+        let layers = self.lower_layers.read().expect(LOCK_IS_NOT_POISONED);
+        let clone_entry = |(key, value): (&Key, &Option<Value>)| (key.clone(), value.clone());
+        let overlay = self.overlay.range::<[u8], _>(range).map(clone_entry);
+        let frozen = layers.frozen.iter().flat_map(|frozen| frozen.range::<[u8], _>(range));
+        let flushed = layers.tables.iterate_range(range).map(panic_on_failure);
+        let flushed = flushed.map(|(key, value)| (Key::from_slice(&key), Some(value)));
+        merge_layers(overlay, merge_layers(frozen.map(clone_entry), flushed))
+            .filter(|(key, _)| key[..] != *ARCHIVE_LENGTH_KEY)
+            .filter_map(|(key, value)| Some((key, value?)))
+            .take(limit)
+            .collect()
+    }
+
+    /// Appends `bytes`, at most `MAX_RECORD_BYTES`, to the archive.
+    pub fn append_record(&mut self, bytes: &[u8]) -> RecordLocation {
+        self.unflushed_bytes += size_of::<RecordLocation>() + bytes.len();
+        panic_on_failure(self.generation.archive.append_record(bytes))
+    }
+
+    /// The reader sees every record of this store, later ones included. After a snapshot replaces
+    /// the store, get a new reader: the old one sees no newer record and keeps the old files.
+    pub fn get_archive(&self) -> ArchiveReader {
+        ArchiveReader { generation: self.generation.clone() }
+    }
+
+    /// Returns the overlay's approximate memory plus the bytes appended since the last `freeze`.
+    pub fn get_unflushed_bytes(&self) -> usize {
+        self.unflushed_bytes
+    }
+
+    /// Returns whether the last `FlushJob` has not finished.
+    pub fn is_flushing(&self) -> bool {
+        Arc::strong_count(&self.flush_token) > 1
+    }
+
+    /// Captures all writes so far for one atomic flush, without IO. The store stays usable.
+    ///
+    /// # Panics
+    /// If the previous job has not run to its end.
+    pub fn freeze(&mut self) -> FlushJob {
+        assert!(!self.is_flushing(), "freeze was called while a FlushJob exists");
+        self.put(ARCHIVE_LENGTH_KEY, &self.generation.archive.get_length().to_le_bytes());
+        self.unflushed_bytes = 0;
+        let frozen = Arc::new(std::mem::take(&mut self.overlay));
+        let mut layers = self.lower_layers.write().expect(LOCK_IS_NOT_POISONED);
+        let previous = layers.frozen.replace(frozen.clone());
+        assert!(previous.is_none(), "the previous FlushJob was dropped before it ran");
+        FlushJob {
+            frozen,
+            lower_layers: self.lower_layers.clone(),
+            generation: self.generation.clone(),
+            _flush_token: self.flush_token.clone(),
+        }
+    }
+
+    /// Returns the state of the last durable flush, without IO.
+    pub fn get_flushed_snapshot(&self) -> StoreSnapshot {
+        let tables = self.lower_layers.read().expect(LOCK_IS_NOT_POISONED).tables.clone();
+        StoreSnapshot { tables, generation: self.generation.clone() }
+    }
+
+    /// Starts to build a replacement for this store, without IO. This store stays usable.
+    pub fn begin_import(&self) -> SnapshotImporter {
+        SnapshotImporter::new(self.generation.parent.clone())
+    }
+
+    /// Durably replaces the store with an empty one. Blocks.
+    pub fn discard(self) -> Result<Self> {
+        let generation = self.generation.parent.create_generation()?;
+        panic_on_failure(generation.make_current());
+        Ok(Self::from_generation(generation))
+    }
+
+    fn write_entry(&mut self, key: &[u8], value: Option<Value>) {
+        let length = key.len();
+        assert!((1..=MAX_KEY_BYTES).contains(&length), "key length {length} is out of range");
+        let get_bytes = |value: &Option<Value>| {
+            OVERLAY_ENTRY_BYTES + value.as_ref().map_or(0, |value| value.len())
+        };
+        self.unflushed_bytes += get_bytes(&value);
+        if let Some(previous) = self.overlay.insert(Key::from_slice(key), value) {
+            self.unflushed_bytes -= get_bytes(&previous);
+        }
+    }
+}
+
+/// Merges two ascending layers. Where both have a key, `newer` wins.
+fn merge_layers<T>(
+    newer: impl Iterator<Item = (Key, T)>,
+    older: impl Iterator<Item = (Key, T)>,
+) -> impl Iterator<Item = (Key, T)> {
+    newer.merge_join_by(older, |newer, older| newer.0.cmp(&older.0)).map(EitherOrBoth::into_left)
+}
+
+#[must_use = "the frozen writes become durable only when the job runs"]
+pub struct FlushJob {
+    frozen: Arc<Overlay>,
+    lower_layers: Arc<RwLock<LowerLayers>>,
+    generation: Arc<Generation>,
+    _flush_token: Arc<()>,
+}
+
+impl FlushJob {
+    /// Makes the frozen state durable, compacts the tables, and returns that state. It blocks for
+    /// at least eight fsyncs, and panics on a storage failure.
+    pub fn run(self) -> StoreSnapshot {
+        let Self { frozen, lower_layers, generation, _flush_token } = self;
+        let publish_tables = || {
+            let layers = LowerLayers { frozen: None, tables: generation.get_view() };
+            let replacement = layers.clone();
+            let previous = std::mem::replace(
+                &mut *lower_layers.write().expect(LOCK_IS_NOT_POISONED),
+                replacement,
+            );
+            // Frees the overlay and deletes obsolete table files, outside the lock.
+            drop(previous);
+            layers.tables
+        };
+        // A crash after this sync leaves an archive tail that the next start truncates.
+        panic_on_failure(generation.archive.sync());
+        let mut batch = frozen.iter().map(|(key, value)| (&key[..], value.as_ref()));
+        panic_on_failure(generation.write_batch(&mut batch));
+        drop(frozen);
+        publish_tables();
+        panic_on_failure(generation.compact());
+        let tables = publish_tables();
+        panic_on_failure(generation.parent.remove_unused_generations());
+        StoreSnapshot { tables, generation }
+    }
+}
+
+/// Reads archive records, flushed or not, from any thread and without the `Store`.
+#[derive(Clone)]
+pub struct ArchiveReader {
+    generation: Arc<Generation>,
+}
+
+impl ArchiveReader {
+    /// Returns the record's bytes. Panics if the read fails or the checksum does not match.
+    pub fn read_record(&self, location: RecordLocation) -> Vec<u8> {
+        panic_on_failure(self.generation.archive.read_record(location))
+    }
+}

@@ -1,0 +1,50 @@
+//! The durable key-value backend: atomic sorted batches in, immutable views out.
+
+mod lsm_tables;
+mod single_file_tables;
+
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Arc;
+
+use buttonwood_runtime::FileSystem;
+
+use crate::error::Result;
+use crate::{StoreSettings, Value};
+
+pub(crate) type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+pub(crate) type EntryIterator = Box<dyn Iterator<Item = Result<(Value, Value)>> + Send>;
+/// Strictly ascending keys, each with its new value or `None` for a deletion.
+pub(crate) type Batch<'a> = &'a mut dyn Iterator<Item = (&'a [u8], Option<&'a Value>)>;
+
+/// The contents after one batch. Later batches neither change it nor block its readers.
+pub(crate) trait TableView: Send + Sync {
+    fn get(&self, key: &[u8]) -> Result<Option<Value>>;
+    /// Returns the entries of `range` in ascending order.
+    fn iterate_range(&self, range: KeyRange) -> EntryIterator;
+}
+
+pub(crate) trait Tables: Send {
+    /// Applies `batch` atomically and durably.
+    fn write_batch(&mut self, batch: Batch) -> Result<()>;
+    /// Does the maintenance that keeps reads fast. It does not change the contents.
+    fn compact(&mut self) -> Result<()>;
+    fn get_view(&self) -> Arc<dyn TableView>;
+}
+
+/// Opens the tables at `path`, or creates empty ones. The caller syncs the parent of `path`.
+pub(crate) fn open_tables(
+    file_system: &Arc<dyn FileSystem>,
+    path: &Path,
+    settings: StoreSettings,
+) -> Result<Box<dyn Tables>> {
+    Ok(if file_system.is_native() {
+        Box::new(lsm_tables::LsmTables::open(&**file_system, path, settings)?)
+    } else {
+        Box::new(single_file_tables::SingleFileTables::open(file_system.clone(), path)?)
+    })
+}
+
+pub(crate) fn build_empty_view() -> Arc<dyn TableView> {
+    Arc::new(Arc::new(single_file_tables::Entries::new()))
+}
