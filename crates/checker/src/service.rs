@@ -1,0 +1,142 @@
+//! Serves [`CheckerService`]: waits for a worker, verifies the witness and signs the attestation.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::{
+    Attestation, ChainId, CheckerId, CheckpointCache, NodeRecord, PublicKey, Registry,
+    RegistryVersion, SecretKey, Witness, WitnessError, verify_witness_cached,
+};
+use buttonwood_transport::serve_rpc;
+
+use crate::CheckerSettings;
+use crate::scheduler::{Job, SchedulerLimits};
+use crate::worker_pool::WorkerPool;
+
+const ESTIMATED_NS_PER_WITNESS_BYTE: u64 = 25;
+/// A witness up to this size has its own pool, so it never waits for a large one. Its estimated
+/// cost is low enough to run without a hand-off to a thread.
+const MAX_SMALL_WITNESS_BYTES: u64 = 16 << 10;
+const SMALL_WITNESS_LIMITS: SchedulerLimits = SchedulerLimits {
+    worker_count: 32,
+    workers_per_chain: 1,
+    chain_bytes: 2 << 20,
+    total_bytes: 64 << 20,
+};
+/// Stands for the signature and the bookkeeping of any request, and bounds the number of jobs.
+const MIN_JOB_BYTES: u64 = 2 << 10;
+
+struct Checker {
+    context: NodeContext,
+    key: SecretKey,
+    public_key: PublicKey,
+    checkpoint_cache: CheckpointCache,
+    small_witness_pool: WorkerPool,
+    large_witness_pool: WorkerPool,
+}
+
+/// Serves on the current runtime, and signs as the registry's checker whose key is `checker_key`.
+/// `settings` must have passed [`CheckerSettings::validate`].
+pub fn start(context: NodeContext, checker_key: SecretKey, settings: CheckerSettings) {
+    let worker_count = settings.get_worker_count();
+    let endpoint = context.endpoint.clone();
+    let checker = Arc::new(Checker {
+        context,
+        public_key: checker_key.get_public_key(),
+        key: checker_key,
+        checkpoint_cache: CheckpointCache::default(),
+        small_witness_pool: WorkerPool::new(SMALL_WITNESS_LIMITS),
+        large_witness_pool: WorkerPool::new(SchedulerLimits {
+            worker_count,
+            workers_per_chain: settings.max_workers_per_chain.min(worker_count - 1),
+            chain_bytes: settings.max_chain_queue_bytes,
+            total_bytes: settings.max_queue_bytes,
+        }),
+    });
+    let handle_request = move |peer: Arc<NodeRecord>, request| {
+        let chain = peer.node.get_chain().expect("the service admits only chain replicas");
+        checker.clone().handle_request(chain, request)
+    };
+    tokio::spawn(async move { serve_rpc::<CheckerService>(&endpoint, handle_request).await });
+}
+
+impl Checker {
+    async fn handle_request(
+        self: Arc<Self>,
+        chain: ChainId,
+        request: CheckWitness,
+    ) -> Result<Attestation, CheckError> {
+        self.fetch_registry(request.minimum_registry_version).await?;
+        if self.find_checker_id(&self.context.registry.get()).is_err() {
+            // A checker that was added after the genesis learns its id from the aggregator.
+            self.context.registry.fetch_latest().await;
+        }
+        // A fetch holds no worker. One suffices, because it yields the aggregator's latest version.
+        match self.schedule_check(chain, &request).await {
+            Err(CheckError::UnknownRegistryVersion(version)) => {
+                self.fetch_registry(version).await?;
+                self.schedule_check(chain, &request).await
+            }
+            result => result,
+        }
+    }
+
+    async fn fetch_registry(&self, version: RegistryVersion) -> Result<(), CheckError> {
+        let registry = self.context.registry.fetch_version(version).await;
+        registry.map(drop).ok_or(CheckError::UnknownRegistryVersion(version))
+    }
+
+    async fn schedule_check(
+        self: &Arc<Self>,
+        chain: ChainId,
+        request: &CheckWitness,
+    ) -> Result<Attestation, CheckError> {
+        let bytes = (request.witness.len() as u64).max(MIN_JOB_BYTES);
+        let is_small = bytes <= MAX_SMALL_WITNESS_BYTES;
+        let pool = if is_small { &self.small_witness_pool } else { &self.large_witness_pool };
+        let permit = pool.acquire_permit(Job { chain, bytes }).await;
+        let permit = permit.ok_or(CheckError::Overloaded)?;
+        if is_small {
+            // Inline work never suspends. Without this yield, a chain's whole flood would run in
+            // the runtime's FIFO order instead of queueing behind this permit.
+            tokio::task::yield_now().await;
+        }
+        let (checker, witness) = (self.clone(), request.witness.clone());
+        let check = move || {
+            let _permit = permit;
+            checker.attest_witness(chain, &witness)
+        };
+        let estimated_cost = Duration::from_nanos(bytes * ESTIMATED_NS_PER_WITNESS_BYTE);
+        self.context.get_host().run_computation(estimated_cost, check).await
+    }
+
+    fn attest_witness(&self, chain: ChainId, witness: &[u8]) -> Result<Attestation, CheckError> {
+        let registry = self.context.registry.get();
+        let checker = self.find_checker_id(&registry)?;
+        let registry_version = registry.get_version();
+        let convert_error = |error| match error {
+            WitnessError::UnknownRegistryVersion(version) => {
+                CheckError::UnknownRegistryVersion(version)
+            }
+            error => CheckError::InvalidWitness { registry_version, cause: error.to_string() },
+        };
+        let witness = Witness::from_bytes(witness).map_err(convert_error)?;
+        let witness_chain = witness.previous.header.chain;
+        if witness_chain != chain {
+            let cause = format!("it is for chain {witness_chain}, but the caller is chain {chain}");
+            return Err(CheckError::InvalidWitness { registry_version, cause });
+        }
+        let epoch = verify_witness_cached(&registry, &witness, &self.checkpoint_cache);
+        let header_hash = epoch.map_err(convert_error)?.header.compute_hash();
+        let network = registry.get_network();
+        Ok(Attestation::sign(&header_hash, checker, registry_version, network, &self.key))
+    }
+
+    fn find_checker_id(&self, registry: &Registry) -> Result<CheckerId, CheckError> {
+        let mut checkers = registry.get_checkers().iter();
+        let index = checkers.position(|record| record.is_active && record.key == self.public_key);
+        index.map(|index| CheckerId(index as u16)).ok_or(CheckError::InactiveChecker)
+    }
+}
