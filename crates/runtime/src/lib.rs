@@ -10,6 +10,8 @@ mod host;
 mod native_file_system;
 mod native_platform;
 mod rate_limiter;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 
 pub use fair_queue::{FairQueue, FairQueueLimits};
 pub use file_system::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileSystem};

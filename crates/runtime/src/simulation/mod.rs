@@ -1,0 +1,310 @@
+//! A deterministic simulation of machines, their disks and the network between them.
+//!
+//! Each machine runs one process at a time, in its own paused tokio runtime. The simulation steps
+//! all processes through one tick after another on the calling thread, and delivers network
+//! segments between ticks. A test injects faults between calls to [`Simulation::run_for`].
+//!
+//! A seed replays a run exactly if the processes take time and randomness only from `Host` and
+//! tokio. Call the simulation from a plain `#[test]`, outside any tokio runtime.
+
+mod disk;
+mod inode;
+mod network;
+mod platform;
+mod process;
+
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+pub use disk::SimulatedDisk;
+use network::Network;
+use platform::ProcessContext;
+use process::{Process, Program};
+use rand::{RngExt, SeedableRng};
+
+use crate::Host;
+
+/// The same sequence on every platform and in every release of `rand`.
+type Random = rand::rngs::Xoshiro256PlusPlus;
+type SharedNetwork = Arc<Mutex<Network>>;
+
+fn lock_network(network: &SharedNetwork) -> MutexGuard<'_, Network> {
+    network.lock().expect("no network operation panicked")
+}
+
+#[derive(Clone, Debug)]
+pub struct SimulationSettings {
+    /// The step of simulated time. A segment takes at least one tick. A longer tick is faster.
+    pub tick_ms: u64,
+    /// One-way delay of a segment.
+    pub network_delay_ms: RangeInclusive<u64>,
+    /// The delay before `run_blocking` starts its work.
+    pub blocking_delay_ms: RangeInclusive<u64>,
+    /// The delay before `run_blocking` returns, for each sync that its work made.
+    pub sync_ms: RangeInclusive<u64>,
+    pub start_unix_time_ms: u64,
+}
+
+impl Default for SimulationSettings {
+    fn default() -> Self {
+        Self {
+            tick_ms: 1,
+            network_delay_ms: 1..=5,
+            blocking_delay_ms: 0..=2,
+            sync_ms: 0..=4,
+            start_unix_time_ms: 1_800_000_000_000,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MachineId(usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The process's sockets are closed, and its unsynced writes stay in the page cache.
+    ProcessCrash,
+    /// Peers are not notified, and unsynced writes are dropped or torn.
+    PowerLoss,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProcessStatus {
+    Running,
+    Paused,
+    /// Stopped by an injected failure.
+    Failed(Failure),
+    /// The main future returned, and all other tasks were dropped.
+    Exited,
+    /// A task panicked, after `allow_panics`.
+    Panicked,
+}
+
+struct Machine {
+    name: String,
+    program: Box<Program>,
+    process: Option<Process>,
+    status: ProcessStatus,
+    disk: SimulatedDisk,
+    clock_offset_ms: Arc<AtomicI64>,
+    /// What happens when the disk reaches its scheduled crash.
+    scheduled_failure: Failure,
+    is_panic_allowed: bool,
+}
+
+pub struct Simulation {
+    seed: u64,
+    settings: SimulationSettings,
+    random: Random,
+    network: SharedNetwork,
+    machines: Vec<Machine>,
+}
+
+impl Simulation {
+    pub fn new(seed: u64, settings: SimulationSettings) -> Self {
+        assert!(settings.tick_ms > 0, "SimulationSettings::tick_ms must be positive");
+        let mut random = Random::seed_from_u64(seed);
+        let network =
+            Network::new(Random::from_rng(&mut random), settings.network_delay_ms.clone());
+        let network = Arc::new(Mutex::new(network));
+        Self { seed, settings, random, network, machines: Vec::new() }
+    }
+
+    /// Adds a machine with an empty disk, and starts `program` on it. Each restart calls `program`
+    /// again. The process exits when its future returns. It may listen on any unused address.
+    pub fn add_machine<F: Future<Output = ()> + Send + 'static>(
+        &mut self,
+        name: impl Into<String>,
+        program: impl Fn(Host) -> F + 'static,
+    ) -> MachineId {
+        let machine = MachineId(self.machines.len());
+        self.machines.push(Machine {
+            name: name.into(),
+            program: Box::new(move |host| Box::pin(program(host))),
+            process: None,
+            status: ProcessStatus::Exited,
+            disk: SimulatedDisk::default(),
+            clock_offset_ms: Arc::default(),
+            scheduled_failure: Failure::PowerLoss,
+            is_panic_allowed: false,
+        });
+        self.restart_process(machine);
+        machine
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| false);
+    }
+
+    /// Runs until `condition` holds, checked at every tick. Returns false after `timeout`.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> bool {
+        let deadline = self.get_elapsed() + timeout;
+        while !condition(self) {
+            if self.get_elapsed() >= deadline {
+                return false;
+            }
+            self.run_tick();
+        }
+        true
+    }
+
+    pub fn get_elapsed(&self) -> Duration {
+        Duration::from_millis(lock_network(&self.network).now_ms)
+    }
+
+    /// Returns a hash of the time, order and size of every delivery and blocking job so far.
+    pub fn get_trace_hash(&self) -> u64 {
+        lock_network(&self.network).trace_hash
+    }
+
+    /// Draws a seeded number, for choosing faults.
+    pub fn draw_random(&mut self, range: RangeInclusive<u64>) -> u64 {
+        self.random.random_range(range)
+    }
+
+    pub fn get_status(&self, machine: MachineId) -> ProcessStatus {
+        self.machines[machine.0].status
+    }
+
+    /// Applies `failure` now. A machine whose process has already stopped can still lose power.
+    pub fn fail_machine(&mut self, machine: MachineId, failure: Failure) {
+        self.stop_process(machine, ProcessStatus::Failed(failure));
+    }
+
+    /// Applies `failure` once `operation_count` more disk operations have taken effect, for example
+    /// between a write and its sync. From that moment the process can reach neither the disk nor
+    /// the network, but it can write to memory shared with the test until the tick ends.
+    pub fn schedule_failure(&mut self, machine: MachineId, failure: Failure, operation_count: u64) {
+        self.machines[machine.0].scheduled_failure = failure;
+        self.machines[machine.0].disk.schedule_crash(operation_count);
+    }
+
+    /// Starts the machine's program again. A process that still exists crashes first.
+    pub fn restart_process(&mut self, id: MachineId) {
+        self.fail_machine(id, Failure::ProcessCrash);
+        lock_network(&self.network).powered_off_machines.remove(&id);
+        let now_ms = lock_network(&self.network).now_ms;
+        let machine = &mut self.machines[id.0];
+        let context = ProcessContext {
+            machine: id,
+            network: self.network.clone(),
+            disk: machine.disk.clone(),
+            settings: self.settings.clone(),
+            clock_offset_ms: machine.clock_offset_ms.clone(),
+            random: Mutex::new(Random::from_rng(&mut self.random)),
+            is_stopped: AtomicBool::new(false),
+        };
+        let process = Process::start(context, &machine.program, self.random.random(), now_ms);
+        (machine.process, machine.status) = (Some(process), ProcessStatus::Running);
+    }
+
+    /// Pauses or resumes a process, like `SIGSTOP` and `SIGCONT`: its clocks keep advancing, and
+    /// its machine keeps accepting connections and data. A stopped process is not affected.
+    pub fn set_paused(&mut self, machine: MachineId, is_paused: bool) {
+        let machine = &mut self.machines[machine.0];
+        if machine.process.is_some() {
+            machine.status = if is_paused { ProcessStatus::Paused } else { ProcessStatus::Running };
+        }
+    }
+
+    /// Makes a panic on `machine` a process crash, as a disk fault requires. By default a panic
+    /// fails the simulation.
+    pub fn allow_panics(&mut self, machine: MachineId, is_allowed: bool) {
+        self.machines[machine.0].is_panic_allowed = is_allowed;
+    }
+
+    pub fn set_clock_offset_ms(&mut self, machine: MachineId, offset_ms: i64) {
+        self.machines[machine.0].clock_offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+
+    /// Returns the machine's disk. The handle refers to it only until the next failure or restart.
+    pub fn get_disk(&self, machine: MachineId) -> &SimulatedDisk {
+        &self.machines[machine.0].disk
+    }
+
+    /// Crashes the process and installs a copy of `disk`: an earlier `SimulatedDisk::copy` for a
+    /// rollback, or `SimulatedDisk::default()` for an empty disk.
+    pub fn replace_disk(&mut self, machine: MachineId, disk: &SimulatedDisk) {
+        self.fail_machine(machine, Failure::ProcessCrash);
+        self.machines[machine.0].disk = disk.copy();
+    }
+
+    /// Blocks traffic from `sources` to `destinations`, in that direction only.
+    pub fn block_links(&mut self, sources: &[MachineId], destinations: &[MachineId]) {
+        let mut network = lock_network(&self.network);
+        for source in sources {
+            let others = destinations.iter().filter(|destination| *destination != source);
+            network.blocked_links.extend(others.map(|destination| (*source, *destination)));
+        }
+    }
+
+    /// Blocks traffic in both directions between `side` and every other machine.
+    pub fn partition_machines(&mut self, side: &[MachineId]) {
+        let machines = (0..self.machines.len()).map(MachineId);
+        let others: Vec<_> = machines.filter(|machine| !side.contains(machine)).collect();
+        self.block_links(side, &others);
+        self.block_links(&others, side);
+    }
+
+    pub fn heal_network(&mut self) {
+        lock_network(&self.network).blocked_links.clear();
+    }
+
+    pub fn reset_connections(&mut self, machine: MachineId) {
+        lock_network(&self.network).reset_connections(machine);
+    }
+
+    pub fn set_network_delay_ms(&mut self, delay_ms: RangeInclusive<u64>) {
+        lock_network(&self.network).delay_ms = delay_ms;
+    }
+
+    fn run_tick(&mut self) {
+        let mut network = lock_network(&self.network);
+        network.deliver_due_segments();
+        let (start_ms, end_ms) = (network.now_ms, network.now_ms + self.settings.tick_ms);
+        drop(network);
+        for index in 0..self.machines.len() {
+            let machine = &mut self.machines[index];
+            let (ProcessStatus::Running, Some(process)) = (machine.status, &mut machine.process)
+            else {
+                continue;
+            };
+            let has_panicked = process.run_step(start_ms, end_ms);
+            let status = if machine.disk.has_crashed() {
+                ProcessStatus::Failed(machine.scheduled_failure)
+            } else if has_panicked {
+                let (name, seed) = (&machine.name, self.seed);
+                assert!(machine.is_panic_allowed, "{name} panicked at {start_ms} ms, seed={seed}");
+                ProcessStatus::Panicked
+            } else if process.has_exited() {
+                ProcessStatus::Exited
+            } else {
+                continue;
+            };
+            self.stop_process(MachineId(index), status);
+        }
+        lock_network(&self.network).now_ms = end_ms;
+    }
+
+    fn stop_process(&mut self, id: MachineId, status: ProcessStatus) {
+        let machine = &mut self.machines[id.0];
+        let has_power = status != ProcessStatus::Failed(Failure::PowerLoss);
+        // The disk is copied first, so that nothing that a destructor writes reaches it.
+        machine.disk = match has_power {
+            true => machine.disk.copy(),
+            false => machine.disk.copy_after_power_loss(self.random.random()),
+        };
+        (machine.process, machine.status) = (None, status);
+        let mut network = lock_network(&self.network);
+        network.close_machine(id, has_power);
+        if !has_power {
+            network.powered_off_machines.insert(id);
+        }
+    }
+}

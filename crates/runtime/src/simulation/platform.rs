@@ -1,0 +1,164 @@
+//! One simulated process's view of the network, clock, randomness and blocking threads.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use rand::RngExt;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::network::{Network, SocketId};
+use super::{MachineId, SharedNetwork, SimulatedDisk, SimulationSettings, lock_network};
+use crate::{Acceptor, BoxFuture, Listener, Platform, Socket};
+
+pub(super) struct ProcessContext {
+    pub machine: MachineId,
+    pub network: SharedNetwork,
+    pub disk: SimulatedDisk,
+    pub settings: SimulationSettings,
+    pub clock_offset_ms: Arc<AtomicI64>,
+    pub random: Mutex<super::Random>,
+    pub is_stopped: AtomicBool,
+}
+
+impl ProcessContext {
+    /// Calls `action` unless the process has stopped. Its tasks outlive a scheduled disk crash by
+    /// the rest of one tick, and are then dropped in an unspecified order; neither may have an
+    /// effect outside the process.
+    fn use_network<T>(&self, action: impl FnOnce(&mut Network) -> T) -> Option<T> {
+        let is_stopped = self.is_stopped.load(Ordering::Relaxed) || self.disk.has_crashed();
+        (!is_stopped).then(|| action(&mut lock_network(&self.network)))
+    }
+
+    fn poll_network<T>(&self, action: impl FnOnce(&mut Network) -> Poll<T>) -> Poll<T> {
+        self.use_network(action).unwrap_or(Poll::Pending)
+    }
+
+    fn use_random<T>(&self, action: impl FnOnce(&mut super::Random) -> T) -> T {
+        action(&mut self.random.lock().expect("drawing a random number does not panic"))
+    }
+
+    async fn run_blocking(self: Arc<Self>, work: Box<dyn FnOnce() + Send>) {
+        let start_delay_ms = self.settings.blocking_delay_ms.clone();
+        sleep_ms(self.use_random(|random| random.random_range(start_delay_ms))).await;
+        let previous_sync_count = self.disk.get_sync_count();
+        work();
+        let sync_count = self.disk.get_sync_count() - previous_sync_count;
+        self.use_network(|network| network.record_event(self.machine.0 as u64, sync_count));
+        let sync_ms = self.use_random(|random| random.random_range(self.settings.sync_ms.clone()));
+        sleep_ms(sync_count * sync_ms).await;
+    }
+}
+
+async fn sleep_ms(duration_ms: u64) {
+    if duration_ms > 0 {
+        tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+    }
+}
+
+impl Platform for Arc<ProcessContext> {
+    fn get_unix_time_ms(&self) -> u64 {
+        let true_time_ms = self.settings.start_unix_time_ms + lock_network(&self.network).now_ms;
+        true_time_ms.saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed))
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        self.use_random(|random| random.fill(bytes));
+    }
+
+    fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
+        // A task of its own, because a real thread also finishes the work of a cancelled caller.
+        let task = tokio::spawn(ProcessContext::run_blocking(self.clone(), work));
+        Box::pin(async {
+            if task.await.is_err() {
+                // The panic or cancellation is stopping the whole process.
+                std::future::pending().await
+            }
+        })
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Socket>> {
+        Box::pin(async move {
+            let id = self.use_network(|network| network.begin_connect(self.machine, address));
+            let id = id.ok_or(io::ErrorKind::NetworkDown)?;
+            let socket = SimulatedSocket { process: self.clone(), id };
+            poll_fn(|task| self.poll_network(|network| network.poll_connect(id, task.waker())))
+                .await?;
+            Ok(Box::new(socket) as Socket)
+        })
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Listener>> {
+        Box::pin(async move {
+            let bind = |network: &mut Network| network.bind_listener(self.machine, address).into();
+            let address: String = poll_fn(|_| self.poll_network::<io::Result<_>>(bind)).await?;
+            let acceptor = SimulatedAcceptor { process: self.clone(), address: address.clone() };
+            Ok(Listener::new(acceptor, address))
+        })
+    }
+}
+
+struct SimulatedAcceptor {
+    process: Arc<ProcessContext>,
+    address: String,
+}
+
+impl Acceptor for SimulatedAcceptor {
+    fn accept(&self) -> BoxFuture<'_, io::Result<Socket>> {
+        let Self { process, address } = self;
+        Box::pin(poll_fn(|task| {
+            let id = process.poll_network(|network| network.poll_accept(address, task.waker()));
+            id.map(|id| Ok(Box::new(SimulatedSocket { process: process.clone(), id }) as Socket))
+        }))
+    }
+}
+
+impl Drop for SimulatedAcceptor {
+    fn drop(&mut self) {
+        self.process.use_network(|network| network.close_listener(&self.address));
+    }
+}
+
+struct SimulatedSocket {
+    process: Arc<ProcessContext>,
+    id: SocketId,
+}
+
+impl AsyncRead for SimulatedSocket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        task: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.process.poll_network(|network| network.poll_read(self.id, task.waker(), buffer))
+    }
+}
+
+impl AsyncWrite for SimulatedSocket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        task: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.process.poll_network(|network| network.poll_write(self.id, task.waker(), bytes))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.process.use_network(|network| network.finish_writing(self.id));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for SimulatedSocket {
+    fn drop(&mut self) {
+        self.process.use_network(|network| network.close_socket(self.id));
+    }
+}
