@@ -224,3 +224,60 @@ impl Tail {
         self.written_length + self.buffer.len() as u64
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_runtime::simulation::SimulatedDisk;
+
+    use super::*;
+
+    fn open_archive(disk: &SimulatedDisk, length: u64) -> Result<Archive> {
+        let archive = Archive::new(Arc::new(disk.clone()), Path::new("/"));
+        let archive = Archive { segment_bytes: 100, ..archive };
+        archive.recover(length).map(|()| archive)
+    }
+
+    #[test]
+    fn synced_records_span_segments_and_survive_power_loss_at_any_length() {
+        for length in 0..400 {
+            let disk = SimulatedDisk::default();
+            let archive = open_archive(&disk, 0).unwrap();
+            let payload: Vec<u8> = (0..length).map(|index| index as u8).collect();
+            let first = archive.append_record(&payload).unwrap();
+            archive.sync().unwrap();
+            let synced_length = archive.get_length();
+            archive.append_record(&[1; 300]).unwrap();
+            archive.sync().unwrap();
+
+            let disk = disk.copy_after_power_loss(length);
+            let archive = open_archive(&disk, synced_length).unwrap();
+            let second = archive.append_record(&[2; 150]).unwrap();
+            assert_eq!(second.offset, synced_length);
+            archive.sync().unwrap();
+
+            let disk = disk.copy_after_power_loss(length);
+            let archive = open_archive(&disk, archive.get_length()).unwrap();
+            assert_eq!(archive.read_record(first).unwrap(), payload);
+            assert_eq!(archive.read_record(second).unwrap(), [2; 150]);
+        }
+    }
+
+    #[test]
+    fn missing_or_short_segment_is_corruption() {
+        let disk = SimulatedDisk::default();
+        let archive = open_archive(&disk, 0).unwrap();
+        archive.append_record(&[1; 242]).unwrap();
+        archive.sync().unwrap();
+        assert!(matches!(open_archive(&disk, 251), Err(StorageError::Corrupt { .. })));
+        disk.remove(&archive.get_segment_path(1)).unwrap();
+        assert!(matches!(open_archive(&disk, 250), Err(StorageError::Corrupt { .. })));
+    }
+
+    #[test]
+    fn record_format_is_stable() {
+        let archive = open_archive(&SimulatedDisk::default(), 0).unwrap();
+        let location = archive.append_record(b"abc").unwrap();
+        assert_eq!(hex::encode(archive.read_bytes(0, 11).unwrap()), "03000000aa815e2c616263");
+        assert_eq!(hex::encode(borsh::to_vec(&location).unwrap()), "000000000000000003000000");
+    }
+}

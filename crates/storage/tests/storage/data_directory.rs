@@ -1,0 +1,31 @@
+//! The data directory's lock and identity.
+
+use super::*;
+
+#[test]
+fn directory_is_locked_while_it_or_its_store_is_open() {
+    let root = tempfile::tempdir().unwrap();
+    let store = open_native_store(root.path());
+    let result = DataDirectory::open(&Host::real(), root.path(), IDENTITY);
+    assert!(matches!(result, Err(StorageError::Locked { .. })));
+    drop(store);
+    assert!(DataDirectory::open(&Host::real(), root.path(), IDENTITY).is_ok());
+}
+
+#[test]
+fn mismatch_names_the_field_and_both_values() {
+    let root = tempfile::tempdir().unwrap();
+    let get_error = |identity| {
+        DataDirectory::open(&Host::real(), root.path(), identity).err().unwrap().to_string()
+    };
+    drop(open_native_store(root.path()));
+    let error = get_error(DirectoryIdentity { node: NodeId::Relayer(2), ..IDENTITY });
+    assert!(error.ends_with("has node checker-1, but this node has node relayer-2"), "{error}");
+    let error = get_error(DirectoryIdentity { network: NetworkId([2; 32]), ..IDENTITY });
+    assert!(error.contains("network 0101") && error.contains("network 0202"), "{error}");
+
+    std::fs::write(root.path().join("identity"), "format_version=99\n").unwrap();
+    assert!(get_error(IDENTITY).contains("has format_version 99"));
+    std::fs::write(root.path().join("identity"), [0xff; 9]).unwrap();
+    assert!(get_error(IDENTITY).contains("is corrupt"));
+}

@@ -1,0 +1,102 @@
+//! Corrupt records, damaged exports and the removal of replaced state.
+
+use buttonwood_storage::{MAX_RECORD_BYTES, RecordLocation};
+
+use super::*;
+
+fn build_flushed_store(disk: &SimulatedDisk) -> (Store, RecordLocation) {
+    let mut store = open_simulated_store(disk);
+    (1..10).for_each(|byte| store.put(&[byte], &[byte; 30]));
+    let location = store.append_record(&[7; 200]);
+    store.freeze().run();
+    (store, location)
+}
+
+fn corrupt_archive(disk: &SimulatedDisk, offset: u64) {
+    let path = Path::new("/data/node/state/generation-0/archive-00000000");
+    disk.corrupt_byte(path, offset).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "checksum mismatch")]
+fn corrupt_record_is_never_returned() {
+    let disk = SimulatedDisk::default();
+    let (store, location) = build_flushed_store(&disk);
+    corrupt_archive(&disk, 100);
+    store.get_archive().read_record(location);
+}
+
+#[test]
+fn import_refuses_an_archive_with_any_corrupt_byte() {
+    for offset in 0..208 {
+        let disk = SimulatedDisk::default();
+        let (store, _) = build_flushed_store(&disk);
+        corrupt_archive(&disk, offset);
+        let result = import_chunks(&store, &export_chunks(&store.get_flushed_snapshot(), 64));
+        assert!(matches!(result, Err(StorageError::InvalidSnapshot(_))), "offset={offset}");
+    }
+}
+
+#[test]
+fn import_refuses_a_missing_repeated_or_truncated_chunk() {
+    let (store, _) = build_flushed_store(&SimulatedDisk::default());
+    let chunks = export_chunks(&store.get_flushed_snapshot(), 64);
+    assert!(import_chunks(&store, &chunks).is_ok());
+    for index in 0..chunks.len() {
+        let mut variants = [chunks.clone(), chunks.clone(), chunks.clone()];
+        variants[0].remove(index);
+        variants[1].insert(index, chunks[index].clone());
+        variants[2][index].pop();
+        for variant in variants {
+            let result = import_chunks(&store, &variant);
+            assert!(matches!(result, Err(StorageError::InvalidSnapshot(_))), "index={index}");
+        }
+    }
+}
+
+#[test]
+fn discarded_state_is_removed_after_its_last_reader() {
+    let disk = SimulatedDisk::default();
+    let count_archives = || {
+        let files = disk.list_files(Path::new("/")).unwrap();
+        files.iter().filter(|(path, _)| path.ends_with("archive-00000000")).count()
+    };
+    let (store, location) = build_flushed_store(&disk);
+    let reader = store.get_archive();
+    let mut store = store.discard().unwrap();
+    assert_eq!(open_simulated_store(&disk.copy_after_power_loss(0)).get(&[1]), None);
+    store.freeze().run();
+    assert_eq!((reader.read_record(location), count_archives()), (vec![7; 200], 1));
+    drop(reader);
+    store.freeze().run();
+    assert_eq!(count_archives(), 0);
+}
+
+#[test]
+fn state_found_after_a_process_crash_survives_a_later_power_loss() {
+    for operation_count in 0..30 {
+        let disk = SimulatedDisk::default();
+        let (mut store, _) = build_flushed_store(&disk);
+        let chunks = export_chunks(&store.get_flushed_snapshot(), 1000);
+        disk.schedule_crash(operation_count);
+        store.put(&[1], b"second flush");
+        store.freeze().run();
+        import_chunks(&store, &chunks).unwrap().commit();
+        let disk = disk.copy();
+        let expected = open_simulated_store(&disk).get(&[1]);
+        for seed in 0..10 {
+            assert_eq!(open_simulated_store(&disk.copy_after_power_loss(seed)).get(&[1]), expected);
+        }
+    }
+}
+
+#[test]
+fn largest_record_survives_a_restart() {
+    let root = tempfile::tempdir().unwrap();
+    let mut store = open_native_store(root.path());
+    let record = vec![3; MAX_RECORD_BYTES];
+    let location = store.append_record(&record);
+    store.freeze().run();
+    drop(store);
+    assert!(open_native_store(root.path()).get_archive().read_record(location) == record);
+}
