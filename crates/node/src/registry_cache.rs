@@ -46,7 +46,8 @@ impl RegistryCache {
 
     /// Returns a registry of at least `version`, or `None` if one fetch does not yield it.
     pub async fn fetch_version(&self, version: RegistryVersion) -> Option<Arc<Registry>> {
-        let get_if_recent = || Some(self.get()).filter(|registry| registry.get_version() >= version);
+        let get_if_recent =
+            || Some(self.get()).filter(|registry| registry.get_version() >= version);
         if let Some(registry) = get_if_recent() {
             return Some(registry);
         }
@@ -68,11 +69,15 @@ impl RegistryCache {
         let fetch = last_fetch.insert(Fetch { started_at: Instant::now(), has_succeeded: false });
         let known = self.get();
         let entries = self.0.aggregator.call(GetRegistry { after: known.get_version() }).await;
-        let entries = entries.inspect_err(|error| tracing::debug!(%error, "cannot fetch the registry")).ok()?;
+        let entries = entries
+            .inspect_err(|error| tracing::debug!(%error, "cannot fetch the registry"))
+            .ok()?;
         if !entries.is_empty() {
             let mut registry = Registry::clone(&known);
             let applied = entries.into_iter().try_for_each(|entry| registry.apply_entry(entry));
-            applied.inspect_err(|error| tracing::error!(%error, "fetched an invalid registry entry")).ok()?;
+            applied
+                .inspect_err(|error| tracing::error!(%error, "fetched an invalid registry entry"))
+                .ok()?;
             self.0.registry.send_replace(Arc::new(registry));
         }
         fetch.has_succeeded = true;

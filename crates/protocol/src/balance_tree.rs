@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource};
 
 use crate::map_key::{KeyKind, build_map_key};
-use crate::{Amount, TokenId};
+use crate::{Amount, Hash, TokenId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TokenSupply {
@@ -61,6 +61,10 @@ fn build_token_key(kind: KeyKind, token: TokenId) -> u128 {
 }
 
 impl BalanceTree {
+    pub fn compute_root(&mut self) -> Hash {
+        self.0.compute_root()
+    }
+
     pub fn get_balance(
         &mut self,
         token: TokenId,
@@ -69,7 +73,7 @@ impl BalanceTree {
         Ok(Amount(self.0.get(build_token_key(KeyKind::Balance, token), nodes)?.unwrap_or(0)))
     }
 
-    pub(crate) fn set_balance(
+    pub fn set_balance(
         &mut self,
         token: TokenId,
         amount: Amount,
@@ -94,7 +98,7 @@ impl BalanceTree {
             .map(|(issued, cap)| TokenSupply { issued: Amount(issued), cap: Amount(cap) }))
     }
 
-    pub(crate) fn set_supply(
+    pub fn set_supply(
         &mut self,
         token: TokenId,
         supply: TokenSupply,

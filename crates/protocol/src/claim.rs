@@ -32,6 +32,12 @@ impl From<&Exit> for ClaimedExit {
     }
 }
 
+/// Lists the first and last position that each run of `exits` with adjoining ranges covers.
+pub fn list_claim_runs(exits: &[ClaimedExit]) -> impl Iterator<Item = (Position, Position)> {
+    let runs = exits.chunk_by(|left, right| left.position.next() == right.range_start);
+    runs.map(|run| (run[0].range_start, run[run.len() - 1].position))
+}
+
 /// A claim proof. It never expires, and needs nothing more from its source.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClaimBundle {

@@ -16,7 +16,7 @@ use crate::nullifier_set::check_range;
 use crate::{
     Amount, BalanceTree, ChainId, CheckpointClaims, EpochHeader, Exit, Hash, Height, NullifierSet,
     Position, PrunedState, RegistryVersion, SupplyError, TokenId, TokenOperation, Withdrawal,
-    hash_epoch_exits,
+    hash_epoch_exits, list_claim_runs,
 };
 
 /// All that an epoch adds to its chain.
@@ -181,10 +181,7 @@ impl ChainState {
                 check_range(source, exit.range_start, exit.position)?;
                 credits.push(exit.to_exit(source, self.header.chain));
             }
-            let runs =
-                claims.exits.chunk_by(|left, right| left.position.next() == right.range_start);
-            for run in runs {
-                let (first, last) = (run[0].range_start, run[run.len() - 1].position);
+            for (first, last) in list_claim_runs(&claims.exits) {
                 self.nullifiers.spend_range(source, first, last, nodes)?;
             }
         }

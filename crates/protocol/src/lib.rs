@@ -25,6 +25,8 @@ mod operation;
 mod receipt;
 mod record;
 mod registry;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod units;
 mod witness;
 
@@ -37,7 +39,7 @@ pub use checkpoint::{
     hash_checkpoint_leaf, hash_network_leaf, hash_retired_checkpoint_leaf,
 };
 pub use checkpoint_cache::CheckpointCache;
-pub use claim::{ClaimBundle, ClaimError, ClaimedExit, VerifiedClaims};
+pub use claim::{ClaimBundle, ClaimError, ClaimedExit, VerifiedClaims, list_claim_runs};
 pub use claim_set::{CheckpointClaims, SourceClaims, merge_claims};
 pub use encoding::{DecodeError, decode, encode};
 pub use epoch::{ChainState, EpochError, EpochInput, ExecutedEpoch};

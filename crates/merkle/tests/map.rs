@@ -1,0 +1,150 @@
+//! The Merkle map against `BTreeMap`: in memory, pruned, and paged through a node store.
+
+use std::collections::BTreeMap;
+
+use buttonwood_merkle::Hash;
+use buttonwood_merkle::map::{
+    MapError, MerkleMap, NoSource, NodeSource, PrunedMap, PrunedNode, StoredNode,
+    compute_empty_root,
+};
+use proptest::prelude::*;
+
+type Model = BTreeMap<u128, u128>;
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Get(u128),
+    FindSuccessor(u128),
+    Put(u128, u128),
+    Delete(u128),
+}
+
+fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
+    let key = || {
+        (0..8u128, prop::sample::select(&[0, 2, 64, 125][..]), any::<bool>()).prop_map(
+            |(bits, shift, is_inverted)| if is_inverted { !(bits << shift) } else { bits << shift },
+        )
+    };
+    let step = prop_oneof![
+        1 => key().prop_map(Step::Get),
+        1 => key().prop_map(Step::FindSuccessor),
+        3 => (key(), 0..3u128).prop_map(|(key, value)| Step::Put(key, value)),
+        2 => key().prop_map(Step::Delete),
+    ];
+    prop::collection::vec(step, 0..60)
+}
+
+/// Runs `steps` on both, and asserts that each read agrees.
+fn run_steps(
+    steps: &[Step],
+    map: &mut MerkleMap,
+    model: &mut Model,
+    nodes: &impl NodeSource,
+) -> Result<(), MapError> {
+    for step in steps {
+        match *step {
+            Step::Get(key) => assert_eq!(map.get(key, nodes)?, model.get(&key).copied()),
+            Step::FindSuccessor(key) => {
+                let expected = model.range(key..).next().map(|(key, value)| (*key, *value));
+                assert_eq!(map.find_successor(key, nodes)?, expected);
+            }
+            Step::Put(key, value) => {
+                map.put(key, value, nodes)?;
+                model.insert(key, value);
+            }
+            Step::Delete(key) => {
+                map.delete(key, nodes)?;
+                model.remove(&key);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn compute_model_root(model: &Model) -> Hash {
+    let mut map = MerkleMap::default();
+    for (key, value) in model {
+        map.put(*key, *value, &NoSource).unwrap();
+    }
+    map.compute_root()
+}
+
+#[derive(Default)]
+struct NodeStore(BTreeMap<Hash, StoredNode>);
+
+impl NodeSource for NodeStore {
+    fn load_node(&self, hash: &Hash) -> Option<StoredNode> {
+        self.0.get(hash).copied()
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_pruned_copy_repeats_its_steps_and_never_answers_others_wrongly(
+        setup in generate_steps(), recorded in generate_steps(), others in generate_steps(),
+    ) {
+        let (mut map, mut model) = (MerkleMap::default(), Model::new());
+        run_steps(&setup, &mut map, &mut model, &NoSource).unwrap();
+        let previous_model = model.clone();
+        map.start_recording();
+        run_steps(&recorded, &mut map, &mut model, &NoSource).unwrap();
+        let pruned = map.finish_recording();
+        prop_assert_eq!(map.compute_root(), compute_model_root(&model));
+
+        let mut copy = MerkleMap::from_pruned(&pruned).unwrap();
+        prop_assert_eq!(copy.compute_root(), compute_model_root(&previous_model));
+        copy.start_recording();
+        run_steps(&recorded, &mut copy, &mut previous_model.clone(), &NoSource).unwrap();
+        prop_assert_eq!(&copy.finish_recording(), &pruned);
+        prop_assert_eq!(copy.compute_root(), map.compute_root());
+
+        let mut copy = MerkleMap::from_pruned(&pruned).unwrap();
+        let result = run_steps(&others, &mut copy, &mut previous_model.clone(), &NoSource);
+        prop_assert!(matches!(result, Ok(()) | Err(MapError::PrunedNode)));
+    }
+
+    #[test]
+    fn the_node_store_holds_exactly_the_trie(
+        rounds in prop::collection::vec((generate_steps(), any::<bool>()), 1..6),
+    ) {
+        let (mut map, mut model, mut store) = (MerkleMap::default(), Model::new(), NodeStore::default());
+        for (steps, is_evicted) in rounds {
+            run_steps(&steps, &mut map, &mut model, &store).unwrap();
+            map.store_changes(if is_evicted { 0 } else { usize::MAX }, |hash, node| {
+                match node {
+                    Some(node) => store.0.insert(*hash, *node),
+                    None => store.0.remove(hash),
+                };
+            });
+            prop_assert_eq!(map.compute_root(), compute_model_root(&model));
+            prop_assert_eq!(store.0.len(), (2 * model.len()).saturating_sub(1));
+            let mut reopened = MerkleMap::from_root(map.compute_root());
+            let reads = Vec::from_iter(model.keys().copied().map(Step::Get));
+            run_steps(&reads, &mut reopened, &mut model, &store).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_pruned_node_is_an_error_and_not_absence() {
+    let mut map = MerkleMap::from_root([7; 32]);
+    assert_eq!(map.get(1, &NoSource), Err(MapError::PrunedNode));
+    assert_eq!(map.find_successor(1, &NoSource), Err(MapError::PrunedNode));
+    assert_eq!(map.put(1, 1, &NoSource), Err(MapError::PrunedNode));
+    assert_eq!(map.delete(1, &NoSource), Err(MapError::PrunedNode));
+}
+
+#[test]
+fn malformed_pruned_maps_are_refused() {
+    let (leaf, branch) = (PrunedNode::Leaf { key: 0, value: 0 }, PrunedNode::Branch { split: 1 });
+    for nodes in [
+        vec![leaf, leaf],
+        vec![branch, leaf],
+        vec![branch; 100_000],
+        vec![PrunedNode::Branch { split: 0 }, leaf, leaf],
+        vec![PrunedNode::Hash(compute_empty_root())],
+    ] {
+        let result = MerkleMap::from_pruned(&PrunedMap { nodes });
+        assert!(matches!(result, Err(MapError::Malformed(_))));
+    }
+}
