@@ -1,2 +1,20 @@
+//! Pulled delivery of automatic claims: a chain's two ends of it, and the messages in between.
+//!
+//! A destination ([`run_subscriber`]) subscribes at one relayer, with a position and a credit window
+//! for each source. The relayer forwards each subscription to the source's [`Publisher`]. Every few
+//! seconds the destination also asks another relayer for its open gaps, so a faulty relayer only
+//! delays exits. Nothing here is durable or trusted: the [`ClaimSink`] verifies every bundle.
+
 mod ports;
+mod publisher;
+mod shared_state;
+mod subscriber;
+mod subscription;
+mod throttle;
+pub mod wire;
+
 pub use ports::*;
+pub use publisher::Publisher;
+pub use subscriber::run_subscriber;
+pub use subscription::{MAX_SUBSCRIPTION_GAPS, Subscription, Violation, compute_bundle_credit};
+pub use throttle::Throttle;

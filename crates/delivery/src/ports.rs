@@ -48,7 +48,7 @@ impl DeliveryFilter {
 }
 
 /// Why a destination received a bundle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum DeliveryPath {
     /// In position order from its subscription. Committing the bundle advances the source's cursor.
     Subscription,

@@ -1,0 +1,97 @@
+//! Cuts an epoch's automatic exits into the bundles and messages that subscriptions allow.
+
+use buttonwood_protocol::{ChainId, ClaimMode, ClaimedExit, ExecutedEpoch, Exit, Position};
+
+use crate::wire::{
+    EpochExits, ExitFilter, PublishedBundle, TARGET_MESSAGE_BYTES, compute_encoded_bytes,
+};
+use crate::{CertifiedExits, DeliveryPath, Subscription};
+
+/// One epoch's automatic exits to one destination.
+pub(super) struct ExitRun<'a> {
+    pub destination: ChainId,
+    /// Not empty.
+    pub exits: &'a [Exit],
+    /// No earlier epoch has a deliverable exit to `destination` at or after this position, so a
+    /// subscription that has reached it skips nothing by receiving this run.
+    pub previous_end: Position,
+}
+
+pub(super) fn list_exit_runs(epoch: &ExecutedEpoch) -> Vec<ExitRun<'_>> {
+    let mut runs = Vec::new();
+    let mut remaining = &epoch.exits[..];
+    while let Some(&Exit { destination, range_start, .. }) = remaining.first() {
+        let exits;
+        (exits, remaining) =
+            remaining.split_at(remaining.partition_point(|exit| exit.destination == destination));
+        let count = exits.partition_point(|exit| exit.payment.claim_mode == ClaimMode::Automatic);
+        if count > 0 {
+            runs.push(ExitRun { destination, exits: &exits[..count], previous_end: range_start });
+        }
+    }
+    runs
+}
+
+impl ExitRun<'_> {
+    pub fn get_end(&self) -> Position {
+        self.exits[self.exits.len() - 1].position.next()
+    }
+
+    /// Returns the exits at or after `position`.
+    pub fn get_exits_from(&self, position: Position) -> &[Exit] {
+        &self.exits[self.exits.partition_point(|exit| exit.position < position)..]
+    }
+
+    /// Appends the bundles that `subscription` allows, and advances it past them and past the
+    /// exits that `filter` refuses.
+    pub fn append_bundles(
+        &self,
+        epoch: &ExecutedEpoch,
+        filter: &ExitFilter,
+        subscription: &mut Subscription,
+        bundles: &mut Vec<PublishedBundle>,
+    ) {
+        while subscription.get_bundle_capacity() > 0 {
+            let exits = (self.get_exits_from(subscription.get_position()).iter())
+                .filter(|exit| subscription.contains_position(exit.position))
+                .filter(|exit| filter.accepts_payment(&exit.payment))
+                .take(subscription.get_bundle_capacity())
+                .map(ClaimedExit::from)
+                .collect::<Vec<_>>();
+            if exits.is_empty() {
+                return subscription.advance_to(self.get_end());
+            }
+            subscription.accept_bundle(&exits).expect("the subscription selected the exits");
+            let indexes = exits.iter().map(|exit| exit.position.0 - epoch.header.first_position.0);
+            let proof = epoch.exit_log.prove(&indexes.collect::<Vec<_>>());
+            bundles.push(PublishedBundle {
+                destination: self.destination,
+                subscription_id: subscription.id,
+                exit_proof: proof.expect("the indexes are those of exits"),
+                exits,
+            });
+        }
+    }
+}
+
+/// Returns the messages that carry `bundles`, each with its encoded size.
+pub(super) fn build_messages(
+    certified: &CertifiedExits,
+    path: DeliveryPath,
+    bundles: Vec<PublishedBundle>,
+) -> Vec<(EpochExits, usize)> {
+    let mut messages = Vec::<(EpochExits, usize)>::new();
+    for bundle in bundles {
+        if messages.last().is_none_or(|(_, size_bytes)| *size_bytes >= TARGET_MESSAGE_BYTES) {
+            let source = certified.epoch.header.compute_summary();
+            let inclusion = certified.certificate.inclusion.clone();
+            let message = EpochExits { source, inclusion, path, bundles: Vec::new() };
+            let size_bytes = compute_encoded_bytes(&message);
+            messages.push((message, size_bytes));
+        }
+        let (message, size_bytes) = messages.last_mut().expect("a message was just added");
+        *size_bytes += compute_encoded_bytes(&bundle);
+        message.bundles.push(bundle);
+    }
+    messages
+}

@@ -1,0 +1,286 @@
+//! A destination's end of delivery: its connections to the primary relayer and for rescans.
+
+mod blame;
+mod rescan_planner;
+mod state;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::{ChainId, NodeId, Registry};
+use buttonwood_transport::{Receiver, Sender, Service, TransportError};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use self::rescan_planner::{MAX_SWEEP_GAPS, RescanPlanner};
+use self::state::{RelayerFault, SubscriberState};
+use crate::shared_state::SharedState;
+use crate::wire::{Delivery, ExitFilter, RelayRequest, RescanService, SubscriptionService};
+use crate::{
+    ClaimSink, DeliveryFilter, DeliveryPath, Subscription, Throttle, compute_bundle_credit,
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The delay before the next relayer doubles until a connection lasts for [`STABLE_DURATION`].
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const STABLE_DURATION: Duration = Duration::from_secs(5);
+/// With the most gaps and the largest filter, this many still fit in a message.
+const MAX_REQUEST_SUBSCRIPTIONS: usize = 256;
+
+const MIN_RESCAN_INTERVAL: Duration = Duration::from_secs(4);
+const RESCAN_JITTER_MS: u64 = 2000;
+/// One rescan round in this many asks the primary relayer, which may be the only honest one.
+const PRIMARY_RESCAN_PERIOD: usize = 3;
+/// A round that follows one without credits sweeps from this to twice as many gaps. The count is
+/// random, so that a gap does not meet the same relayer in every sweep.
+const MIN_SWEEP_GAPS: u64 = 12;
+
+/// Bounds the work that a relayer causes beside the bundles that it has credit for: each message
+/// and each ignored bundle is charged in units of credit.
+const OVERHEAD_CREDIT_PER_SECOND: u64 = 400_000;
+const MESSAGE_OVERHEAD_CREDIT: u64 = 100;
+
+#[derive(Debug, thiserror::Error)]
+enum RelayerError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Fault(#[from] RelayerFault),
+}
+
+struct Subscriber<'a, S> {
+    context: &'a NodeContext,
+    chain: ChainId,
+    filter: DeliveryFilter,
+    sink: Arc<S>,
+    state: Arc<SharedState<SubscriberState>>,
+    /// The index of the primary relayer in [`Self::list_relayers`], modulo its length.
+    primary_index: SharedState<usize>,
+}
+
+/// Pulls the automatic exits to this replica's chain into `sink`. It runs while the replica is the
+/// sequencer and never returns: drop the future to stop it.
+pub async fn run_subscriber(
+    context: &NodeContext,
+    filter: DeliveryFilter,
+    sink: Arc<impl ClaimSink>,
+) {
+    let chain = context.endpoint.get_node_id().get_chain().expect("the node is a chain's replica");
+    let state = Arc::new(SharedState::new(SubscriberState::default()));
+    let primary_index = SharedState::new(0);
+    let subscriber = Subscriber { context, chain, filter, sink, state, primary_index };
+    subscriber.add_sources(&context.registry.get());
+    tokio::join!(biased; subscriber.run_subscriptions(), subscriber.run_rescans());
+}
+
+/// Orders `relayers` for `chain`. Chains start at different relayers, and those that share their
+/// first relayer have different second ones, so a failed relayer's load spreads evenly.
+fn order_relayers(mut relayers: Vec<NodeId>, chain: ChainId) -> Vec<NodeId> {
+    let (count, chain) = (relayers.len(), chain.0 as usize);
+    if count > 1 {
+        relayers.rotate_left(chain % count);
+        relayers[1..].rotate_left(chain / count % (count - 1));
+    }
+    relayers
+}
+
+impl<S: ClaimSink> Subscriber<'_, S> {
+    fn list_relayers(&self) -> Vec<NodeId> {
+        let mut nodes = self.context.endpoint.get_directory().list_nodes();
+        nodes.retain(|node| matches!(node, NodeId::Relayer(_)));
+        order_relayers(nodes, self.chain)
+    }
+
+    /// Returns the relayers in the order in which to try them, starting with the primary.
+    fn list_relayers_from_primary(&self) -> Vec<NodeId> {
+        let mut relayers = self.list_relayers();
+        let index = self.primary_index.read(|index| index.checked_rem(relayers.len()));
+        relayers.rotate_left(index.unwrap_or(0));
+        relayers
+    }
+
+    fn add_sources(&self, registry: &Registry) {
+        let sources = (0..registry.get_chain_count()).map(ChainId).filter(|source| {
+            *source != self.chain && !self.filter.blocked_sources.contains(source)
+        });
+        let now = Instant::now();
+        self.state.modify(|state| sources.for_each(|source| state.add_source(source, now)));
+    }
+
+    fn build_exit_filter(&self) -> Arc<ExitFilter> {
+        Arc::new(ExitFilter::new(&self.filter, self.context.registry.get().get_listed_tokens()))
+    }
+
+    async fn open_channel<T: Service>(
+        &self,
+        node: NodeId,
+    ) -> Result<(Sender<T::Request>, Receiver<T::Response>), TransportError> {
+        let opened = timeout(CONNECT_TIMEOUT, self.context.endpoint.open::<T>(node)).await;
+        opened.map_err(|_| TransportError::Timeout { node, timeout: CONNECT_TIMEOUT })?
+    }
+
+    async fn run_subscriptions(&self) {
+        let mut delay = MIN_RECONNECT_DELAY;
+        loop {
+            let started_at = Instant::now();
+            if let Some(&relayer) = self.list_relayers_from_primary().first() {
+                let Err(error) = self.run_primary_connection(relayer).await;
+                match error {
+                    RelayerError::Fault(_) => tracing::warn!(%relayer, %error, "leaving a relayer"),
+                    RelayerError::Transport(_) => tracing::debug!(%error, "leaving a relayer"),
+                }
+                self.state.modify(|state| state.drop_subscriptions(Instant::now()));
+                self.primary_index.modify(|index| *index += 1);
+            }
+            if started_at.elapsed() >= STABLE_DURATION {
+                delay = MIN_RECONNECT_DELAY;
+            }
+            sleep(delay).await;
+            delay = MAX_RECONNECT_DELAY.min(2 * delay);
+        }
+    }
+
+    async fn run_primary_connection(&self, relayer: NodeId) -> Result<Infallible, RelayerError> {
+        let (sender, receiver) = self.open_channel::<SubscriptionService>(relayer).await?;
+        self.state.modify(SubscriberState::start_connection);
+        tokio::select! {
+            biased;
+            () = self.state.wait_until(|state| state.get_fault().is_some()) => {
+                Err(self.state.read(SubscriberState::get_fault).expect("a fault stays set").into())
+            }
+            result = self.receive_deliveries(receiver, DeliveryPath::Subscription) => result,
+            result = self.send_requests(sender) => result,
+        }
+    }
+
+    async fn send_requests(
+        &self,
+        sender: Sender<RelayRequest>,
+    ) -> Result<Infallible, RelayerError> {
+        let mut registry = self.context.registry.watch();
+        registry.mark_changed();
+        let mut filter = self.build_exit_filter();
+        loop {
+            let due_time = self.state.read(SubscriberState::get_next_subscription_time);
+            let has_news = |state: &SubscriberState| {
+                state.has_grants() || state.get_next_subscription_time() != due_time
+            };
+            tokio::select! {
+                biased;
+                Ok(()) = registry.changed() => {
+                    self.add_sources(&self.context.registry.get());
+                    let previous_filter = std::mem::replace(&mut filter, self.build_exit_filter());
+                    if filter != previous_filter {
+                        self.state.modify(|state| state.drop_subscriptions(Instant::now()));
+                    }
+                }
+                () = sleep_until(due_time.unwrap_or_else(Instant::now)), if due_time.is_some() => {
+                    let cursors = self.sink.get_cursors().await;
+                    let subscriptions =
+                        self.state.modify(|state| state.take_subscriptions(&cursors, Instant::now()));
+                    send_subscriptions(&sender, &filter, &subscriptions).await?;
+                }
+                () = self.state.wait_until(has_news) => {
+                    let grants = self.state.modify(SubscriberState::take_grants);
+                    if !grants.is_empty() {
+                        sender.send(&RelayRequest::Credit(grants)).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn receive_deliveries(
+        &self,
+        mut receiver: Receiver<Vec<Delivery>>,
+        path: DeliveryPath,
+    ) -> Result<Infallible, RelayerError> {
+        let mut throttle = Throttle::new(OVERHEAD_CREDIT_PER_SECOND, OVERHEAD_CREDIT_PER_SECOND);
+        loop {
+            let mut overhead_credit = MESSAGE_OVERHEAD_CREDIT;
+            for delivery in receiver.receive().await? {
+                let accepted = self.state.modify(|state| state.accept_delivery(path, &delivery))?;
+                let Some(queued) = accepted else {
+                    overhead_credit += compute_bundle_credit(delivery.bundle.exits.len());
+                    continue;
+                };
+                let state = self.state.clone();
+                let report = move |outcome| {
+                    state.modify(|state| state.record_outcome(queued, outcome, Instant::now()));
+                };
+                self.sink.submit(delivery.bundle, path, Box::new(report));
+            }
+            throttle.charge_cost(overhead_credit).await;
+        }
+    }
+
+    async fn run_rescans(&self) {
+        let host = self.context.get_host();
+        let compute_round_end = || {
+            let jitter = Duration::from_millis(host.get_random_u64() % RESCAN_JITTER_MS);
+            Instant::now() + MIN_RESCAN_INTERVAL + jitter
+        };
+        let mut planner = RescanPlanner::new(self.sink.get_cursors().await);
+        let mut round_end = compute_round_end();
+        for round in 0.. {
+            sleep_until(round_end).await;
+            // Planning comes second, so that a slow connection does not make the gaps stale.
+            let channel = self.open_rescan_channel(round).await;
+            round_end = compute_round_end();
+            let Some((sender, receiver)) = channel else { continue };
+            let rescans = self.plan_rescans(&mut planner).await;
+            let run_round = async {
+                send_subscriptions(&sender, &self.build_exit_filter(), &rescans).await?;
+                self.receive_deliveries(receiver, DeliveryPath::Rescan).await
+            };
+            if let Ok(Err(error)) = timeout_at(round_end, run_round).await {
+                tracing::debug!(%error, "a rescan has failed");
+            }
+        }
+    }
+
+    async fn open_rescan_channel(
+        &self,
+        round: usize,
+    ) -> Option<(Sender<RelayRequest>, Receiver<Vec<Delivery>>)> {
+        let mut relayers = self.list_relayers_from_primary();
+        let count = relayers.len();
+        if count > 1 && !(round + 1).is_multiple_of(PRIMARY_RESCAN_PERIOD) {
+            relayers[1..].rotate_left((round - round / PRIMARY_RESCAN_PERIOD) % (count - 1));
+            relayers.rotate_left(1);
+        }
+        for relayer in relayers {
+            match self.open_channel::<RescanService>(relayer).await {
+                Ok(channel) => return Some(channel),
+                Err(error) => tracing::debug!(%error, "cannot connect for a rescan"),
+            }
+        }
+        None
+    }
+
+    async fn plan_rescans(&self, planner: &mut RescanPlanner) -> Vec<(ChainId, Subscription)> {
+        let (changed, has_rescan_credited) = self.state.modify(SubscriberState::take_changes);
+        let sweep_gap_count = if has_rescan_credited {
+            MAX_SWEEP_GAPS
+        } else {
+            (MIN_SWEEP_GAPS + self.context.get_host().get_random_u64() % MIN_SWEEP_GAPS) as usize
+        };
+        let sources = self.state.read(SubscriberState::list_sources);
+        let gaps = planner.plan_round(&*self.sink, &sources, &changed, sweep_gap_count).await;
+        self.state.modify(|state| state.start_rescan_round(gaps))
+    }
+}
+
+async fn send_subscriptions(
+    sender: &Sender<RelayRequest>,
+    filter: &Arc<ExitFilter>,
+    subscriptions: &[(ChainId, Subscription)],
+) -> Result<(), TransportError> {
+    for chunk in subscriptions.chunks(MAX_REQUEST_SUBSCRIPTIONS) {
+        let (filter, subscriptions) = (filter.clone(), chunk.to_vec());
+        sender.send(&RelayRequest::Subscribe { filter, subscriptions }).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,111 @@
+//! The positions and credit that a destination has outstanding at one source.
+//!
+//! Source, relayer and destination each hold a copy and apply the same rule to every bundle. An
+//! honest relayer therefore never forwards a bundle that is a violation at the destination.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
+use buttonwood_protocol::{ClaimMode, ClaimedExit, Gap, Position};
+
+use crate::{BUNDLE_CREDIT_OVERHEAD, CREDIT_WINDOW};
+
+pub const MAX_SUBSCRIPTION_GAPS: usize = 384;
+
+/// A bundle that its subscription does not allow.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("the bundle has {0} exits; expected 1 to {MAX_BUNDLE_EXITS}")]
+    ExitCount(usize),
+    #[error("the bundle needs {required} credit, but its subscription has {available}")]
+    CreditOverrun { required: u64, available: u64 },
+    #[error("the exit at position {0} is manual, repeated, out of order or not in a requested gap")]
+    UnrequestedExit(Position),
+}
+
+pub fn compute_bundle_credit(exit_count: usize) -> u64 {
+    BUNDLE_CREDIT_OVERHEAD + exit_count as u64
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Subscription {
+    /// Chosen by the sender and echoed with each bundle, so that the bundles of a replaced
+    /// subscription can be ignored.
+    pub id: u64,
+    pub credit: u64,
+    /// The positions that may still be delivered: ascending, disjoint and not empty. A cursor is one
+    /// open-ended gap.
+    pub gaps: VecDeque<Gap>,
+}
+
+impl Subscription {
+    pub fn from_cursor(id: u64, credit: u64, cursor: Position) -> Self {
+        Self::from_gaps(id, credit, [Gap { start: cursor, end: Gap::OPEN_END }])
+    }
+
+    /// `gaps` are ascending and disjoint. Empty ones are left out.
+    pub fn from_gaps(id: u64, credit: u64, gaps: impl IntoIterator<Item = Gap>) -> Self {
+        Self { id, credit, gaps: gaps.into_iter().filter(|gap| gap.start < gap.end).collect() }
+    }
+
+    /// The other methods expect this of a received subscription.
+    pub fn is_well_formed(&self) -> bool {
+        let mut pairs = self.gaps.iter().zip(self.gaps.iter().skip(1));
+        self.credit <= CREDIT_WINDOW
+            && self.gaps.len() <= MAX_SUBSCRIPTION_GAPS
+            && self.gaps.iter().all(|gap| gap.start < gap.end)
+            && pairs.all(|(gap, next)| gap.end <= next.start)
+    }
+
+    /// Returns the first position that may still be delivered, or [`Gap::OPEN_END`].
+    pub fn get_position(&self) -> Position {
+        self.gaps.front().map_or(Gap::OPEN_END, |gap| gap.start)
+    }
+
+    /// Returns the most exits that the next bundle may hold.
+    pub fn get_bundle_capacity(&self) -> usize {
+        self.credit.saturating_sub(BUNDLE_CREDIT_OVERHEAD).min(MAX_BUNDLE_EXITS as u64) as usize
+    }
+
+    pub fn contains_position(&self, position: Position) -> bool {
+        let index = self.gaps.partition_point(|gap| gap.end <= position);
+        self.gaps.get(index).is_some_and(|gap| gap.start <= position)
+    }
+
+    pub fn add_credit(&mut self, credit: u64) {
+        self.credit = self.credit.saturating_add(credit).min(CREDIT_WINDOW);
+    }
+
+    /// Removes the positions before `position`.
+    pub fn advance_to(&mut self, position: Position) {
+        self.gaps.drain(..self.gaps.partition_point(|gap| gap.end <= position));
+        if let Some(gap) = self.gaps.front_mut() {
+            gap.start = gap.start.max(position);
+        }
+    }
+
+    /// Takes the credit for one bundle and advances past it. An error changes nothing.
+    pub fn accept_bundle(&mut self, exits: &[ClaimedExit]) -> Result<(), Violation> {
+        if !(1..=MAX_BUNDLE_EXITS).contains(&exits.len()) {
+            return Err(Violation::ExitCount(exits.len()));
+        }
+        let (required, available) = (compute_bundle_credit(exits.len()), self.credit);
+        if required > available {
+            return Err(Violation::CreditOverrun { required, available });
+        }
+        let mut next_position = Position(0);
+        for exit in exits {
+            if exit.position < next_position
+                || exit.payment.claim_mode != ClaimMode::Automatic
+                || !self.contains_position(exit.position)
+            {
+                return Err(Violation::UnrequestedExit(exit.position));
+            }
+            next_position = exit.position.next();
+        }
+        self.credit -= required;
+        self.advance_to(next_position);
+        Ok(())
+    }
+}

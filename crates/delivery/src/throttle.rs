@@ -1,0 +1,30 @@
+//! A rate limit that delays its caller instead of refusing work.
+
+use std::time::Duration;
+
+use buttonwood_runtime::RateLimiter;
+use tokio::time::{Instant, sleep};
+
+pub struct Throttle {
+    limiter: RateLimiter,
+    rate_per_second: u64,
+}
+
+impl Throttle {
+    pub fn new(rate_per_second: u64, burst: u64) -> Self {
+        assert!(rate_per_second > 0, "rate_per_second must be positive");
+        Self { limiter: RateLimiter::new(rate_per_second, burst, Instant::now()), rate_per_second }
+    }
+
+    /// Returns once the rate has covered `cost`, which may exceed the burst.
+    pub async fn charge_cost(&mut self, cost: u64) {
+        let now = Instant::now();
+        let shortfall = cost.saturating_sub(self.limiter.get_available(now));
+        self.limiter.take_saturating(cost, now);
+        if shortfall > 0 {
+            let delay_us = shortfall.saturating_mul(1_000_000).div_ceil(self.rate_per_second);
+            sleep(Duration::from_micros(delay_us)).await;
+            self.limiter.take_saturating(shortfall, Instant::now());
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! The services and messages between destinations, relayers and sources.
+//!
+//! No message names the chain that sends it: that is taken from the authenticated connection.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{
+    Amount, ChainId, CheckpointInclusion, ClaimBundle, ClaimedExit, ExitSummary, Hash, NodeId,
+    Payment, TokenId,
+};
+use buttonwood_transport::{Redirect, Service};
+
+use crate::{DeliveryFilter, DeliveryPath, Subscription};
+
+/// A sender adds nothing more to a message that has reached this size.
+pub const TARGET_MESSAGE_BYTES: usize = 256 << 10;
+/// Exceeds [`TARGET_MESSAGE_BYTES`] by more than the largest bundle or subscription.
+const MAX_MESSAGE_BYTES: usize = 2 << 20;
+/// Bounds each of the two collections of an [`ExitFilter`].
+pub const MAX_FILTER_TOKENS: usize = 4096;
+
+/// A destination's subscriptions at its primary relayer.
+pub struct SubscriptionService;
+
+impl Service for SubscriptionService {
+    const ID: u8 = 20;
+    const NAME: &str = "subscription";
+    type Request = RelayRequest;
+    type Response = Vec<Delivery>;
+    const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES;
+    const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
+    const MAX_CONNECTIONS_PER_PEER: usize = 2;
+    const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
+    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(1));
+    const PING_TIMEOUT: Duration = Duration::from_millis(1500);
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        client.get_chain().is_some() && matches!(server, NodeId::Relayer(_))
+    }
+}
+
+/// One round of a destination's requests for open gaps. They get no further credit, and a source
+/// answers them only from epochs that a subscription should have delivered already.
+pub struct RescanService;
+
+impl Service for RescanService {
+    const ID: u8 = 21;
+    const NAME: &str = "rescan";
+    type Request = RelayRequest;
+    type Response = Vec<Delivery>;
+    const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES;
+    const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
+    const MAX_CONNECTIONS_PER_PEER: usize = 2;
+    const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
+    /// Longer than a round, so only the connection of a destination that has stopped is pinged.
+    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(10));
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        SubscriptionService::is_allowed(client, server)
+    }
+}
+
+/// A relayer's subscriptions at a source's sequencer.
+pub struct PublisherService;
+
+impl Service for PublisherService {
+    const ID: u8 = 22;
+    const NAME: &str = "publisher";
+    type Request = PublisherRequest;
+    type Response = Publication;
+    const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES;
+    const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
+    const MAX_CONNECTIONS_PER_PEER: usize = 2;
+    const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
+    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_millis(750));
+    const PING_TIMEOUT: Duration = Duration::from_millis(750);
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        SubscriptionService::is_allowed(server, client)
+    }
+}
+
+/// The part of a [`DeliveryFilter`] that a source applies. It needs no registry.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct ExitFilter {
+    /// `None` accepts every token.
+    pub accepted_tokens: Option<BTreeSet<TokenId>>,
+    pub minimum_amounts: BTreeMap<TokenId, Amount>,
+}
+
+impl ExitFilter {
+    /// Beyond [`MAX_FILTER_TOKENS`] the result accepts more than `filter`, and the destination's
+    /// policy refuses the rest on arrival.
+    pub fn new(filter: &DeliveryFilter, listed_tokens: &BTreeSet<TokenId>) -> Self {
+        let tokens = filter.accepted_tokens.as_ref().unwrap_or(listed_tokens);
+        let minimums = filter.minimum_amounts.iter().take(MAX_FILTER_TOKENS);
+        Self {
+            accepted_tokens: (tokens.len() <= MAX_FILTER_TOKENS).then(|| tokens.clone()),
+            minimum_amounts: minimums.map(|(token, amount)| (*token, *amount)).collect(),
+        }
+    }
+
+    pub fn accepts_payment(&self, payment: &Payment) -> bool {
+        self.accepted_tokens.as_ref().is_none_or(|tokens| tokens.contains(&payment.token))
+            && self.minimum_amounts.get(&payment.token).is_none_or(|least| payment.amount >= *least)
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        self.accepted_tokens.as_ref().is_none_or(|tokens| tokens.len() <= MAX_FILTER_TOKENS)
+            && self.minimum_amounts.len() <= MAX_FILTER_TOKENS
+    }
+}
+
+/// From a destination to a relayer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RelayRequest {
+    /// Each subscription replaces this connection's earlier one at that source.
+    Subscribe {
+        filter: Arc<ExitFilter>,
+        subscriptions: Vec<(ChainId, Subscription)>,
+    },
+    Credit(Vec<CreditGrant>),
+}
+
+/// More credit for a subscription on [`DeliveryPath::Subscription`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CreditGrant {
+    /// The source in a [`RelayRequest`], the destination in a [`PublisherRequest`].
+    pub chain: ChainId,
+    pub subscription_id: u64,
+    pub credit: u64,
+}
+
+/// From a relayer to a destination.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Delivery {
+    pub subscription_id: u64,
+    pub bundle: ClaimBundle,
+}
+
+/// From a relayer to a source.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublisherRequest {
+    /// The distinct filters of `subscriptions`.
+    pub filters: Vec<Arc<ExitFilter>>,
+    pub subscriptions: Vec<ForwardedSubscription>,
+    pub grants: Vec<CreditGrant>,
+    /// The destinations whose subscription on [`DeliveryPath::Subscription`] has ended.
+    pub cancellations: Vec<ChainId>,
+}
+
+/// Replaces the connection's earlier subscription of the same `destination` and `path`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ForwardedSubscription {
+    pub destination: ChainId,
+    pub path: DeliveryPath,
+    pub filter_index: u32,
+    pub subscription: Subscription,
+}
+
+/// From a source's replica to a relayer: at most one `Redirect`, then `Serving`, then `Exits`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Publication {
+    /// The replica is not the sequencer. It closes the connection unless it soon becomes one.
+    Redirect(Redirect),
+    Serving,
+    Exits(Box<EpochExits>),
+}
+
+/// Bundles of one certified epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochExits {
+    pub source: ExitSummary,
+    pub inclusion: CheckpointInclusion,
+    pub path: DeliveryPath,
+    pub bundles: Vec<PublishedBundle>,
+}
+
+/// A [`ClaimBundle`] without the fields that its [`EpochExits`] holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublishedBundle {
+    pub destination: ChainId,
+    pub subscription_id: u64,
+    pub exits: Vec<ClaimedExit>,
+    pub exit_proof: Vec<Hash>,
+}
+
+/// Returns the size of the encoding of `value`.
+pub fn compute_encoded_bytes(value: &impl BorshSerialize) -> usize {
+    borsh::object_length(value).expect("a bounded value has an encoded length")
+}

@@ -1,0 +1,87 @@
+//! Shares the router between a relayer's tasks, and wakes the ones that it has work for.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::ChainId;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::RelayerSettings;
+use crate::router::{Router, SessionId, SessionKey};
+use crate::source_link::{LinkWakeups, run_source_link};
+
+pub(crate) struct Relay {
+    pub context: NodeContext,
+    pub settings: RelayerSettings,
+    /// Held only for table and queue operations. Decoding, encoding and TLS run outside it.
+    state: Mutex<State>,
+    linger_wakeup: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    router: Router,
+    links: BTreeMap<ChainId, Arc<LinkWakeups>>,
+    session_wakeups: BTreeMap<SessionKey, Arc<Notify>>,
+    /// The sessions to wake when the linger ends.
+    lingering_sessions: Vec<SessionKey>,
+}
+
+impl Relay {
+    pub fn new(context: NodeContext, settings: RelayerSettings) -> Self {
+        Self { context, settings, state: Mutex::default(), linger_wakeup: Notify::new() }
+    }
+
+    pub fn modify_router<R>(self: &Arc<Self>, modify: impl FnOnce(&mut Router) -> R) -> R {
+        let mut state = self.lock_state();
+        let result = modify(&mut state.router);
+        let wakeups = state.router.take_wakeups();
+        for (source, path) in wakeups.sources {
+            let link = state.links.entry(source).or_insert_with(|| {
+                let link = Arc::new(LinkWakeups::default());
+                tokio::spawn(run_source_link(self.clone(), source, link.clone()));
+                link
+            });
+            link[path as usize].notify_one();
+        }
+        if state.lingering_sessions.is_empty() && !wakeups.sessions.is_empty() {
+            self.linger_wakeup.notify_one();
+        }
+        state.lingering_sessions.extend(wakeups.sessions);
+        result
+    }
+
+    /// Returns a new session, and what notifies it when it has bundles or has been replaced.
+    /// Calls for one `key` must not overlap.
+    pub fn open_session(self: &Arc<Self>, key: SessionKey) -> (SessionId, Arc<Notify>) {
+        let (id, wakeup) = (self.modify_router(|router| router.open_session(key)), Arc::default());
+        if let Some(replaced) = self.lock_state().session_wakeups.insert(key, Arc::clone(&wakeup)) {
+            replaced.notify_one();
+        }
+        (id, wakeup)
+    }
+
+    /// One timer serves all destinations, and runs only while a bundle waits.
+    pub async fn run_linger_timer(&self) {
+        let linger = Duration::from_millis(self.settings.delivery_linger_ms);
+        loop {
+            self.linger_wakeup.notified().await;
+            if !linger.is_zero() {
+                sleep(linger).await;
+            }
+            let wakeups = {
+                let mut state = self.lock_state();
+                let keys = std::mem::take(&mut state.lingering_sessions);
+                keys.iter().map(|key| state.session_wakeups[key].clone()).collect::<Vec<_>>()
+            };
+            wakeups.iter().for_each(|wakeup| wakeup.notify_one());
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}

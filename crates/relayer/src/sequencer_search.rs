@@ -1,0 +1,71 @@
+//! Finds a source's sequencer among its replicas.
+//!
+//! All replicas are dialled at once. One that is not the sequencer keeps the connection open for a
+//! few seconds and says `Serving` as soon as it is elected, so a failover needs no polling.
+
+use std::time::Duration;
+
+use buttonwood_delivery::wire::{Publication, PublisherRequest, PublisherService};
+use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
+use buttonwood_transport::{Endpoint, Receiver, Sender, TransportError};
+use futures::future::select_all;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+/// The time between attempts at one replica doubles from the first to the second.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(crate) type SourceChannel = (Sender<PublisherRequest>, Receiver<Publication>);
+
+/// By replica index, notified when another replica names that one as the leader.
+type Redirects = [Notify; REPLICA_COUNT as usize];
+
+/// Returns a connection on which `Serving` has been received.
+pub(crate) async fn connect_to_sequencer(endpoint: &Endpoint, source: ChainId) -> SourceChannel {
+    let redirects = Redirects::default();
+    let searches = (0..REPLICA_COUNT)
+        .map(|index| Box::pin(wait_until_serving(endpoint, source, index, &redirects)));
+    select_all(searches).await.0
+}
+
+async fn wait_until_serving(
+    endpoint: &Endpoint,
+    source: ChainId,
+    index: u8,
+    redirects: &Redirects,
+) -> SourceChannel {
+    let node = NodeId::Replica { group: GroupId::Chain(source), index };
+    let mut interval = MIN_RETRY_INTERVAL;
+    loop {
+        let started_at = Instant::now();
+        match probe_replica(endpoint, node, redirects).await {
+            Ok(channel) => return channel,
+            Err(error) => tracing::trace!(%error, "a replica is not serving"),
+        }
+        sleep(MIN_RETRY_INTERVAL.saturating_sub(started_at.elapsed())).await;
+        let delay = interval.saturating_sub(started_at.elapsed());
+        if timeout(delay, redirects[usize::from(index)].notified()).await.is_err() {
+            interval = MAX_RETRY_INTERVAL.min(2 * interval);
+        }
+    }
+}
+
+async fn probe_replica(
+    endpoint: &Endpoint,
+    node: NodeId,
+    redirects: &Redirects,
+) -> Result<SourceChannel, TransportError> {
+    let (sender, mut receiver) = endpoint.open::<PublisherService>(node).await?;
+    let mut message = receiver.receive().await?;
+    if let Publication::Redirect(redirect) = message {
+        if let Some(leader) = redirect.leader.and_then(|index| redirects.get(usize::from(index))) {
+            leader.notify_one();
+        }
+        message = receiver.receive().await?;
+    }
+    match message {
+        Publication::Serving => Ok((sender, receiver)),
+        _ => Err(TransportError::Malformed { node, cause: "expected Serving".to_owned() }),
+    }
+}

@@ -1,0 +1,110 @@
+//! Serves one connection of a destination: its requests in, its bundles out.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use buttonwood_delivery::wire::{Delivery, RelayRequest, compute_encoded_bytes};
+use buttonwood_delivery::{DeliveryPath, Throttle};
+use buttonwood_protocol::ChainId;
+use buttonwood_transport::{Incoming, Receiver, Sender, Service, TransportError};
+use tokio::sync::{Mutex, Notify};
+
+use crate::relay::Relay;
+use crate::router::{SessionError, SessionId};
+
+/// Each destination's requests on each path are charged the bytes that forwarding them takes. The
+/// burst covers several subscriptions to each of 1,000 sources.
+const REQUEST_BYTES_PER_SECOND: u64 = 512 << 10;
+const REQUEST_BURST_BYTES: u64 = 4 << 20;
+/// Added for each message and each subscription, whose cost is mostly wake-ups and look-ups.
+const REQUEST_OVERHEAD_BYTES: usize = 256;
+/// A filter is charged as if this many subscriptions in a message to a source shared it, because
+/// most destinations use the registry's list of tokens.
+const FILTER_SHARING: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+enum ConnectionError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Session(#[from] SessionError),
+    #[error("the registry does not list chain {0}")]
+    UnknownSource(ChainId),
+}
+
+pub(crate) async fn accept_sessions<
+    S: Service<Request = RelayRequest, Response = Vec<Delivery>>,
+>(
+    relay: Arc<Relay>,
+    mut incoming: Incoming<S>,
+    path: DeliveryPath,
+) {
+    // A throttle outlives its session, so that reconnecting does not refill it.
+    let mut throttles = BTreeMap::<ChainId, Arc<Mutex<Throttle>>>::new();
+    loop {
+        let (peer, sender, receiver) = incoming.next().await;
+        let destination = peer.node.get_chain().expect("the service allows only chains");
+        let throttle = Arc::clone(throttles.entry(destination).or_insert_with(|| {
+            Arc::new(Mutex::new(Throttle::new(REQUEST_BYTES_PER_SECOND, REQUEST_BURST_BYTES)))
+        }));
+        let (id, wakeup) = relay.open_session((destination, path));
+        let relay = relay.clone();
+        tokio::spawn(async move {
+            let Err(error) = tokio::select! {
+                biased;
+                result = send_deliveries(&relay, id, &wakeup, sender) => result,
+                result = receive_requests(&relay, id, &throttle, receiver) => result,
+            };
+            tracing::debug!(%destination, ?path, %error, "a session has ended");
+            relay.modify_router(|router| router.close_session(id));
+        });
+    }
+}
+
+async fn send_deliveries(
+    relay: &Arc<Relay>,
+    id: SessionId,
+    wakeup: &Notify,
+    sender: Sender<Vec<Delivery>>,
+) -> Result<Infallible, ConnectionError> {
+    loop {
+        wakeup.notified().await;
+        let (deliveries, has_more) = relay.modify_router(|router| router.take_deliveries(id))?;
+        if !deliveries.is_empty() {
+            sender.send(&deliveries).await?;
+        }
+        if has_more {
+            wakeup.notify_one();
+        }
+    }
+}
+
+async fn receive_requests(
+    relay: &Arc<Relay>,
+    id: SessionId,
+    throttle: &Mutex<Throttle>,
+    mut receiver: Receiver<RelayRequest>,
+) -> Result<Infallible, ConnectionError> {
+    loop {
+        let request = receiver.receive().await?;
+        let mut cost = compute_encoded_bytes(&request) + REQUEST_OVERHEAD_BYTES;
+        if let RelayRequest::Subscribe { filter, subscriptions } = &request {
+            let filter_bytes = compute_encoded_bytes(filter);
+            cost += subscriptions.len() * (REQUEST_OVERHEAD_BYTES + filter_bytes / FILTER_SHARING);
+            if let Some(source) = subscriptions.iter().map(|(source, _)| *source).max() {
+                check_source(relay, source).await?;
+            }
+        }
+        throttle.lock().await.charge_cost(cost as u64).await;
+        relay.modify_router(|router| router.apply_request(id, request))?;
+    }
+}
+
+async fn check_source(relay: &Relay, source: ChainId) -> Result<(), ConnectionError> {
+    let registry = &relay.context.registry;
+    if registry.get().get_chain(source).is_none() {
+        registry.fetch_latest().await;
+    }
+    registry.get().get_chain(source).map(|_| ()).ok_or(ConnectionError::UnknownSource(source))
+}

@@ -1,0 +1,51 @@
+//! A relayer's settings.
+
+use serde::{Deserialize, Serialize};
+
+const MAX_DELIVERY_LINGER_MS: u64 = 1000;
+/// A source answers rescans only from epochs older than 2.5 s. With a longer linger, rescans would
+/// repeat exits that were in flight when the destination listed its gaps.
+const MAX_RESCAN_LINGER_MS: u64 = 2000;
+const MIN_SOURCE_BYTES_PER_SECOND: u64 = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RelayerSettings {
+    /// How long bundles wait to share a message to their destination. The sources that one
+    /// checkpoint certifies publish within a few milliseconds of each other.
+    pub delivery_linger_ms: u64,
+    /// How long rescans wait to share a message to their source.
+    pub rescan_linger_ms: u64,
+    /// The most that is read from one source.
+    pub max_source_bytes_per_second: u64,
+}
+
+impl Default for RelayerSettings {
+    fn default() -> Self {
+        Self {
+            delivery_linger_ms: 5,
+            rescan_linger_ms: 1000,
+            max_source_bytes_per_second: 64 << 20,
+        }
+    }
+}
+
+impl RelayerSettings {
+    pub fn validate(&self) -> Result<(), String> {
+        for (name, value, limit) in [
+            ("delivery_linger_ms", self.delivery_linger_ms, MAX_DELIVERY_LINGER_MS),
+            ("rescan_linger_ms", self.rescan_linger_ms, MAX_RESCAN_LINGER_MS),
+        ] {
+            if value > limit {
+                return Err(format!("{name} is {value}; expected at most {limit}"));
+            }
+        }
+        if self.max_source_bytes_per_second < MIN_SOURCE_BYTES_PER_SECOND {
+            return Err(format!(
+                "max_source_bytes_per_second is {}; expected at least {MIN_SOURCE_BYTES_PER_SECOND}",
+                self.max_source_bytes_per_second
+            ));
+        }
+        Ok(())
+    }
+}

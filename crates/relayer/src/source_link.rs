@@ -1,0 +1,154 @@
+//! Runs the connection to one source: subscriptions and credit out, bundles in.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_delivery::wire::{
+    Delivery, EpochExits, Publication, PublishedBundle, PublisherRequest, compute_encoded_bytes,
+};
+use buttonwood_delivery::{DeliveryPath, Throttle, Violation};
+use buttonwood_protocol::limits::{MAX_BUNDLE_EXITS, MAX_EPOCH_EXITS};
+use buttonwood_protocol::{ChainId, ClaimBundle};
+use buttonwood_transport::{Receiver, Sender, TransportError};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::relay::Relay;
+use crate::router::SizedDelivery;
+use crate::sequencer_search::connect_to_sequencer;
+
+/// Spaces the messages with subscriptions and credit, so that destinations share them.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+/// Spaces the connections to a source that keeps closing them.
+const MIN_CONNECTION_INTERVAL: Duration = Duration::from_millis(250);
+/// The delay after a source has broken the protocol.
+const FAULT_DELAY: Duration = Duration::from_secs(2);
+/// A message is charged at least this, which bounds a source's message rate too.
+const MIN_MESSAGE_COST_BYTES: usize = 8 << 10;
+/// A path in a checkpoint and one in a retired key's log.
+const MAX_INCLUSION_HASHES: usize = 32 + 64;
+const MAX_PROOF_HASHES_PER_EXIT: usize = MAX_EPOCH_EXITS.ilog2() as usize;
+
+/// By path, notified when the router has a request for the source.
+pub(crate) type LinkWakeups = [Notify; 2];
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SourceError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Violation(#[from] Violation),
+    #[error("expected a message with exits")]
+    UnexpectedMessage,
+    #[error("the epoch belongs to chain {0}")]
+    WrongChain(ChainId),
+    #[error("the epoch is over quota")]
+    OverQuota,
+    #[error("a proof has {hash_count} hashes; expected at most {limit}")]
+    OversizedProof { hash_count: usize, limit: usize },
+}
+
+pub(crate) async fn run_source_link(relay: Arc<Relay>, source: ChainId, wakeups: Arc<LinkWakeups>) {
+    let rate = relay.settings.max_source_bytes_per_second;
+    let mut throttle = Throttle::new(rate, rate);
+    let link = SourceLink { relay: &relay, source, wakeups: &wakeups };
+    let rescan_linger = Duration::from_millis(relay.settings.rescan_linger_ms);
+    loop {
+        let (sender, receiver) = connect_to_sequencer(&relay.context.endpoint, source).await;
+        let connected_at = Instant::now();
+        relay.modify_router(|router| router.resend_subscriptions(source));
+        let Err(error) = tokio::select! {
+            biased;
+            result = link.send_requests(&sender, DeliveryPath::Subscription, MIN_REQUEST_INTERVAL)
+                => result,
+            result = link.send_requests(&sender, DeliveryPath::Rescan, rescan_linger) => result,
+            result = link.receive_bundles(receiver, &mut throttle) => result,
+        };
+        drop(sender);
+        if let SourceError::Transport(_) = error {
+            tracing::debug!(%source, %error, "the connection to a source has ended");
+            sleep_until(connected_at + MIN_CONNECTION_INTERVAL).await;
+        } else {
+            tracing::warn!(%source, %error, "a source has broken the protocol");
+            sleep(FAULT_DELAY).await;
+        }
+    }
+}
+
+struct SourceLink<'a> {
+    relay: &'a Arc<Relay>,
+    source: ChainId,
+    wakeups: &'a LinkWakeups,
+}
+
+impl SourceLink<'_> {
+    /// A change is sent at once unless a message went out within the last `interval`.
+    async fn send_requests(
+        &self,
+        sender: &Sender<PublisherRequest>,
+        path: DeliveryPath,
+        interval: Duration,
+    ) -> Result<Infallible, SourceError> {
+        loop {
+            while let Some(request) =
+                self.relay.modify_router(|router| router.take_request(self.source, path))
+            {
+                sender.send(&request).await?;
+            }
+            sleep(interval).await;
+            self.wakeups[path as usize].notified().await;
+        }
+    }
+
+    async fn receive_bundles(
+        &self,
+        mut receiver: Receiver<Publication>,
+        throttle: &mut Throttle,
+    ) -> Result<Infallible, SourceError> {
+        loop {
+            let Publication::Exits(message) = receiver.receive().await? else {
+                return Err(SourceError::UnexpectedMessage);
+            };
+            let path = message.path;
+            let deliveries = build_deliveries(self.source, *message)?;
+            let size_bytes = deliveries.iter().map(|(_, size_bytes)| size_bytes).sum::<usize>();
+            self.relay
+                .modify_router(|router| router.forward_bundles(self.source, path, deliveries))?;
+            throttle.charge_cost(size_bytes.max(MIN_MESSAGE_COST_BYTES) as u64).await;
+        }
+    }
+}
+
+/// Checks what needs no subscription, so that a source can neither speak as another chain nor make
+/// a message to a destination exceed its size limit.
+pub(crate) fn build_deliveries(
+    authenticated_source: ChainId,
+    EpochExits { source, inclusion, bundles, .. }: EpochExits,
+) -> Result<Vec<SizedDelivery>, SourceError> {
+    if source.chain != authenticated_source {
+        return Err(SourceError::WrongChain(source.chain));
+    }
+    if inclusion.is_over_quota {
+        return Err(SourceError::OverQuota);
+    }
+    let inclusion_hash_count = inclusion.proof.len() + inclusion.retirement_proof.len();
+    check_proof_size(inclusion_hash_count, MAX_INCLUSION_HASHES)?;
+    let deliveries = bundles.into_iter().map(|bundle| {
+        let PublishedBundle { destination, subscription_id, exits, exit_proof } = bundle;
+        if !(1..=MAX_BUNDLE_EXITS).contains(&exits.len()) {
+            return Err(Violation::ExitCount(exits.len()).into());
+        }
+        check_proof_size(exit_proof.len(), exits.len() * MAX_PROOF_HASHES_PER_EXIT)?;
+        let inclusion = inclusion.clone();
+        let bundle = ClaimBundle { destination, source, inclusion, exits, exit_proof };
+        let delivery = Delivery { subscription_id, bundle };
+        let size_bytes = compute_encoded_bytes(&delivery);
+        Ok((delivery, size_bytes))
+    });
+    deliveries.collect()
+}
+
+fn check_proof_size(hash_count: usize, limit: usize) -> Result<(), SourceError> {
+    if hash_count > limit { Err(SourceError::OversizedProof { hash_count, limit }) } else { Ok(()) }
+}
