@@ -53,6 +53,12 @@ impl LsmTables {
         path: &Path,
         settings: StoreSettings,
     ) -> Result<Self> {
+        // The previous process may have crashed between a commit's rename and its directory sync.
+        // That commit must be durable before recovery deletes the files that it made obsolete.
+        match file_system.sync_directory(path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            result => result.with_path("sync", path)?,
+        }
         let sequence = SequenceNumberCounter::default();
         // Partitioned, unpinned filters and indexes live in the bounded block cache.
         let tree = Config::new(path, sequence.clone(), SequenceNumberCounter::default())
@@ -64,11 +70,7 @@ impl LsmTables {
             .index_block_pinning_policy(PinningPolicy::all(false))
             .open()
             .map_err(|error| convert_error(path, error))?;
-        if let Some(highest) = tree.get_highest_persisted_seqno() {
-            sequence.set(highest + 1);
-            // The previous process may have crashed between its last rename and the directory sync.
-            file_system.sync_directory(path).with_path("sync", path)?;
-        }
+        sequence.set(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
         Ok(Self { tree, path: Arc::new(path.to_owned()) })
     }
 
