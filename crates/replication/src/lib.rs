@@ -1,1 +1,36 @@
+//! A Raft group of three replicas around a deterministic [`StateMachine`].
+//!
+//! openraft decides; this crate supplies its log, network and snapshots, and the restart gate
+//! that makes a start on an old or empty disk safe. Raft's node id is the replica index, and the
+//! membership never changes: a replacement is the same index with a higher incarnation.
 
+mod admin;
+mod append_stream;
+mod applier;
+mod error;
+mod failover;
+mod gate;
+mod log;
+mod log_adapter;
+mod member;
+mod messages;
+mod network;
+mod peers;
+mod purge;
+mod raft_types;
+mod replica;
+mod role;
+mod server;
+mod settings;
+mod snapshot_transfer;
+mod startup;
+mod state;
+mod types;
+
+pub use admin::{ReplicaStatus, get_replica_status, initialize_group};
+pub use error::{AdminError, NotLeader, ReplicationError};
+pub use replica::Replica;
+pub use role::Role;
+pub use settings::ReplicationSettings;
+pub use state::{ReplicatedState, StateMachine};
+pub use types::MAX_COMMAND_BYTES;

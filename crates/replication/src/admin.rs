@@ -1,0 +1,197 @@
+//! The operator's service on a replica: initializing its group, and its status.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_runtime::BoxFuture;
+use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
+use openraft::async_runtime::WatchReceiver;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::member::Member;
+use crate::raft_types::build_membership;
+use crate::startup::probe_peer;
+use crate::types::{HardState, LogId, list_peers};
+use crate::{AdminError, Role};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// `initialize_group` retries for this long while a replica is unreachable or still starting.
+const INITIALIZE_TIMEOUT: Duration = Duration::from_secs(60);
+const INITIALIZE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplicaStatus {
+    pub role: Role,
+    pub incarnation: u64,
+    pub term: u64,
+    pub last_log_index: Option<u64>,
+    pub applied_index: Option<u64>,
+    /// The last entry that the durable state contains.
+    pub flushed_index: Option<u64>,
+    /// The last entry that the log no longer holds.
+    pub purged_index: Option<u64>,
+}
+
+struct AdminService;
+
+impl Service for AdminService {
+    const ID: u8 = 4;
+    const NAME: &str = "replica-admin";
+    type Request = AdminRequest;
+    type Response = AdminResponse;
+    const MAX_REQUEST_BYTES: usize = 1 << 10;
+    const MAX_RESPONSE_BYTES: usize = 64 << 10;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        client == NodeId::Operator && matches!(server, NodeId::Replica { .. })
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum AdminRequest {
+    /// A retry has the same `request_id`, and so succeeds again.
+    Initialize {
+        request_id: u64,
+    },
+    GetStatus,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum AdminResponse {
+    Initialized,
+    HasData { index: u8 },
+    Refused(String),
+    NotReady(String),
+    Status(ReplicaStatus),
+}
+
+/// Bootstraps `group`, whose replicas must all be running and empty. Replica `first_leader`
+/// campaigns at once; the call does not wait for that election.
+pub async fn initialize_group(
+    operator: &Endpoint,
+    group: GroupId,
+    first_leader: u8,
+) -> Result<(), AdminError> {
+    let node = NodeId::Replica { group, index: first_leader };
+    let client = RpcClient::<AdminService>::new(operator, node);
+    let request = AdminRequest::Initialize { request_id: operator.get_host().get_random_u64() };
+    let deadline = Instant::now() + INITIALIZE_TIMEOUT;
+    loop {
+        let error = match client.call(&request, INITIALIZE_TIMEOUT).await {
+            Ok(AdminResponse::Initialized) => return Ok(()),
+            Ok(AdminResponse::HasData { index }) => {
+                return Err(AdminError::AlreadyInitialized(NodeId::Replica { group, index }));
+            }
+            Ok(AdminResponse::Refused(cause)) => return Err(AdminError::Refused { node, cause }),
+            Ok(AdminResponse::Status(_)) => return Err(report_unexpected_response(node)),
+            Ok(AdminResponse::NotReady(cause)) => AdminError::NotReady { node, cause },
+            Err(cause) => AdminError::Unreachable { node, cause },
+        };
+        if Instant::now() >= deadline {
+            return Err(error);
+        }
+        sleep(INITIALIZE_RETRY_INTERVAL).await;
+    }
+}
+
+pub async fn get_replica_status(
+    operator: &Endpoint,
+    node: NodeId,
+) -> Result<ReplicaStatus, AdminError> {
+    let client = RpcClient::<AdminService>::new(operator, node);
+    match client.call(&AdminRequest::GetStatus, STATUS_TIMEOUT).await {
+        Ok(AdminResponse::Status(status)) => Ok(status),
+        Ok(_) => Err(report_unexpected_response(node)),
+        Err(cause) => Err(AdminError::Unreachable { node, cause }),
+    }
+}
+
+fn report_unexpected_response(node: NodeId) -> AdminError {
+    AdminError::Refused { node, cause: "the response does not match the request".to_owned() }
+}
+
+type InitializationCheck = Box<dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
+
+struct AdminServer {
+    member: Arc<Member>,
+    check_initialization: InitializationCheck,
+    /// The request that initialized the group. Locked while one is handled.
+    initialized_by: Mutex<Option<u64>>,
+}
+
+pub(crate) async fn serve_admin(member: &Arc<Member>, check_initialization: InitializationCheck) {
+    let initialized_by = Mutex::new(None);
+    let server =
+        Arc::new(AdminServer { member: member.clone(), check_initialization, initialized_by });
+    serve_rpc::<AdminService>(&member.peers.endpoint, move |_operator, request| {
+        let server = server.clone();
+        async move {
+            match request {
+                AdminRequest::Initialize { request_id } => server.initialize(request_id).await,
+                AdminRequest::GetStatus => AdminResponse::Status(get_status(&server.member)),
+            }
+        }
+    })
+    .await;
+}
+
+fn has_data(hard_state: &HardState, last_log_id: Option<LogId>) -> bool {
+    last_log_id.is_some() || hard_state.vote.is_some_and(|vote| vote.term > 0)
+}
+
+impl AdminServer {
+    async fn initialize(&self, request_id: u64) -> AdminResponse {
+        let mut initialized_by = self.initialized_by.lock().await;
+        if *initialized_by == Some(request_id) {
+            return AdminResponse::Initialized;
+        }
+        let peers = &self.member.peers;
+        if has_data(&peers.log.get_hard_state(), peers.log.get_last_id()) {
+            return AdminResponse::HasData { index: peers.own_index };
+        }
+        let mut unready_cause = None;
+        for index in list_peers(peers.own_index) {
+            match probe_peer(peers, index, request_id).await {
+                Ok(response) if has_data(&response.hard_state, response.last_log_id) => {
+                    return AdminResponse::HasData { index };
+                }
+                Ok(response) if response.has_passed_gate => {}
+                Ok(_) => unready_cause = Some(format!("replica {index} is behind its gate")),
+                Err(error) => unready_cause = Some(format!("replica {index}: {error}")),
+            }
+        }
+        if let Some(cause) = unready_cause {
+            return AdminResponse::NotReady(cause);
+        }
+        let (Ok(raft), true) = (self.member.get_raft(), self.member.may_campaign()) else {
+            return AdminResponse::NotReady(self.member.role.borrow().to_string());
+        };
+        if let Err(cause) = (self.check_initialization)().await {
+            return AdminResponse::Refused(cause);
+        }
+        if let Err(error) = raft.initialize(build_membership()).await {
+            return AdminResponse::Refused(error.to_string());
+        }
+        *initialized_by = Some(request_id);
+        AdminResponse::Initialized
+    }
+}
+
+fn get_status(member: &Member) -> ReplicaStatus {
+    let log = &member.peers.log;
+    let flushed_index = member.flushed.borrow().id.map(|id| id.index);
+    let applied_id =
+        member.raft.get().and_then(|raft| raft.metrics().borrow_watched().last_applied);
+    ReplicaStatus {
+        role: member.role.borrow().clone(),
+        incarnation: member.peers.own_record.record.incarnation,
+        term: log.read_hard_state(|state| state.vote.map_or(0, |vote| vote.term)),
+        last_log_index: log.get_last_id().map(|id| id.index),
+        applied_index: applied_id.map(|id| id.index).max(flushed_index),
+        flushed_index,
+        purged_index: log.get_purged_id().map(|id| id.index),
+    }
+}

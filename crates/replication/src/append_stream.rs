@@ -1,0 +1,128 @@
+//! The leader's pipelined connection to one follower.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_transport::{Receiver, Sender};
+use futures::{Stream, StreamExt};
+use openraft::raft::{AppendEntriesRequest, AppendResult};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::messages::{AppendRequest, AppendService, MAX_APPENDS_IN_FLIGHT, Reply, Response};
+use crate::peers::{PeerError, Peers};
+use crate::raft_types::Types;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A response may take this long after the previous one, plus the time that its request needs at
+/// `MIN_BYTES_PER_MS`. It only detects a dead connection: heartbeats keep the leadership.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_BYTES_PER_MS: u64 = 100;
+
+pub(crate) struct AppendConnection {
+    peers: Arc<Peers>,
+    target: u8,
+    sender: Sender<AppendRequest>,
+    receiver: Receiver<Reply>,
+    /// The timeout of each unanswered request, oldest first.
+    timeouts: VecDeque<Duration>,
+    /// When the oldest unanswered request became the oldest.
+    waiting_since: Instant,
+    has_failed: bool,
+}
+
+struct Session<'a, S> {
+    connection: &'a mut AppendConnection,
+    /// `None` after the last request.
+    requests: Option<S>,
+    has_sent: bool,
+}
+
+impl AppendConnection {
+    pub async fn open(peers: Arc<Peers>, target: u8) -> Result<Self, PeerError> {
+        let opening = peers.endpoint.open::<AppendService>(peers.get_node_id(target));
+        let (sender, receiver) = timeout(CONNECT_TIMEOUT, opening).await??;
+        let (timeouts, waiting_since) = (VecDeque::new(), Instant::now());
+        Ok(Self { peers, target, sender, receiver, timeouts, waiting_since, has_failed: false })
+    }
+
+    /// Returns whether the next response would belong to the next request.
+    pub fn is_reusable(&self) -> bool {
+        !self.has_failed && self.timeouts.is_empty()
+    }
+
+    /// Sends `requests` and returns their responses, which end after the first error.
+    pub fn run_session<S>(
+        &mut self,
+        requests: S,
+    ) -> impl Stream<Item = Result<AppendResult<Types>, PeerError>> + Send
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin,
+    {
+        let session = Session { connection: self, requests: Some(requests), has_sent: false };
+        futures::stream::unfold(session, |mut session| async move {
+            if session.connection.has_failed {
+                return None;
+            }
+            let result = session.receive_response().await.transpose()?;
+            session.connection.has_failed = result.is_err();
+            Some((result, session))
+        })
+    }
+
+    fn get_response_deadline(&self) -> Option<Instant> {
+        self.timeouts.front().map(|timeout| self.waiting_since + *timeout)
+    }
+
+    async fn send_request(&mut self, request: AppendRequest) -> Result<(), PeerError> {
+        if self.timeouts.is_empty() {
+            self.waiting_since = Instant::now();
+        }
+        let transfer_time_ms = request.get_size_bytes() as u64 / MIN_BYTES_PER_MS;
+        self.timeouts.push_back(RESPONSE_TIMEOUT + Duration::from_millis(transfer_time_ms));
+        // The send may wait for all earlier requests to be transmitted.
+        Ok(timeout(self.timeouts.iter().sum(), self.sender.send(&request)).await??)
+    }
+
+    /// Cancelling the call loses no response.
+    async fn receive_reply(&mut self) -> Result<AppendResult<Types>, PeerError> {
+        let reply = match self.get_response_deadline() {
+            Some(deadline) => timeout_at(deadline, self.receiver.receive()).await??,
+            None => self.receiver.receive().await?,
+        };
+        self.waiting_since = Instant::now();
+        match (self.timeouts.pop_front(), self.peers.accept_reply(self.target, reply)?) {
+            (Some(_), Response::Append(response)) => Ok(response.into()),
+            _ => Err(PeerError::UnexpectedResponse),
+        }
+    }
+}
+
+impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Session<'_, S> {
+    /// Sends requests until the next response arrives. Returns `None` when all are answered.
+    async fn receive_response(&mut self) -> Result<Option<AppendResult<Types>>, PeerError> {
+        loop {
+            let in_flight_count = self.connection.timeouts.len();
+            let requests = match &mut self.requests {
+                Some(requests) if in_flight_count < MAX_APPENDS_IN_FLIGHT => requests,
+                None if in_flight_count == 0 => return Ok(None),
+                _ => return self.connection.receive_reply().await.map(Some),
+            };
+            let request = tokio::select! {
+                biased;
+                response = self.connection.receive_reply() => return response.map(Some),
+                request = requests.next() => request,
+            };
+            match request {
+                None => self.requests = None,
+                // Only a session's first request can be a probe. A later one without entries
+                // just announces a commit, which the next append or heartbeat does as well.
+                Some(request) if self.has_sent && request.entries.is_empty() => {}
+                Some(request) => {
+                    self.has_sent = true;
+                    self.connection.send_request(request.into()).await?;
+                }
+            }
+        }
+    }
+}

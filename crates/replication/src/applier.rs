@@ -1,0 +1,230 @@
+//! openraft's state machine: applies committed entries, flushes in the background, and installs
+//! snapshots. The last flush is the replica's snapshot.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_protocol::{decode, encode};
+use buttonwood_runtime::Host;
+use buttonwood_storage::{ImportedSnapshot, StoreSnapshot, Value};
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::log::Log;
+use crate::raft_types::{Output, RaftLogId, Types, build_stored_membership};
+use crate::state::SharedState;
+use crate::types::{Entry, LogId, Payload};
+
+/// Holds the id of the last entry that a flushed state contains.
+pub(crate) const APPLIED_ID_KEY: &[u8] = b"\0replication/applied";
+const APPLY_COST_NS_PER_BYTE: u64 = 5;
+/// Applying waits for a running flush once this many flush intervals have accumulated behind it.
+const MAX_FLUSH_BACKLOG: u64 = 8;
+
+pub(crate) fn decode_applied_id(value: Option<Value>) -> Option<LogId> {
+    value.map(|value| decode(&value).expect("the store holds a valid applied log id"))
+}
+
+/// The last durable flush.
+#[derive(Clone)]
+pub(crate) struct FlushedState {
+    /// `None` before the first flush.
+    pub id: Option<LogId>,
+    snapshot: StoreSnapshot,
+}
+
+pub(crate) enum SnapshotData {
+    /// This replica's own state, to be sent.
+    Flushed(StoreSnapshot),
+    /// The leader's state, to be installed.
+    Imported(ImportedSnapshot),
+}
+
+pub(crate) type Snapshot = SnapshotOf<Types, SnapshotData>;
+
+pub(crate) fn build_snapshot(id: Option<LogId>, snapshot: SnapshotData) -> Snapshot {
+    let meta = SnapshotMetaOf::<Types> {
+        last_log_id: id.map(Into::into),
+        last_membership: build_stored_membership(id),
+    };
+    Snapshot { meta, snapshot }
+}
+
+impl FlushedState {
+    pub fn new(snapshot: StoreSnapshot) -> Self {
+        Self { id: decode_applied_id(snapshot.get(APPLIED_ID_KEY)), snapshot }
+    }
+
+    fn to_snapshot(&self) -> Snapshot {
+        build_snapshot(self.id, SnapshotData::Flushed(self.snapshot.clone()))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for FlushedState {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        Ok(self.to_snapshot())
+    }
+}
+
+pub(crate) struct Applier {
+    host: Host,
+    log: Log,
+    state: Arc<dyn SharedState>,
+    flushed: watch::Sender<FlushedState>,
+    applied_id: Option<LogId>,
+    flush_interval_bytes: u64,
+    /// Drawn again for each flush, so that replicas under the same load flush at different times.
+    flush_threshold_bytes: u64,
+    unflushed_log_bytes: u64,
+    unflushed_store_bytes: u64,
+    /// At most one task.
+    running_flush: JoinSet<()>,
+}
+
+impl Applier {
+    pub fn new(
+        host: Host,
+        log: Log,
+        state: Arc<dyn SharedState>,
+        flushed: watch::Sender<FlushedState>,
+        flush_interval_bytes: u64,
+    ) -> Self {
+        let applied_id = flushed.borrow().id;
+        Self {
+            flush_threshold_bytes: draw_flush_threshold(&host, flush_interval_bytes),
+            host,
+            log,
+            state,
+            flushed,
+            applied_id,
+            flush_interval_bytes,
+            unflushed_log_bytes: 0,
+            unflushed_store_bytes: 0,
+            running_flush: JoinSet::new(),
+        }
+    }
+
+    async fn apply_entry(&mut self, entry: Entry) -> Option<Output> {
+        self.applied_id = Some(entry.id);
+        self.unflushed_log_bytes += entry.get_size_bytes() as u64;
+        let Payload::Command(command) = entry.payload else { return None };
+        let cost = Duration::from_nanos(command.len() as u64 * APPLY_COST_NS_PER_BYTE);
+        let mut state = self.state.lock_state().await;
+        let apply =
+            move || (state.apply_command(&command), state.get_store().get_unflushed_bytes());
+        let (output, unflushed_store_bytes) = self.host.run_computation(cost, apply).await;
+        self.unflushed_store_bytes = unflushed_store_bytes as u64;
+        Some(output)
+    }
+
+    async fn wait_for_flush(&mut self) {
+        if let Some(result) = self.running_flush.join_next().await {
+            result.expect("the flush succeeds");
+        }
+    }
+
+    async fn flush_if_due(&mut self, applied_id: LogId) {
+        let unflushed_bytes = self.unflushed_log_bytes.max(self.unflushed_store_bytes);
+        if unflushed_bytes < self.flush_threshold_bytes {
+            return;
+        }
+        if let Some(result) = self.running_flush.try_join_next() {
+            result.expect("the flush succeeds");
+        }
+        if !self.running_flush.is_empty()
+            && unflushed_bytes / MAX_FLUSH_BACKLOG < self.flush_threshold_bytes
+        {
+            return;
+        }
+        self.wait_for_flush().await;
+
+        let mut state = self.state.lock_state().await;
+        let freeze = move || {
+            state.prepare_flush();
+            state.get_store().put(APPLIED_ID_KEY, &encode(&applied_id));
+            state.get_store().freeze()
+        };
+        let job = self.host.run_blocking(freeze).await;
+        (self.unflushed_log_bytes, self.unflushed_store_bytes) = (0, 0);
+        self.flush_threshold_bytes = draw_flush_threshold(&self.host, self.flush_interval_bytes);
+
+        let (host, log, flushed) = (self.host.clone(), self.log.clone(), self.flushed.clone());
+        self.running_flush.spawn(async move {
+            // The other two replicas can commit an entry before this one has synced it.
+            log.wait_until_synced().await;
+            let snapshot = host.run_blocking(move || job.run()).await;
+            flushed.send_replace(FlushedState { id: Some(applied_id), snapshot });
+        });
+    }
+}
+
+/// Returns 0.5 to 1.5 times `interval_bytes`.
+fn draw_flush_threshold(host: &Host, interval_bytes: u64) -> u64 {
+    interval_bytes.div_ceil(2).saturating_add(host.get_random_u64() % interval_bytes)
+}
+
+impl RaftStateMachine<Types> for Applier {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = FlushedState;
+
+    async fn applied_state(
+        &mut self,
+    ) -> io::Result<(Option<RaftLogId>, StoredMembershipOf<Types>)> {
+        Ok((self.applied_id.map(Into::into), build_stored_membership(self.applied_id)))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let id = entry.log_id.into();
+            let output = self.apply_entry(entry.into()).await;
+            if let Some(responder) = responder {
+                responder.send(output);
+            }
+            self.flush_if_due(id).await;
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> FlushedState {
+        self.flushed.borrow().clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _meta: &SnapshotMetaOf<Types>,
+        snapshot: SnapshotData,
+    ) -> io::Result<()> {
+        let SnapshotData::Imported(imported) = snapshot else {
+            return Err(io::Error::other("only an imported snapshot can be installed"));
+        };
+        self.wait_for_flush().await;
+        let mut state = self.state.lock_state().await;
+        // A crash after the commit leaves a log that ends before the state or conflicts with it.
+        // Recovery restarts such a log after the state.
+        let install = move || {
+            let store = imported.commit();
+            let flushed = FlushedState::new(store.get_flushed_snapshot());
+            state.replace_store(store);
+            flushed
+        };
+        let flushed = self.host.run_blocking(install).await;
+        self.applied_id = flushed.id;
+        (self.unflushed_log_bytes, self.unflushed_store_bytes) = (0, 0);
+        self.flushed.send_replace(flushed);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let flushed = self.flushed.borrow();
+        Ok(flushed.id.map(|_| flushed.to_snapshot()))
+    }
+}

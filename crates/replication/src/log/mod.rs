@@ -1,0 +1,198 @@
+//! The Raft log: entries and hard state in preallocated segment files.
+//!
+//! A change is visible at once and queued for the writer task, which makes everything queued
+//! durable with one write and one `fdatasync`. Truncations and purges change only memory; after
+//! a restart their entries may be back, which is a state that the replica has been in before.
+
+mod index;
+mod record;
+mod recovery;
+mod segment;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use buttonwood_runtime::Host;
+use tokio::sync::{Notify, oneshot};
+
+use self::index::Index;
+use self::record::{Record, decode_record};
+use self::segment::Location;
+use self::writer::{SealedSegment, SegmentPool, run_writer};
+use crate::types::{Entry, HardState, LogId, get_next_index};
+
+/// What the writer has yet to take. On a follower, the leader's window of appends in flight
+/// bounds it.
+#[derive(Default)]
+struct Batch {
+    records: Vec<Record>,
+    size_bytes: u64,
+    /// Called once `records` and everything before them is durable.
+    callbacks: Vec<Box<dyn FnOnce() + Send>>,
+}
+
+struct State {
+    index: Index,
+    hard_state: HardState,
+    batch: Batch,
+}
+
+struct Shared {
+    host: Host,
+    state: Mutex<State>,
+    batch_queued: Notify,
+}
+
+#[derive(Clone)]
+pub(crate) struct Log(Arc<Shared>);
+
+impl Log {
+    /// Opens the log in the existing `directory`, and returns it with its writer task, which the
+    /// caller must run. `flushed_id` is the last entry in the flushed state.
+    pub async fn open(
+        host: Host,
+        directory: PathBuf,
+        flushed_id: Option<LogId>,
+    ) -> io::Result<(Self, impl Future<Output = ()> + Send + 'static)> {
+        let (file_system, path) = (host.get_file_system().clone(), directory.clone());
+        let recover = move || recovery::recover_log(&*file_system, &path, flushed_id);
+        let recovered = host.run_blocking(recover).await?;
+
+        // Writing continues in a new segment, so the remains of a torn write are never extended.
+        let sequence = recovered.segments.last().map_or(0, |segment| segment.sequence + 1);
+        let mut pool = SegmentPool { host: host.clone(), directory, sealed: recovered.segments };
+        let hard_state_sequence = recovered.hard_state_sequence;
+        let is_empty = move |segment: &SealedSegment| {
+            segment.end_index == 0 && Some(segment.sequence) != hard_state_sequence
+        };
+        let segment = pool.plan_allocation(sequence, 0, is_empty).await?;
+
+        let state = Mutex::new(State {
+            index: recovered.index,
+            hard_state: recovered.hard_state,
+            batch: Batch::default(),
+        });
+        let log = Self(Arc::new(Shared { host, state, batch_queued: Notify::new() }));
+        Ok((log.clone(), run_writer(log, pool, segment)))
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().expect("no holder of the log's lock has panicked")
+    }
+
+    async fn take_batch(&self) -> Batch {
+        self.0.batch_queued.notified().await;
+        std::mem::take(&mut self.lock_state().batch)
+    }
+
+    pub fn get_hard_state(&self) -> HardState {
+        self.read_hard_state(HardState::clone)
+    }
+
+    pub fn read_hard_state<T>(&self, read: impl FnOnce(&HardState) -> T) -> T {
+        read(&self.lock_state().hard_state)
+    }
+
+    /// Returns the id of the last entry, whether or not it is durable.
+    pub fn get_last_id(&self) -> Option<LogId> {
+        self.lock_state().index.get_last_id()
+    }
+
+    pub fn get_purged_id(&self) -> Option<LogId> {
+        self.lock_state().index.get_purged_id()
+    }
+
+    /// Changes the hard state, and queues it for writing if it differs.
+    pub fn update_hard_state(&self, update: impl FnOnce(&mut HardState)) {
+        let mut state = self.lock_state();
+        let mut hard_state = state.hard_state.clone();
+        update(&mut hard_state);
+        if hard_state != state.hard_state {
+            state.hard_state = hard_state.clone();
+            state.batch.records.push(Record::HardState(Box::new(hard_state)));
+            self.0.batch_queued.notify_one();
+        }
+    }
+
+    /// Appends `entries`, and calls `on_synced` once they and all earlier changes are durable.
+    pub fn append_entries(
+        &self,
+        entries: impl IntoIterator<Item = Entry>,
+        on_synced: impl FnOnce() + Send + 'static,
+    ) {
+        let mut state = self.lock_state();
+        for entry in entries {
+            let previous_id = state.index.get_last_id();
+            state.index.push_unwritten(entry.clone());
+            state.batch.size_bytes += entry.get_size_bytes() as u64;
+            state.batch.records.push(Record::Entry { previous_id, entry });
+        }
+        state.batch.callbacks.push(Box::new(on_synced));
+        self.0.batch_queued.notify_one();
+    }
+
+    /// Waits until all earlier changes are durable, which is never if the writer has stopped.
+    pub async fn wait_until_synced(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.append_entries([], move || _ = sender.send(()));
+        if receiver.await.is_err() {
+            std::future::pending::<()>().await;
+        }
+    }
+
+    pub fn truncate_after(&self, id: Option<LogId>) {
+        self.lock_state().index.truncate(get_next_index(id));
+    }
+
+    /// Removes the entries up to and including `id`, which the flushed state must contain.
+    pub fn purge(&self, id: LogId) {
+        self.lock_state().index.purge(id);
+    }
+
+    /// See [`Index::find_purge_index`].
+    pub fn find_purge_index(&self, end_index: u64, retained_bytes: u64) -> Option<u64> {
+        self.lock_state().index.find_purge_index(end_index, retained_bytes)
+    }
+
+    /// Returns the entries in `range` that the log holds, up to `max_bytes` but at least one.
+    ///
+    /// Panics if a record has been damaged since the start. The next start recovers from that.
+    pub async fn read_entries(&self, range: Range<u64>, max_bytes: usize) -> Vec<Entry> {
+        let (locations, cached) = self.lock_state().index.select_entries(range, max_bytes);
+        if locations.is_empty() {
+            return cached;
+        }
+        let result = self.0.host.run_blocking(move || read_locations(&locations)).await;
+        let mut entries = result.unwrap_or_else(|error| panic!("cannot read the log: {error}"));
+        entries.extend(cached);
+        entries
+    }
+}
+
+/// Reads each run of adjacent records with one call.
+fn read_locations(locations: &[Location]) -> io::Result<Vec<Entry>> {
+    let mut entries = Vec::with_capacity(locations.len());
+    let are_adjacent = |first: &Location, second: &Location| {
+        first.segment.sequence == second.segment.sequence && first.range.end == second.range.start
+    };
+    for run in locations.chunk_by(are_adjacent) {
+        let (segment, start) = (&run[0].segment, run[0].range.start);
+        let bytes = segment.read_range(start..run[run.len() - 1].range.end)?;
+        for location in run {
+            let (sequence, offset) = (segment.sequence, location.range.start);
+            match decode_record(sequence, &bytes[(offset - start) as usize..]) {
+                Some((Record::Entry { entry, .. }, _)) => entries.push(entry),
+                _ => {
+                    let cause = format!("segment {sequence} is damaged at offset {offset}");
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+                }
+            }
+        }
+    }
+    Ok(entries)
+}

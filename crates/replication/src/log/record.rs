@@ -1,0 +1,83 @@
+//! The format of a segment file: records of `length: u32, checksum: u32, Record`, little-endian.
+//!
+//! The checksum covers the segment's sequence number, so the records that a recycled file still
+//! holds from its earlier use are invalid. The first invalid record ends a segment.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::types::{Entry, HardState, LogId};
+
+const HEADER_BYTES: usize = 8;
+
+#[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Record {
+    /// Replaces the hard state. Every segment starts with one.
+    HardState(Box<HardState>),
+    /// Replaces all entries after `previous_id`, so truncations and purges need no record.
+    Entry { previous_id: Option<LogId>, entry: Entry },
+}
+
+fn compute_checksum(sequence: u64, payload: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&sequence.to_le_bytes());
+    hasher.update(payload);
+    hasher.finalize()
+}
+
+/// Appends `record` of segment `sequence` to `buffer`.
+pub(super) fn encode_record(sequence: u64, record: &Record, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.extend([0; HEADER_BYTES]);
+    record.serialize(buffer).expect("a bounded record can be encoded in memory");
+    let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
+    let length = u32::try_from(payload.len()).expect("MAX_COMMAND_BYTES bounds a record");
+    header[..4].copy_from_slice(&length.to_le_bytes());
+    header[4..].copy_from_slice(&compute_checksum(sequence, payload).to_le_bytes());
+}
+
+/// Returns the checksum and the payload that the header at the start of `bytes` declares.
+fn split_record(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    Some((u32::from_le_bytes(*checksum), rest.get(..u32::from_le_bytes(*length) as usize)?))
+}
+
+/// Returns the record at the start of `bytes` and its length, or `None` if it is invalid.
+pub(super) fn decode_record(sequence: u64, bytes: &[u8]) -> Option<(Record, usize)> {
+    let (checksum, payload) = split_record(bytes)?;
+    if compute_checksum(sequence, payload) != checksum {
+        return None;
+    }
+    Some((borsh::from_slice(payload).ok()?, HEADER_BYTES + payload.len()))
+}
+
+/// Returns whether a valid record follows the invalid one at the start of `bytes`.
+pub(super) fn is_followed_by_valid_record(sequence: u64, bytes: &[u8]) -> bool {
+    split_record(bytes)
+        .and_then(|(_, payload)| decode_record(sequence, &bytes[HEADER_BYTES + payload.len()..]))
+        .is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::Payload;
+
+    #[test]
+    fn the_record_format_is_frozen_and_bound_to_its_segment() {
+        let record = Record::Entry {
+            previous_id: Some(LogId { term: 1, index: 2 }),
+            entry: Entry {
+                id: LogId { term: 3, index: 3 },
+                payload: Payload::Command(b"ab"[..].into()),
+            },
+        };
+        let mut buffer = Vec::new();
+        encode_record(5, &record, &mut buffer);
+        let expected = "2900000070f8befb010101000000000000000200000000000000\
+                        0300000000000000030000000000000002020000006162";
+        assert_eq!(hex::encode(&buffer), expected);
+        assert_eq!(decode_record(5, &buffer), Some((record, buffer.len())));
+        assert_eq!(decode_record(6, &buffer), None);
+    }
+}

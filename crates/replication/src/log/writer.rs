@@ -1,0 +1,126 @@
+//! The task that writes queued records in batches, and allocates and recycles segments ahead of it.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use buttonwood_runtime::Host;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::Log;
+use super::record::Record;
+use super::segment::{Appender, Segment, get_segment_path};
+use crate::types::get_next_index;
+
+const MIN_SEGMENT_BYTES: u64 = 256 << 10;
+const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+/// A segment is sized to last about this long at the rate at which the previous one filled.
+const SEGMENT_LIFETIME: Duration = Duration::from_secs(10);
+/// Purged segments wait to be recycled up to this total. The rest are deleted.
+const MAX_SPARE_BYTES: u64 = 4 << 20;
+
+/// A segment that is no longer written.
+pub(super) struct SealedSegment {
+    pub sequence: u64,
+    pub capacity_bytes: u64,
+    /// One past the highest index of any entry in it.
+    pub end_index: u64,
+}
+
+/// The segment files other than the active one.
+pub(super) struct SegmentPool {
+    pub host: Host,
+    pub directory: PathBuf,
+    /// In ascending order of sequence number.
+    pub sealed: Vec<SealedSegment>,
+}
+
+impl SegmentPool {
+    /// Returns the job that allocates segment `sequence`. It recycles or deletes sealed segments
+    /// for which `is_obsolete` holds.
+    pub fn plan_allocation<F: Fn(&SealedSegment) -> bool>(
+        &mut self,
+        sequence: u64,
+        capacity_bytes: u64,
+        is_obsolete: F,
+    ) -> impl Future<Output = io::Result<Segment>> + use<F> {
+        let recycled = self.sealed.iter().position(&is_obsolete).map(|at| self.sealed.remove(at));
+        let (mut spare_bytes, mut deleted) = (0, Vec::new());
+        for offset in (0..self.sealed.len()).rev() {
+            if is_obsolete(&self.sealed[offset]) {
+                spare_bytes += self.sealed[offset].capacity_bytes;
+                if spare_bytes > MAX_SPARE_BYTES {
+                    deleted.push(self.sealed.remove(offset).sequence);
+                }
+            }
+        }
+        let (host, directory) = (self.host.clone(), self.directory.clone());
+        let file_system = host.get_file_system().clone();
+        let capacity_bytes = capacity_bytes.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+        let job = move || {
+            for sequence in deleted {
+                file_system.remove(&get_segment_path(&directory, sequence))?;
+            }
+            let recycled = recycled.map(|segment| segment.sequence);
+            Segment::allocate(&*file_system, &directory, sequence, capacity_bytes, recycled)
+        };
+        async move { host.run_blocking(job).await }
+    }
+}
+
+/// Writes `log`'s queued records, starting in the empty `segment`. A failed write or sync panics.
+pub(super) async fn run_writer(log: Log, mut pool: SegmentPool, segment: Segment) {
+    let mut appender = Appender::new(segment);
+    let mut end_index = 0;
+    let mut activated_at = Instant::now();
+    // At most one task, which allocates the next segment.
+    let mut allocation = JoinSet::<io::Result<Segment>>::new();
+    loop {
+        let mut batch = log.take_batch().await;
+        if !batch.records.is_empty() {
+            // A batch that does not fit extends the file if the next segment is not ready.
+            if appender.length + batch.size_bytes > appender.segment.capacity_bytes
+                && let Some(result) = allocation.try_join_next()
+            {
+                let next = result.expect("segment allocation does not panic");
+                let next = next.unwrap_or_else(|error| report_failure(&pool, error));
+                let Segment { sequence, capacity_bytes, .. } = *appender.segment;
+                let capacity_bytes = capacity_bytes.max(appender.length);
+                pool.sealed.push(SealedSegment { sequence, capacity_bytes, end_index });
+                (appender, end_index, activated_at) = (Appender::new(next), 0, Instant::now());
+            }
+            if appender.length == 0 {
+                batch.records.insert(0, Record::HardState(Box::new(log.get_hard_state())));
+            }
+            let records = batch.records;
+            let write = move || (appender.append_records(&records), records, appender);
+            let (result, records, returned) = pool.host.run_blocking(write).await;
+            appender = returned;
+            let locations = result.unwrap_or_else(|error| report_failure(&pool, error));
+            let mut state = log.lock_state();
+            for (record, location) in records.iter().zip(locations) {
+                if let Record::Entry { entry, .. } = record {
+                    end_index = end_index.max(entry.id.index + 1);
+                    state.index.set_location(entry.id, location);
+                }
+            }
+        }
+        batch.callbacks.into_iter().for_each(|callback| callback());
+
+        if allocation.is_empty() && appender.length > appender.segment.capacity_bytes / 2 {
+            let fill_time_ms = activated_at.elapsed().as_millis().max(1) as u64;
+            let capacity_bytes = (appender.length * SEGMENT_LIFETIME.as_millis() as u64
+                / fill_time_ms)
+                .min(appender.segment.capacity_bytes * 2);
+            let first_index = get_next_index(log.get_purged_id());
+            let is_purged = move |segment: &SealedSegment| segment.end_index <= first_index;
+            let sequence = appender.segment.sequence + 1;
+            allocation.spawn(pool.plan_allocation(sequence, capacity_bytes, is_purged));
+        }
+    }
+}
+
+fn report_failure(pool: &SegmentPool, error: io::Error) -> ! {
+    panic!("cannot write the Raft log in {}: {error}", pool.directory.display())
+}

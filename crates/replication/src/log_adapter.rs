@@ -1,0 +1,81 @@
+//! openraft's log storage traits for `Log`.
+
+use std::io;
+use std::ops::{Bound, RangeBounds};
+
+use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+
+use crate::log::Log;
+use crate::messages::MAX_APPEND_BATCH_BYTES;
+use crate::raft_types::{RaftEntry, RaftLogId, RaftVote, Types};
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<RaftEntry>> {
+        let start = match range.start_bound() {
+            Bound::Included(index) => *index,
+            Bound::Excluded(index) => index.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(index) => index.saturating_add(1),
+            Bound::Excluded(index) => *index,
+            Bound::Unbounded => u64::MAX,
+        };
+        Ok(self.read_entries(start..end, usize::MAX).await.into_iter().map(Into::into).collect())
+    }
+
+    async fn limited_get_log_entries(
+        &mut self,
+        start: u64,
+        end: u64,
+    ) -> io::Result<Vec<RaftEntry>> {
+        let entries = self.read_entries(start..end, MAX_APPEND_BATCH_BYTES).await;
+        Ok(entries.into_iter().map(Into::into).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<RaftVote>> {
+        Ok(self.read_hard_state(|state| state.vote).map(Into::into))
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        Ok(LogState {
+            last_purged_log_id: self.get_purged_id().map(Into::into),
+            last_log_id: self.get_last_id().map(Into::into),
+        })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &RaftVote) -> io::Result<()> {
+        self.update_hard_state(|state| state.vote = Some((*vote).into()));
+        self.wait_until_synced().await;
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = RaftEntry> + Send,
+    {
+        self.append_entries(entries.into_iter().map(Into::into), || callback.io_completed(Ok(())));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<RaftLogId>) -> io::Result<()> {
+        Log::truncate_after(self, last_log_id.map(Into::into));
+        Ok(())
+    }
+
+    async fn purge(&mut self, log_id: RaftLogId) -> io::Result<()> {
+        Log::purge(self, log_id.into());
+        Ok(())
+    }
+}

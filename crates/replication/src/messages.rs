@@ -1,0 +1,245 @@
+//! The services between the replicas of one group.
+//!
+//! A reply travels on its request's TLS connection, which no process start outlives. So a reply
+//! is never delivered to a later start of the sender.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{NodeId, SignedNodeRecord};
+use buttonwood_storage::MAX_VALUE_BYTES;
+use buttonwood_transport::Service;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest as RaftVoteRequest,
+};
+
+use crate::raft_types::Types;
+use crate::types::{Entry, HardState, LogId, MAX_COMMAND_BYTES, Vote};
+
+/// An append request holds entries up to this total, or one larger entry.
+pub(crate) const MAX_APPEND_BATCH_BYTES: usize = 1 << 20;
+/// The most append requests that are unanswered on one connection.
+pub(crate) const MAX_APPENDS_IN_FLIGHT: usize = 8;
+/// A snapshot chunk exceeds this by at most one key and value.
+pub(crate) const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
+/// The bound on a message that carries no entries or chunk.
+const MAX_SMALL_MESSAGE_BYTES: usize = 16 << 10;
+
+fn are_peers(client: NodeId, server: NodeId) -> bool {
+    let get_group = |node| match node {
+        NodeId::Replica { group, .. } => Some(group),
+        _ => None,
+    };
+    client != server && get_group(client).is_some() && get_group(client) == get_group(server)
+}
+
+/// Small calls, which must not wait behind entries or snapshots.
+pub(crate) struct ControlService;
+
+impl Service for ControlService {
+    const ID: u8 = 1;
+    const NAME: &str = "raft-control";
+    type Request = ControlRequest;
+    type Response = Reply;
+    const MAX_REQUEST_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
+    const MAX_RESPONSE_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        are_peers(client, server)
+    }
+}
+
+/// The leader's pipeline of entries to one follower, answered in order.
+pub(crate) struct AppendService;
+
+impl Service for AppendService {
+    const ID: u8 = 2;
+    const NAME: &str = "raft-append";
+    type Request = AppendRequest;
+    type Response = Reply;
+    const MAX_REQUEST_BYTES: usize = MAX_COMMAND_BYTES + MAX_SMALL_MESSAGE_BYTES;
+    const MAX_RESPONSE_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        are_peers(client, server)
+    }
+}
+
+/// One snapshot a connection: its chunks, then `Install`, which is the only request with a reply.
+pub(crate) struct SnapshotService;
+
+impl Service for SnapshotService {
+    const ID: u8 = 3;
+    const NAME: &str = "raft-snapshot";
+    type Request = SnapshotRequest;
+    type Response = Reply;
+    const MAX_REQUEST_BYTES: usize =
+        SNAPSHOT_CHUNK_BYTES + MAX_VALUE_BYTES + MAX_SMALL_MESSAGE_BYTES;
+    const MAX_RESPONSE_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        are_peers(client, server)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum ControlRequest {
+    /// The restart gate's question. `record` is the sender's.
+    Probe {
+        nonce: u64,
+        record: SignedNodeRecord,
+    },
+    Heartbeat(AppendRequest),
+    PreVote(VoteRequest),
+    Vote(VoteRequest),
+    TransferLeadership {
+        vote: Vote,
+        successor: u8,
+        last_log_id: Option<LogId>,
+    },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct AppendRequest {
+    vote: Vote,
+    previous_id: Option<LogId>,
+    committed_id: Option<LogId>,
+    entries: Vec<Entry>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct VoteRequest {
+    pub vote: Vote,
+    pub last_log_id: Option<LogId>,
+    /// The vote of the leader that asked the candidate to take over.
+    transfer_from: Option<Vote>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum SnapshotRequest {
+    Chunk(Vec<u8>),
+    Install { vote: Vote },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reply {
+    /// The responder's. A connection can outlive the fencing of its peer, so each reply says it.
+    pub incarnation: u64,
+    pub body: Result<Response, Refusal>,
+}
+
+#[derive(Debug, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Refusal {
+    #[error("the peer has not passed its restart gate")]
+    Gated,
+    #[error("the peer knows that incarnation {0} has replaced this replica")]
+    Replaced(u64),
+    #[error("the peer failed: {0}")]
+    Failed(String),
+}
+
+impl Refusal {
+    pub fn from_error(error: impl ToString) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Response {
+    Probe(Box<ProbeResponse>),
+    Append(AppendResponse),
+    Vote { vote: Vote, is_granted: bool, last_log_id: Option<LogId> },
+    LeadershipTransferred,
+    SnapshotInstalled { vote: Vote },
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProbeResponse {
+    pub nonce: u64,
+    pub hard_state: HardState,
+    pub last_log_id: Option<LogId>,
+    pub has_passed_gate: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum AppendResponse {
+    Accepted(Option<LogId>),
+    Conflict { id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+fn convert_all<T, U: From<T>>(values: Vec<T>) -> Vec<U> {
+    values.into_iter().map(U::from).collect()
+}
+
+impl From<AppendEntriesRequest<Types>> for AppendRequest {
+    fn from(request: AppendEntriesRequest<Types>) -> Self {
+        Self {
+            vote: request.vote.into(),
+            previous_id: request.prev_log_id.map(Into::into),
+            committed_id: request.leader_commit.map(Into::into),
+            entries: convert_all(request.entries),
+        }
+    }
+}
+
+impl From<AppendRequest> for AppendEntriesRequest<Types> {
+    fn from(request: AppendRequest) -> Self {
+        Self {
+            vote: request.vote.into(),
+            prev_log_id: request.previous_id.map(Into::into),
+            leader_commit: request.committed_id.map(Into::into),
+            entries: convert_all(request.entries),
+        }
+    }
+}
+
+impl From<AppendResult<Types>> for AppendResponse {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(id) => Self::Accepted(id.map(Into::into)),
+            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict {
+                id: log_id.into(),
+                hint: hint.map(|hint| convert_all(hint.log_ids)),
+            },
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote.into()),
+        }
+    }
+}
+
+impl From<AppendResponse> for AppendResult<Types> {
+    fn from(response: AppendResponse) -> Self {
+        match response {
+            AppendResponse::Accepted(id) => Ok(id.map(Into::into)),
+            AppendResponse::Conflict { id, hint } => Err(AppendError::Conflict {
+                log_id: id.into(),
+                hint: hint.map(|ids| ConflictHint::new(convert_all(ids))),
+            }),
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote.into())),
+        }
+    }
+}
+
+impl From<RaftVoteRequest<Types>> for VoteRequest {
+    fn from(request: RaftVoteRequest<Types>) -> Self {
+        Self {
+            vote: request.vote.into(),
+            last_log_id: request.last_log_id.map(Into::into),
+            transfer_from: request.leadership_transfer_from.map(Into::into),
+        }
+    }
+}
+
+impl From<VoteRequest> for RaftVoteRequest<Types> {
+    fn from(request: VoteRequest) -> Self {
+        Self {
+            vote: request.vote.into(),
+            last_log_id: request.last_log_id.map(Into::into),
+            leadership_transfer_from: request.transfer_from.map(Into::into),
+        }
+    }
+}
+
+impl AppendRequest {
+    pub fn get_size_bytes(&self) -> usize {
+        self.entries.iter().map(Entry::get_size_bytes).sum()
+    }
+}

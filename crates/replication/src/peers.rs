@@ -1,0 +1,124 @@
+//! A replica's view of its group: how to reach each peer, and which incarnations are fenced.
+
+use std::time::Duration;
+
+use buttonwood_protocol::{GroupId, NodeId, NodeRecord, SignedNodeRecord};
+use buttonwood_transport::{Endpoint, RpcClient, TransportError};
+
+use crate::log::Log;
+use crate::messages::{ControlRequest, ControlService, Refusal, Reply, Response};
+use crate::types::PerReplica;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum PeerError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("the peer has incarnation {0}, which has been replaced")]
+    Replaced(u64),
+    #[error("the peer's response does not match the request")]
+    UnexpectedResponse,
+    #[error("the peer did not respond in time")]
+    Timeout(#[from] tokio::time::error::Elapsed),
+}
+
+pub(crate) struct Peers {
+    pub endpoint: Endpoint,
+    pub log: Log,
+    pub own_index: u8,
+    pub own_record: SignedNodeRecord,
+    group: GroupId,
+    /// `None` at `own_index`.
+    control_clients: PerReplica<Option<RpcClient<ControlService>>>,
+    call_timeout: Duration,
+}
+
+/// Returns the index of a peer that a replica service has admitted.
+pub(crate) fn get_peer_index(peer: &NodeRecord) -> u8 {
+    match peer.node {
+        NodeId::Replica { index, .. } => index,
+        node => unreachable!("the replica services do not admit {node}"),
+    }
+}
+
+impl Peers {
+    pub fn new(
+        endpoint: Endpoint,
+        log: Log,
+        group: GroupId,
+        own_index: u8,
+        call_timeout: Duration,
+    ) -> Self {
+        let control_clients = std::array::from_fn(|index| {
+            let node = NodeId::Replica { group, index: index as u8 };
+            (node != endpoint.get_node_id()).then(|| RpcClient::new(&endpoint, node))
+        });
+        let own_record = endpoint.get_record();
+        Self { endpoint, log, own_index, own_record, group, control_clients, call_timeout }
+    }
+
+    pub fn get_node_id(&self, index: u8) -> NodeId {
+        NodeId::Replica { group: self.group, index }
+    }
+
+    /// Returns the highest known incarnation of replica `index`.
+    pub fn get_incarnation(&self, index: u8) -> u64 {
+        self.log.read_hard_state(|state| state.get_incarnation(index))
+    }
+
+    /// Fences the incarnations before `signed`, a record of a replica of this group, and makes
+    /// its address known. That is durable after the log's next sync.
+    pub fn register_record(&self, signed: SignedNodeRecord) {
+        let index = usize::from(get_peer_index(&signed.record));
+        self.endpoint.get_directory().insert_record(signed.clone());
+        self.log.update_hard_state(|state| {
+            let Some(known) = state.records.get_mut(index) else { return };
+            let incarnation = signed.record.incarnation;
+            if known.as_ref().is_none_or(|known| known.record.incarnation < incarnation) {
+                *known = Some(signed);
+            }
+        });
+    }
+
+    /// Refuses a `peer` that has been replaced.
+    pub fn check_incarnation(&self, peer: &NodeRecord) -> Result<(), Refusal> {
+        let incarnation = self.get_incarnation(get_peer_index(peer));
+        if peer.incarnation < incarnation { Err(Refusal::Replaced(incarnation)) } else { Ok(()) }
+    }
+
+    /// Runs `handle` for a request from `peer`, unless `peer` has been replaced.
+    pub async fn serve_request(
+        &self,
+        peer: &NodeRecord,
+        handle: impl Future<Output = Result<Response, Refusal>>,
+    ) -> Reply {
+        let handle_if_current = async {
+            self.check_incarnation(peer)?;
+            let response = handle.await?;
+            // The replacement's probe may have been answered meanwhile, without this request's
+            // effect. Then the replaced peer must not count a vote or an acknowledgement.
+            self.check_incarnation(peer)?;
+            Ok(response)
+        };
+        Reply { incarnation: self.own_record.record.incarnation, body: handle_if_current.await }
+    }
+
+    /// Returns the response in a `reply` from replica `index`, unless its sender has been replaced.
+    pub fn accept_reply(&self, index: u8, reply: Reply) -> Result<Response, PeerError> {
+        if reply.incarnation < self.get_incarnation(index) {
+            return Err(PeerError::Replaced(reply.incarnation));
+        }
+        Ok(reply.body?)
+    }
+
+    pub async fn call_peer(
+        &self,
+        index: u8,
+        request: &ControlRequest,
+    ) -> Result<Response, PeerError> {
+        let client = self.control_clients[usize::from(index)].as_ref();
+        let client = client.expect("a replica does not call itself");
+        self.accept_reply(index, client.call(request, self.call_timeout).await?)
+    }
+}

@@ -1,0 +1,193 @@
+//! `Replica`: the handle through which a role uses its Raft group.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use buttonwood_storage::{DataDirectory, Store};
+use buttonwood_transport::Endpoint;
+use bytes::Bytes;
+use futures::FutureExt;
+use openraft::ReadPolicy;
+use openraft::async_runtime::WatchReceiver;
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::admin::serve_admin;
+use crate::applier::FlushedState;
+use crate::member::Member;
+use crate::raft_types::{Command, Output, Raft};
+use crate::state::{Loader, TypedState};
+use crate::types::list_peers;
+use crate::{
+    MAX_COMMAND_BYTES, NotLeader, ReplicatedState, ReplicationError, ReplicationSettings, Role,
+    StateMachine,
+};
+
+/// One replica of a group. It stops when the last clone is dropped.
+pub struct Replica<M> {
+    state: Arc<Mutex<ReplicatedState<M>>>,
+    handle: Arc<Handle>,
+}
+
+/// The part of `Replica` that is independent of the state machine's type.
+struct Handle {
+    member: Arc<Member>,
+    /// The number of leadership confirmations that have started.
+    started_round: AtomicU64,
+    /// The number of the last one that succeeded. Locked while one is running.
+    confirmed_round: Mutex<u64>,
+    _tasks: JoinSet<()>,
+}
+
+impl<M> Clone for Replica<M> {
+    fn clone(&self) -> Self {
+        Self { state: self.state.clone(), handle: self.handle.clone() }
+    }
+}
+
+impl<M: StateMachine> Replica<M> {
+    /// Opens the store and the log in `directory`, and returns without waiting for the restart
+    /// gate. The caller makes `endpoint` listen.
+    ///
+    /// `load` builds the machine from the store: at start, when the store may be empty and `load`
+    /// may write genesis into it, and after a snapshot is installed.
+    pub async fn start(
+        endpoint: &Endpoint,
+        directory: DataDirectory,
+        settings: ReplicationSettings,
+        load: impl Fn(&mut Store) -> M + Send + Sync + 'static,
+    ) -> Result<Self, ReplicationError> {
+        settings.validate()?;
+        let load: Loader<M> = Arc::new(load);
+        let open = {
+            let (directory, load) = (directory.clone(), load.clone());
+            move || {
+                Store::open(&directory).map(|mut store| {
+                    let flushed = FlushedState::new(store.get_flushed_snapshot());
+                    (ReplicatedState { machine: load(&mut store), store }, flushed)
+                })
+            }
+        };
+        let (state, flushed) = endpoint.get_host().run_blocking(open).await?;
+        let state = Arc::new(Mutex::new(state));
+        let shared = Arc::new(TypedState { state: state.clone(), load });
+        let (member, tasks) = Member::start(endpoint, directory, settings, shared, flushed).await?;
+        let (started_round, confirmed_round) = Default::default();
+        let handle = Handle { member, started_round, confirmed_round, _tasks: tasks };
+        Ok(Self { state, handle: Arc::new(handle) })
+    }
+
+    /// Locks the applied state, which pauses applying. The state is known to be current only
+    /// after `confirm_leadership`.
+    pub async fn lock_state(&self) -> OwnedMutexGuard<ReplicatedState<M>> {
+        self.state.clone().lock_owned().await
+    }
+
+    /// Commits and applies `command`. Concurrent calls enter the log in the order in which they
+    /// are first polled. An error means that the replica is not in `Role::Leader` or has left it.
+    ///
+    /// # Panics
+    /// If `command` exceeds `MAX_COMMAND_BYTES`.
+    pub async fn propose(&self, command: Bytes) -> Result<M::Output, NotLeader> {
+        let output = self.handle.propose(command).await?;
+        let output = output.into_inner().expect("an output is never locked").downcast();
+        Ok(*output.expect("the machine's output has the type M::Output"))
+    }
+
+    /// Confirms with a quorum, after this call began, that the replica leads, and waits until it
+    /// has applied everything that was committed by then (ReadIndex).
+    pub async fn confirm_leadership(&self) -> Result<(), NotLeader> {
+        self.handle.confirm_leadership().await
+    }
+
+    pub fn watch_role(&self) -> watch::Receiver<Role> {
+        self.handle.member.role.subscribe()
+    }
+
+    /// Serves the operator's calls forever. The group is initialized only if all three replicas
+    /// are empty and `check_initialization` succeeds.
+    pub async fn serve_admin<F>(&self, check_initialization: impl Fn() -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<(), String>> + Send + 'static,
+    {
+        serve_admin(&self.handle.member, Box::new(move || check_initialization().boxed())).await;
+    }
+
+    /// Before a planned stop: if this replica leads, hands over to the follower with the longest
+    /// log, and waits for that for at most the election timeout.
+    pub async fn transfer_leadership(&self) {
+        self.handle.transfer_leadership().await;
+    }
+}
+
+impl Handle {
+    /// Runs `operation` in `Role::Leader`, and abandons it when the replica leaves that role.
+    async fn run_as_leader<'a, T, F: Future<Output = Option<T>>>(
+        &'a self,
+        operation: impl FnOnce(&'a Raft) -> F,
+    ) -> Result<T, NotLeader> {
+        let mut role = self.member.role.subscribe();
+        let is_leader = matches!(*role.borrow_and_update(), Role::Leader { .. });
+        if is_leader && let Ok(raft) = self.member.get_raft() {
+            tokio::select! {
+                biased;
+                result = operation(raft) => match result {
+                    Some(value) => return Ok(value),
+                    // Raft may have regained its quorum before the role was derived again.
+                    None if role.has_changed().is_ok_and(|has_changed| !has_changed) => {
+                        self.member.set_role(Role::Follower { leader: None });
+                    }
+                    None => {}
+                },
+                _ = role.changed() => {}
+            }
+        }
+        let leader = if let Role::Follower { leader } = *role.borrow() { leader } else { None };
+        Err(NotLeader { leader })
+    }
+
+    async fn propose(&self, command: Bytes) -> Result<Output, NotLeader> {
+        let length = command.len();
+        assert!(length <= MAX_COMMAND_BYTES, "command length {length} exceeds {MAX_COMMAND_BYTES}");
+        self.run_as_leader(|raft| async { raft.client_write(Command(command)).await.ok()?.data })
+            .await
+    }
+
+    async fn confirm_leadership(&self) -> Result<(), NotLeader> {
+        let earlier_round = self.started_round.load(Ordering::SeqCst);
+        self.run_as_leader(|raft| async move {
+            let mut confirmed_round = self.confirmed_round.lock().await;
+            if *confirmed_round <= earlier_round {
+                let round = self.started_round.fetch_add(1, Ordering::SeqCst) + 1;
+                raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                *confirmed_round = round;
+            }
+            Some(())
+        })
+        .await
+    }
+
+    async fn transfer_leadership(&self) {
+        let member = &self.member;
+        let mut role = member.role.subscribe();
+        let (Role::Leader { term }, Ok(raft)) = (role.borrow().clone(), member.get_raft()) else {
+            return;
+        };
+        let metrics = raft.metrics().borrow_watched().clone();
+        // A follower that died in an idle group still has the whole log, but an older reply.
+        let get_progress = |index: &u8| {
+            let matched_id = metrics.replication.as_ref().and_then(|ids| *ids.get(index)?);
+            (matched_id, metrics.heartbeat.as_ref().and_then(|times| *times.get(index)?))
+        };
+        let successor = list_peers(member.peers.own_index).max_by_key(get_progress);
+        member.resigned_term.store(term, Ordering::Relaxed);
+        member.set_role(Role::Follower { leader: None });
+        if raft.trigger().transfer_leader(successor.expect("a replica has peers")).await.is_ok() {
+            let following =
+                role.wait_for(|role| matches!(role, Role::Follower { leader: Some(_) }));
+            // After a timeout the group holds an ordinary election.
+            _ = timeout(member.settings.get_election_timeout(), following).await;
+        }
+    }
+}

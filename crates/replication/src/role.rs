@@ -1,0 +1,105 @@
+//! A replica's role, derived from openraft's metrics.
+
+use std::fmt;
+use std::sync::atomic::Ordering;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::Fatal;
+use openraft::type_config::TypeConfigExt;
+use openraft::type_config::alias::InstantOf;
+use openraft::{RaftMetrics, ServerState};
+
+use crate::member::Member;
+use crate::raft_types::{Raft, Types};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// The replica and its peers were empty, and nobody has initialized the group.
+    Uninitialized,
+    /// The restart gate still needs the reports of these replicas.
+    Gated {
+        waiting_for: Vec<u8>,
+    },
+    Follower {
+        leader: Option<u8>,
+    },
+    /// The replica has a quorum, and had applied its whole log when it entered this role. After
+    /// losing its quorum it can return to the role in the same term.
+    Leader {
+        term: u64,
+    },
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Uninitialized => {
+                write!(formatter, "uninitialized: waiting for the operator to initialize the group")
+            }
+            Self::Gated { waiting_for } => {
+                let names: Vec<_> =
+                    waiting_for.iter().map(|index| format!("replica {index}")).collect();
+                write!(
+                    formatter,
+                    "behind the restart gate: waiting for {}, until {} returns or the operator \
+                     starts its replacement on an empty disk",
+                    names.join(" and "),
+                    if names.len() == 1 { "that replica" } else { "each" },
+                )
+            }
+            Self::Follower { leader: Some(leader) } => {
+                write!(formatter, "follower of replica {leader}")
+            }
+            Self::Follower { leader: None } => write!(formatter, "follower: waiting for a leader"),
+            Self::Leader { term } => write!(formatter, "leader in term {term}"),
+        }
+    }
+}
+
+/// Keeps `member.role` current until Raft stops. Panics if Raft fails.
+pub(crate) async fn publish_roles(member: &Member, raft: &Raft) {
+    let mut metrics = raft.metrics();
+    loop {
+        let (role, expiry) = {
+            let metrics = metrics.borrow_watched();
+            match &metrics.running_state {
+                Ok(()) => derive_role(member, &metrics),
+                Err(Fatal::Stopped) => return,
+                Err(error) => panic!("Raft failed: {error}"),
+            }
+        };
+        member.set_role(role);
+        let changed = match expiry {
+            Some(expiry) => Types::timeout_at(expiry, metrics.changed()).await.unwrap_or(Ok(())),
+            None => metrics.changed().await,
+        };
+        if changed.is_err() {
+            return;
+        }
+    }
+}
+
+/// Returns the role, and for a leader when it ends unless a follower acknowledges it again.
+fn derive_role(member: &Member, metrics: &RaftMetrics<Types>) -> (Role, Option<InstantOf<Types>>) {
+    let term = metrics.current_term;
+    if term == 0 && metrics.last_log_index.is_none() {
+        return (Role::Uninitialized, None);
+    }
+    let leader = Role::Leader { term };
+    let has_applied_log = metrics.last_applied.is_some_and(|applied| {
+        applied.leader_id.term == term && Some(applied.index) == metrics.last_log_index
+    });
+    // openraft refuses proposals from the same moment on.
+    let election_timeout = member.settings.get_election_timeout();
+    let expiry = metrics.last_quorum_acked.map(|time| *time + election_timeout);
+    if metrics.state == ServerState::Leader
+        && expiry.is_some_and(|expiry| Types::now() < expiry)
+        && member.resigned_term.load(Ordering::Relaxed) < term
+        && (has_applied_log || *member.role.borrow() == leader)
+    {
+        return (leader, expiry);
+    }
+    let leader = metrics.current_leader.filter(|index| *index != member.peers.own_index);
+    (Role::Follower { leader }, None)
+}

@@ -1,0 +1,153 @@
+//! The receiving side of every message between replicas, behind the fence and the restart gate.
+
+use std::sync::Arc;
+
+use buttonwood_protocol::{NodeRecord, SignedNodeRecord};
+use buttonwood_transport::{Incoming, Receiver, Sender, serve_rpc};
+use futures::StreamExt;
+use openraft::raft::TransferLeaderRequest;
+use tokio::task::JoinSet;
+
+use crate::failover::replace_leader_if_stopped;
+use crate::member::Member;
+use crate::messages::{
+    AppendRequest, AppendService, ControlRequest, ControlService, MAX_APPENDS_IN_FLIGHT,
+    ProbeResponse, Refusal, Reply, Response, SnapshotService, VoteRequest,
+};
+use crate::peers::get_peer_index;
+use crate::snapshot_transfer::receive_snapshot;
+use crate::types::{PerReplica, Vote};
+
+/// Serves the replica's peers forever.
+pub(crate) async fn serve_peers(member: Arc<Member>) {
+    let endpoint = member.peers.endpoint.clone();
+    let appends = accept_newest(&member, endpoint.accept::<AppendService>(), serve_appends);
+    let snapshots = accept_newest(
+        &member,
+        endpoint.accept::<SnapshotService>(),
+        |member, peer, sender, receiver| async move {
+            let reply = member.peers.serve_request(&peer, receive_snapshot(&member, receiver));
+            // The leader retries if the connection has closed.
+            _ = sender.send(&reply.await).await;
+        },
+    );
+    // Weak, so that a connection that outlives the replica does not keep its files open.
+    let weak_member = Arc::downgrade(&member);
+    let control = serve_rpc::<ControlService>(&endpoint, move |peer: Arc<NodeRecord>, request| {
+        let member = weak_member.upgrade();
+        async move {
+            let Some(member) = member else { return std::future::pending().await };
+            member.peers.serve_request(&peer, handle_control(&member, &peer, request)).await
+        }
+    });
+    tokio::join!(control, appends, snapshots);
+}
+
+/// Runs `serve` for each connection. A peer's new connection ends its previous one, whose other
+/// end may be gone without having closed it.
+async fn accept_newest<S: buttonwood_transport::Service, F>(
+    member: &Arc<Member>,
+    mut incoming: Incoming<S>,
+    serve: impl Fn(Arc<Member>, NodeRecord, Sender<S::Response>, Receiver<S::Request>) -> F,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let mut tasks = PerReplica::<JoinSet<()>>::default();
+    loop {
+        let (peer, sender, receiver) = incoming.next().await;
+        if member.peers.check_incarnation(&peer).is_ok() {
+            let task = &mut tasks[usize::from(get_peer_index(&peer))];
+            *task = JoinSet::new();
+            task.spawn(serve(member.clone(), peer, sender, receiver));
+        }
+    }
+}
+
+async fn serve_appends(
+    member: Arc<Member>,
+    peer: NodeRecord,
+    sender: Sender<Reply>,
+    receiver: Receiver<AppendRequest>,
+) {
+    let requests = futures::stream::unfold(receiver, |mut receiver| async move {
+        Some((receiver.receive().await.ok()?, receiver))
+    });
+    let mut replies = requests
+        .map(|request| member.peers.serve_request(&peer, handle_append(&member, request)))
+        .buffered(MAX_APPENDS_IN_FLIGHT)
+        .boxed();
+    while let Some(reply) = replies.next().await
+        && sender.send(&reply).await.is_ok()
+    {}
+    replace_leader_if_stopped(&member, get_peer_index(&peer)).await;
+}
+
+/// Raft itself rejects a term below the gate's floor: it starts in at least that term.
+async fn handle_append(member: &Member, request: AppendRequest) -> Result<Response, Refusal> {
+    let result = member.get_raft()?.append_entries(request.into()).await;
+    Ok(Response::Append(result.map_err(Refusal::from_error)?.into()))
+}
+
+async fn handle_control(
+    member: &Member,
+    peer: &NodeRecord,
+    request: ControlRequest,
+) -> Result<Response, Refusal> {
+    match request {
+        ControlRequest::Probe { nonce, record } if record.record == *peer => {
+            Ok(handle_probe(member, nonce, record).await)
+        }
+        ControlRequest::Probe { .. } => {
+            Err(Refusal::from_error("the probe's record differs from the connection's"))
+        }
+        ControlRequest::Heartbeat(request) => handle_append(member, request).await,
+        ControlRequest::PreVote(request) => handle_vote(member, request, true).await,
+        ControlRequest::Vote(request) => handle_vote(member, request, false).await,
+        ControlRequest::TransferLeadership { vote, successor, last_log_id } => {
+            let raft = member.get_raft()?;
+            if successor == member.peers.own_index && !member.may_campaign() {
+                return Err(Refusal::Gated);
+            }
+            let request =
+                TransferLeaderRequest::new(vote.into(), successor, last_log_id.map(Into::into));
+            let result = raft.handle_transfer_leader(request).await.map_err(Refusal::from_error)?;
+            result.map(|()| Response::LeadershipTransferred).map_err(Refusal::from_error)
+        }
+    }
+}
+
+/// Answers even while this replica is behind its own gate, or no group could restart.
+async fn handle_probe(member: &Member, nonce: u64, record: SignedNodeRecord) -> Response {
+    let log = &member.peers.log;
+    member.peers.register_record(record);
+    log.wait_until_synced().await;
+    Response::Probe(Box::new(ProbeResponse {
+        nonce,
+        last_log_id: log.get_last_id(),
+        hard_state: log.get_hard_state(),
+        has_passed_gate: member.get_raft().is_ok(),
+    }))
+}
+
+async fn handle_vote(
+    member: &Member,
+    request: VoteRequest,
+    is_pre_vote: bool,
+) -> Result<Response, Refusal> {
+    let raft = member.get_raft()?;
+    if !member.lock_gate().may_grant_vote(request.vote.term, request.last_log_id) {
+        // A rejection, unlike a refusal, tells a candidate with an old term about the newer one.
+        let log = &member.peers.log;
+        let no_vote = Vote { term: 0, voted_for: member.peers.own_index, is_committed: false };
+        let vote = log.read_hard_state(|state| state.vote).unwrap_or(no_vote);
+        return Ok(Response::Vote { vote, is_granted: false, last_log_id: log.get_last_id() });
+    }
+    let request = request.into();
+    let result = if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await };
+    let response = result.map_err(Refusal::from_error)?;
+    Ok(Response::Vote {
+        vote: response.vote.into(),
+        is_granted: response.vote_granted,
+        last_log_id: response.last_log_id.map(Into::into),
+    })
+}

@@ -1,0 +1,113 @@
+//! The operator's settings, and the openraft configuration derived from them.
+
+use std::time::Duration;
+
+use openraft::{Config, SnapshotPolicy};
+use serde::{Deserialize, Serialize};
+
+use crate::ReplicationError;
+
+const MAX_ELECTION_TIMEOUT_MS: u64 = 3_600_000;
+/// Bounds the requests and notifications that wait for openraft's core task.
+const MAX_QUEUED_MESSAGES: u64 = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReplicationSettings {
+    /// The time between an idle leader's heartbeats. Appends replace them under load.
+    pub heartbeat_interval_ms: u64,
+    /// A leader that no follower acknowledges for this long stops leading. Followers replace a
+    /// silent leader after 1.5 to 2 times this, and one whose process ended at once.
+    pub election_timeout_ms: u64,
+    /// The state is flushed after about this many bytes of log or of unflushed state.
+    pub flush_interval_bytes: u64,
+    /// The most log that is kept behind the flushed state for a follower that is absent.
+    pub retained_log_bytes: u64,
+}
+
+impl Default for ReplicationSettings {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval_ms: 250,
+            election_timeout_ms: 900,
+            flush_interval_bytes: 2 << 20,
+            retained_log_bytes: 64 << 20,
+        }
+    }
+}
+
+impl ReplicationSettings {
+    pub fn validate(&self) -> Result<(), ReplicationError> {
+        let Self { heartbeat_interval_ms, election_timeout_ms, .. } = *self;
+        let cause = if heartbeat_interval_ms == 0 {
+            "heartbeat_interval_ms is 0, expected at least 1".to_owned()
+        } else if election_timeout_ms / 3 < heartbeat_interval_ms
+            || election_timeout_ms > MAX_ELECTION_TIMEOUT_MS
+        {
+            format!(
+                "election_timeout_ms is {election_timeout_ms}, expected at least 3 times \
+                 heartbeat_interval_ms ({heartbeat_interval_ms}) and at most \
+                 {MAX_ELECTION_TIMEOUT_MS}"
+            )
+        } else if self.flush_interval_bytes == 0 {
+            "flush_interval_bytes is 0, expected at least 1".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(ReplicationError::InvalidSettings(cause))
+    }
+
+    pub(crate) fn get_election_timeout(&self) -> Duration {
+        Duration::from_millis(self.election_timeout_ms)
+    }
+
+    /// Requires settings that passed `validate`.
+    pub(crate) fn build_raft_config(&self) -> Config {
+        let config = Config {
+            heartbeat_interval: self.heartbeat_interval_ms,
+            heartbeat_min_interval: Some(self.heartbeat_interval_ms * 4 / 5),
+            // The maximum is also the leader's lease, and followers wait for it plus a random
+            // timeout from this range.
+            election_timeout_min: (self.heartbeat_interval_ms * 2)
+                .max(self.election_timeout_ms / 2),
+            election_timeout_max: self.election_timeout_ms,
+            enable_pre_vote: Some(true),
+            // A leader that can send but not receive must fall silent, or nobody replaces it.
+            quorum_loss_probe_interval: Some(self.election_timeout_ms * 2),
+            // The restart gate enables elections, and makes a follower's rollback safe.
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            allow_log_reversion: Some(true),
+            // Flushes and purges are triggered by bytes, whereas openraft counts entries.
+            snapshot_policy: SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: u64::MAX,
+            backoff: Some("25ms 50ms 100ms ...500ms".to_owned()),
+            api_channel_size: Some(MAX_QUEUED_MESSAGES),
+            notification_channel_size: Some(MAX_QUEUED_MESSAGES),
+            ..Config::default()
+        };
+        config.validate().expect("valid settings give a valid openraft configuration")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settings_are_refused_or_give_a_valid_configuration() {
+        for heartbeat_interval_ms in [0, 1, 2, 250, u64::MAX] {
+            for election_timeout_ms in [0, 3, 6, 749, 750, MAX_ELECTION_TIMEOUT_MS, u64::MAX] {
+                let settings = ReplicationSettings {
+                    heartbeat_interval_ms,
+                    election_timeout_ms,
+                    ..ReplicationSettings::default()
+                };
+                match settings.validate() {
+                    Ok(()) => assert!(!settings.build_raft_config().enable_elect),
+                    Err(error) => assert!(error.to_string().contains("heartbeat_interval_ms")),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Drives the restart gate: probes the peers, starts Raft, and enables elections once caught up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::Role;
+use crate::applier::Applier;
+use crate::gate::Report;
+use crate::member::Member;
+use crate::messages::{ControlRequest, ProbeResponse, Refusal, Response};
+use crate::network::Network;
+use crate::peers::{PeerError, Peers};
+use crate::purge::purge_after_flushes;
+use crate::raft_types::{Raft, Runtime};
+use crate::role::publish_roles;
+use crate::types::Vote;
+
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+
+/// Passes the gate and then runs the tasks that accompany Raft.
+pub(crate) async fn run_member(member: Arc<Member>) {
+    let term_floor = pass_gate(&member).await;
+    let raft = start_raft(&member, term_floor).await;
+    let raft = member.raft.get_or_init(|| raft);
+    tokio::join!(
+        biased;
+        enable_elections_after_catch_up(&member, raft),
+        publish_roles(&member, raft),
+        purge_after_flushes(&member, raft),
+    );
+}
+
+/// Asks replica `index` for its state, and learns the records that it knows.
+pub(crate) async fn probe_peer(
+    peers: &Peers,
+    index: u8,
+    nonce: u64,
+) -> Result<Box<ProbeResponse>, PeerError> {
+    let request = ControlRequest::Probe { nonce, record: peers.own_record.clone() };
+    let Response::Probe(response) = peers.call_peer(index, &request).await? else {
+        return Err(PeerError::UnexpectedResponse);
+    };
+    for record in response.hard_state.records.iter().flatten() {
+        peers.register_record(record.clone());
+    }
+    Ok(response)
+}
+
+/// Probes, once, each peer whose report the gate's current round lacks.
+async fn probe_missing_peers(member: &Member) {
+    let nonce = member.lock_gate().get_nonce();
+    let missing_peers = member.lock_gate().list_missing_peers();
+    let probe = |index| async move {
+        let response = match probe_peer(&member.peers, index, nonce).await {
+            Ok(response) => response,
+            Err(error @ PeerError::Refused(Refusal::Replaced(_))) => {
+                return tracing::error!(peer = index, %error, "stop this replica");
+            }
+            Err(error) => return tracing::debug!(peer = index, %error, "probe failed"),
+        };
+        let hard_state = &response.hard_state;
+        let report = Report {
+            term: hard_state.vote.map_or(0, |vote| vote.term),
+            last_log_id: response.last_log_id,
+            incarnations: std::array::from_fn(|index| hard_state.get_incarnation(index as u8)),
+        };
+        let mut gate = member.lock_gate();
+        gate.receive_report(index, response.nonce, report);
+        if gate.get_term_floor().is_none() {
+            member.set_role(Role::Gated { waiting_for: gate.list_missing_peers() });
+        }
+    };
+    join_all(missing_peers.into_iter().map(probe)).await;
+}
+
+/// Returns the gate's term floor once all peers have reported.
+async fn pass_gate(member: &Member) -> u64 {
+    let mut interval = MIN_PROBE_INTERVAL;
+    loop {
+        probe_missing_peers(member).await;
+        if let Some(term_floor) = member.lock_gate().get_term_floor() {
+            return term_floor;
+        }
+        sleep(interval).await;
+        interval = (interval * 2).min(MAX_PROBE_INTERVAL);
+    }
+}
+
+async fn start_raft(member: &Member, term_floor: u64) -> Raft {
+    let Peers { endpoint, log, own_index, .. } = &*member.peers;
+    // With a vote for itself in the floor's term, Raft follows that term's leader, rejects
+    // earlier leaders with a term that deposes them, and campaigns only in later terms.
+    let term = term_floor.max(log.get_last_id().map_or(0, |id| id.term));
+    log.update_hard_state(|state| {
+        if state.vote.map_or(0, |vote| vote.term) < term {
+            state.vote = Some(Vote { term, voted_for: *own_index, is_committed: false });
+        }
+    });
+    log.wait_until_synced().await;
+
+    let host = endpoint.get_host();
+    let applier = Applier::new(
+        host.clone(),
+        log.clone(),
+        member.state.clone(),
+        member.flushed.clone(),
+        member.settings.flush_interval_bytes,
+    );
+    let config = Arc::new(member.settings.build_raft_config());
+    let network = Network(member.peers.clone());
+    let starting = Raft::new(*own_index, config, network, log.clone(), applier);
+    let result = Runtime::scope(host.get_random_u64(), starting).await;
+    result.unwrap_or_else(|error| panic!("cannot start Raft from the recovered log: {error}"))
+}
+
+async fn enable_elections_after_catch_up(member: &Member, raft: &Raft) {
+    while !member.may_campaign() {
+        let last_id = member.peers.log.get_last_id();
+        sleep(member.settings.get_election_timeout() / 4).await;
+        // No leader is filling the log. The entries of the floor may no longer exist anywhere.
+        if member.peers.log.get_last_id() == last_id {
+            member.lock_gate().start_round();
+            probe_missing_peers(member).await;
+        }
+    }
+    raft.runtime_config().elect(true);
+}

@@ -1,0 +1,77 @@
+//! The replicated state machine, and the type-erased view of it that the rest of the crate uses.
+
+use std::sync::{Arc, Mutex as BlockingMutex};
+
+use buttonwood_runtime::BoxFuture;
+use buttonwood_storage::Store;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+
+use crate::raft_types::Output;
+
+pub trait StateMachine: Send + Sized + 'static {
+    type Output: Send + 'static;
+
+    /// Applies the next committed command. It must be deterministic.
+    fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output;
+
+    /// Writes to `store` the state that the machine has kept only in memory.
+    fn prepare_flush(&mut self, store: &mut Store);
+}
+
+pub struct ReplicatedState<M> {
+    pub machine: M,
+    pub store: Store,
+}
+
+pub(crate) type Loader<M> = Arc<dyn Fn(&mut Store) -> M + Send + Sync>;
+
+pub(crate) trait SharedState: Send + Sync {
+    fn lock_state(&self) -> BoxFuture<'_, Box<dyn LockedState>>;
+}
+
+pub(crate) trait LockedState: Send {
+    fn get_store(&mut self) -> &mut Store;
+    fn apply_command(&mut self, command: &[u8]) -> Output;
+    fn prepare_flush(&mut self);
+    /// Replaces the store, and the machine with one that is loaded from it.
+    fn replace_store(&mut self, store: Store);
+}
+
+pub(crate) struct TypedState<M> {
+    pub state: Arc<Mutex<ReplicatedState<M>>>,
+    pub load: Loader<M>,
+}
+
+struct TypedGuard<M> {
+    state: OwnedMutexGuard<ReplicatedState<M>>,
+    load: Loader<M>,
+}
+
+impl<M: StateMachine> SharedState for TypedState<M> {
+    fn lock_state(&self) -> BoxFuture<'_, Box<dyn LockedState>> {
+        Box::pin(async {
+            let state = self.state.clone().lock_owned().await;
+            Box::new(TypedGuard { state, load: self.load.clone() }) as Box<dyn LockedState>
+        })
+    }
+}
+
+impl<M: StateMachine> LockedState for TypedGuard<M> {
+    fn get_store(&mut self) -> &mut Store {
+        &mut self.state.store
+    }
+
+    fn apply_command(&mut self, command: &[u8]) -> Output {
+        let ReplicatedState { machine, store } = &mut *self.state;
+        BlockingMutex::new(Box::new(machine.apply(store, command)))
+    }
+
+    fn prepare_flush(&mut self) {
+        let ReplicatedState { machine, store } = &mut *self.state;
+        machine.prepare_flush(store);
+    }
+
+    fn replace_store(&mut self, mut store: Store) {
+        *self.state = ReplicatedState { machine: (self.load)(&mut store), store };
+    }
+}
