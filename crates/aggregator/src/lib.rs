@@ -1,1 +1,87 @@
+//! The aggregator: three Raft replicas that order attested headers into signed checkpoints.
+//!
+//! A submission flows through `service` (permissions and rate limits), `verifier` (signatures) and
+//! `proposer` (one Raft entry a checkpoint). `state`, `round` and `clock` make the decisions and do
+//! no network IO.
 
+mod clock;
+mod clock_service;
+mod machine;
+mod proposer;
+mod round;
+mod service;
+mod settings;
+mod signer;
+mod state;
+mod submission;
+#[cfg(test)]
+mod tests;
+mod verifier;
+
+use std::sync::Arc;
+
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::{GroupId, NodeId, SecretKey};
+use buttonwood_replication::{Replica, ReplicationError};
+use buttonwood_storage::DataDirectory;
+use tokio::sync::mpsc;
+
+use crate::clock_service::ReplicaClocks;
+use crate::machine::Machine;
+use crate::proposer::{MAX_QUEUED_REQUESTS, Proposer};
+use crate::service::Aggregator;
+pub use crate::settings::AggregatorSettings;
+
+#[derive(Debug, thiserror::Error)]
+pub enum AggregatorStartError {
+    #[error("invalid aggregator settings: {0}")]
+    InvalidSettings(String),
+    #[error("node {0} is not an aggregator replica")]
+    WrongNode(NodeId),
+    #[error("an aggregator replica needs at least one aggregator key")]
+    MissingKey,
+    #[error(transparent)]
+    Replication(#[from] ReplicationError),
+}
+
+#[derive(Clone)]
+pub struct AggregatorHandle(Replica<Machine>);
+
+impl AggregatorHandle {
+    /// Hands leadership to another replica, before a planned exit of the process.
+    pub async fn stop(&self) {
+        self.0.transfer_leadership().await;
+    }
+}
+
+/// Starts one replica on the current runtime. `keys` must hold the current aggregator key, and the
+/// next one before a rotation to it.
+pub async fn start(
+    context: NodeContext,
+    directory: DataDirectory,
+    keys: Vec<SecretKey>,
+    settings: AggregatorSettings,
+) -> Result<AggregatorHandle, AggregatorStartError> {
+    settings.validate().map_err(AggregatorStartError::InvalidSettings)?;
+    let NodeContext { endpoint, genesis, .. } = &context;
+    let node = endpoint.get_node_id();
+    let NodeId::Replica { group: GroupId::Aggregator, index } = node else {
+        return Err(AggregatorStartError::WrongNode(node));
+    };
+    if keys.is_empty() {
+        return Err(AggregatorStartError::MissingKey);
+    }
+    let genesis = genesis.clone();
+    let load = move |store: &mut _| Machine::load(&genesis, store);
+    let replica = Replica::start(endpoint, directory, settings.replication.clone(), load).await?;
+
+    let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+    let aggregator = Aggregator::new(&context, replica.clone(), keys, settings, request_sender);
+    let aggregator = Arc::new(aggregator);
+    let clocks = ReplicaClocks::start(endpoint, index, replica.watch_role());
+    tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());
+    aggregator.start_serving(endpoint);
+    let admin = replica.clone();
+    tokio::spawn(async move { admin.serve_admin(|| async { Ok(()) }).await });
+    Ok(AggregatorHandle(replica))
+}

@@ -59,7 +59,7 @@ pub fn start(context: NodeContext, checker_key: SecretKey, settings: CheckerSett
         let chain = peer.node.get_chain().expect("the service admits only chain replicas");
         checker.clone().handle_request(chain, request)
     };
-    tokio::spawn(async move { serve_rpc::<CheckerService>(&endpoint, handle_request).await });
+    tokio::spawn(serve_rpc::<CheckerService>(&endpoint, handle_request));
 }
 
 impl Checker {

@@ -1,0 +1,219 @@
+//! The leader's loop: collects verified requests, commits one checkpoint, answers, and repeats.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::{AggregatorError, Certifications};
+use buttonwood_protocol::{RegistryUpdate, RegistryVersion, encode};
+use buttonwood_replication::{NotLeader, Role};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::clock::CheckpointClock;
+use crate::clock_service::ReplicaClocks;
+use crate::round::{Decision, decide_submission, decide_update, plan_proposal};
+use crate::service::Aggregator;
+use crate::state::{AggregatorState, Proposal};
+use crate::submission::VerifiedSubmission;
+
+pub const MAX_QUEUED_REQUESTS: usize = 2_048;
+/// A round stops taking requests at this many headers, about 750 KB of Raft entry.
+const MAX_ROUND_HEADERS: usize = 2_048;
+/// How long a replica whose round failed waits for its role to change before it tries again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Dropping it answers [`AggregatorError::NotLeader`].
+pub type ReplySender<T> = oneshot::Sender<Result<T, AggregatorError>>;
+
+pub enum Request {
+    Submission(VerifiedSubmission, ReplySender<Certifications>),
+    Update(RegistryUpdate, ReplySender<RegistryVersion>),
+}
+
+impl Request {
+    fn get_cost(&self) -> usize {
+        match self {
+            Self::Submission(verified, _) => verified.verdicts.len(),
+            Self::Update(..) => 1,
+        }
+    }
+}
+
+pub struct Proposer {
+    aggregator: Arc<Aggregator>,
+    role: watch::Receiver<Role>,
+    requests: mpsc::Receiver<Request>,
+    clocks: ReplicaClocks,
+}
+
+/// What a leader keeps for the length of one term.
+struct Term {
+    clock: CheckpointClock,
+    pending: Vec<Request>,
+    /// When a checkpoint is proposed even without work.
+    idle_deadline: Instant,
+}
+
+impl Proposer {
+    pub fn new(
+        aggregator: Arc<Aggregator>,
+        requests: mpsc::Receiver<Request>,
+        clocks: ReplicaClocks,
+    ) -> Self {
+        Self { role: aggregator.replica.watch_role(), aggregator, requests, clocks }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let is_leader = matches!(*self.role.borrow_and_update(), Role::Leader { .. });
+            if is_leader {
+                let mut role = self.role.clone();
+                tokio::select! {
+                    biased;
+                    _ = role.changed() => {}
+                    _ = self.lead() => {}
+                }
+                self.aggregator.lock_refusals().clear();
+            }
+            let retry_at = Instant::now() + RETRY_INTERVAL;
+            loop {
+                tokio::select! {
+                    biased;
+                    changed = self.role.changed() => match changed {
+                        Ok(()) => break,
+                        Err(_) => return,
+                    },
+                    () = sleep_until(retry_at), if is_leader => break,
+                    Some(request) = self.requests.recv() => drop(request),
+                }
+            }
+        }
+    }
+
+    /// Runs rounds until one fails.
+    async fn lead(&mut self) -> NotLeader {
+        let aggregator = self.aggregator.clone();
+        let replicated = aggregator.replica.lock_state().await;
+        let (clock, state) = (replicated.machine.build_clock(), &replicated.machine.state);
+        aggregator.verifier.set_registry(state.get_registry());
+        if !aggregator.signer.has_current_key(state) {
+            let (key, _) = state.get_registry().get_aggregator_key();
+            tracing::error!(%key, "this replica lacks the current aggregator key and cannot lead");
+            drop(replicated);
+            aggregator.replica.transfer_leadership().await;
+            return NotLeader { leader: None };
+        }
+        drop(replicated);
+        let interval = Duration::from_millis(aggregator.settings.checkpoint_interval_ms);
+        let mut term = Term { clock, pending: Vec::new(), idle_deadline: Instant::now() };
+        loop {
+            self.collect_requests(&mut term).await;
+            let next_round_at = Instant::now() + interval;
+            if let Err(error) = self.run_round(&mut term).await {
+                return error;
+            }
+            if Instant::now() < next_round_at {
+                sleep_until(next_round_at).await;
+            }
+        }
+    }
+
+    /// Returns once there is work, or at the idle deadline.
+    async fn collect_requests(&mut self, term: &mut Term) {
+        if term.pending.is_empty()
+            && let Ok(request) = timeout_at(term.idle_deadline, self.requests.recv()).await
+        {
+            term.pending.extend(request);
+        }
+        let mut header_count: usize = term.pending.iter().map(Request::get_cost).sum();
+        while header_count < MAX_ROUND_HEADERS
+            && let Ok(request) = self.requests.try_recv()
+        {
+            header_count += request.get_cost();
+            term.pending.push(request);
+        }
+    }
+
+    /// A commit or a ReadIndex round follows the arrival of every pending request, and nothing else
+    /// changes the state until they are answered. That makes refusals linearizable too.
+    async fn run_round(&self, term: &mut Term) -> Result<(), NotLeader> {
+        let replica = &self.aggregator.replica;
+        let proposal = self.build_proposal(&replica.lock_state().await.machine.state, term)?;
+        match proposal {
+            Some(proposal) => {
+                if replica.propose(encode(&proposal).into()).await? {
+                    let mut refusals = self.aggregator.lock_refusals();
+                    for signed in &proposal.headers {
+                        refusals.remove(&signed.header.chain);
+                    }
+                }
+            }
+            None => replica.confirm_leadership().await?,
+        }
+        self.answer_requests(&mut term.pending).await
+    }
+
+    /// Returns `None` if no checkpoint is needed.
+    fn build_proposal(
+        &self,
+        state: &AggregatorState,
+        term: &mut Term,
+    ) -> Result<Option<Proposal>, NotLeader> {
+        let Aggregator { signer, settings, .. } = &*self.aggregator;
+        let submissions = term.pending.iter().filter_map(|request| match request {
+            Request::Submission(verified, _) => Some(verified),
+            Request::Update(..) => None,
+        });
+        let mut proposal = plan_proposal(state, submissions.collect());
+        proposal.registry_entry = term.pending.iter().find_map(|request| match request {
+            Request::Update(update, _) => signer.build_registry_entry(state, update).ok(),
+            Request::Submission(..) => None,
+        });
+        let now = Instant::now();
+        let has_work = !proposal.headers.is_empty()
+            || !proposal.equivocations.is_empty()
+            || proposal.registry_entry.is_some();
+        if !has_work && now < term.idle_deadline {
+            return Ok(None);
+        }
+        if state.get_latest_checkpoint().is_some() {
+            let parent = signer.sign_latest_checkpoint(state).ok_or(NotLeader { leader: None })?;
+            proposal.parent = Some((parent.checkpoint.sequence, parent.signature));
+        }
+        proposal.time_ms = term.clock.advance_time(now, self.clocks.estimate_wall_clocks(now));
+        term.idle_deadline = now + Duration::from_millis(settings.idle_checkpoint_interval_ms);
+        Ok(Some(proposal))
+    }
+
+    /// Leaves in `pending` the requests that need another round.
+    async fn answer_requests(&self, pending: &mut Vec<Request>) -> Result<(), NotLeader> {
+        let aggregator = &*self.aggregator;
+        let replicated = aggregator.replica.lock_state().await;
+        let view = aggregator.build_view(&replicated)?;
+        aggregator.verifier.set_registry(view.state.get_registry());
+        for request in std::mem::take(pending) {
+            match request {
+                Request::Submission(verified, reply) => match decide_submission(&view, &verified) {
+                    Decision::Reply(result) => {
+                        if let Err(error) = &result {
+                            let chain = verified.submission.chain;
+                            aggregator.lock_refusals().insert(chain, error.clone());
+                        }
+                        drop(reply.send(result));
+                    }
+                    Decision::Defer => pending.push(Request::Submission(verified, reply)),
+                    Decision::VerifyAgain => {
+                        aggregator.verifier.push_submission(verified.submission, reply);
+                    }
+                },
+                Request::Update(update, reply) => {
+                    match decide_update(view.state, &aggregator.signer, &update) {
+                        Some(result) => drop(reply.send(result)),
+                        None => pending.push(Request::Update(update, reply)),
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

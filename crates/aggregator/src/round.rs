@@ -1,0 +1,143 @@
+//! The leader's two decisions in a round: what to propose, and afterwards what to answer.
+//!
+//! A leader has at most one proposal in flight, and answers only from the state that follows it. So
+//! no answer needs to predict a proposal's outcome.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use buttonwood_messages::aggregator::{AggregatorError, Certifications};
+use buttonwood_protocol::{ChainId, EpochHeader, Hash, RegistryUpdate, RegistryVersion};
+
+use crate::signer::Signer;
+use crate::state::{AggregatorState, Proposal, StateView};
+use crate::submission::{Verdict, VerifiedSubmission};
+
+#[derive(Debug)]
+pub enum Decision<T> {
+    Reply(Result<T, AggregatorError>),
+    /// The next proposal has to carry the request.
+    Defer,
+    /// The registry has changed since the signatures were verified.
+    VerifyAgain,
+}
+
+/// Collects the parts of `submissions` that the next checkpoint can accept. The caller fills in the
+/// parent and the time.
+pub fn plan_proposal(
+    state: &AggregatorState,
+    mut submissions: Vec<&VerifiedSubmission>,
+) -> Proposal {
+    let version = state.get_registry().get_version();
+    submissions.retain(|verified| verified.registry_version == version);
+    // Concurrent calls of one chain may arrive in any order.
+    submissions.sort_by_key(|verified| verified.submission.headers[0].signed.header.height);
+    let mut proposal = Proposal::default();
+    let mut planned = BTreeMap::<ChainId, (&EpochHeader, &Hash)>::new();
+    let mut equivocating_chains = BTreeSet::new();
+    for VerifiedSubmission { submission, verdicts, .. } in submissions {
+        let Ok(entry) = state.get_chain(submission.chain) else { continue };
+        let latest = planned.entry(submission.chain).or_insert((&entry.header, &entry.header_hash));
+        for (attested, verdict) in submission.headers.iter().zip(verdicts) {
+            let header = &attested.signed.header;
+            let certified = entry.get_certified_header(header.height);
+            if certified.is_some_and(|certified| certified.signed.header != *header) {
+                if verdict.is_signed
+                    && entry.equivocation.is_none()
+                    && equivocating_chains.insert(submission.chain)
+                {
+                    proposal.equivocations.push(attested.signed.clone());
+                }
+                break;
+            }
+            if header.height <= latest.0.height {
+                continue;
+            }
+            if check_header(state, *latest, header, verdict).is_err() {
+                break;
+            }
+            *latest = (header, &verdict.header_hash);
+            proposal.headers.push(attested.signed.clone());
+        }
+    }
+    proposal
+}
+
+fn check_header(
+    state: &AggregatorState,
+    (previous, previous_hash): (&EpochHeader, &Hash),
+    header: &EpochHeader,
+    verdict: &Verdict,
+) -> Result<(), AggregatorError> {
+    state.check_successor(previous, previous_hash, header)?;
+    let version = state.get_registry().get_version();
+    match verdict {
+        Verdict { is_signed: false, .. } => Err(AggregatorError::InvalidSignature(version)),
+        Verdict { is_attested: false, .. } => {
+            Err(AggregatorError::InsufficientAttestations(version))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// `view` must have been current at some time after the submission arrived.
+pub fn decide_submission(
+    view: &StateView,
+    verified: &VerifiedSubmission,
+) -> Decision<Certifications> {
+    let VerifiedSubmission { submission, verdicts, .. } = verified;
+    let entry = match view.state.get_chain(submission.chain) {
+        Ok(entry) => entry,
+        Err(error) => return Decision::Reply(Err(error)),
+    };
+    let headers = submission.headers.iter().map(|attested| &attested.signed.header);
+    let inclusions: Vec<_> = headers
+        .map_while(|header| {
+            let certified = entry.get_certified_header(header.height)?;
+            (certified.signed.header == *header).then(|| view.build_inclusion(certified))
+        })
+        .collect();
+    if !inclusions.is_empty() {
+        return Decision::Reply(Ok(Certifications {
+            inclusions,
+            quota: view.get_quota_level(entry),
+        }));
+    }
+    let version = view.state.get_registry().get_version();
+    if verified.registry_version != version {
+        return Decision::VerifyAgain;
+    }
+    let (header, verdict) = (&submission.headers[0].signed.header, &verdicts[0]);
+    let stored_height = entry.header.stored_height;
+    let error = if header.height <= stored_height {
+        AggregatorError::AlreadyStored { stored_height }
+    } else if header.height > entry.header.height {
+        match check_header(view.state, (&entry.header, &entry.header_hash), header, verdict) {
+            Ok(()) => return Decision::Defer,
+            Err(error) => error,
+        }
+    } else if !verdict.is_signed {
+        AggregatorError::InvalidSignature(version)
+    } else if entry.equivocation.is_none() {
+        // The evidence is committed before the chain learns of the refusal.
+        return Decision::Defer;
+    } else {
+        AggregatorError::Equivocation { height: header.height }
+    };
+    Decision::Reply(Err(error))
+}
+
+/// `state` must have been current at some time after the update arrived. Returns `None` if the next
+/// proposal has to carry the update.
+pub fn decide_update(
+    state: &AggregatorState,
+    signer: &Signer,
+    update: &RegistryUpdate,
+) -> Option<Result<RegistryVersion, AggregatorError>> {
+    let previous_version = RegistryVersion(update.version.0.saturating_sub(1));
+    let applied = state.get_registry().get_entries_after(previous_version).first();
+    if applied.is_some_and(|entry| entry.update == *update) {
+        return Some(Ok(update.version));
+    }
+    let cause = signer.build_registry_entry(state, update).err()?;
+    Some(Err(AggregatorError::InvalidRequest(cause)))
+}

@@ -1,0 +1,247 @@
+//! Serves [`AggregatorService`]: checks the caller's permission and rate, answers reads, and queues
+//! writes for the proposer.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use buttonwood_messages::aggregator::{
+    AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService, AttestedHeader,
+    Certifications,
+};
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::{
+    ChainId, NodeId, NodeRecord, RegistryUpdate, RegistryVersion, SecretKey,
+};
+use buttonwood_replication::{NotLeader, Replica, ReplicatedState, Role};
+use buttonwood_runtime::RateLimiter;
+use buttonwood_transport::{Endpoint, serve_rpc};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
+
+use crate::AggregatorSettings;
+use crate::machine::Machine;
+use crate::proposer::Request;
+use crate::signer::Signer;
+use crate::state::StateView;
+use crate::submission::Submission;
+use crate::verifier::Verifier;
+
+/// The read budget of one chain replica. A unit is about one checkpoint proof in the reply.
+const READ_UNITS_PER_SECOND: u64 = 1_000;
+const READ_BURST_SECONDS: u64 = 4;
+/// The operator's own nodes read for many clients.
+const HUB_READ_MULTIPLIER: u64 = 20;
+/// Stands for the ReadIndex round and the messages of any read.
+const BASE_READ_UNITS: u64 = 4;
+
+/// What the service and the proposer share.
+pub struct Aggregator {
+    pub replica: Replica<Machine>,
+    pub settings: AggregatorSettings,
+    pub signer: Signer,
+    pub verifier: Arc<Verifier>,
+    role: watch::Receiver<Role>,
+    requests: mpsc::Sender<Request>,
+    // The keys of these maps come from operator-signed node records, which bounds them.
+    refusals: Mutex<BTreeMap<ChainId, AggregatorError>>,
+    header_limiters: Mutex<BTreeMap<ChainId, RateLimiter>>,
+    read_limiters: Mutex<BTreeMap<NodeId, RateLimiter>>,
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
+}
+
+fn build_redirect(NotLeader { leader }: NotLeader) -> AggregatorError {
+    AggregatorError::NotLeader { leader }
+}
+
+fn get_read_rate(caller: NodeId) -> u64 {
+    READ_UNITS_PER_SECOND * if caller.get_chain().is_some() { 1 } else { HUB_READ_MULTIPLIER }
+}
+
+/// Returns the read units of `reply`.
+fn count_reply_units(reply: &AggregatorReply) -> usize {
+    match reply {
+        AggregatorReply::GetChain(view) => view.inclusions.len(),
+        AggregatorReply::GetRegistry(entries) => entries.len() / 4,
+        AggregatorReply::GetNetworkStatus(status) => status.chains.len() / 2,
+        _ => 0,
+    }
+}
+
+impl Aggregator {
+    pub fn new(
+        context: &NodeContext,
+        replica: Replica<Machine>,
+        keys: Vec<SecretKey>,
+        settings: AggregatorSettings,
+        requests: mpsc::Sender<Request>,
+    ) -> Self {
+        Self {
+            role: replica.watch_role(),
+            replica,
+            settings,
+            signer: Signer::new(keys),
+            verifier: Verifier::start(context.get_host(), context.registry.get(), requests.clone()),
+            requests,
+            refusals: Mutex::default(),
+            header_limiters: Mutex::default(),
+            read_limiters: Mutex::default(),
+        }
+    }
+
+    pub fn start_serving(self: Arc<Self>, endpoint: &Endpoint) {
+        let handle_request =
+            move |peer: Arc<NodeRecord>, request| self.clone().handle_request(peer.node, request);
+        tokio::spawn(serve_rpc::<AggregatorService>(endpoint, handle_request));
+    }
+
+    /// Returns each chain's latest refusal since its latest certified header, in this term.
+    pub fn lock_refusals(&self) -> MutexGuard<'_, BTreeMap<ChainId, AggregatorError>> {
+        lock_mutex(&self.refusals)
+    }
+
+    /// Fails before the first checkpoint or without the current key, so that the caller retries.
+    pub fn build_view<'a>(
+        &self,
+        ReplicatedState { machine, store }: &'a ReplicatedState<Machine>,
+    ) -> Result<StateView<'a>, NotLeader> {
+        let checkpoint = self.signer.sign_latest_checkpoint(&machine.state);
+        let checkpoint = checkpoint.ok_or(NotLeader { leader: None })?;
+        Ok(StateView { state: &machine.state, store, checkpoint })
+    }
+
+    async fn handle_request(
+        self: Arc<Self>,
+        caller: NodeId,
+        request: AggregatorRequest,
+    ) -> Result<AggregatorReply, AggregatorError> {
+        self.check_role()?;
+        match request {
+            AggregatorRequest::SubmitHeaders(call) => {
+                self.submit_headers(caller, call.headers).await.map(AggregatorReply::SubmitHeaders)
+            }
+            AggregatorRequest::UpdateRegistry(call) => {
+                self.update_registry(caller, call.update).await.map(AggregatorReply::UpdateRegistry)
+            }
+            AggregatorRequest::GetChain(call) => {
+                let read = |view: &StateView| view.build_chain_view(call.chain);
+                self.read_state(caller, read, AggregatorReply::GetChain).await
+            }
+            AggregatorRequest::GetRegistry(call) => {
+                let read = |view: &StateView| {
+                    Ok(view.state.get_registry().get_entries_after(call.after).to_vec())
+                };
+                self.read_state(caller, read, AggregatorReply::GetRegistry).await
+            }
+            AggregatorRequest::GetRetirementProof(call) => {
+                let read = |view: &StateView| {
+                    view.build_retirement_proof(call.sequence).ok_or_else(|| {
+                        let cause = format!("no retired key signed checkpoint {}", call.sequence);
+                        AggregatorError::InvalidRequest(cause)
+                    })
+                };
+                self.read_state(caller, read, AggregatorReply::GetRetirementProof).await
+            }
+            AggregatorRequest::GetNetworkStatus(_) => {
+                let read = |view: &StateView| Ok(view.build_network_status(&self.lock_refusals()));
+                self.read_state(caller, read, AggregatorReply::GetNetworkStatus).await
+            }
+        }
+    }
+
+    fn check_role(&self) -> Result<(), AggregatorError> {
+        match *self.role.borrow() {
+            Role::Leader { .. } => Ok(()),
+            Role::Follower { leader } => Err(AggregatorError::NotLeader { leader }),
+            _ => Err(AggregatorError::NotLeader { leader: None }),
+        }
+    }
+
+    async fn wait_for_reply<T>(
+        &self,
+        reply: oneshot::Receiver<Result<T, AggregatorError>>,
+    ) -> Result<T, AggregatorError> {
+        reply.await.unwrap_or_else(|_| {
+            self.check_role()?;
+            Err(AggregatorError::NotLeader { leader: None })
+        })
+    }
+
+    async fn submit_headers(
+        &self,
+        caller: NodeId,
+        headers: Vec<AttestedHeader>,
+    ) -> Result<Certifications, AggregatorError> {
+        let chain = caller.get_chain().ok_or_else(|| {
+            AggregatorError::PermissionDenied(format!("{caller} is not a chain replica"))
+        })?;
+        let mut submission = Submission::new(chain, headers)?;
+        let admitted_count = self.admit_headers(chain, submission.headers.len())?;
+        submission.headers.truncate(admitted_count);
+        let (reply, receiver) = oneshot::channel();
+        self.verifier.push_submission(submission, reply);
+        self.wait_for_reply(receiver).await
+    }
+
+    /// Returns how many of `header_count` headers the chain's rate limit admits: at least one.
+    fn admit_headers(&self, chain: ChainId, header_count: usize) -> Result<usize, AggregatorError> {
+        let AggregatorSettings { headers_per_second, header_burst, .. } = self.settings;
+        let (mut limiters, now) = (lock_mutex(&self.header_limiters), Instant::now());
+        let build_limiter = || RateLimiter::new(headers_per_second, header_burst, now);
+        let limiter = limiters.entry(chain).or_insert_with(build_limiter);
+        let count = limiter.get_available(now).min(header_count as u64);
+        limiter.take_saturating(count, now);
+        (count > 0).then_some(count as usize).ok_or(AggregatorError::Overloaded)
+    }
+
+    async fn update_registry(
+        &self,
+        caller: NodeId,
+        update: RegistryUpdate,
+    ) -> Result<RegistryVersion, AggregatorError> {
+        if caller != NodeId::Operator {
+            let cause = format!("only the operator may update the registry, not {caller}");
+            return Err(AggregatorError::PermissionDenied(cause));
+        }
+        let (reply, receiver) = oneshot::channel();
+        // A failed send drops `reply`, which is answered as a loss of leadership.
+        drop(self.requests.send(Request::Update(update, reply)).await);
+        self.wait_for_reply(receiver).await
+    }
+
+    /// Runs `read` on a state that was current at some time during this call.
+    async fn read_state<T>(
+        &self,
+        caller: NodeId,
+        read: impl FnOnce(&StateView) -> Result<T, AggregatorError>,
+        build_reply: fn(T) -> AggregatorReply,
+    ) -> Result<AggregatorReply, AggregatorError> {
+        self.check_read_budget(caller)?;
+        self.charge_read_budget(caller, BASE_READ_UNITS);
+        self.replica.confirm_leadership().await.map_err(build_redirect)?;
+        let replicated = self.replica.lock_state().await;
+        // Checked again, because the caller's concurrent reads are charged only as they finish.
+        self.check_read_budget(caller)?;
+        let reply = build_reply(read(&self.build_view(&replicated).map_err(build_redirect)?)?);
+        self.charge_read_budget(caller, count_reply_units(&reply) as u64);
+        Ok(reply)
+    }
+
+    /// A reply's size is known only afterwards, so a read needs one second of budget in reserve.
+    fn check_read_budget(&self, caller: NodeId) -> Result<(), AggregatorError> {
+        let limiters = lock_mutex(&self.read_limiters);
+        match limiters.get(&caller).map(|limiter| limiter.get_available(Instant::now())) {
+            Some(units) if units < get_read_rate(caller) => Err(AggregatorError::Overloaded),
+            _ => Ok(()),
+        }
+    }
+
+    fn charge_read_budget(&self, caller: NodeId, units: u64) {
+        let (rate, now) = (get_read_rate(caller), Instant::now());
+        let build_limiter = || RateLimiter::new(rate, rate * READ_BURST_SECONDS, now);
+        let mut limiters = lock_mutex(&self.read_limiters);
+        limiters.entry(caller).or_insert_with(build_limiter).take_saturating(units, now);
+    }
+}

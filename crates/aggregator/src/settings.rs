@@ -1,0 +1,51 @@
+//! The aggregator's settings.
+
+use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
+use buttonwood_replication::ReplicationSettings;
+use serde::{Deserialize, Serialize};
+
+/// Leaves a chain time to meet its 10 s deadline.
+const MAX_INTERVAL_MS: u64 = 5_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AggregatorSettings {
+    /// The shortest time between two checkpoints.
+    pub checkpoint_interval_ms: u64,
+    /// The time between checkpoints without work. They keep checkpoint time advancing.
+    pub idle_checkpoint_interval_ms: u64,
+    /// The headers that one chain may submit a second, resubmitted and invalid ones included.
+    pub headers_per_second: u64,
+    pub header_burst: u64,
+    pub replication: ReplicationSettings,
+}
+
+impl Default for AggregatorSettings {
+    fn default() -> Self {
+        Self {
+            checkpoint_interval_ms: 20,
+            idle_checkpoint_interval_ms: 1_000,
+            headers_per_second: 250,
+            header_burst: 4 * MAX_UNSTORED_EPOCHS,
+            replication: ReplicationSettings::default(),
+        }
+    }
+}
+
+impl AggregatorSettings {
+    pub fn validate(&self) -> Result<(), String> {
+        let idle_intervals_ms = self.checkpoint_interval_ms..=MAX_INTERVAL_MS;
+        for (name, value, range) in [
+            ("checkpoint_interval_ms", self.checkpoint_interval_ms, 1..=MAX_INTERVAL_MS),
+            ("idle_checkpoint_interval_ms", self.idle_checkpoint_interval_ms, idle_intervals_ms),
+            ("headers_per_second", self.headers_per_second, 1..=u32::MAX.into()),
+            ("header_burst", self.header_burst, 1..=u32::MAX.into()),
+        ] {
+            if !range.contains(&value) {
+                let (minimum, maximum) = range.into_inner();
+                return Err(format!("{name} is {value}; expected {minimum} to {maximum}"));
+            }
+        }
+        self.replication.validate().map_err(|cause| format!("replication: {cause}"))
+    }
+}

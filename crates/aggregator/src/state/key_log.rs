@@ -1,0 +1,73 @@
+//! The Merkle log of each aggregator key's checkpoints, whose root is pinned when it is retired.
+
+use std::ops::Range;
+
+use buttonwood_merkle::log::{Frontier, compute_subtree_hash, list_proof_subtrees};
+use buttonwood_protocol::{Hash, Registry, RegistryVersion, hash_retired_checkpoint_leaf};
+use buttonwood_storage::Store;
+
+use super::tables::Key;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct KeyLogs {
+    /// The checkpoint sequences of each retired key, oldest first.
+    retired_sequences: Vec<Range<u64>>,
+    /// The log of the current key.
+    frontier: Frontier,
+}
+
+fn read_subtree(store: &Store, first_sequence: u64, level: u32, index: u64) -> Hash {
+    let key = Key::KeyLogSubtree { first_sequence, level, index };
+    key.read_value(store).expect("every perfect subtree of a key's log is stored")
+}
+
+impl KeyLogs {
+    pub fn load(store: &Store, registry: &Registry, latest_sequence: u64) -> Self {
+        let mut logs = Self { retired_sequences: Vec::new(), frontier: Frontier::default() };
+        let entries = registry.get_entries_after(RegistryVersion(0));
+        for retirement in entries.iter().filter_map(|entry| entry.retirement) {
+            logs.retire_key(retirement.checkpoint_count);
+        }
+        let first_sequence = logs.get_first_sequence();
+        let size = latest_sequence + 1 - first_sequence;
+        let levels = (0..u64::BITS).rev().filter(|level| size >> level & 1 == 1);
+        let peaks =
+            levels.map(|level| read_subtree(store, first_sequence, level, (size >> level) - 1));
+        logs.frontier = Frontier::from_peaks(size, peaks.collect()).expect("one peak a set bit");
+        logs
+    }
+
+    /// Returns the size and root of the current key's log.
+    pub fn compute_root(&self) -> (u64, Hash) {
+        (self.frontier.get_size(), self.frontier.compute_root())
+    }
+
+    pub fn append_checkpoint(&mut self, store: &mut Store, checkpoint_hash: &Hash) {
+        let (first_sequence, leaf_index) = (self.get_first_sequence(), self.frontier.get_size());
+        let subtrees = self.frontier.append(hash_retired_checkpoint_leaf(checkpoint_hash));
+        for (level, hash) in (0..).zip(subtrees) {
+            let index = leaf_index >> level;
+            Key::KeyLogSubtree { first_sequence, level, index }.write_value(store, &hash);
+        }
+    }
+
+    pub fn retire_key(&mut self, checkpoint_count: u64) {
+        let first_sequence = self.get_first_sequence();
+        self.retired_sequences.push(first_sequence..first_sequence + checkpoint_count);
+        self.frontier = Frontier::default();
+    }
+
+    /// Returns `None` unless a retired key signed checkpoint `sequence`.
+    pub fn build_retirement_proof(&self, store: &Store, sequence: u64) -> Option<Vec<Hash>> {
+        let Range { start, end } =
+            *self.retired_sequences.iter().find(|sequences| sequences.contains(&sequence))?;
+        let subtrees = list_proof_subtrees(end - start, &[sequence - start]);
+        let subtrees = subtrees.expect("the sequence is in the range").into_iter();
+        let mut read_hash = |level, index| read_subtree(store, start, level, index);
+        Some(subtrees.map(|subtree| compute_subtree_hash(subtree, &mut read_hash)).collect())
+    }
+
+    fn get_first_sequence(&self) -> u64 {
+        self.retired_sequences.last().map_or(1, |sequences| sequences.end)
+    }
+}

@@ -1,0 +1,251 @@
+//! The replicated state, and how one committed proposal becomes one checkpoint. Deterministic.
+
+mod chain_entry;
+mod key_log;
+mod quota;
+mod tables;
+mod view;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::log::{MerkleLog, compute_root};
+use buttonwood_messages::aggregator::AggregatorError;
+use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
+use buttonwood_protocol::{
+    ChainId, Checkpoint, EpochHeader, Genesis, Hash, Registry, RegistryChange, RegistryEntry,
+    RegistryVersion, Signature, SignedCheckpoint, SignedHeader, encode, hash_checkpoint_leaf,
+    hash_network_leaf,
+};
+use buttonwood_storage::Store;
+
+use self::chain_entry::{CertifiedHeader, ChainEntry};
+use self::key_log::KeyLogs;
+use self::tables::Key;
+pub use self::view::StateView;
+
+/// One Raft entry. The leader has verified the signatures of its headers under the parent's registry.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The previous checkpoint's sequence and signature, or `None` for the first checkpoint. The
+    /// signature travels here so that a replica needs no key to apply the log or to answer for an
+    /// earlier checkpoint.
+    pub parent: Option<(u64, Signature)>,
+    pub time_ms: u64,
+    /// Headers that differ from the certified one at their height.
+    pub equivocations: Vec<SignedHeader>,
+    pub headers: Vec<SignedHeader>,
+    /// Applied after the headers.
+    pub registry_entry: Option<RegistryEntry>,
+}
+
+pub struct AggregatorState {
+    genesis_time_ms: u64,
+    registry: Arc<Registry>,
+    latest_checkpoint: Option<Checkpoint>,
+    key_logs: KeyLogs,
+    /// By chain id.
+    chains: Vec<ChainEntry>,
+    /// By chain id.
+    network_leaves: Vec<Hash>,
+    /// The chains that changed since `save_chains`.
+    unsaved_chains: BTreeSet<ChainId>,
+}
+
+impl AggregatorState {
+    pub fn load(genesis: &Genesis, store: &Store) -> Self {
+        let mut registry = Registry::from_genesis(genesis).expect("the genesis was validated");
+        let read_entry = |version| Key::RegistryEntry(RegistryVersion(version)).read_value(store);
+        for entry in (1..).map_while(read_entry) {
+            registry.apply_entry(entry).expect("a stored registry entry was applied before");
+        }
+        let load_chain = |chain| {
+            let record = registry.get_chain(chain).expect("the id is below the chain count");
+            let stored = Key::Chain(chain).read_value(store);
+            stored.unwrap_or_else(|| ChainEntry::new(record, genesis.time_ms))
+        };
+        let chains: Vec<_> = (0..registry.get_chain_count()).map(ChainId).map(load_chain).collect();
+        let latest_checkpoint: Option<Checkpoint> = Key::LatestCheckpoint.read_value(store);
+        let latest_sequence = latest_checkpoint.map_or(0, |checkpoint| checkpoint.sequence);
+        Self {
+            genesis_time_ms: genesis.time_ms,
+            latest_checkpoint,
+            key_logs: KeyLogs::load(store, &registry, latest_sequence),
+            registry: Arc::new(registry),
+            network_leaves: chains
+                .iter()
+                .map(|entry| hash_network_leaf(&entry.header_hash))
+                .collect(),
+            chains,
+            unsaved_chains: BTreeSet::new(),
+        }
+    }
+
+    /// Writes each changed chain once, however many of its headers were certified since the last call.
+    pub fn save_chains(&mut self, store: &mut Store) {
+        for chain in std::mem::take(&mut self.unsaved_chains) {
+            Key::Chain(chain).write_value(store, &self.chains[chain.0 as usize]);
+        }
+    }
+
+    pub fn get_registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    pub fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
+        self.latest_checkpoint
+    }
+
+    pub fn get_time_ms(&self) -> u64 {
+        self.latest_checkpoint.map_or(self.genesis_time_ms, |checkpoint| checkpoint.time_ms)
+    }
+
+    pub fn get_chain(&self, chain: ChainId) -> Result<&ChainEntry, AggregatorError> {
+        self.chains.get(chain.0 as usize).ok_or(AggregatorError::UnknownChain(chain))
+    }
+
+    /// Returns the size and root of the log of the current key's checkpoints.
+    pub fn compute_key_log_root(&self) -> (u64, Hash) {
+        self.key_logs.compute_root()
+    }
+
+    /// Checks every rule for `header` to follow `previous`, except the signatures.
+    pub fn check_successor(
+        &self,
+        previous: &EpochHeader,
+        previous_hash: &Hash,
+        header: &EpochHeader,
+    ) -> Result<(), AggregatorError> {
+        let EpochHeader { chain, height, stored_height, timestamp_ms, registry_version, .. } =
+            *header;
+        if previous.height.0.checked_add(1) != Some(height.0)
+            || header.previous_hash != *previous_hash
+        {
+            return Err(AggregatorError::NotNextHeader { certified_height: previous.height });
+        }
+        if !self.registry.get_chain(chain).is_some_and(|record| record.is_active) {
+            return Err(AggregatorError::InactiveChain(chain));
+        }
+        let (checkpoint_time_ms, latest_version) =
+            (self.get_time_ms(), self.registry.get_version());
+        if timestamp_ms > checkpoint_time_ms {
+            return Err(AggregatorError::FutureTimestamp { timestamp_ms, checkpoint_time_ms });
+        }
+        if registry_version > latest_version {
+            return Err(AggregatorError::InvalidRequest(format!(
+                "registry_version {registry_version} is above the latest version {latest_version}"
+            )));
+        }
+        let minimum = height.0.saturating_sub(MAX_UNSTORED_EPOCHS).max(previous.stored_height.0);
+        if !(minimum..height.0).contains(&stored_height.0) {
+            return Err(AggregatorError::InvalidRequest(format!(
+                "stored_height is {stored_height} at height {height}; expected {minimum} to {}",
+                previous.height
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns `false`, and changes nothing, if the proposal's parent is not the latest checkpoint.
+    pub fn apply_proposal(&mut self, store: &mut Store, proposal: Proposal) -> bool {
+        let (sequence, previous_hash) = match (self.latest_checkpoint, proposal.parent) {
+            (None, None) => (1, self.registry.get_network().0),
+            (Some(checkpoint), Some((sequence, signature))) if checkpoint.sequence == sequence => {
+                let location =
+                    store.append_record(&encode(&SignedCheckpoint { checkpoint, signature }));
+                Key::Checkpoint { sequence }.write_value(store, &location);
+                (sequence + 1, checkpoint.compute_hash())
+            }
+            _ => return false,
+        };
+        let time_ms = proposal.time_ms.max(self.get_time_ms());
+        for conflicting in proposal.equivocations {
+            if let Some(entry) = self.get_chain_mut(conflicting.header.chain) {
+                entry.record_equivocation(conflicting);
+            }
+        }
+        let headers_log = self.certify_headers(proposal.headers, sequence, time_ms);
+        if let Some(entry) = proposal.registry_entry {
+            self.apply_registry_entry(store, entry, time_ms);
+        }
+        let checkpoint = Checkpoint {
+            sequence,
+            time_ms,
+            previous_hash,
+            registry_version: self.registry.get_version(),
+            header_count: headers_log.get_size() as u32,
+            headers_root: headers_log.get_root(),
+            chain_count: self.registry.get_chain_count(),
+            network_root: compute_root(&self.network_leaves),
+        };
+        self.key_logs.append_checkpoint(store, &checkpoint.compute_hash());
+        Key::LatestCheckpoint.write_value(store, &checkpoint);
+        self.latest_checkpoint = Some(checkpoint);
+        true
+    }
+
+    /// Certifies those of `headers` that extend their chain, and returns their log.
+    fn certify_headers(
+        &mut self,
+        headers: Vec<SignedHeader>,
+        sequence: u64,
+        time_ms: u64,
+    ) -> MerkleLog {
+        let (mut accepted, mut leaves) = (Vec::new(), Vec::new());
+        for signed in headers {
+            let header = &signed.header;
+            let Ok(entry) = self.get_chain(header.chain) else { continue };
+            if self.check_successor(&entry.header, &entry.header_hash, header).is_err() {
+                continue;
+            }
+            let header_hash = header.compute_hash();
+            let entry = self.get_chain_mut(header.chain).expect("the chain was found above");
+            let is_over_quota = !entry.quota.take_exits(header.exit_count, time_ms);
+            (entry.header, entry.header_hash) = (header.clone(), header_hash);
+            entry.certified_at_ms = time_ms;
+            self.network_leaves[header.chain.0 as usize] = hash_network_leaf(&header_hash);
+            leaves.push(hash_checkpoint_leaf(&header_hash, is_over_quota));
+            accepted.push((signed, is_over_quota));
+        }
+        let log = MerkleLog::new(leaves);
+        for (leaf_index, (signed, is_over_quota)) in (0u32..).zip(accepted) {
+            let proof = log.prove(&[leaf_index.into()]).expect("the leaf is in the log");
+            let entry = &mut self.chains[signed.header.chain.0 as usize];
+            let certified = CertifiedHeader { signed, sequence, leaf_index, is_over_quota, proof };
+            entry.push_certified_header(certified);
+        }
+        log
+    }
+
+    /// Ignores an invalid entry. The checkpoint that carries a key rotation is the new key's first.
+    fn apply_registry_entry(&mut self, store: &mut Store, entry: RegistryEntry, time_ms: u64) {
+        let pinned = entry.retirement.map(|pin| (pin.checkpoint_count, pin.checkpoints_root));
+        if pinned.is_some_and(|pinned| pinned != self.key_logs.compute_root())
+            || Arc::make_mut(&mut self.registry).apply_entry(entry.clone()).is_err()
+        {
+            return;
+        }
+        Key::RegistryEntry(entry.update.version).write_value(store, &entry);
+        if let Some((checkpoint_count, _)) = pinned {
+            self.key_logs.retire_key(checkpoint_count);
+        }
+        if let RegistryChange::SetChainQuota { chain, quota } = entry.update.change {
+            let entry = self.get_chain_mut(chain).expect("the registry lists the chain");
+            entry.quota.set_quota(quota, time_ms);
+        }
+        let next_chain = ChainId(self.chains.len() as u32);
+        if let Some(record) = self.registry.get_chain(next_chain) {
+            let admitted = ChainEntry::new(record, time_ms);
+            self.network_leaves.push(hash_network_leaf(&admitted.header_hash));
+            self.chains.push(admitted);
+            self.unsaved_chains.insert(next_chain);
+        }
+    }
+
+    fn get_chain_mut(&mut self, chain: ChainId) -> Option<&mut ChainEntry> {
+        let entry = self.chains.get_mut(chain.0 as usize)?;
+        self.unsaved_chains.insert(chain);
+        Some(entry)
+    }
+}

@@ -1,0 +1,46 @@
+//! The keys and values that the aggregator keeps in its [`Store`].
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{ChainId, RegistryVersion, decode, encode};
+use buttonwood_storage::Store;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Key {
+    /// The latest `Checkpoint`, unsigned.
+    LatestCheckpoint,
+    /// The `RecordLocation` of an earlier `SignedCheckpoint`.
+    Checkpoint { sequence: u64 },
+    /// The hash of a perfect subtree in the log of the key that signs from `first_sequence` on.
+    KeyLogSubtree { first_sequence: u64, level: u32, index: u64 },
+    /// A `RegistryEntry`.
+    RegistryEntry(RegistryVersion),
+    /// A `ChainEntry`. Absent while the chain is as the genesis has it.
+    Chain(ChainId),
+}
+
+impl Key {
+    /// Numbers are big-endian, so that a flush writes adjacent keys.
+    fn to_bytes(self) -> Vec<u8> {
+        match self {
+            Self::LatestCheckpoint => vec![1],
+            Self::Checkpoint { sequence } => encode(&(2u8, sequence.to_be_bytes())),
+            Self::KeyLogSubtree { first_sequence, level, index } => {
+                encode(&(3u8, first_sequence.to_be_bytes(), level as u8, index.to_be_bytes()))
+            }
+            Self::RegistryEntry(version) => encode(&(4u8, version.0.to_be_bytes())),
+            Self::Chain(chain) => encode(&(5u8, chain.0.to_be_bytes())),
+        }
+    }
+
+    pub fn read_value<T: BorshDeserialize>(self, store: &Store) -> Option<T> {
+        let value = decode(&store.get(&self.to_bytes())?);
+        Some(
+            value
+                .unwrap_or_else(|error| panic!("the stored value of {self:?} is invalid: {error}")),
+        )
+    }
+
+    pub fn write_value(self, store: &mut Store, value: &impl BorshSerialize) {
+        store.put(&self.to_bytes(), &encode(value));
+    }
+}

@@ -1,0 +1,90 @@
+//! Builds replies from the applied state.
+
+use std::collections::BTreeMap;
+
+use buttonwood_messages::aggregator::{
+    AggregatorError, ChainStanding, ChainView, NetworkStatus, QuotaLevel,
+};
+use buttonwood_protocol::{ChainId, CheckpointInclusion, Hash, SignedCheckpoint, decode};
+use buttonwood_storage::Store;
+
+use super::AggregatorState;
+use super::chain_entry::{CertifiedHeader, ChainEntry};
+use super::tables::Key;
+
+pub struct StateView<'a> {
+    pub state: &'a AggregatorState,
+    pub store: &'a Store,
+    /// The state's latest checkpoint.
+    pub checkpoint: SignedCheckpoint,
+}
+
+impl StateView<'_> {
+    pub fn build_inclusion(&self, certified: &CertifiedHeader) -> CheckpointInclusion {
+        let CertifiedHeader { sequence, leaf_index, is_over_quota, .. } = *certified;
+        CheckpointInclusion {
+            checkpoint: self.read_checkpoint(sequence),
+            leaf_index,
+            is_over_quota,
+            proof: certified.proof.clone(),
+            retirement_proof: self.build_retirement_proof(sequence).unwrap_or_default(),
+        }
+    }
+
+    /// Returns `None` unless a retired key signed checkpoint `sequence`.
+    pub fn build_retirement_proof(&self, sequence: u64) -> Option<Vec<Hash>> {
+        self.state.key_logs.build_retirement_proof(self.store, sequence)
+    }
+
+    pub fn get_quota_level(&self, entry: &ChainEntry) -> QuotaLevel {
+        let time_ms = self.state.get_time_ms();
+        QuotaLevel {
+            available_exits: entry.quota.get_available_exits(time_ms),
+            time_ms,
+            registry_version: self.state.registry.get_version(),
+        }
+    }
+
+    pub fn build_chain_view(&self, chain: ChainId) -> Result<ChainView, AggregatorError> {
+        let entry = self.state.get_chain(chain)?;
+        let inclusions = entry.unstored.iter().map(|certified| self.build_inclusion(certified));
+        Ok(ChainView {
+            header: entry.header.clone(),
+            inclusions: inclusions.collect(),
+            quota: self.get_quota_level(entry),
+        })
+    }
+
+    pub fn build_network_status(
+        &self,
+        refusals: &BTreeMap<ChainId, AggregatorError>,
+    ) -> NetworkStatus {
+        let build_standing = |entry: &ChainEntry| {
+            let chain = entry.header.chain;
+            ChainStanding {
+                header: entry.header.clone(),
+                certified_at_ms: entry.certified_at_ms,
+                is_active: self
+                    .state
+                    .registry
+                    .get_chain(chain)
+                    .is_some_and(|chain| chain.is_active),
+                is_over_quota: entry.unstored.back().is_some_and(|latest| latest.is_over_quota),
+                available_exits: self.get_quota_level(entry).available_exits,
+                refusal: refusals.get(&chain).map(AggregatorError::to_string),
+                equivocation: entry.equivocation.clone(),
+            }
+        };
+        let chains = self.state.chains.iter().map(build_standing).collect();
+        NetworkStatus { checkpoint: self.checkpoint, chains }
+    }
+
+    fn read_checkpoint(&self, sequence: u64) -> SignedCheckpoint {
+        if sequence == self.checkpoint.checkpoint.sequence {
+            return self.checkpoint;
+        }
+        let location = Key::Checkpoint { sequence }.read_value(self.store);
+        let location = location.expect("every checkpoint before the latest is archived");
+        decode(&self.store.get_archive().read_record(location)).expect("the record is a checkpoint")
+    }
+}

@@ -1,0 +1,130 @@
+//! A chain's submitted headers: their shape, and the verification of their signatures in a batch.
+
+use std::ops::Range;
+
+use buttonwood_messages::aggregator::{AggregatorError, AttestedHeader};
+use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
+use buttonwood_protocol::{
+    ChainId, Hash, Registry, RegistryVersion, SignatureCheck, verify_signatures,
+};
+
+/// The highest attestation threshold.
+const MAX_ATTESTATIONS: usize = u8::MAX as usize;
+/// At most this many attestations above the threshold are verified for one header.
+const MAX_SPARE_ATTESTATIONS: usize = 1;
+
+/// One to `MAX_UNSTORED_EPOCHS` headers of one chain, with consecutive heights.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    pub chain: ChainId,
+    pub headers: Vec<AttestedHeader>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Verdict {
+    pub header_hash: Hash,
+    pub is_signed: bool,
+    pub is_attested: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct VerifiedSubmission {
+    pub submission: Submission,
+    /// The verdicts hold only under this version.
+    pub registry_version: RegistryVersion,
+    /// One for each header.
+    pub verdicts: Vec<Verdict>,
+    pub has_invalid_signature: bool,
+}
+
+impl Submission {
+    pub fn new(chain: ChainId, headers: Vec<AttestedHeader>) -> Result<Self, AggregatorError> {
+        let count = headers.len() as u64;
+        if !(1..=MAX_UNSTORED_EPOCHS).contains(&count) {
+            let cause =
+                format!("the request has {count} headers; expected 1 to {MAX_UNSTORED_EPOCHS}");
+            return Err(AggregatorError::InvalidRequest(cause));
+        }
+        let first_height = headers[0].signed.header.height;
+        for (index, AttestedHeader { signed, attestations }) in (0..).zip(&headers) {
+            let (header_chain, height) = (signed.header.chain, signed.header.height);
+            if header_chain != chain {
+                let cause = format!("chain {chain} cannot submit a header of chain {header_chain}");
+                return Err(AggregatorError::PermissionDenied(cause));
+            }
+            if first_height.0.checked_add(index) != Some(height.0) {
+                return Err(AggregatorError::InvalidRequest(format!(
+                    "header {index} has height {height}; expected consecutive heights from \
+                     {first_height}"
+                )));
+            }
+            if attestations.len() > MAX_ATTESTATIONS {
+                return Err(AggregatorError::InvalidRequest(format!(
+                    "header {index} has {} attestations; the limit is {MAX_ATTESTATIONS}",
+                    attestations.len()
+                )));
+            }
+        }
+        Ok(Self { chain, headers })
+    }
+}
+
+/// Appends the check of the chain's signature, then those of the attestations that can count.
+/// Appends nothing for an unknown chain.
+fn append_checks(
+    registry: &Registry,
+    attested: &AttestedHeader,
+    header_hash: &Hash,
+    checks: &mut Vec<SignatureCheck>,
+) {
+    let Some(chain) = registry.get_chain(attested.signed.header.chain) else { return };
+    let (network, (_, key_version)) = (registry.get_network(), registry.get_aggregator_key());
+    checks.push(attested.signed.build_check(network, chain.key));
+    let max_count = usize::from(registry.get_attestation_threshold()) + MAX_SPARE_ATTESTATIONS;
+    let mut checkers = Vec::new();
+    for attestation in &attested.attestations {
+        if checkers.len() < max_count
+            && attestation.registry_version >= key_version
+            && !checkers.contains(&attestation.checker)
+            && let Some(key) = registry.get_checker_key(attestation.checker)
+        {
+            checkers.push(attestation.checker);
+            checks.push(attestation.build_check(header_hash, network, key));
+        }
+    }
+}
+
+/// Verifies all signatures of `submissions` in one batch, and keeps their order.
+pub fn verify_submissions(
+    registry: &Registry,
+    submissions: Vec<Submission>,
+    random_seed: [u8; 32],
+) -> Vec<VerifiedSubmission> {
+    let mut checks = Vec::new();
+    let mut header_checks = Vec::<(Hash, Range<usize>)>::new();
+    for attested in submissions.iter().flat_map(|submission| &submission.headers) {
+        let (header_hash, start) = (attested.signed.header.compute_hash(), checks.len());
+        append_checks(registry, attested, &header_hash, &mut checks);
+        header_checks.push((header_hash, start..checks.len()));
+    }
+    let results = verify_signatures(&checks, random_seed);
+    let threshold = usize::from(registry.get_attestation_threshold());
+    let mut header_checks = header_checks.into_iter();
+    let build_verified = |submission: Submission| {
+        let (mut verdicts, mut has_invalid_signature) = (Vec::new(), false);
+        for (header_hash, range) in header_checks.by_ref().take(submission.headers.len()) {
+            let results = &results[range];
+            has_invalid_signature |= results.contains(&false);
+            let is_signed = results.first() == Some(&true);
+            let valid_count = results.iter().skip(1).filter(|is_valid| **is_valid).count();
+            verdicts.push(Verdict {
+                header_hash,
+                is_signed,
+                is_attested: valid_count >= threshold,
+            });
+        }
+        let registry_version = registry.get_version();
+        VerifiedSubmission { submission, registry_version, verdicts, has_invalid_signature }
+    };
+    submissions.into_iter().map(build_verified).collect()
+}

@@ -1,0 +1,240 @@
+//! Three replicas on loopback. Each has its own runtime, so that a test can kill one.
+
+use std::time::Duration;
+
+use buttonwood_messages::Call;
+use buttonwood_messages::aggregator::*;
+use buttonwood_node::{AggregatorClient, HubError, NodeContext};
+use buttonwood_protocol::*;
+use buttonwood_replication::initialize_group;
+use buttonwood_runtime::Host;
+use buttonwood_transport::testing::{TestNetwork, list_replicas};
+use buttonwood_transport::{Endpoint, GroupClient};
+use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::{sleep, timeout};
+
+use super::fixture::*;
+use crate::AggregatorSettings;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The aggregator's clients are never dialled.
+const UNUSED_ADDRESS: &str = "127.0.0.1:0";
+
+struct Cluster {
+    /// By replica index, with `None` for a killed replica.
+    replicas: Vec<Option<Runtime>>,
+    client_runtime: Runtime,
+    network: TestNetwork,
+    _directory: TempDir,
+}
+
+fn build_runtime() -> Runtime {
+    Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}
+
+fn get_chain_replica(chain: u32, index: u8) -> NodeId {
+    NodeId::Replica { group: GroupId::Chain(ChainId(chain)), index }
+}
+
+impl Cluster {
+    fn start(settings: AggregatorSettings) -> Self {
+        let (host, directory) = (Host::real(), tempfile::tempdir().unwrap());
+        let mut network = TestNetwork::new(get_network(), build_key(OPERATOR_SEED));
+        let nodes = list_replicas(GroupId::Aggregator);
+        let mut listeners = Vec::new();
+        for node in &nodes {
+            let runtime = build_runtime();
+            let listener = runtime.block_on(host.listen("127.0.0.1:0")).unwrap();
+            network.add_node(*node, 0, listener.get_local_address());
+            listeners.push((runtime, listener));
+        }
+        let clients =
+            [(0, 0), (0, 1), (1, 0)].map(|(chain, index)| get_chain_replica(chain, index));
+        for node in clients.into_iter().chain([NodeId::Operator]) {
+            network.add_node(node, 0, UNUSED_ADDRESS);
+        }
+        let mut replicas = Vec::new();
+        for (index, (runtime, listener)) in (0..).zip(listeners) {
+            runtime.block_on(async {
+                let endpoint = network.build_endpoint(host.clone(), nodes[usize::from(index)]);
+                endpoint.attach_listener(listener);
+                let context = NodeContext::new(endpoint, build_genesis()).unwrap();
+                let data = open_directory(&directory.path().join(index.to_string()), index);
+                crate::start(context, data, list_aggregator_keys(), settings.clone())
+                    .await
+                    .unwrap();
+            });
+            replicas.push(Some(runtime));
+        }
+        let cluster =
+            Self { replicas, client_runtime: build_runtime(), network, _directory: directory };
+        cluster.run_client(async {
+            let operator = cluster.build_endpoint(NodeId::Operator);
+            initialize_group(&operator, GroupId::Aggregator, 0).await.unwrap();
+        });
+        cluster
+    }
+
+    fn build_endpoint(&self, node: NodeId) -> Endpoint {
+        self.network.build_endpoint(Host::real(), node)
+    }
+
+    fn run_client<T>(&self, client: impl Future<Output = T>) -> T {
+        self.client_runtime.block_on(async { timeout(TEST_TIMEOUT, client).await.unwrap() })
+    }
+
+    /// Calls as `node`, and retries until a leader answers.
+    async fn call_leader<C: Call<AggregatorRequest, AggregatorReply> + Clone>(
+        &self,
+        node: NodeId,
+        call: C,
+    ) -> Result<C::Output, AggregatorError> {
+        let client = AggregatorClient::new(&self.build_endpoint(node));
+        loop {
+            match client.call(call.clone()).await {
+                Ok(output) => return Ok(output),
+                Err(
+                    HubError::Unreachable(_) | HubError::Refused(AggregatorError::NotLeader { .. }),
+                ) => {}
+                Err(HubError::Refused(error)) => return Err(error),
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+
+    fn kill_leader(&mut self) {
+        let leader = self.run_client(async {
+            let operator = self.build_endpoint(NodeId::Operator);
+            let client = GroupClient::<AggregatorService>::new(&operator, GroupId::Aggregator);
+            client.call(&GetNetworkStatus.into(), TEST_TIMEOUT).await.unwrap().unwrap();
+            client.find_leader_hint().unwrap()
+        });
+        self.replicas[usize::from(leader)] = None;
+    }
+}
+
+fn build_call(headers: &[EpochHeader]) -> SubmitHeaders {
+    SubmitHeaders { headers: headers.iter().map(attest_header).collect() }
+}
+
+#[test]
+fn certificate_whose_reply_was_lost_survives_the_leaders_death() {
+    let mut cluster = Cluster::start(AggregatorSettings::default());
+    let (old_sequencer, new_sequencer) = (get_chain_replica(0, 0), get_chain_replica(0, 1));
+    let headers = build_headers(0, 2);
+    let original = cluster.run_client(async {
+        let lose_reply = async {
+            drop(cluster.call_leader(old_sequencer, build_call(&headers[..1])).await);
+            std::future::pending().await
+        };
+        let wait_for_commit = async {
+            loop {
+                let view =
+                    cluster.call_leader(NodeId::Operator, GetChain { chain: ChainId(0) }).await;
+                match view.unwrap().inclusions.pop() {
+                    Some(inclusion) => return inclusion,
+                    None => sleep(RETRY_INTERVAL).await,
+                }
+            }
+        };
+        tokio::select! {
+            inclusion = wait_for_commit => inclusion,
+            inclusion = lose_reply => inclusion,
+        }
+    });
+    cluster.kill_leader();
+
+    let mut resubmission = build_call(&headers);
+    resubmission.headers[0].attestations.clear();
+    let reply = cluster.run_client(cluster.call_leader(new_sequencer, resubmission)).unwrap();
+    assert_eq!(reply.inclusions[0], original);
+    let (registry, cache) = (Registry::from_genesis(&build_genesis()).unwrap(), Default::default());
+    assert_eq!(reply.inclusions[1].verify(&headers[1].compute_hash(), &registry, &cache), Ok(()));
+    assert!(reply.inclusions[1].get_checkpoint().time_ms > original.get_checkpoint().time_ms);
+}
+
+#[test]
+fn both_sequencers_get_the_certificate_beside_a_chain_with_invalid_signatures() {
+    let cluster = Cluster::start(AggregatorSettings::default());
+    let (valid, mut invalid) = (build_call(&build_headers(0, 5)), build_call(&build_headers(1, 1)));
+    invalid.headers[0].signed.signature = valid.headers[0].signed.signature;
+    let quarantined = get_chain_replica(1, 0);
+    cluster.run_client(async {
+        let (old, new, refused) = tokio::join!(
+            cluster.call_leader(get_chain_replica(0, 0), valid.clone()),
+            cluster.call_leader(get_chain_replica(0, 1), valid),
+            cluster.call_leader(quarantined, invalid),
+        );
+        assert_eq!(old.unwrap().inclusions, new.unwrap().inclusions);
+        assert_eq!(refused.unwrap_err(), AggregatorError::InvalidSignature(RegistryVersion(0)));
+        let has_refusal = async || {
+            let status = cluster.call_leader(NodeId::Operator, GetNetworkStatus).await.unwrap();
+            status.chains[1].refusal.is_some()
+        };
+        assert!(has_refusal().await);
+        cluster.call_leader(quarantined, build_call(&build_headers(1, 1))).await.unwrap();
+        assert!(!has_refusal().await);
+    });
+}
+
+#[test]
+fn only_the_operator_rotates_the_key_and_old_certificates_stay_valid() {
+    let cluster = Cluster::start(AggregatorSettings::default());
+    let (chain, headers) = (get_chain_replica(0, 0), build_headers(0, 2));
+    let key = build_key(NEXT_AGGREGATOR_SEED).get_public_key();
+    let rotation =
+        UpdateRegistry { update: sign_update(1, RegistryChange::RotateAggregatorKey { key }) };
+    cluster.run_client(async {
+        let reply = cluster.call_leader(chain, build_call(&headers[..1])).await;
+        let mut old = reply.unwrap().inclusions.remove(0);
+        let refusal = cluster.call_leader(chain, rotation.clone()).await;
+        assert!(matches!(refusal, Err(AggregatorError::PermissionDenied(_))));
+        assert_eq!(cluster.call_leader(NodeId::Operator, rotation).await, Ok(RegistryVersion(1)));
+
+        let mut registry = Registry::from_genesis(&build_genesis()).unwrap();
+        let entries = cluster.call_leader(chain, GetRegistry { after: RegistryVersion(0) }).await;
+        registry.apply_entry(entries.unwrap().remove(0)).unwrap();
+        let sequence = old.get_checkpoint().sequence;
+        old.retirement_proof =
+            cluster.call_leader(chain, GetRetirementProof { sequence }).await.unwrap();
+        let call = SubmitHeaders { headers: vec![attest_with(&headers[1], &[0, 1], 1)] };
+        let new = cluster.call_leader(chain, call).await.unwrap().inclusions.remove(0);
+        for (header, inclusion) in headers.iter().zip([old, new]) {
+            let result = inclusion.verify(&header.compute_hash(), &registry, &Default::default());
+            assert_eq!(result, Ok(()));
+        }
+    });
+}
+
+#[test]
+fn header_rate_limit_certifies_a_prefix_and_spares_other_chains() {
+    let settings =
+        AggregatorSettings { headers_per_second: 1, header_burst: 3, ..Default::default() };
+    let cluster = Cluster::start(settings);
+    cluster.run_client(async {
+        cluster.call_leader(NodeId::Operator, GetNetworkStatus).await.unwrap();
+        for chain in [0, 1] {
+            let call = build_call(&build_headers(chain, 10));
+            let reply = cluster.call_leader(get_chain_replica(chain, 0), call).await;
+            assert_eq!(reply.unwrap().inclusions.len(), 3);
+        }
+    });
+}
+
+#[test]
+fn checkpoint_time_advances_without_work() {
+    let cluster = Cluster::start(AggregatorSettings::default());
+    cluster.run_client(async {
+        let read_checkpoint = async || {
+            let status = cluster.call_leader(NodeId::Operator, GetNetworkStatus).await;
+            status.unwrap().checkpoint.checkpoint
+        };
+        let first = read_checkpoint().await;
+        assert!(first.time_ms - GENESIS_TIME_MS < TEST_TIMEOUT.as_millis() as u64);
+        while read_checkpoint().await.time_ms == first.time_ms {
+            sleep(RETRY_INTERVAL).await;
+        }
+    });
+}

@@ -1,0 +1,128 @@
+//! Registry updates, and their effect on headers and certificates.
+
+use std::collections::BTreeMap;
+
+use buttonwood_messages::aggregator::AggregatorError::*;
+use buttonwood_protocol::*;
+
+use super::fixture::*;
+use crate::round::{Decision, decide_update};
+use crate::state::Proposal;
+
+fn build_rotation(seed: u8) -> RegistryChange {
+    RegistryChange::RotateAggregatorKey { key: build_key(seed).get_public_key() }
+}
+
+fn build_activation(is_active: bool) -> RegistryChange {
+    RegistryChange::SetChainActive { chain: ChainId(0), is_active }
+}
+
+#[test]
+fn update_is_applied_once_and_an_invalid_one_is_refused() {
+    let mut leader = Leader::new();
+    let update = sign_update(1, build_activation(false));
+    assert_eq!(decide_update(&leader.state, &leader.signer, &update), None);
+    leader.commit_change(build_activation(false));
+    assert_eq!(decide_update(&leader.state, &leader.signer, &update), Some(Ok(RegistryVersion(1))));
+    for (update, expected_cause) in [
+        (sign_update(0, build_activation(false)), "the next version is 2"),
+        (sign_update(1, build_activation(true)), "the next version is 2"),
+        (sign_update(3, build_activation(true)), "the next version is 2"),
+        (RegistryUpdate { version: RegistryVersion(2), ..update }, "not signed"),
+        (sign_update(2, build_rotation(UNLISTED_SEED)), "lacks the secret key"),
+    ] {
+        let result = decide_update(&leader.state, &leader.signer, &update);
+        let Some(Err(InvalidRequest(cause))) = result else { panic!("{result:?}") };
+        assert!(cause.contains(expected_cause), "cause={cause}");
+    }
+}
+
+#[test]
+fn paused_chain_gets_its_old_certificates_but_no_new_one() {
+    let mut leader = Leader::new();
+    let headers = build_headers(0, 2);
+    let original = leader.submit_header(attest_header(&headers[0]));
+    leader.commit_change(build_activation(false));
+    assert_eq!(leader.submit_header(attest_header(&headers[0])), original);
+    assert_eq!(leader.submit_header(attest_header(&headers[1])), Err(InactiveChain(ChainId(0))));
+    leader.commit_change(build_activation(true));
+    assert!(leader.submit_header(attest_header(&headers[1])).is_ok());
+}
+
+#[test]
+fn signatures_are_judged_under_the_current_registry() {
+    let mut leader = Leader::new();
+    let header = build_headers(0, 1).remove(0);
+    let verified = leader.verify_calls(vec![vec![attest_header(&header)]]);
+    leader.commit_change(RegistryChange::RemoveChecker { checker: CheckerId(0) });
+    assert!(matches!(leader.run_round(&verified)[..], [Decision::VerifyAgain]));
+    let refusal = leader.submit_header(attest_header(&header));
+    assert_eq!(refusal, Err(InsufficientAttestations(RegistryVersion(1))));
+
+    let new_key = build_key(UNLISTED_SEED);
+    let key = new_key.get_public_key();
+    leader.commit_change(RegistryChange::RotateChainKey { chain: ChainId(0), key });
+    let mut attested = attest_with(&header, &[1, 2], 0);
+    assert_eq!(leader.submit_header(attested.clone()), Err(InvalidSignature(RegistryVersion(2))));
+    attested.signed = SignedHeader::sign(header, get_network(), &new_key);
+    assert!(leader.submit_header(attested).is_ok());
+}
+
+#[test]
+fn admitted_chain_and_changed_quota_survive_a_reload() {
+    let mut leader = Leader::new();
+    leader.time_ms += 500;
+    let (key, ledger_hash) = (build_chain_key(3).get_public_key(), Hash::default());
+    leader.commit_change(RegistryChange::AdmitChain { key, quota: QUOTA, ledger_hash });
+    let quota = Quota { exits_per_second: 7, burst_seconds: 1 };
+    let before = leader.commit_change(RegistryChange::SetChainQuota { chain: ChainId(1), quota });
+    let status = leader.build_view().build_network_status(&BTreeMap::new());
+    assert_eq!(status.chains[1].available_exits, 7);
+    assert_eq!(status.chains[3].certified_at_ms, GENESIS_TIME_MS + 500);
+
+    leader.reload_state();
+    let reloaded = leader.build_view().build_network_status(&BTreeMap::new());
+    assert_eq!(encode(&reloaded), encode(&status));
+    let after = leader.commit_proposal(Proposal::default());
+    assert_eq!((after.chain_count, after.network_root), (4, before.network_root));
+    assert!(leader.submit_header(attest_header(&build_headers(3, 1)[0])).is_ok());
+}
+
+#[test]
+fn certificates_stay_valid_across_key_rotations_and_reloads() {
+    let mut leader = Leader::new();
+    let headers = build_headers(0, 18);
+    let mut attestation_version = 0;
+    for (index, header) in headers.iter().enumerate() {
+        let rotations = [(6, NEXT_AGGREGATOR_SEED), (15, AGGREGATOR_SEED)];
+        if let Some((_, seed)) = rotations.into_iter().find(|(at_index, _)| *at_index == index) {
+            attestation_version = leader.commit_change(build_rotation(seed)).registry_version.0;
+            let outdated = attest_with(header, &[0, 1], attestation_version - 1);
+            assert!(matches!(leader.submit_header(outdated), Err(InsufficientAttestations(_))));
+        }
+        leader.submit_header(attest_with(header, &[0, 1], attestation_version)).unwrap();
+        if index % 5 == 4 {
+            leader.reload_state();
+        }
+    }
+    let view = leader.build_view();
+    let inclusions = view.build_chain_view(ChainId(0)).unwrap().inclusions;
+    assert_eq!(inclusions.len(), headers.len());
+    for (index, (header, inclusion)) in headers.iter().zip(&inclusions).enumerate() {
+        assert_eq!(inclusion.retirement_proof.is_empty(), index >= 15);
+        leader.verify_inclusion(header, inclusion);
+    }
+    for sequence in [0, view.checkpoint.checkpoint.sequence, u64::MAX] {
+        assert_eq!(view.build_retirement_proof(sequence), None);
+    }
+}
+
+#[test]
+fn rotation_that_pins_an_outdated_root_is_ignored() {
+    let mut leader = Leader::new();
+    let update = sign_update(1, build_rotation(NEXT_AGGREGATOR_SEED));
+    let registry_entry = Some(leader.signer.build_registry_entry(&leader.state, &update).unwrap());
+    leader.commit_proposal(Proposal::default());
+    let checkpoint = leader.commit_proposal(Proposal { registry_entry, ..Proposal::default() });
+    assert_eq!(checkpoint.registry_version, RegistryVersion(0));
+}

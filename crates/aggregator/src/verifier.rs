@@ -1,0 +1,136 @@
+//! Fair queues of submissions, and the tasks that verify their signatures in batches.
+//!
+//! One invalid signature makes its whole batch fall back to single verification. So a chain that
+//! sends one is quarantined: for a while its submissions share a second task only with such chains.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::{AggregatorError, Certifications};
+use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
+use buttonwood_protocol::{ChainId, Registry};
+use buttonwood_runtime::{FairQueue, FairQueueLimits, Host};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep_until};
+
+use crate::proposer::{ReplySender, Request};
+use crate::submission::{Submission, verify_submissions};
+
+/// In headers.
+const QUEUE_LIMITS: FairQueueLimits =
+    FairQueueLimits { per_key_cost: 2 * MAX_UNSTORED_EPOCHS, total_cost: 32_768, quantum: 2 };
+const MAX_BATCH_HEADERS: usize = 256;
+/// Lets a batch fill: it halves the cost of a signature, and saves wake-ups.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+const ESTIMATED_HEADER_COST: Duration = Duration::from_micros(50);
+const QUARANTINE_DURATION: Duration = Duration::from_secs(60);
+
+type QueuedSubmission = (Submission, ReplySender<Certifications>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Lane {
+    Regular,
+    Quarantine,
+}
+
+struct Queues {
+    registry: Arc<Registry>,
+    /// By [`Lane`].
+    lanes: [FairQueue<ChainId, QueuedSubmission>; 2],
+    /// Holds only chains of the registry, because no other chain's signatures are verified.
+    quarantined_until: BTreeMap<ChainId, Instant>,
+}
+
+impl Queues {
+    fn choose_lane(&self, chain: ChainId) -> Lane {
+        match self.quarantined_until.get(&chain) {
+            Some(until) if Instant::now() < *until => Lane::Quarantine,
+            _ => Lane::Regular,
+        }
+    }
+}
+
+pub struct Verifier {
+    queues: Mutex<Queues>,
+    /// By [`Lane`].
+    wakeups: [Notify; 2],
+}
+
+impl Verifier {
+    pub fn start(host: &Host, registry: Arc<Registry>, output: mpsc::Sender<Request>) -> Arc<Self> {
+        let lanes = [(); 2].map(|()| FairQueue::new(QUEUE_LIMITS));
+        let queues = Mutex::new(Queues { registry, lanes, quarantined_until: BTreeMap::new() });
+        let verifier = Arc::new(Self { queues, wakeups: Default::default() });
+        for lane in [Lane::Regular, Lane::Quarantine] {
+            tokio::spawn(verifier.clone().run_lane(lane, host.clone(), output.clone()));
+        }
+        verifier
+    }
+
+    pub fn set_registry(&self, registry: &Arc<Registry>) {
+        self.lock_queues().registry = registry.clone();
+    }
+
+    /// Replies [`AggregatorError::Overloaded`] if the chain's queue is full.
+    pub fn push_submission(&self, submission: Submission, reply: ReplySender<Certifications>) {
+        let (chain, cost) = (submission.chain, submission.headers.len() as u64);
+        let mut queues = self.lock_queues();
+        let lane = queues.choose_lane(chain) as usize;
+        match queues.lanes[lane].push(chain, cost, (submission, reply)) {
+            Ok(()) => self.wakeups[lane].notify_one(),
+            Err((_, reply)) => drop(reply.send(Err(AggregatorError::Overloaded))),
+        }
+    }
+
+    fn lock_queues(&self) -> MutexGuard<'_, Queues> {
+        self.queues.lock().expect("no holder of the lock panics")
+    }
+
+    /// Returns the batch and its number of headers.
+    fn pop_batch(&self, lane: Lane) -> (Vec<QueuedSubmission>, usize) {
+        let (mut batch, mut header_count) = (Vec::new(), 0);
+        while header_count < MAX_BATCH_HEADERS {
+            let mut queues = self.lock_queues();
+            let Some((chain, (submission, reply))) = queues.lanes[lane as usize].pop() else {
+                break;
+            };
+            if lane == Lane::Regular && queues.choose_lane(chain) == Lane::Quarantine {
+                drop(queues);
+                self.push_submission(submission, reply);
+            } else {
+                header_count += submission.headers.len();
+                batch.push((submission, reply));
+            }
+        }
+        (batch, header_count)
+    }
+
+    async fn run_lane(self: Arc<Self>, lane: Lane, host: Host, output: mpsc::Sender<Request>) {
+        loop {
+            let (batch, header_count) = self.pop_batch(lane);
+            if batch.is_empty() {
+                self.wakeups[lane as usize].notified().await;
+                continue;
+            }
+            let started_at = Instant::now();
+            let (submissions, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            let (registry, seed) = (self.lock_queues().registry.clone(), host.get_random_seed());
+            let verify = move || verify_submissions(&registry, submissions, seed);
+            let estimated_cost = ESTIMATED_HEADER_COST * header_count as u32;
+            let results = host.run_computation(estimated_cost, verify).await;
+            for (verified, reply) in results.into_iter().zip(replies) {
+                if verified.has_invalid_signature {
+                    let until = started_at + QUARANTINE_DURATION;
+                    self.lock_queues().quarantined_until.insert(verified.submission.chain, until);
+                }
+                if output.send(Request::Submission(verified, reply)).await.is_err() {
+                    return;
+                }
+            }
+            if header_count < MAX_BATCH_HEADERS {
+                sleep_until(started_at + MIN_BATCH_INTERVAL).await;
+            }
+        }
+    }
+}
