@@ -17,7 +17,7 @@ pub struct KeyLogs {
 }
 
 fn read_subtree(store: &Store, first_sequence: u64, level: u32, index: u64) -> Hash {
-    let key = Key::KeyLogSubtree { first_sequence, level, index };
+    let key = Key::LogSubtree { first_sequence, level, index };
     key.read_value(store).expect("every perfect subtree of a key's log is stored")
 }
 
@@ -47,7 +47,7 @@ impl KeyLogs {
         let subtrees = self.frontier.append(hash_retired_checkpoint_leaf(checkpoint_hash));
         for (level, hash) in (0..).zip(subtrees) {
             let index = leaf_index >> level;
-            Key::KeyLogSubtree { first_sequence, level, index }.write_value(store, &hash);
+            Key::LogSubtree { first_sequence, level, index }.write_value(store, &hash);
         }
     }
 

@@ -11,7 +11,7 @@ pub enum Key {
     /// The `RecordLocation` of an earlier `SignedCheckpoint`.
     Checkpoint { sequence: u64 },
     /// The hash of a perfect subtree in the log of the key that signs from `first_sequence` on.
-    KeyLogSubtree { first_sequence: u64, level: u32, index: u64 },
+    LogSubtree { first_sequence: u64, level: u32, index: u64 },
     /// A `RegistryEntry`.
     RegistryEntry(RegistryVersion),
     /// A `ChainEntry`. Absent while the chain is as the genesis has it.
@@ -24,7 +24,7 @@ impl Key {
         match self {
             Self::LatestCheckpoint => vec![1],
             Self::Checkpoint { sequence } => encode(&(2u8, sequence.to_be_bytes())),
-            Self::KeyLogSubtree { first_sequence, level, index } => {
+            Self::LogSubtree { first_sequence, level, index } => {
                 encode(&(3u8, first_sequence.to_be_bytes(), level as u8, index.to_be_bytes()))
             }
             Self::RegistryEntry(version) => encode(&(4u8, version.0.to_be_bytes())),
