@@ -1,1 +1,15 @@
+//! The chain role: one replica of a member chain.
+//!
+//! Every replica applies committed epochs to its [`state`]. The Raft leader also runs the
+//! [`sequencer`], which turns requests into epochs and gets them certified, and answers clients
+//! through the [`service`].
 
+mod handle;
+mod leadership;
+mod sequencer;
+mod service;
+mod settings;
+mod state;
+
+pub use handle::{ChainConfig, ChainHandle, ChainStartError, start};
+pub use settings::{ChainSettings, ClaimPolicy, EpochCadence};

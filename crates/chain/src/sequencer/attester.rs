@@ -1,0 +1,107 @@
+//! Collects the attestations of a committed epoch from the pool of checkers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::AttestedHeader;
+use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
+use buttonwood_protocol::{Attestation, NodeId, RegistryVersion, SignedHeader};
+use buttonwood_transport::RpcClient;
+use futures::future::join_all;
+
+use super::Chain;
+use crate::state::Epoch;
+
+/// The transport notices a dead checker sooner. This covers the largest witness on a busy one.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause after every checker has failed once.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A refusal that sending the same again cannot change while the registry stays at its version.
+#[derive(Debug)]
+pub struct Refusal {
+    pub registry_version: RegistryVersion,
+    pub cause: String,
+}
+
+pub struct Attester<'a> {
+    chain: &'a Chain,
+    checkers: Vec<RpcClient<CheckerService>>,
+    /// The index of the checker to ask first, modulo their count.
+    preferred_index: AtomicUsize,
+}
+
+impl<'a> Attester<'a> {
+    pub fn new(chain: &'a Chain) -> Self {
+        let endpoint = &chain.context.endpoint;
+        let nodes = endpoint.get_directory().list_nodes().into_iter();
+        let checkers = nodes.filter(|node| matches!(node, NodeId::Checker(_)));
+        Self {
+            chain,
+            checkers: checkers.map(|node| RpcClient::new(endpoint, node)).collect(),
+            preferred_index: AtomicUsize::new(chain.id.0 as usize),
+        }
+    }
+
+    /// Retries until the registry's threshold of checkers has attested `epoch`, and signs it.
+    pub async fn attest_epoch(&self, epoch: Arc<Epoch>) -> Result<AttestedHeader, Refusal> {
+        let mut attestations = Vec::new();
+        loop {
+            let registry = self.chain.context.registry.get();
+            let threshold = usize::from(registry.get_attestation_threshold());
+            let request = CheckWitness {
+                minimum_registry_version: registry.get_version(),
+                witness: epoch.witness.clone(),
+            };
+            let failure = self.ask_checkers(&request, threshold, &mut attestations).await?;
+            if attestations.len() >= threshold {
+                let header = epoch.get_header().clone();
+                let signed = SignedHeader::sign(header, registry.get_network(), &self.chain.key);
+                return Ok(AttestedHeader { signed, attestations });
+            }
+            self.chain.report_problem(format!("fewer than {threshold} checkers attest: {failure}"));
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Asks each checker at most once, until there are `threshold` attestations. Returns the cause
+    /// of the last failure.
+    async fn ask_checkers(
+        &self,
+        request: &CheckWitness,
+        threshold: usize,
+        attestations: &mut Vec<Attestation>,
+    ) -> Result<String, Refusal> {
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut indexes = first_index..first_index + self.checkers.len();
+        let mut failure = String::new();
+        while attestations.len() < threshold && !indexes.is_empty() {
+            let calls =
+                indexes.by_ref().take(threshold - attestations.len()).map(|index| async move {
+                    (
+                        index,
+                        self.checkers[index % self.checkers.len()]
+                            .call(request, CHECK_TIMEOUT)
+                            .await,
+                    )
+                });
+            for (index, result) in join_all(calls).await {
+                failure = match result {
+                    Ok(Ok(attestation)) => {
+                        attestations.retain(|held| held.checker != attestation.checker);
+                        attestations.push(attestation);
+                        continue;
+                    }
+                    Ok(Err(error @ CheckError::InvalidWitness { registry_version, .. })) => {
+                        return Err(Refusal { registry_version, cause: error.to_string() });
+                    }
+                    Ok(Err(error)) => error.to_string(),
+                    Err(error) => error.to_string(),
+                };
+                self.preferred_index.fetch_max(index + 1, Ordering::Relaxed);
+            }
+        }
+        Ok(failure)
+    }
+}

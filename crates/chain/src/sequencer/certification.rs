@@ -1,0 +1,114 @@
+//! What a sequencer knows about the certification of its committed epochs.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use buttonwood_messages::aggregator::QuotaLevel;
+use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
+use buttonwood_protocol::{Certificate, CheckpointInclusion, EpochHeader, Height};
+
+use crate::state::Epoch;
+
+/// The most committed epochs without a certificate. Each entry stores every known certificate, so
+/// this also bounds `height - stored_height`.
+pub const MAX_UNCERTIFIED_EPOCHS: usize = 16;
+const _: () = assert!(MAX_UNCERTIFIED_EPOCHS as u64 <= MAX_UNSTORED_EPOCHS);
+
+pub struct Certification {
+    /// The latest certified header, or the first header.
+    certified_header: EpochHeader,
+    /// The latest certificates, in order: at least those above `stored_height`.
+    certificates: VecDeque<Arc<Certificate>>,
+    /// The committed epochs above `certified_header`, in order.
+    uncertified: VecDeque<Arc<Epoch>>,
+    stored_height: Height,
+    pub quota: QuotaLevel,
+}
+
+impl Certification {
+    /// Starts from the header at `stored_height` and the committed epochs above it.
+    pub fn new(
+        stored_header: EpochHeader,
+        unstored: VecDeque<Arc<Epoch>>,
+        quota: QuotaLevel,
+    ) -> Self {
+        Self {
+            stored_height: stored_header.height,
+            certified_header: stored_header,
+            certificates: VecDeque::new(),
+            uncertified: unstored,
+            quota,
+        }
+    }
+
+    pub fn get_certified_header(&self) -> &EpochHeader {
+        &self.certified_header
+    }
+
+    pub fn get_certified_height(&self) -> Height {
+        self.certified_header.height
+    }
+
+    pub fn get_committed_height(&self) -> Height {
+        Height(self.get_certified_height().0 + self.uncertified.len() as u64)
+    }
+
+    pub fn is_pipeline_full(&self) -> bool {
+        self.uncertified.len() >= MAX_UNCERTIFIED_EPOCHS
+    }
+
+    /// Returns how many more exits are certain to be within quota. It counts no refill since the
+    /// aggregator's last answer, so no clock of this chain matters.
+    pub fn get_available_exits(&self) -> u64 {
+        let uncertified =
+            self.uncertified.iter().map(|epoch| u64::from(epoch.get_header().exit_count));
+        self.quota.available_exits.saturating_sub(uncertified.sum())
+    }
+
+    /// Returns the certificate at `height` if it is among the latest.
+    pub fn get_certificate(&self, height: Height) -> Option<&Arc<Certificate>> {
+        let offset = height.0.checked_sub(self.certificates.front()?.header.height.0)?;
+        self.certificates.get(usize::try_from(offset).ok()?)
+    }
+
+    /// Lists the uncertified epochs above `height`.
+    pub fn list_uncertified_after(&self, height: Height) -> impl Iterator<Item = &Arc<Epoch>> {
+        self.uncertified.iter().filter(move |epoch| epoch.get_header().height > height)
+    }
+
+    /// Lists what the next entry has to store.
+    pub fn list_unstored_inclusions(&self) -> Vec<CheckpointInclusion> {
+        let unstored = self
+            .certificates
+            .iter()
+            .filter(|certificate| certificate.header.height > self.stored_height);
+        unstored.map(|certificate| certificate.inclusion.clone()).collect()
+    }
+
+    pub fn add_committed(&mut self, epoch: Arc<Epoch>) {
+        self.stored_height = epoch.get_header().stored_height;
+        self.uncertified.push_back(epoch);
+    }
+
+    /// Records the `inclusions` of consecutive committed epochs from `first_height`, which is at most
+    /// one above the certified height. Returns the epochs that were not known to be certified.
+    pub fn add_inclusions(
+        &mut self,
+        first_height: Height,
+        inclusions: Vec<CheckpointInclusion>,
+    ) -> Vec<(Arc<Epoch>, Arc<Certificate>)> {
+        let known_count = self.get_certified_height().next().0 - first_height.0;
+        let certify_next = |inclusion| {
+            let epoch = self.uncertified.pop_front().expect("only committed epochs are certified");
+            self.certified_header = epoch.get_header().clone();
+            let certificate =
+                Arc::new(Certificate { header: self.certified_header.clone(), inclusion });
+            if self.certificates.len() as u64 == MAX_UNSTORED_EPOCHS {
+                self.certificates.pop_front();
+            }
+            self.certificates.push_back(certificate.clone());
+            (epoch, certificate)
+        };
+        inclusions.into_iter().skip(known_count as usize).map(certify_next).collect()
+    }
+}

@@ -1,0 +1,163 @@
+//! Takes each committed epoch through the checkers and the aggregator, those of earlier terms too.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use buttonwood_delivery::CertifiedExits;
+use buttonwood_messages::aggregator::{
+    AggregatorError, AttestedHeader, Certifications, SubmitHeaders,
+};
+use buttonwood_node::HubError;
+use buttonwood_protocol::{Height, RegistryVersion};
+use futures::StreamExt;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
+use tokio::sync::broadcast;
+
+use super::attester::{Attester, Refusal};
+use super::{Chain, Interruption, Progress, Sequencer, lock};
+
+/// A second call lets a new header leave while the first waits for a distant aggregator.
+const MAX_CONCURRENT_SUBMISSIONS: usize = 2;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a refused chain asks whether the registry has changed.
+const REGISTRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub async fn run_certifier(
+    sequencer: &Sequencer,
+    certified: broadcast::Sender<CertifiedExits>,
+) -> Result<Infallible, Interruption> {
+    let chain = &sequencer.chain;
+    loop {
+        let refusal = certify_epochs(sequencer, &certified).await?;
+        let Some(Refusal { registry_version, cause }) = refusal else { continue };
+        chain.report_problem(format!("refused until the registry changes: {cause}"));
+        let next_version = RegistryVersion(registry_version.0 + 1);
+        while chain.context.registry.fetch_version(next_version).await.is_none() {
+            tokio::time::sleep(REGISTRY_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Runs until the hub refuses an epoch, or, returning `None`, until the registry changes, which may
+/// void the attestations that it holds.
+async fn certify_epochs(
+    sequencer: &Sequencer,
+    certified: &broadcast::Sender<CertifiedExits>,
+) -> Result<Option<Refusal>, Interruption> {
+    let chain = &*sequencer.chain;
+    let mut registry = chain.context.registry.watch();
+    let registry_version = registry.borrow_and_update().get_version();
+    let attester = Attester::new(chain);
+    let mut certification = sequencer.certification.subscribe();
+    let (mut attesting, mut submissions) = (FuturesOrdered::new(), FuturesUnordered::new());
+    let mut attested = VecDeque::<AttestedHeader>::new();
+    let (mut attesting_height, mut has_unsubmitted) = (Height(0), false);
+    loop {
+        for epoch in certification.borrow_and_update().list_uncertified_after(attesting_height) {
+            attesting_height = epoch.get_header().height;
+            attesting.push_back(attester.attest_epoch(epoch.clone()));
+        }
+        let max_submissions = if has_unsubmitted { MAX_CONCURRENT_SUBMISSIONS } else { 1 };
+        if !attested.is_empty() && submissions.len() < max_submissions {
+            submissions.push(submit_headers(chain, attested.iter().cloned().collect()));
+            has_unsubmitted = false;
+        }
+        tokio::select! {
+            biased;
+            Some((first_height, result)) = submissions.next() => {
+                match result {
+                    Ok(reply) => record_certifications(sequencer, certified, first_height, reply).await,
+                    // The other submission has overtaken this one.
+                    Err(_) if first_height <= certification.borrow().get_certified_height() => {}
+                    Err(error) => {
+                        if let Some(refusal) = classify_error(chain, error, registry_version)? {
+                            return Ok(Some(refusal));
+                        }
+                    }
+                }
+                let certified_height = certification.borrow().get_certified_height();
+                attested.retain(|header| header.signed.header.height > certified_height);
+            }
+            Some(result) = attesting.next() => match result {
+                Ok(header) => {
+                    attested.push_back(header);
+                    has_unsubmitted = true;
+                }
+                Err(refusal) => return Ok(Some(refusal)),
+            },
+            _ = certification.changed() => {}
+            _ = registry.changed() => return Ok(None),
+        }
+    }
+}
+
+/// Returns the first header's height with the answer. A failure is returned after a pause.
+async fn submit_headers(
+    chain: &Chain,
+    headers: Vec<AttestedHeader>,
+) -> (Height, Result<Certifications, HubError>) {
+    let first_height = headers[0].signed.header.height;
+    let result = chain.context.aggregator.call(SubmitHeaders { headers }).await;
+    if result.is_err() {
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+    (first_height, result)
+}
+
+async fn record_certifications(
+    sequencer: &Sequencer,
+    certified: &broadcast::Sender<CertifiedExits>,
+    first_height: Height,
+    reply: Certifications,
+) {
+    let mut epochs = Vec::new();
+    sequencer.certification.send_modify(|certification| {
+        epochs = certification.add_inclusions(first_height, reply.inclusions);
+        // A reply that certifies nothing new may be older than the level that is held.
+        if !epochs.is_empty() {
+            certification.quota = reply.quota;
+        }
+        let certified_height = certification.get_certified_height();
+        *lock(&sequencer.chain.progress) = Progress { certified_height, problem: None };
+    });
+    for (epoch, certificate) in epochs {
+        if !epoch.executed.exits.is_empty() {
+            let _ = certified.send(CertifiedExits { certificate, epoch: epoch.executed.clone() });
+        }
+    }
+    sequencer.chain.context.registry.fetch_version(reply.quota.registry_version).await;
+}
+
+/// Returns `None` for an error after which the same headers are sent again.
+fn classify_error(
+    chain: &Chain,
+    error: HubError,
+    registry_version: RegistryVersion,
+) -> Result<Option<Refusal>, Interruption> {
+    use AggregatorError::*;
+    let cause = error.to_string();
+    match error {
+        HubError::Refused(
+            NotNextHeader { .. }
+            | Equivocation { .. }
+            | AlreadyStored { .. }
+            | FutureTimestamp { .. },
+        ) => Err(Interruption::Conflict(cause)),
+        HubError::Refused(Overloaded) => Ok(None),
+        HubError::Unreachable(_)
+        | HubError::MismatchedReply
+        | HubError::Refused(NotLeader { .. }) => {
+            chain.report_problem(cause);
+            Ok(None)
+        }
+        HubError::Refused(
+            PermissionDenied(_)
+            | InvalidRequest(_)
+            | UnknownChain(_)
+            | InactiveChain(_)
+            | InvalidSignature(_)
+            | InsufficientAttestations(_),
+        ) => Ok(Some(Refusal { registry_version, cause })),
+    }
+}

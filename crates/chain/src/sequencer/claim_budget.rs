@@ -1,0 +1,64 @@
+//! The rate at which a destination credits each source's exits, by whichever path they arrive.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
+use buttonwood_protocol::{ChainId, Quota, Registry, VerifiedClaims};
+use buttonwood_runtime::RateLimiter;
+use tokio::time::Instant;
+
+use super::job::{ClaimJob, ClaimOrigin};
+
+const OVER_QUOTA_BUDGET: Quota = Quota { exits_per_second: 1_000, burst_seconds: 1 };
+
+#[derive(Default)]
+pub struct ClaimBudgets {
+    /// By source, and whether the exits are over quota.
+    limiters: BTreeMap<(ChainId, bool), (Quota, RateLimiter)>,
+    /// The deliveries that wait for their source's budget. Its credit windows bound each queue.
+    deferred: BTreeMap<ChainId, VecDeque<ClaimJob<VerifiedClaims>>>,
+}
+
+impl ClaimBudgets {
+    /// Charges for up to `count` first credits of `job`, and returns it with how many were charged.
+    /// A delivery is charged whole and in order, or else kept for [`Self::take_deferred`].
+    pub fn charge_job(
+        &mut self,
+        job: ClaimJob<VerifiedClaims>,
+        count: usize,
+        registry: &Registry,
+        now: Instant,
+    ) -> Option<(ClaimJob<VerifiedClaims>, usize)> {
+        let (source, is_over_quota) = (job.bundle.source.chain, job.bundle.inclusion.is_over_quota);
+        let record = registry.get_chain(source).filter(|_| !is_over_quota);
+        let quota = record.map_or(OVER_QUOTA_BUDGET, |record| record.quota);
+        let build_limiter = || {
+            let burst = quota.get_burst_exits().max(MAX_BUNDLE_EXITS as u64);
+            (quota, RateLimiter::new(quota.exits_per_second.into(), burst, now))
+        };
+        let entry = self.limiters.entry((source, is_over_quota)).or_insert_with(build_limiter);
+        if entry.0 != quota {
+            *entry = build_limiter();
+        }
+        let charged_count = entry.1.get_available(now).min(count as u64);
+        if matches!(job.origin, ClaimOrigin::Relayer { .. })
+            && (charged_count < count as u64 || self.deferred.contains_key(&source))
+        {
+            self.deferred.entry(source).or_default().push_back(job);
+            return None;
+        }
+        entry.1.take_saturating(charged_count, now);
+        Some((job, charged_count as usize))
+    }
+
+    pub fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    /// Returns the deferred deliveries, to be tried again before any later one of their sources.
+    pub fn take_deferred(
+        &mut self,
+    ) -> impl DoubleEndedIterator<Item = ClaimJob<VerifiedClaims>> + use<> {
+        std::mem::take(&mut self.deferred).into_values().flatten()
+    }
+}

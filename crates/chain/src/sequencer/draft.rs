@@ -1,0 +1,259 @@
+//! The next epoch while it is being filled. It admits only what the ledger and the checker accept
+//! on top of its parent, and stays within every limit of a witness.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::limits::{
+    MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_TOKEN_OPERATIONS,
+    MAX_MAP_UPDATE_BYTES, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
+};
+use buttonwood_protocol::{
+    Action, Address, ChainId, Checkpoint, CheckpointInclusion, Hash, Height, Position,
+    RegistryVersion, SignedOperation, TokenId, TransferId, VerifiedClaims, merge_claims,
+};
+use foldhash::{HashMap, HashSet};
+
+use super::claim_selection::ClaimAdmission;
+use super::job::{ClaimDecisions, ClaimOrigin, Job, OperationJob, VerifiedJob};
+use crate::state::tables::{self, ItemLocation};
+use crate::state::{DraftLedger, EpochEntry, State};
+
+/// The range of the `max_epoch_bytes` setting. The largest operation or bundle fits the smallest.
+pub const MIN_EPOCH_BYTES: usize = 1 << 20;
+pub const MAX_EPOCH_BYTES: usize = 6 << 20;
+/// The most runs of claims, tokens and destinations together in one epoch.
+const MAX_MAP_UPDATES: usize = 3_300;
+
+// Upper bounds on what an item adds to the entry and to the witness, apart from pruned maps.
+const OPERATION_BYTES: usize = 200;
+const OUTPUT_BYTES: usize = 150;
+pub(super) const BUNDLE_BYTES: usize = 320;
+pub(super) const CLAIM_BYTES: usize = 97;
+/// The header, the frontier and the lengths of a witness.
+const FIXED_WITNESS_BYTES: usize = 4_096;
+
+const _: () = {
+    assert!(MAX_EPOCH_BYTES / OUTPUT_BYTES <= MAX_EPOCH_EXITS);
+    assert!(MAX_EPOCH_BYTES / CLAIM_BYTES <= MAX_EPOCH_CLAIMS);
+    assert!(2 * MAX_WITHDRAWAL_OUTPUTS <= MAX_MAP_UPDATES);
+    let map_bytes = MAX_MAP_UPDATES * MAX_MAP_UPDATE_BYTES;
+    assert!(FIXED_WITNESS_BYTES + MAX_EPOCH_BYTES + map_bytes <= MAX_WITNESS_BYTES);
+};
+
+/// The exits that a draft may hold without passing the chain's quota.
+#[derive(Clone, Copy, Default)]
+pub struct ExitAllowance {
+    pub available_exits: u64,
+    pub burst_exits: u64,
+}
+
+pub struct Draft {
+    pub parent_hash: Hash,
+    height: Height,
+    timestamp_ms: u64,
+    max_bytes: usize,
+    /// Whether the draft has something to commit or an answer that waits for its commit.
+    pub has_work: bool,
+    /// Set when an item did not fit.
+    pub is_full: bool,
+    pub(super) byte_count: usize,
+    pub(super) tokens: HashSet<TokenId>,
+    pub(super) ledger: DraftLedger,
+    pub(super) answers: Vec<Answer>,
+
+    operations: Vec<SignedOperation>,
+    operation_indexes: HashMap<(Address, TransferId), u32>,
+    destinations: HashSet<ChainId>,
+    exit_count: u64,
+    token_operation_count: usize,
+
+    pub(super) bundles: Vec<VerifiedClaims>,
+    pub(super) checkpoints: BTreeMap<u64, Checkpoint>,
+    /// The first position of each run of claims, by its source and last position.
+    pub(super) claim_runs: BTreeMap<(ChainId, Position), Position>,
+    pub(super) delivery_cursors: BTreeMap<ChainId, Position>,
+}
+
+/// An answer that holds only if the draft is committed.
+pub enum Answer {
+    Operations(OperationJob),
+    Claims(ClaimOrigin, ClaimDecisions),
+}
+
+impl Answer {
+    pub fn send(self) {
+        match self {
+            Self::Operations(job) => job.send_answer(),
+            Self::Claims(origin, decisions) => origin.send_answer(Ok(decisions)),
+        }
+    }
+}
+
+impl Draft {
+    /// Starts the epoch that follows the applied `state`.
+    pub fn new(state: &State, checkpoint_time_ms: u64, max_bytes: usize) -> Self {
+        let parent = state.machine.get_header();
+        Self {
+            parent_hash: state.machine.get_header_hash(),
+            height: parent.height.next(),
+            timestamp_ms: parent.timestamp_ms.max(checkpoint_time_ms),
+            max_bytes,
+            has_work: false,
+            is_full: false,
+            byte_count: 0,
+            tokens: HashSet::default(),
+            ledger: DraftLedger::default(),
+            answers: Vec::new(),
+            operations: Vec::new(),
+            operation_indexes: HashMap::default(),
+            destinations: HashSet::default(),
+            exit_count: 0,
+            token_operation_count: 0,
+            bundles: Vec::new(),
+            checkpoints: BTreeMap::new(),
+            claim_runs: BTreeMap::new(),
+            delivery_cursors: BTreeMap::new(),
+        }
+    }
+
+    /// Takes jobs from the front of `jobs` until the draft is full. `state` is the draft's parent.
+    pub fn add_jobs(
+        &mut self,
+        jobs: &mut VecDeque<VerifiedJob>,
+        state: &mut State,
+        allowance: ExitAllowance,
+        admission: &mut ClaimAdmission,
+    ) {
+        while let Some(job) = jobs.pop_front() {
+            let remainder = match job {
+                Job::Operations(job) => {
+                    self.add_operations(job, state, allowance).map(Job::Operations)
+                }
+                Job::Claims(job) => self.add_claims(job, state, admission).map(Job::Claims),
+            };
+            if let Some(job) = remainder {
+                jobs.push_front(job);
+                (self.is_full, self.has_work) = (true, true);
+                return;
+            }
+        }
+    }
+
+    pub(super) fn has_room(&self, byte_count: usize, map_update_count: usize) -> bool {
+        let map_updates = self.claim_runs.len() + self.tokens.len() + self.destinations.len();
+        self.byte_count + byte_count <= self.max_bytes
+            && map_updates + map_update_count <= MAX_MAP_UPDATES
+            && self.checkpoints.len() < MAX_EPOCH_CHECKPOINTS
+            && self.token_operation_count < MAX_EPOCH_TOKEN_OPERATIONS
+    }
+
+    /// Returns the job if some of its operations have to wait for the next draft.
+    fn add_operations(
+        &mut self,
+        mut job: OperationJob,
+        state: &State,
+        allowance: ExitAllowance,
+    ) -> Option<OperationJob> {
+        while let Some(next) = job.operations.as_slice().first() {
+            let output_count =
+                next.as_ref().map_or(0, |signed| signed.operation.get_outputs().len());
+            if !self.has_room(get_operation_bytes(output_count), (2 * output_count).max(1)) {
+                return Some(job);
+            }
+            let count_before = self.operations.len();
+            let result = job.operations.next()?.and_then(|signed| {
+                let result = self.add_operation(signed, state, allowance);
+                let height = match &result {
+                    Ok(location) => location.height,
+                    Err(error) if error.is_retriable() => Height(0),
+                    Err(_) => self.height,
+                };
+                job.decisions.required_height = job.decisions.required_height.max(height);
+                result
+            });
+            job.decisions.executed_count += self.operations.len() - count_before;
+            job.decisions.results.push(result);
+            self.has_work |= job.decisions.required_height == self.height;
+        }
+        if job.decisions.required_height == self.height {
+            self.answers.push(Answer::Operations(job));
+        } else {
+            job.send_answer();
+        }
+        None
+    }
+
+    /// Returns the location of the operation that has `signed`'s transfer id, adding it if it is new.
+    fn add_operation(
+        &mut self,
+        signed: SignedOperation,
+        state: &State,
+        allowance: ExitAllowance,
+    ) -> Result<ItemLocation, ApiError> {
+        let (sender, operation) = (signed.compute_sender(), &signed.operation);
+        let key = (sender, operation.transfer_id);
+        if let Some(&index) = self.operation_indexes.get(&key) {
+            return Ok(ItemLocation { height: self.height, index });
+        }
+        if let Some(location) = tables::OPERATIONS.get(&state.store, &key) {
+            return Ok(location);
+        }
+        let outputs = operation.get_outputs();
+        self.check_quota(outputs.len() as u64, allowance)?;
+        let mut ledger = state.machine.open_ledger(self.ledger.overlay_store(&state.store));
+        ledger.apply_operation(sender, operation, self.timestamp_ms)?;
+
+        if let Action::Issue { operation: issue, .. } = &operation.action {
+            self.token_operation_count += 1;
+            self.tokens.insert(TokenId { issuer: operation.chain, index: issue.get_issuance().0 });
+        }
+        self.tokens.extend(outputs.iter().map(|output| output.token));
+        self.destinations.extend(outputs.iter().map(|output| output.destination));
+        self.exit_count += outputs.len() as u64;
+        self.byte_count += get_operation_bytes(outputs.len());
+        let index = self.operations.len() as u32;
+        self.operation_indexes.insert(key, index);
+        self.operations.push(signed);
+        Ok(ItemLocation { height: self.height, index })
+    }
+
+    fn check_quota(&mut self, output_count: u64, allowance: ExitAllowance) -> Result<(), ApiError> {
+        let ExitAllowance { available_exits, burst_exits } = allowance;
+        if output_count > burst_exits {
+            let message = format!(
+                "the withdrawal has {output_count} outputs, but the chain's quota allows {burst_exits} at once"
+            );
+            return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
+        }
+        if output_count > available_exits.saturating_sub(self.exit_count) {
+            // The next certificate brings the bucket's new level.
+            self.has_work = true;
+            let message = "the chain has used up its exit quota, which refills every second";
+            return Err(ApiError::new(ErrorCode::QuotaExceeded, message));
+        }
+        Ok(())
+    }
+
+    /// Returns the entry to commit and the answers to send once it is applied.
+    pub fn seal(
+        self,
+        registry_version: RegistryVersion,
+        inclusions: Vec<CheckpointInclusion>,
+    ) -> (EpochEntry, Vec<Answer>) {
+        let entry = EpochEntry {
+            parent_hash: self.parent_hash,
+            timestamp_ms: self.timestamp_ms,
+            registry_version,
+            inclusions,
+            delivery_cursors: self.delivery_cursors.into_iter().collect(),
+            claims: merge_claims(self.bundles),
+            operations: self.operations,
+        };
+        (entry, self.answers)
+    }
+}
+
+fn get_operation_bytes(output_count: usize) -> usize {
+    OPERATION_BYTES + OUTPUT_BYTES * output_count
+}

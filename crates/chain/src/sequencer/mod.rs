@@ -1,0 +1,203 @@
+//! The sequencer: what a replica runs for one term of leadership.
+//!
+//! A request passes the fair [`intake`] queues and the [`verifier`], and joins the [`draft`] epoch.
+//! The [`sealer`] commits the draft, and the [`certifier`] gets it checked and certified. Nothing
+//! here outlives the term, so a request is either in a committed epoch or nowhere.
+
+mod attester;
+mod certification;
+mod certifier;
+mod claim_budget;
+mod claim_selection;
+mod delivery_ports;
+mod draft;
+mod fair_lock;
+mod history;
+mod intake;
+mod job;
+mod recovery;
+mod schedule;
+mod sealer;
+mod verifier;
+mod waste_limiter;
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use buttonwood_delivery::{DeliveryFilter, Publisher, run_subscriber};
+use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::{ChainId, CheckpointCache, Height, SecretKey};
+use buttonwood_replication::{NotLeader, Replica};
+pub use claim_selection::find_policy_hold;
+pub use draft::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES};
+pub use history::ArchivedRecord;
+pub use job::{ClaimJob, ClaimOrigin, Job, OperationJob};
+use tokio::sync::{broadcast, mpsc, watch};
+
+use self::certification::{Certification, MAX_UNCERTIFIED_EPOCHS};
+use self::fair_lock::FairLock;
+use self::history::EpochCache;
+use self::intake::Intake;
+use self::waste_limiter::WasteLimiter;
+use crate::ChainSettings;
+use crate::state::{ChainMachine, State};
+
+/// The most verified chunks that wait for the draft. Beyond it, requests wait in the fair queues.
+const MAX_VERIFIED_CHUNKS: usize = 32;
+
+/// What lasts as long as the replica's process.
+pub struct Chain {
+    pub id: ChainId,
+    pub context: NodeContext,
+    pub replica: Replica<ChainMachine>,
+    pub key: SecretKey,
+    pub settings: ChainSettings,
+    pub filter: DeliveryFilter,
+    pub publisher: Publisher,
+    pub checkpoint_cache: CheckpointCache,
+    pub progress: Mutex<Progress>,
+}
+
+/// What this process has learned as a sequencer, in any term.
+#[derive(Clone, Default)]
+pub struct Progress {
+    pub certified_height: Height,
+    /// Why epochs are not being certified.
+    pub problem: Option<String>,
+}
+
+/// Why a sequencer stops.
+#[derive(Debug, thiserror::Error)]
+pub enum Interruption {
+    #[error("this replica no longer leads")]
+    Deposed,
+    /// The next sequencer finds out whether it was only out of date or has to halt.
+    #[error("{0}")]
+    Conflict(String),
+    #[error("halted to prevent a fork: {0}")]
+    Halted(String),
+}
+
+impl From<NotLeader> for Interruption {
+    fn from(_: NotLeader) -> Self {
+        Self::Deposed
+    }
+}
+
+pub struct Sequencer {
+    pub chain: Arc<Chain>,
+    /// The height that was committed before this term. An earlier sequencer may have acknowledged
+    /// any epoch up to it.
+    pub inherited_height: Height,
+    pub certification: watch::Sender<Certification>,
+    pub waste_limiter: Mutex<WasteLimiter>,
+    intake: Intake,
+    epoch_cache: Mutex<EpochCache>,
+    /// Lets one client's read at a time queue for the state, so that reads cannot starve epochs.
+    state_readers: FairLock,
+    /// Limits work on old epochs to one core.
+    archive_readers: FairLock,
+}
+
+/// Locks a mutex that no holder leaves poisoned, because a panic stops the process.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock has panicked")
+}
+
+impl Chain {
+    /// Runs `work` on the applied state, off the main thread if `estimated_cost` is high.
+    pub async fn access_state<T: Send + 'static>(
+        &self,
+        estimated_cost: Duration,
+        work: impl FnOnce(&mut State) -> T + Send + 'static,
+    ) -> T {
+        let mut state = self.replica.lock_state().await;
+        self.context.get_host().run_computation(estimated_cost, move || work(&mut state)).await
+    }
+
+    pub fn report_problem(&self, problem: impl ToString) {
+        let problem = Some(problem.to_string());
+        let mut progress = lock(&self.progress);
+        if progress.problem != problem {
+            tracing::warn!(chain = %self.id, problem, "epochs are not being certified");
+            progress.problem = problem;
+        }
+    }
+}
+
+impl Sequencer {
+    /// Compares the chain with the aggregator's view of it, and prepares to continue from there.
+    pub async fn recover(chain: Arc<Chain>) -> Result<Arc<Self>, Interruption> {
+        let certification = recovery::recover_certification(&chain).await?;
+        Ok(Arc::new(Self {
+            inherited_height: certification.get_committed_height(),
+            certification: watch::Sender::new(certification),
+            waste_limiter: Mutex::new(WasteLimiter::new(tokio::time::Instant::now())),
+            intake: Intake::new(),
+            epoch_cache: Mutex::default(),
+            state_readers: FairLock::new(),
+            archive_readers: FairLock::new(),
+            chain,
+        }))
+    }
+
+    pub async fn run(self: &Arc<Self>) -> Interruption {
+        let (verified_sender, verified) = mpsc::channel(MAX_VERIFIED_CHUNKS);
+        let (certified_sender, certified) = broadcast::channel(2 * MAX_UNCERTIFIED_EPOCHS);
+        let Chain { context, publisher, filter, .. } = &*self.chain;
+        let helpers = async {
+            tokio::join!(
+                verifier::run_verifier(self, verified_sender),
+                publisher.serve(self.clone(), certified),
+                run_subscriber(context, filter.clone(), self.clone()),
+            );
+            std::future::pending::<Infallible>().await
+        };
+        let Err(interruption) = tokio::select! {
+            biased;
+            result = certifier::run_certifier(self, certified_sender) => result,
+            result = sealer::run_sealer(self, verified) => result,
+            never = helpers => match never {},
+        };
+        interruption
+    }
+
+    /// Runs a client's read of about `lookup_count` keys on the applied state, in its fair turn.
+    pub async fn read_state<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        lookup_count: usize,
+        read: impl FnOnce(&mut State) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        const LOOKUP_COST: Duration = Duration::from_micros(5);
+        let cost = LOOKUP_COST * lookup_count as u32;
+        let _turn = self.state_readers.acquire(client, cost).await?;
+        Ok(self.chain.access_state(cost, read).await)
+    }
+
+    /// Queues a client's job, or says why the chain takes none now.
+    pub fn submit_job(&self, client: ClientId, job: Job) -> Result<(), ApiError> {
+        let id = self.chain.id;
+        if self.certification.borrow().is_pipeline_full() {
+            let message = format!("chain {id} has {MAX_UNCERTIFIED_EPOCHS} uncertified epochs");
+            return Err(match &lock(&self.chain.progress).problem {
+                Some(problem) => {
+                    ApiError::new(ErrorCode::ChainStopped, format!("{message}: {problem}"))
+                }
+                None => ApiError::new(ErrorCode::Overloaded, message),
+            });
+        }
+        let cause = if !lock(&self.waste_limiter).admits_client(client, tokio::time::Instant::now())
+        {
+            "has sent too many invalid or repeated requests to"
+        } else if !self.intake.push_request(client, job) {
+            "has filled its queue at"
+        } else {
+            return Ok(());
+        };
+        Err(ApiError::new(ErrorCode::Overloaded, format!("this client {cause} chain {id}")))
+    }
+}

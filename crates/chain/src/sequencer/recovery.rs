@@ -1,0 +1,78 @@
+//! A new sequencer's first step: learn which committed epochs are certified, and halt if the chain
+//! and the aggregator disagree in a way that only lost data explains.
+
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::{ChainView, GetChain};
+use buttonwood_protocol::{Certificate, EpochHeader, Height};
+
+use super::certification::Certification;
+use super::{Chain, Interruption, lock};
+use crate::state::State;
+use crate::state::tables::{self, decode_value};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+pub async fn recover_certification(chain: &Chain) -> Result<Certification, Interruption> {
+    // Read before the aggregator's view, so that a lower height there can only be a rollback.
+    let stored_height = chain.replica.lock_state().await.machine.get_header().stored_height;
+    let known_height = stored_height.max(lock(&chain.progress).certified_height);
+    let view = fetch_view(chain).await;
+    let certified_height = view.header.height;
+    if certified_height < known_height {
+        return Err(Interruption::Halted(format!(
+            "the chain holds a certificate for height {known_height}, but the aggregator is at \
+             height {certified_height}; it has lost data"
+        )));
+    }
+    // Read after the aggregator's view, so that a missing header can only be lost data.
+    chain.replica.confirm_leadership().await?;
+    let state = chain.replica.lock_state().await;
+    let stored_header = read_stored_header(chain, &state);
+    if stored_header.height > certified_height {
+        return Err(Interruption::Conflict("the chain advanced during recovery".to_owned()));
+    }
+    let unstored = state.machine.get_unstored_epochs();
+    let mut headers =
+        std::iter::once(&stored_header).chain(unstored.iter().map(|epoch| epoch.get_header()));
+    if !headers.any(|header| *header == view.header) {
+        return Err(Interruption::Halted(format!(
+            "the aggregator has certified a header at height {certified_height} that this chain, at \
+             height {}, does not hold; the chain has lost data or its key is in use elsewhere",
+            state.machine.get_header().height
+        )));
+    }
+    if state.machine.get_header().registry_version > chain.context.registry.get().get_version() {
+        return Err(Interruption::Halted("the aggregator has lost registry updates".to_owned()));
+    }
+    let mut certification = Certification::new(stored_header, unstored.clone(), view.quota);
+    certification.add_inclusions(view.header.stored_height.next(), view.inclusions);
+    *lock(&chain.progress) = super::Progress { certified_height, problem: None };
+    Ok(certification)
+}
+
+/// Retries until the aggregator answers and its registry version is known here.
+async fn fetch_view(chain: &Chain) -> ChainView {
+    loop {
+        match chain.context.aggregator.call(GetChain { chain: chain.id }).await {
+            Ok(view) => {
+                if chain.context.registry.fetch_version(view.quota.registry_version).await.is_some()
+                {
+                    return view;
+                }
+            }
+            Err(error) => chain.report_problem(error),
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn read_stored_header(chain: &Chain, state: &State) -> EpochHeader {
+    let height = state.machine.get_header().stored_height;
+    if height == Height(0) {
+        let registry = chain.context.registry.get();
+        return registry.get_chain(chain.id).expect("the chain is registered").first_header.clone();
+    }
+    let location = tables::CERTIFICATES.get(&state.store, &height).expect("the height is stored");
+    decode_value::<Certificate>(&state.store.get_archive().read_record(location)).header
+}

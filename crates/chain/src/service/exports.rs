@@ -1,0 +1,167 @@
+//! Reads of certified history, which never changes: claim proofs, epochs and the genesis.
+
+use std::time::Duration;
+
+use buttonwood_merkle::log::{compute_subtree_hash, list_proof_subtrees};
+use buttonwood_messages::chain::{
+    ClaimProof, GenesisChunk, GetClaimProof, GetGenesisChunk, ReadEpochs, ReadTransfers,
+};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
+use buttonwood_protocol::{
+    Certificate, CertifiedEpoch, EpochTransfers, ExitTreeProof, Gap, Height, Position, TransferKind,
+};
+
+use super::reads::check_nonzero_height;
+use super::{Call, check_count};
+use crate::sequencer::ArchivedRecord;
+use crate::state::GENESIS_CHUNK_BYTES;
+use crate::state::tables::{self, decode_value};
+
+/// A page of epochs ends once it has this many, or this many bytes.
+const MAX_PAGE_EPOCHS: usize = 256;
+const MAX_PAGE_BYTES: usize = 2 << 20;
+/// Longer than a slot of the fixed cadence, and shorter than the call's timeout.
+const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(12);
+
+impl Call<'_> {
+    pub(super) async fn get_claim_proof(
+        &self,
+        request: GetClaimProof,
+    ) -> Result<ClaimProof, ApiError> {
+        let GetClaimProof { position, max_exit_count, exit_root_height } = request;
+        check_count("exits", max_exit_count as usize, MAX_BUNDLE_EXITS)?;
+        let height = match self.find_exit_height(position).await? {
+            Some(height) => height,
+            None => {
+                self.read_committed_height().await?;
+                self.find_exit_height(position).await?.ok_or_else(|| {
+                    let message = format!("the chain has no exit at position {position} yet");
+                    ApiError::new(ErrorCode::NotCertified, message)
+                })?
+            }
+        };
+        let (epoch, certificate) = self.sequencer.load_certified(self.client, height).await?;
+        let first_position = certificate.header.first_position;
+        if position < first_position {
+            let message =
+                format!("position {position} is below the chain's first, {first_position}");
+            return Err(ApiError::new(ErrorCode::NotFound, message));
+        }
+        let bundle =
+            epoch.build_claim_bundle(position, max_exit_count.max(1) as usize, &certificate);
+        let exit_tree_proof = match exit_root_height {
+            Some(root_height) => Some(self.prove_epoch(height, root_height).await?),
+            None => None,
+        };
+        Ok(ClaimProof { bundle, exit_tree_proof })
+    }
+
+    async fn find_exit_height(&self, position: Position) -> Result<Option<Height>, ApiError> {
+        let find_height = move |state: &mut crate::state::State| {
+            tables::EXIT_EPOCHS.find_first(&state.store, &position, &Gap::OPEN_END)
+        };
+        self.sequencer.read_state(self.client, 1, find_height).await
+    }
+
+    /// Proves the exits of the epoch at `height` under the `exit_root` at `root_height`.
+    async fn prove_epoch(
+        &self,
+        height: Height,
+        root_height: Height,
+    ) -> Result<ExitTreeProof, ApiError> {
+        let subtrees = list_proof_subtrees(root_height.0, &[height.0 - 1]).map_err(|_| {
+            let message =
+                format!("exit_root_height {root_height} is below the exit's height {height}");
+            ApiError::new(ErrorCode::InvalidArgument, message)
+        })?;
+        self.check_height(root_height).await?;
+        let certificate = self.sequencer.load_certificate(self.client, root_height).await?;
+        let proof = self.sequencer.read_state(self.client, 2 * subtrees.len(), move |state| {
+            let mut get_perfect_subtree = |level: u32, index: u64| {
+                let location = tables::EPOCHS.get(&state.store, &Height((index + 1) << level));
+                location.expect("the epoch is applied").completed_subtrees[level as usize]
+            };
+            let hashes = subtrees
+                .into_iter()
+                .map(|subtree| compute_subtree_hash(subtree, &mut get_perfect_subtree));
+            hashes.collect()
+        });
+        Ok(ExitTreeProof { certificate: Certificate::clone(&certificate), proof: proof.await? })
+    }
+
+    pub(super) async fn read_epochs(
+        &self,
+        request: ReadEpochs,
+    ) -> Result<Vec<CertifiedEpoch>, ApiError> {
+        self.check_height(request.from_height).await?;
+        self.sequencer.wait_until_certified(request.from_height).await;
+        let (mut epochs, mut byte_count) = (Vec::new(), 0);
+        for height in
+            self.list_page_heights(request.from_height).take(request.max_count.max(1) as usize)
+        {
+            let certificate = self.sequencer.load_certificate(self.client, height).await?;
+            let record = self.sequencer.locate_epoch(self.client, height).await?;
+            byte_count += record.byte_count as usize;
+            let record = self
+                .sequencer
+                .read_archive(self.client, record, |bytes| decode_value(&bytes))
+                .await?;
+            epochs.push(CertifiedEpoch { certificate: Certificate::clone(&certificate), record });
+            if byte_count >= MAX_PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(epochs)
+    }
+
+    pub(super) async fn read_transfers(
+        &self,
+        request: ReadTransfers,
+    ) -> Result<Vec<EpochTransfers>, ApiError> {
+        check_nonzero_height(request.from_height)?;
+        let certified = self.sequencer.wait_until_certified(request.from_height);
+        let _ = tokio::time::timeout(LONG_POLL_TIMEOUT, certified).await;
+        let (mut epochs, mut byte_count) = (Vec::new(), 0);
+        for height in self.list_page_heights(request.from_height) {
+            let (epoch, certificate) = self.sequencer.load_certified(self.client, height).await?;
+            let transfers = match request.kind {
+                TransferKind::Exits => epoch.executed.exits.clone(),
+                TransferKind::Credits => epoch.executed.credits.clone(),
+            };
+            epochs.push(EpochTransfers {
+                certificate,
+                transfers,
+                witness_bytes: epoch.witness.len() as u32,
+            });
+            byte_count += epoch.witness.len();
+            if byte_count >= MAX_PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(epochs)
+    }
+
+    /// Lists the certified heights from `from_height` that one page may hold.
+    fn list_page_heights(&self, from_height: Height) -> impl Iterator<Item = Height> + use<> {
+        (from_height.0..=self.sequencer.get_certified_height().0).map(Height).take(MAX_PAGE_EPOCHS)
+    }
+
+    pub(super) async fn get_genesis_chunk(
+        &self,
+        GetGenesisChunk { index }: GetGenesisChunk,
+    ) -> Result<GenesisChunk, ApiError> {
+        let located = self.sequencer.read_state(self.client, 1, move |state| {
+            let chunks = state.machine.get_genesis_chunks();
+            (chunks.len() as u32, chunks.get(index as usize).copied(), state.store.get_archive())
+        });
+        let (chunk_count, location, archive) = located.await?;
+        let location = location.ok_or_else(|| {
+            let message = format!("chunk index {index} is not below the chunk count {chunk_count}");
+            ApiError::new(ErrorCode::NotFound, message)
+        })?;
+        let record = ArchivedRecord { archive, location, byte_count: GENESIS_CHUNK_BYTES as u32 };
+        let bytes = self.sequencer.read_archive(self.client, record, Into::into).await?;
+        Ok(GenesisChunk { chunk_count, bytes })
+    }
+}

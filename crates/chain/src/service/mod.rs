@@ -1,0 +1,57 @@
+//! The sequencer's answers to the calls of the chain service.
+
+mod exports;
+mod reads;
+mod submissions;
+
+use buttonwood_messages::ApiError;
+use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId};
+
+use crate::sequencer::Sequencer;
+
+/// One client's call. The caller bounds its time and cancels it when the term ends.
+pub struct Call<'a> {
+    pub sequencer: &'a Sequencer,
+    pub client: ClientId,
+}
+
+impl Call<'_> {
+    pub async fn answer_request(&self, request: ChainRequest) -> Result<ChainReply, ApiError> {
+        use {ChainReply as Reply, ChainRequest as Request};
+        match request {
+            Request::SubmitOperations(call) => {
+                self.submit_operations(call).await.map(Reply::SubmitOperations)
+            }
+            Request::SubmitClaim(call) => self.submit_claim(call).await.map(Reply::SubmitClaim),
+            Request::GetOperation(call) => self.get_operation(call).await.map(Reply::GetOperation),
+            Request::GetExitStatus(call) => {
+                self.get_exit_status(call).await.map(Reply::GetExitStatus)
+            }
+            Request::GetClaim(call) => self.get_claim(call).await.map(Reply::GetClaim),
+            Request::GetBalances(call) => self.get_balances(call).await.map(Reply::GetBalances),
+            Request::GetCertificate(call) => {
+                self.get_certificate(call).await.map(Reply::GetCertificate)
+            }
+            Request::GetClaimProof(call) => {
+                self.get_claim_proof(call).await.map(Reply::GetClaimProof)
+            }
+            Request::ReadEpochs(call) => self.read_epochs(call).await.map(Reply::ReadEpochs),
+            Request::ReadTransfers(call) => {
+                self.read_transfers(call).await.map(Reply::ReadTransfers)
+            }
+            Request::GetGenesisChunk(call) => {
+                self.get_genesis_chunk(call).await.map(Reply::GetGenesisChunk)
+            }
+            Request::GetReplicaStatus(_) => unreachable!("the replica answers this in any role"),
+        }
+    }
+}
+
+/// Refuses a list that is longer than the API allows.
+fn check_count(name: &str, count: usize, limit: usize) -> Result<(), ApiError> {
+    if count <= limit {
+        return Ok(());
+    }
+    let message = format!("the request has {count} {name}; the limit is {limit}");
+    Err(ApiError::new(buttonwood_messages::ErrorCode::RequestTooLarge, message))
+}

@@ -1,0 +1,174 @@
+//! Linearizable reads of state that can still change.
+
+use std::sync::Arc;
+
+use buttonwood_messages::chain::{
+    Balances, ExitStatus, GetBalances, GetCertificate, GetClaim, GetExitStatus, GetOperation,
+    MAX_BATCH_WALLETS, OperationStatus,
+};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{Certificate, ChainId, ClaimReceipt, Height, Position};
+
+use super::{Call, check_count};
+use crate::handle::report_not_sequencer;
+use crate::sequencer::find_policy_hold;
+use crate::state::tables::{self, ItemLocation};
+
+/// The most balances in one reply.
+const MAX_REPLY_BALANCES: usize = 200_000;
+
+impl Call<'_> {
+    /// After this, the applied state has every epoch that was committed before the call, and no other
+    /// sequencer has acknowledged an epoch that this one takes for uncertified.
+    async fn confirm_recency(&self) -> Result<(), ApiError> {
+        let chain = &self.sequencer.chain;
+        let confirmed = chain.replica.confirm_leadership().await;
+        confirmed.map_err(|error| {
+            report_not_sequencer(chain.id, "it has lost its quorum", error.leader)
+        })?;
+        self.sequencer.wait_until_certified(self.sequencer.inherited_height).await;
+        Ok(())
+    }
+
+    pub(super) async fn get_operation(
+        &self,
+        GetOperation { sender, transfer_id }: GetOperation,
+    ) -> Result<OperationStatus, ApiError> {
+        self.confirm_recency().await?;
+        // Read before the look-up: an operation that is absent then is absent from this header too.
+        let certified_timestamp_ms =
+            self.sequencer.certification.borrow().get_certified_header().timestamp_ms;
+        let find_operation = move |state: &mut crate::state::State| {
+            tables::OPERATIONS.get(&state.store, &(sender, transfer_id))
+        };
+        Ok(match self.sequencer.read_state(self.client, 1, find_operation).await? {
+            None => OperationStatus::Unknown { certified_timestamp_ms },
+            Some(ItemLocation { height, .. }) if height > self.sequencer.get_certified_height() => {
+                OperationStatus::Committed { height }
+            }
+            Some(ItemLocation { height, index }) => {
+                let (epoch, certificate) =
+                    self.sequencer.load_certified(self.client, height).await?;
+                OperationStatus::Certified(epoch.build_operation_receipt(index, certificate))
+            }
+        })
+    }
+
+    pub(super) async fn get_exit_status(
+        &self,
+        GetExitStatus { exit }: GetExitStatus,
+    ) -> Result<ExitStatus, ApiError> {
+        let chain = &self.sequencer.chain;
+        Ok(match self.find_claim(exit.source, exit.position).await? {
+            None => {
+                let registry = chain.context.registry.get();
+                ExitStatus::Unclaimed {
+                    hold: find_policy_hold(&chain.filter, &registry, exit.source, &exit.payment),
+                }
+            }
+            Some(ItemLocation { height, .. }) if height > self.sequencer.get_certified_height() => {
+                ExitStatus::Committed { height }
+            }
+            Some(location) => ExitStatus::Claimed(self.load_claim_receipt(location).await?),
+        })
+    }
+
+    pub(super) async fn get_claim(
+        &self,
+        GetClaim { source, position }: GetClaim,
+    ) -> Result<Option<ClaimReceipt>, ApiError> {
+        match self.find_claim(source, position).await? {
+            Some(location) => self.load_claim_receipt(location).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    async fn find_claim(
+        &self,
+        source: ChainId,
+        position: Position,
+    ) -> Result<Option<ItemLocation>, ApiError> {
+        self.confirm_recency().await?;
+        self.sequencer
+            .read_state(self.client, 1, move |state| {
+                tables::find_claim(&state.store, source, position)
+            })
+            .await
+    }
+
+    async fn load_claim_receipt(&self, location: ItemLocation) -> Result<ClaimReceipt, ApiError> {
+        let (epoch, certificate) =
+            self.sequencer.load_certified(self.client, location.height).await?;
+        Ok(epoch.build_claim_receipt(location.index, certificate))
+    }
+
+    pub(super) async fn get_balances(
+        &self,
+        GetBalances { wallets, token }: GetBalances,
+    ) -> Result<Balances, ApiError> {
+        check_count("wallets", wallets.len(), MAX_BATCH_WALLETS)?;
+        self.confirm_recency().await?;
+        let balances = self.sequencer.read_state(self.client, wallets.len(), move |state| {
+            let mut balance_count = 0;
+            let read_wallet = |wallet| {
+                let balances = match token {
+                    Some(token) => {
+                        let amount = tables::BALANCES.get(&state.store, &(wallet, token));
+                        Vec::from_iter(amount.map(|amount| (token, amount)))
+                    }
+                    None => tables::list_balances(&state.store, wallet, MAX_REPLY_BALANCES + 1),
+                };
+                balance_count += balances.len();
+                check_count("balances to return", balance_count, MAX_REPLY_BALANCES)
+                    .map(|()| balances)
+            };
+            let wallets = wallets.into_iter().map(read_wallet).collect::<Result<_, _>>()?;
+            Ok::<_, ApiError>(Balances { height: state.machine.get_header().height, wallets })
+        });
+        let balances = balances.await??;
+        self.sequencer.wait_until_certified(balances.height).await;
+        Ok(balances)
+    }
+
+    pub(super) async fn get_certificate(
+        &self,
+        GetCertificate { height }: GetCertificate,
+    ) -> Result<Arc<Certificate>, ApiError> {
+        let height = match height {
+            Some(height) => height,
+            // A new chain's first epoch is sealed as soon as it has a sequencer.
+            None => self.read_committed_height().await?.max(Height(1)),
+        };
+        if height != Height(1) {
+            self.check_height(height).await?;
+        }
+        self.sequencer.load_certificate(self.client, height).await
+    }
+
+    /// Refuses a `height` that no committed epoch has. The caller waits for its certificate.
+    pub(super) async fn check_height(&self, height: Height) -> Result<(), ApiError> {
+        check_nonzero_height(height)?;
+        if height <= self.sequencer.get_certified_height() {
+            return Ok(());
+        }
+        let committed_height = self.read_committed_height().await?;
+        if height <= committed_height {
+            return Ok(());
+        }
+        let message = format!("height {height} is above the chain's latest, {committed_height}");
+        Err(ApiError::new(ErrorCode::NotCertified, message))
+    }
+
+    pub(super) async fn read_committed_height(&self) -> Result<Height, ApiError> {
+        self.confirm_recency().await?;
+        self.sequencer.read_state(self.client, 1, |state| state.machine.get_header().height).await
+    }
+}
+
+pub(super) fn check_nonzero_height(height: Height) -> Result<(), ApiError> {
+    let message =
+        "height 0 is the genesis, which has no epoch or certificate; heights count from 1";
+    (height > Height(0))
+        .then_some(())
+        .ok_or_else(|| ApiError::new(ErrorCode::InvalidArgument, message))
+}

@@ -1,0 +1,23 @@
+//! The Raft entry of one epoch.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{
+    ChainId, CheckpointClaims, CheckpointInclusion, Hash, Position, RegistryVersion,
+    SignedOperation,
+};
+
+/// All that a replica needs to build the same header and witness as every other.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct EpochEntry {
+    /// The entry is a no-op unless this is the hash of the current header: a deposed sequencer may
+    /// have built it on an older one.
+    pub parent_hash: Hash,
+    pub timestamp_ms: u64,
+    pub registry_version: RegistryVersion,
+    /// The certificates of the epochs that follow the parent's `stored_height`, in order.
+    pub inclusions: Vec<CheckpointInclusion>,
+    /// For some sources, the position from which to ask for deliveries after this epoch.
+    pub delivery_cursors: Vec<(ChainId, Position)>,
+    pub claims: Vec<CheckpointClaims>,
+    pub operations: Vec<SignedOperation>,
+}

@@ -1,0 +1,128 @@
+//! A committed epoch in memory, and the receipts and proofs that are made from it.
+
+use std::sync::Arc;
+
+use buttonwood_protocol::{
+    Certificate, ChainId, ClaimBundle, ClaimMode, ClaimReceipt, EpochHeader, EpochRecord,
+    ExecutedEpoch, Exit, LedgerBatch, OperationInclusion, OperationReceipt, Position, encode,
+};
+use bytes::Bytes;
+
+use super::tables::decode_value;
+
+#[derive(Debug)]
+pub struct Epoch {
+    pub executed: Arc<ExecutedEpoch>,
+    /// The encoded witness.
+    pub witness: Bytes,
+    /// Without its withdrawals and token operations, which are in the witness.
+    pub batch: LedgerBatch,
+    /// Operation `i` has the outputs from `output_offsets[i]` up to `output_offsets[i + 1]`.
+    output_offsets: Vec<usize>,
+}
+
+impl Epoch {
+    pub fn new(record: &EpochRecord, executed: ExecutedEpoch, batch: LedgerBatch) -> Self {
+        let mut output_offsets = vec![0];
+        for (index, signed) in record.operations.iter().enumerate() {
+            output_offsets.push(output_offsets[index] + signed.operation.get_outputs().len());
+        }
+        let batch = LedgerBatch { withdrawals: Vec::new(), token_operations: Vec::new(), ..batch };
+        let witness = encode(&record.witness).into();
+        Self { executed: Arc::new(executed), witness, batch, output_offsets }
+    }
+
+    /// Rebuilds an epoch from its archived `EpochRecord`.
+    pub fn from_archive(record: &[u8]) -> Self {
+        let record = decode_value::<EpochRecord>(record);
+        let executed = record.witness.execute().expect("an archived witness executes");
+        Self::new(&record, executed, LedgerBatch::new(&record.operations))
+    }
+
+    pub fn get_header(&self) -> &EpochHeader {
+        &self.executed.header
+    }
+
+    /// Lists each destination of an automatic exit, with the position of the last one to it.
+    pub fn list_deliveries(&self) -> impl Iterator<Item = (ChainId, Position)> {
+        let groups =
+            self.executed.exits.chunk_by(|left, right| left.destination == right.destination);
+        groups.filter_map(|exits| Some((exits[0].destination, find_last_automatic(exits)?)))
+    }
+
+    /// Returns the position of the last automatic exit to `destination`.
+    pub fn find_last_delivery(&self, destination: ChainId) -> Option<Position> {
+        let exits = &self.executed.exits;
+        let start = exits.partition_point(|exit| exit.destination < destination);
+        find_last_automatic(
+            &exits[start..exits.partition_point(|exit| exit.destination <= destination)],
+        )
+    }
+
+    pub fn build_operation_receipt(
+        &self,
+        index: u32,
+        certificate: Arc<Certificate>,
+    ) -> OperationReceipt {
+        let outputs = self.output_offsets[index as usize]..self.output_offsets[index as usize + 1];
+        let exit_indexes = &self.batch.exit_indexes[outputs];
+        let inclusion = if exit_indexes.is_empty() {
+            OperationInclusion::Ledger {
+                content_hash: self.batch.content_hashes[index as usize],
+                index,
+                count: self.batch.content_hashes.len() as u32,
+                authorizations_hash: self.batch.authorizations_hash,
+                proof: self
+                    .batch
+                    .operation_log
+                    .prove(&[index.into()])
+                    .expect("the operation exists"),
+            }
+        } else {
+            let mut sorted = Vec::from_iter(exit_indexes.iter().copied().map(u64::from));
+            sorted.sort_unstable();
+            OperationInclusion::Exits {
+                exits: exit_indexes
+                    .iter()
+                    .map(|index| self.executed.exits[*index as usize])
+                    .collect(),
+                proof: self.executed.exit_log.prove(&sorted).expect("the exits exist"),
+            }
+        };
+        OperationReceipt { certificate, inclusion }
+    }
+
+    pub fn build_claim_receipt(
+        &self,
+        claim_index: u32,
+        certificate: Arc<Certificate>,
+    ) -> ClaimReceipt {
+        let proof =
+            self.executed.claim_log.prove(&[claim_index.into()]).expect("the credit exists");
+        let exit = self.executed.credits[claim_index as usize];
+        ClaimReceipt { certificate, exit, claim_index, proof }
+    }
+
+    /// Bundles up to `max_count` exits from `position`, which is in this epoch, to its destination.
+    pub fn build_claim_bundle(
+        &self,
+        position: Position,
+        max_count: usize,
+        certificate: &Certificate,
+    ) -> ClaimBundle {
+        let first_index = position.0 - self.get_header().first_position.0;
+        let exits = &self.executed.exits[first_index as usize..];
+        let selected = exits
+            .iter()
+            .take(max_count)
+            .take_while(|exit| exit.destination == exits[0].destination);
+        let indexes = Vec::from_iter(first_index..first_index + selected.count() as u64);
+        ClaimBundle::from_epoch(&self.executed, &certificate.inclusion, &indexes)
+    }
+}
+
+/// `exits` share a destination, so the automatic ones come first.
+fn find_last_automatic(exits: &[Exit]) -> Option<Position> {
+    let count = exits.partition_point(|exit| exit.payment.claim_mode == ClaimMode::Automatic);
+    exits[..count].last().map(|exit| exit.position)
+}

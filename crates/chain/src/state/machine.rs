@@ -1,0 +1,232 @@
+//! The chain's state machine: applies each committed entry to the ledger, maps, indexes and archive.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{
+    Address, Certificate, ChainGenesis, ChainId, ChainState, CheckpointInclusion, EpochHeader,
+    EpochInput, EpochRecord, Exit, Gap, Hash, Height, Ledger, LedgerBatch, LedgerState, Position,
+    SignedOperation, Witness, encode,
+};
+use buttonwood_replication::StateMachine;
+use buttonwood_storage::{RecordLocation, Store};
+
+use super::ledger::StoredLedger;
+use super::tables::{self, ClaimRun, EpochLocation, ItemLocation, StoredNodes, decode_value};
+use super::{Epoch, EpochEntry};
+
+/// A Merkle map with more nodes than this in memory drops them at the next flush.
+const MAX_LOADED_MAP_NODES: usize = 1 << 16;
+pub const GENESIS_CHUNK_BYTES: usize = 2 << 20;
+
+pub struct ChainMachine {
+    state: ChainState,
+    header_hash: Hash,
+    token_authority: Address,
+    genesis_chunks: Vec<RecordLocation>,
+    delivery_cursors: BTreeMap<ChainId, Position>,
+    /// The epochs above `stored_height`, in order.
+    unstored_epochs: VecDeque<Arc<Epoch>>,
+}
+
+/// The part of the machine that is in no other table.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct MachineSnapshot {
+    header: EpochHeader,
+    frontier: Vec<Hash>,
+    token_authority: Address,
+    genesis_chunks: Vec<RecordLocation>,
+    delivery_cursors: BTreeMap<ChainId, Position>,
+}
+
+impl ChainMachine {
+    /// Restores the machine of the last flush, or returns `None` for an empty `store`.
+    pub fn load(store: &Store) -> Option<Self> {
+        let snapshot = tables::SNAPSHOT.get(store, &())?;
+        let archive = store.get_archive();
+        let unstored_heights = snapshot.header.stored_height.0 + 1..=snapshot.header.height.0;
+        let unstored_epochs = unstored_heights.map(|height| {
+            let location =
+                tables::EPOCHS.get(store, &Height(height)).expect("the epoch is applied");
+            Arc::new(Epoch::from_archive(&archive.read_record(location.record)))
+        });
+        Some(Self {
+            unstored_epochs: unstored_epochs.collect(),
+            header_hash: snapshot.header.compute_hash(),
+            state: ChainState::open(snapshot.header, snapshot.frontier)
+                .expect("the header and its frontier are flushed together"),
+            token_authority: snapshot.token_authority,
+            genesis_chunks: snapshot.genesis_chunks,
+            delivery_cursors: snapshot.delivery_cursors,
+        })
+    }
+
+    /// Writes a valid `genesis` into an empty `store`.
+    pub fn from_genesis(genesis: &ChainGenesis, store: &mut Store) -> Self {
+        let state = genesis.build_state().expect("the genesis was validated");
+        Ledger::from_genesis(genesis, StoredLedger(store));
+        let bytes = encode(genesis);
+        let mut machine = Self {
+            header_hash: state.get_header().compute_hash(),
+            state,
+            token_authority: genesis.token_authority,
+            genesis_chunks: bytes
+                .chunks(GENESIS_CHUNK_BYTES)
+                .map(|chunk| store.append_record(chunk))
+                .collect(),
+            delivery_cursors: BTreeMap::new(),
+            unstored_epochs: VecDeque::new(),
+        };
+        machine.prepare_flush(store);
+        machine
+    }
+
+    pub fn get_header(&self) -> &EpochHeader {
+        self.state.get_header()
+    }
+
+    pub fn get_header_hash(&self) -> Hash {
+        self.header_hash
+    }
+
+    pub fn get_genesis_chunks(&self) -> &[RecordLocation] {
+        &self.genesis_chunks
+    }
+
+    pub fn get_delivery_cursors(&self) -> &BTreeMap<ChainId, Position> {
+        &self.delivery_cursors
+    }
+
+    pub fn get_unstored_epochs(&self) -> &VecDeque<Arc<Epoch>> {
+        &self.unstored_epochs
+    }
+
+    /// Returns the first open gap of `source` that ends after `position`.
+    pub fn find_gap(&mut self, store: &Store, source: ChainId, position: Position) -> Gap {
+        let gap = self.state.nullifiers.find_gap(source, position, &StoredNodes(store));
+        gap.expect("the store holds every node of the nullifier set")
+    }
+
+    /// Returns this chain's ledger over `state`.
+    pub fn open_ledger<S: LedgerState>(&self, state: S) -> Ledger<S> {
+        Ledger { chain: self.get_header().chain, token_authority: self.token_authority, state }
+    }
+
+    fn apply_entry(&mut self, store: &mut Store, entry: EpochEntry) -> Arc<Epoch> {
+        let stored_height =
+            Height(self.get_header().stored_height.0 + entry.inclusions.len() as u64);
+        for inclusion in entry.inclusions {
+            self.store_certificate(store, inclusion);
+        }
+        self.delivery_cursors.extend(entry.delivery_cursors);
+
+        let mut batch = LedgerBatch::new(&entry.operations);
+        let input = EpochInput {
+            timestamp_ms: entry.timestamp_ms,
+            registry_version: entry.registry_version,
+            stored_height,
+            ledger_hash: batch.compute_ledger_hash(),
+            claims: entry.claims,
+            token_operations: std::mem::take(&mut batch.token_operations),
+            withdrawals: std::mem::take(&mut batch.withdrawals),
+        };
+        let execution = self.state.execute(&input, &StoredNodes(store));
+        let (executed, previous) = execution.expect("a sequencer commits only valid epochs");
+        self.header_hash = executed.header.compute_hash();
+        self.apply_credits(store, &executed.credits);
+        self.apply_operations(store, &entry.operations);
+
+        let record =
+            EpochRecord { witness: Witness::new(previous, input), operations: entry.operations };
+        let epoch = Arc::new(Epoch::new(&record, executed, batch));
+        archive_epoch(store, &epoch, &record.operations);
+        self.unstored_epochs.push_back(epoch.clone());
+        epoch
+    }
+
+    fn store_certificate(&mut self, store: &mut Store, inclusion: CheckpointInclusion) {
+        let epoch = self.unstored_epochs.pop_front().expect("only committed epochs are certified");
+        let header = epoch.get_header().clone();
+        let height = header.height;
+        if !inclusion.is_over_quota {
+            for delivery in epoch.list_deliveries() {
+                tables::DELIVERY_EPOCHS.put(store, &delivery, &height);
+            }
+        }
+        let location = store.append_record(&encode(&Certificate { header, inclusion }));
+        tables::CERTIFICATES.put(store, &height, &location);
+    }
+
+    fn apply_credits(&self, store: &mut Store, credits: &[Exit]) {
+        let mut ledger = self.open_ledger(StoredLedger(store));
+        for credit in credits {
+            ledger.apply_credit(&credit.payment);
+        }
+        let mut first_credit = ItemLocation { height: self.get_header().height, index: 0 };
+        let runs = credits.chunk_by(|left, right| {
+            left.source == right.source && left.position.next() == right.position
+        });
+        for run in runs {
+            let (first, last) = (&run[0], &run[run.len() - 1]);
+            let value = ClaimRun { first_position: first.position, first_credit };
+            tables::CLAIM_RUNS.put(store, &(last.source, last.position), &value);
+            first_credit.index += run.len() as u32;
+        }
+    }
+
+    fn apply_operations(&self, store: &mut Store, operations: &[SignedOperation]) {
+        let EpochHeader { height, timestamp_ms, .. } = *self.get_header();
+        for (index, signed) in (0..).zip(operations) {
+            let sender = signed.compute_sender();
+            self.open_ledger(StoredLedger(store))
+                .apply_operation(sender, &signed.operation, timestamp_ms)
+                .expect("a sequencer commits only valid operations");
+            let key = (sender, signed.operation.transfer_id);
+            tables::OPERATIONS.put(store, &key, &ItemLocation { height, index });
+        }
+    }
+}
+
+fn archive_epoch(store: &mut Store, epoch: &Epoch, operations: &[SignedOperation]) {
+    // An encoded `EpochRecord` is its witness followed by its operations.
+    let mut record = epoch.witness.to_vec();
+    operations.serialize(&mut record).expect("operations can be encoded in memory");
+    let location = EpochLocation {
+        record: store.append_record(&record),
+        record_bytes: record.len() as u32,
+        completed_subtrees: epoch.executed.completed_subtrees.clone(),
+    };
+    let height = epoch.get_header().height;
+    tables::EPOCHS.put(store, &height, &location);
+    if let Some(exit) = epoch.executed.exits.last() {
+        tables::EXIT_EPOCHS.put(store, &exit.position, &height);
+    }
+}
+
+impl StateMachine for ChainMachine {
+    /// `None` for an entry that was built on another header.
+    type Output = Option<Arc<Epoch>>;
+
+    fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output {
+        let entry = decode_value::<EpochEntry>(command);
+        (entry.parent_hash == self.header_hash).then(|| self.apply_entry(store, entry))
+    }
+
+    fn prepare_flush(&mut self, store: &mut Store) {
+        for map in self.state.get_maps() {
+            map.store_changes(MAX_LOADED_MAP_NODES, |hash, node| match node {
+                Some(node) => tables::MAP_NODES.put(store, hash, node),
+                None => tables::MAP_NODES.delete(store, hash),
+            });
+        }
+        let snapshot = MachineSnapshot {
+            header: self.get_header().clone(),
+            frontier: self.state.get_frontier().to_vec(),
+            token_authority: self.token_authority,
+            genesis_chunks: self.genesis_chunks.clone(),
+            delivery_cursors: self.delivery_cursors.clone(),
+        };
+        tables::SNAPSHOT.put(store, &(), &snapshot);
+    }
+}
