@@ -1,1 +1,25 @@
+//! The public API: the `buttonwood.v1` protobuf schema, and conversions between its messages and
+//! domain types. `docs/api.md` is the reference.
 
+mod error;
+pub mod field;
+pub mod limits;
+mod network;
+mod operation;
+mod readable;
+mod status;
+
+pub use error::{describe_error, read_connect_error, to_connect_error};
+pub use network::NetworkInfo;
+pub use readable::Detail;
+pub use status::{ClaimWait, OutputStatus, Stage, TransferQuery, TransferStatus};
+
+#[allow(clippy::all, reason = "generated code")]
+mod generated {
+    connectrpc::include_generated!();
+}
+
+/// The generated messages, service trait and client stub.
+pub mod proto {
+    pub use crate::generated::buttonwood::v1::*;
+}

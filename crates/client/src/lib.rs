@@ -1,1 +1,54 @@
+//! The Rust SDK: a [`Client`] that retries safely, follows the sequencer and verifies every proof.
+//!
+//! ```no_run
+//! use buttonwood_client::protocol::{Amount, ChainId, ClaimMode, Output};
+//! use buttonwood_client::{Client, ClientSettings, Wallet};
+//!
+//! # async fn pay(wallet: Wallet, recipient: Wallet) -> Result<(), buttonwood_client::ApiError> {
+//! let client = Client::connect(&["127.0.0.1:8080"], ClientSettings::default()).await?;
+//! let output = Output {
+//!     destination: ChainId(1),
+//!     recipient: recipient.get_address(),
+//!     token: "0:0".parse()?,
+//!     amount: Amount(25),
+//!     claim_mode: ClaimMode::Automatic,
+//! };
+//! let receipt = client.withdraw(&wallet, ChainId(0), vec![output]).await?;
+//! let credits = client.wait_for_settlement(&receipt).await?;
+//! # Ok(()) }
+//! ```
+//!
+//! Every error is an [`ApiError`]. A retriable one means that the outcome is unknown. A response
+//! that fails verification is [`ErrorCode::InvalidResponse`], and is retried on the next server.
 
+mod claims;
+mod client;
+mod failure;
+mod network;
+mod operations;
+mod reads;
+mod retry;
+mod routes;
+mod server;
+mod submit_stream;
+mod transfer_stream;
+mod verifier;
+mod wallet;
+
+pub use buttonwood_api::{
+    ClaimWait, NetworkInfo, OutputStatus, Stage, TransferQuery, TransferStatus,
+};
+pub use buttonwood_messages as messages;
+pub use buttonwood_protocol as protocol;
+pub use claims::ClaimResults;
+pub use client::{Client, ClientSettings};
+pub use messages::aggregator::NetworkStatus;
+pub use messages::chain::{Balances, ClaimProof, GetClaimProof, PolicyHold, ReplicaStatus};
+pub use messages::{ApiError, ErrorCode};
+pub use retry::{FailedAttempt, RetryPolicy};
+pub use transfer_stream::TransferStream;
+pub use wallet::{DEFAULT_OPERATION_LIFETIME, Wallet, generate_transfer_id};
+
+fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
+}

@@ -79,6 +79,8 @@ define_error_codes! {
     SupplyCapExceeded = "SUPPLY_CAP_EXCEEDED", retriable: false;
     /// The requested item does not exist and never will.
     NotFound = "NOT_FOUND", retriable: false;
+    /// Raised by a client: the response is malformed or fails verification.
+    InvalidResponse = "INVALID_RESPONSE", retriable: true;
 }
 
 impl fmt::Display for ErrorCode {

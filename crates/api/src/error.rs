@@ -1,0 +1,84 @@
+//! Carries an `ApiError` as a per-item `Error` message or as the error of a whole call.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
+use buffa::Message;
+use buttonwood_messages::{ApiError, ErrorCode};
+use connectrpc::{ConnectError, ErrorCode as RpcCode, ErrorDetail};
+
+use crate::proto;
+
+const DETAIL_TYPE: &str = "buttonwood.v1.Error";
+
+impl From<ApiError> for proto::Error {
+    fn from(error: ApiError) -> Self {
+        Self {
+            code: error.code.get_name().into(),
+            retriable: Some(error.is_retriable()),
+            message: error.message,
+            sequencer_index: error.sequencer.map(u32::from),
+            sequencer_address: String::new(),
+        }
+    }
+}
+
+impl From<proto::Error> for ApiError {
+    /// A code from a later version becomes a general one that is retried the same way.
+    fn from(error: proto::Error) -> Self {
+        let Some(code) = find_code(&error.code) else {
+            let is_final = error.retriable == Some(false);
+            let code = if is_final { ErrorCode::InvalidArgument } else { ErrorCode::Unavailable };
+            return Self::new(code, format_args!("{}: {}", error.code, error.message));
+        };
+        let sequencer = error.sequencer_index.and_then(|index| index.try_into().ok());
+        Self { code, message: error.message, sequencer }
+    }
+}
+
+fn find_code(name: &str) -> Option<ErrorCode> {
+    ErrorCode::ALL.iter().copied().find(|code| code.get_name() == name)
+}
+
+fn to_rpc_code(code: ErrorCode) -> RpcCode {
+    use ErrorCode::*;
+    match code {
+        Overloaded | QuotaExceeded => RpcCode::ResourceExhausted,
+        _ if code.is_retriable() => RpcCode::Unavailable,
+        UnknownChain | UnknownToken | NotFound => RpcCode::NotFound,
+        TransferIdConflict | TokenExists => RpcCode::AlreadyExists,
+        PermissionDenied => RpcCode::PermissionDenied,
+        InsufficientBalance | Expired | RefusedByPolicy | SupplyCapExceeded => {
+            RpcCode::FailedPrecondition
+        }
+        _ => RpcCode::InvalidArgument,
+    }
+}
+
+/// Builds the error of a whole call. JSON shows `error` in plain text as `details[0].debug`.
+pub fn to_connect_error(error: proto::Error) -> ConnectError {
+    let code = find_code(&error.code).map_or(RpcCode::Unknown, to_rpc_code);
+    let mut detail = ErrorDetail::from_message(DETAIL_TYPE, &error);
+    detail.debug = serde_json::to_value(&error).ok();
+    ConnectError::new(code, format!("{}: {}", error.code, error.message)).with_detail(detail)
+}
+
+/// Returns the `Error` that a server attached, or `None` for an error of the RPC layer.
+pub fn read_connect_error(error: &ConnectError) -> Option<proto::Error> {
+    let detail = error.details.iter().find(|detail| detail.type_url.ends_with(DETAIL_TYPE))?;
+    let bytes = STANDARD_NO_PAD.decode(detail.value.as_ref()?.trim_end_matches('=')).ok()?;
+    proto::Error::decode_from_slice(&bytes).ok()
+}
+
+/// Gives a stable code to a server's error of the RPC layer, such as malformed JSON.
+pub fn describe_error(error: &ConnectError) -> proto::Error {
+    read_connect_error(error).unwrap_or_else(|| {
+        let code = match error.code {
+            RpcCode::ResourceExhausted => ErrorCode::RequestTooLarge,
+            RpcCode::InvalidArgument | RpcCode::Unimplemented | RpcCode::Unknown => {
+                ErrorCode::InvalidArgument
+            }
+            _ => ErrorCode::Unavailable,
+        };
+        ApiError::new(code, error.message.as_deref().unwrap_or(error.code.as_str())).into()
+    })
+}

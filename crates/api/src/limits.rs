@@ -1,0 +1,12 @@
+//! The bounds on requests and responses that servers and clients share.
+
+/// The largest request body or stream message, in any format.
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// The largest response message. It holds the largest witness.
+pub const MAX_RESPONSE_BYTES: usize = 80 << 20;
+/// The most operations in one `SubmitBatchRequest`.
+pub const MAX_REQUEST_OPERATIONS: usize = 10_000;
+/// The most claims in one `ClaimBatchRequest`.
+pub const MAX_REQUEST_CLAIMS: usize = 1_000;
+/// The largest encoded claim proof. A valid one is smaller.
+pub const MAX_CLAIM_PROOF_BYTES: usize = 1 << 20;

@@ -1,0 +1,190 @@
+//! Converts signed wallet operations from and to their request messages.
+
+use buffa::EnumValue;
+use buttonwood_messages::ApiError;
+use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
+use buttonwood_protocol::{
+    Action, ClaimMode, Operation, Output, Signature, SignedOperation, TokenOperation, WalletKey,
+};
+
+use crate::field::{
+    check_length, decode_field, nest_error, parse_address, parse_amount, parse_chain, parse_text,
+    refuse_field, require_field,
+};
+use crate::proto;
+
+pub(crate) fn describe_claim_mode(claim_mode: ClaimMode) -> EnumValue<proto::ClaimMode> {
+    match claim_mode {
+        ClaimMode::Automatic => proto::ClaimMode::CLAIM_MODE_AUTOMATIC.into(),
+        ClaimMode::Manual => proto::ClaimMode::CLAIM_MODE_MANUAL.into(),
+    }
+}
+
+fn parse_output(output: &proto::Output) -> Result<Output, ApiError> {
+    Ok(Output {
+        destination: parse_chain("destination", output.destination)?,
+        recipient: parse_address("recipient", &output.recipient)?,
+        token: parse_text("token", &output.token)?,
+        amount: parse_amount("amount", &output.amount)?,
+        claim_mode: match output.claim_mode.as_known() {
+            Some(proto::ClaimMode::CLAIM_MODE_AUTOMATIC) => ClaimMode::Automatic,
+            Some(proto::ClaimMode::CLAIM_MODE_MANUAL) => ClaimMode::Manual,
+            _ => {
+                let cause = "expected CLAIM_MODE_AUTOMATIC or CLAIM_MODE_MANUAL";
+                return Err(refuse_field("claim_mode", cause));
+            }
+        },
+    })
+}
+
+fn parse_signature(
+    signature: Option<&proto::WalletSignature>,
+) -> Result<(WalletKey, Signature), ApiError> {
+    let signature = require_field("signature", signature)?;
+    if signature.scheme.as_known() != Some(proto::SignatureScheme::SIGNATURE_SCHEME_ED25519) {
+        return Err(refuse_field("signature.scheme", "expected SIGNATURE_SCHEME_ED25519"));
+    }
+    let key = parse_text("signature.public_key", &signature.public_key)?;
+    Ok((WalletKey::Ed25519(key), parse_text("signature.value", &signature.value)?))
+}
+
+/// Parses a request type from the four fields that all operations have, and its own action.
+macro_rules! define_parser {
+    ($type:ty, |$request:ident| $action:expr) => {
+        impl TryFrom<&$type> for SignedOperation {
+            type Error = ApiError;
+
+            fn try_from($request: &$type) -> Result<Self, ApiError> {
+                let operation = Operation {
+                    chain: parse_chain("chain", $request.chain)?,
+                    transfer_id: parse_text("transfer_id", &$request.transfer_id)?,
+                    valid_until_ms: require_field("valid_until_ms", $request.valid_until_ms)?,
+                    action: $action,
+                };
+                let (signer, signature) = parse_signature($request.signature.as_option())?;
+                Ok(Self { signer, operation, signature })
+            }
+        }
+    };
+}
+
+define_parser!(proto::WithdrawRequest, |request| {
+    check_length("outputs", request.outputs.len(), MAX_WITHDRAWAL_OUTPUTS)?;
+    let outputs = request.outputs.iter().enumerate().map(|(index, output)| {
+        parse_output(output).map_err(|error| nest_error(format_args!("outputs[{index}]"), error))
+    });
+    Action::Withdraw { outputs: outputs.collect::<Result<_, _>>()? }
+});
+
+define_parser!(proto::TransferRequest, |request| Action::Transfer {
+    recipient: parse_address("recipient", &request.recipient)?,
+    token: parse_text("token", &request.token)?,
+    amount: parse_amount("amount", &request.amount)?,
+});
+
+define_parser!(proto::CreateTokenRequest, |request| Action::Issue {
+    recipient: parse_address("recipient", &request.recipient)?,
+    operation: TokenOperation::Create {
+        index: require_field("token_index", request.token_index)?,
+        amount: parse_amount("amount", &request.amount)?,
+        cap: parse_amount("supply_cap", &request.supply_cap)?,
+    },
+});
+
+define_parser!(proto::MintTokenRequest, |request| Action::Issue {
+    recipient: parse_address("recipient", &request.recipient)?,
+    operation: TokenOperation::Mint {
+        index: require_field("token_index", request.token_index)?,
+        amount: parse_amount("amount", &request.amount)?,
+    },
+});
+
+impl TryFrom<&proto::Operation> for SignedOperation {
+    type Error = ApiError;
+
+    fn try_from(operation: &proto::Operation) -> Result<Self, ApiError> {
+        let proto::Operation { encoded, withdraw, transfer, create_token, mint_token } = operation;
+        match (
+            &encoded[..],
+            withdraw.as_option(),
+            transfer.as_option(),
+            create_token.as_option(),
+            mint_token.as_option(),
+        ) {
+            ([_, ..], None, None, None, None) => decode_field("encoded", encoded),
+            ([], Some(request), None, None, None) => request.try_into(),
+            ([], None, Some(request), None, None) => request.try_into(),
+            ([], None, None, Some(request), None) => request.try_into(),
+            ([], None, None, None, Some(request)) => request.try_into(),
+            _ => Err(refuse_field(
+                "operation",
+                "expected exactly one of encoded, withdraw, transfer, create_token and mint_token",
+            )),
+        }
+    }
+}
+
+impl From<&Output> for proto::Output {
+    fn from(output: &Output) -> Self {
+        Self {
+            destination: Some(output.destination.0),
+            recipient: output.recipient.to_string(),
+            token: output.token.to_string(),
+            amount: output.amount.to_string(),
+            claim_mode: describe_claim_mode(output.claim_mode),
+        }
+    }
+}
+
+impl From<&SignedOperation> for proto::Operation {
+    /// Returns the readable form.
+    fn from(signed: &SignedOperation) -> Self {
+        let WalletKey::Ed25519(key) = signed.signer;
+        let signature = proto::WalletSignature {
+            scheme: proto::SignatureScheme::SIGNATURE_SCHEME_ED25519.into(),
+            public_key: key.to_string(),
+            value: signed.signature.to_string(),
+        };
+        macro_rules! build_operation {
+            ($kind:ident: $type:ident { $($field:ident: $value:expr,)* }) => {{
+                let request = proto::$type {
+                    chain: Some(signed.operation.chain.0),
+                    transfer_id: signed.operation.transfer_id.to_string(),
+                    valid_until_ms: Some(signed.operation.valid_until_ms),
+                    signature: signature.into(),
+                    $($field: $value,)*
+                };
+                Self { $kind: request.into(), ..Self::default() }
+            }};
+        }
+        match &signed.operation.action {
+            Action::Withdraw { outputs } => build_operation!(withdraw: WithdrawRequest {
+                outputs: outputs.iter().map(Into::into).collect(),
+            }),
+            Action::Transfer { recipient, token, amount } => {
+                build_operation!(transfer: TransferRequest {
+                    recipient: recipient.to_string(),
+                    token: token.to_string(),
+                    amount: amount.to_string(),
+                })
+            }
+            Action::Issue { recipient, operation } => match operation {
+                TokenOperation::Create { index, amount, cap } => {
+                    build_operation!(create_token: CreateTokenRequest {
+                        recipient: recipient.to_string(),
+                        token_index: Some(*index),
+                        amount: amount.to_string(),
+                        supply_cap: cap.to_string(),
+                    })
+                }
+                TokenOperation::Mint { index, amount } => {
+                    build_operation!(mint_token: MintTokenRequest {
+                        recipient: recipient.to_string(),
+                        token_index: Some(*index),
+                        amount: amount.to_string(),
+                    })
+                }
+            },
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! The status of a transfer: its stage, what it waits for, and the messages that carry both.
+
+use std::fmt;
+
+use buttonwood_messages::ApiError;
+use buttonwood_messages::chain::{ExitStatus, PolicyHold};
+use buttonwood_protocol::{
+    Address, ChainId, ClaimMode, ClaimReceipt, Exit, Height, OperationReceipt, SignedOperation,
+    TransferId,
+};
+
+use crate::field::{
+    decode_field, parse_address, parse_chain, parse_height, parse_text, refuse_field,
+};
+use crate::proto::Stage::*;
+use crate::proto::WaitingFor::{self, *};
+use crate::{Detail, proto};
+
+/// Identifies one transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TransferQuery {
+    pub source: ChainId,
+    pub sender: Address,
+    pub transfer_id: TransferId,
+    /// The latest that the transfer was signed with. Without it, the status is never `Expired`.
+    pub valid_until_ms: Option<u64>,
+}
+
+/// Ordered by progress. `Expired` follows only `Unknown`, and is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    Unknown,
+    Expired,
+    Committed,
+    ExitCertified,
+    ClaimCommitted,
+    Settled,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransferStatus {
+    Unknown,
+    Expired,
+    /// Waits for the certification of the source's epoch at `height`.
+    Committed {
+        height: Height,
+    },
+    /// Has one status for each of `receipt.get_exits()`, so none for a local operation.
+    Certified {
+        receipt: OperationReceipt,
+        outputs: Vec<OutputStatus>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OutputStatus {
+    ExitCertified(ClaimWait),
+    /// Waits for the certification of the destination's epoch at `height`.
+    ClaimCommitted {
+        height: Height,
+    },
+    Settled(ClaimReceipt),
+}
+
+/// What a certified, unclaimed exit waits for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ClaimWait {
+    AutomaticDelivery,
+    ManualClaim,
+    /// A manual claim, because the exit's epoch exceeded the source's quota.
+    OverQuota,
+    DestinationPolicy(PolicyHold),
+}
+
+impl fmt::Display for Stage {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Unknown => "unknown",
+            Self::Expired => "expired",
+            Self::Committed => "committed",
+            Self::ExitCertified => "exit certified",
+            Self::ClaimCommitted => "claim committed",
+            Self::Settled => "settled",
+        })
+    }
+}
+
+impl fmt::Display for ClaimWait {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::AutomaticDelivery => write!(formatter, "automatic delivery"),
+            Self::ManualClaim => write!(formatter, "a manual claim"),
+            Self::OverQuota => write!(formatter, "a manual claim (the source epoch is over quota)"),
+            Self::DestinationPolicy(hold) => write!(formatter, "the destination's policy ({hold})"),
+        }
+    }
+}
+
+impl From<&SignedOperation> for TransferQuery {
+    fn from(signed: &SignedOperation) -> Self {
+        Self {
+            source: signed.operation.chain,
+            sender: signed.compute_sender(),
+            transfer_id: signed.operation.transfer_id,
+            valid_until_ms: Some(signed.operation.valid_until_ms),
+        }
+    }
+}
+
+impl TransferStatus {
+    /// Returns the stage of the least advanced output. A certified local operation is settled.
+    pub fn get_stage(&self) -> Stage {
+        match self {
+            Self::Unknown => Stage::Unknown,
+            Self::Expired => Stage::Expired,
+            Self::Committed { .. } => Stage::Committed,
+            Self::Certified { outputs, .. } => {
+                outputs.iter().map(OutputStatus::get_stage).min().unwrap_or(Stage::Settled)
+            }
+        }
+    }
+}
+
+impl OutputStatus {
+    /// Combines the destination's answer with what the source's receipt says about `exit`.
+    pub fn new(exit: &Exit, is_over_quota: bool, status: ExitStatus) -> Self {
+        let hold = match status {
+            ExitStatus::Claimed(receipt) => return Self::Settled(receipt),
+            ExitStatus::Committed { height } => return Self::ClaimCommitted { height },
+            ExitStatus::Unclaimed { hold } => hold,
+        };
+        Self::ExitCertified(match hold {
+            // These two refuse a manual claim too.
+            Some(hold @ (PolicyHold::BlockedSource(_) | PolicyHold::UnacceptedToken(_))) => {
+                ClaimWait::DestinationPolicy(hold)
+            }
+            _ if exit.payment.claim_mode == ClaimMode::Manual => ClaimWait::ManualClaim,
+            _ if is_over_quota => ClaimWait::OverQuota,
+            Some(hold) => ClaimWait::DestinationPolicy(hold),
+            None => ClaimWait::AutomaticDelivery,
+        })
+    }
+
+    pub fn get_stage(&self) -> Stage {
+        match self {
+            Self::ExitCertified(_) => Stage::ExitCertified,
+            Self::ClaimCommitted { .. } => Stage::ClaimCommitted,
+            Self::Settled(_) => Stage::Settled,
+        }
+    }
+
+    fn get_waiting_for(&self) -> WaitingFor {
+        match self {
+            Self::ExitCertified(ClaimWait::AutomaticDelivery) => WAITING_FOR_AUTOMATIC_DELIVERY,
+            Self::ExitCertified(ClaimWait::ManualClaim) => WAITING_FOR_MANUAL_CLAIM,
+            Self::ExitCertified(ClaimWait::OverQuota) => WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA,
+            Self::ExitCertified(ClaimWait::DestinationPolicy(hold)) => match hold {
+                PolicyHold::BlockedSource(_) => WAITING_FOR_POLICY_BLOCKED_SOURCE,
+                PolicyHold::UnacceptedToken(_) => WAITING_FOR_POLICY_UNACCEPTED_TOKEN,
+                PolicyHold::BelowMinimum(_) => WAITING_FOR_POLICY_BELOW_MINIMUM,
+            },
+            Self::ClaimCommitted { .. } => WAITING_FOR_DESTINATION_CERTIFICATION,
+            Self::Settled(_) => WAITING_FOR_UNSPECIFIED,
+        }
+    }
+}
+
+impl From<Stage> for proto::Stage {
+    fn from(stage: Stage) -> Self {
+        match stage {
+            Stage::Unknown => STAGE_UNKNOWN,
+            Stage::Expired => STAGE_EXPIRED,
+            Stage::Committed => STAGE_COMMITTED,
+            Stage::ExitCertified => STAGE_EXIT_CERTIFIED,
+            Stage::ClaimCommitted => STAGE_CLAIM_COMMITTED,
+            Stage::Settled => STAGE_SETTLED,
+        }
+    }
+}
+
+impl From<TransferQuery> for proto::GetTransferStatusRequest {
+    fn from(query: TransferQuery) -> Self {
+        Self {
+            source: Some(query.source.0),
+            sender: query.sender.to_string(),
+            transfer_id: query.transfer_id.to_string(),
+            valid_until_ms: query.valid_until_ms,
+        }
+    }
+}
+
+impl TryFrom<proto::GetTransferStatusRequest> for TransferQuery {
+    type Error = ApiError;
+
+    fn try_from(request: proto::GetTransferStatusRequest) -> Result<Self, ApiError> {
+        Ok(Self {
+            source: parse_chain("source", request.source)?,
+            sender: parse_address("sender", &request.sender)?,
+            transfer_id: parse_text("transfer_id", &request.transfer_id)?,
+            valid_until_ms: request.valid_until_ms,
+        })
+    }
+}
+
+fn describe_output(output: &OutputStatus) -> proto::OutputStatus {
+    let (height, receipt) = match output {
+        OutputStatus::ExitCertified(_) => (None, None),
+        OutputStatus::ClaimCommitted { height } => (Some(*height), None),
+        OutputStatus::Settled(receipt) => (Some(receipt.certificate.header.height), Some(receipt)),
+    };
+    proto::OutputStatus {
+        stage: proto::Stage::from(output.get_stage()).into(),
+        waiting_for: output.get_waiting_for().into(),
+        destination_height: height.map(|height| height.0),
+        receipt: receipt.map(|receipt| proto::ClaimReceipt::new(receipt, Detail::Readable)).into(),
+    }
+}
+
+fn parse_output(exit: &Exit, output: &proto::OutputStatus) -> Result<OutputStatus, ApiError> {
+    let token = exit.payment.token;
+    let wait = match (output.stage.as_known(), output.waiting_for.as_known()) {
+        (Some(STAGE_SETTLED), _) => {
+            return decode_field("receipt", &output.receipt.encoded).map(OutputStatus::Settled);
+        }
+        (Some(STAGE_CLAIM_COMMITTED), _) => {
+            let height = parse_height("destination_height", output.destination_height)?;
+            return Ok(OutputStatus::ClaimCommitted { height });
+        }
+        (_, Some(WAITING_FOR_AUTOMATIC_DELIVERY)) => ClaimWait::AutomaticDelivery,
+        (_, Some(WAITING_FOR_MANUAL_CLAIM)) => ClaimWait::ManualClaim,
+        (_, Some(WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA)) => ClaimWait::OverQuota,
+        (_, Some(WAITING_FOR_POLICY_BLOCKED_SOURCE)) => {
+            ClaimWait::DestinationPolicy(PolicyHold::BlockedSource(exit.source))
+        }
+        (_, Some(WAITING_FOR_POLICY_UNACCEPTED_TOKEN)) => {
+            ClaimWait::DestinationPolicy(PolicyHold::UnacceptedToken(token))
+        }
+        (_, Some(WAITING_FOR_POLICY_BELOW_MINIMUM)) => {
+            ClaimWait::DestinationPolicy(PolicyHold::BelowMinimum(token))
+        }
+        _ => return Err(refuse_field("waiting_for", "the value does not fit an unclaimed exit")),
+    };
+    Ok(OutputStatus::ExitCertified(wait))
+}
+
+impl From<&TransferStatus> for proto::GetTransferStatusResponse {
+    fn from(status: &TransferStatus) -> Self {
+        let stage = proto::Stage::from(status.get_stage()).into();
+        let mut response = Self { stage, ..Self::default() };
+        match status {
+            TransferStatus::Unknown => response.waiting_for = WAITING_FOR_SUBMISSION.into(),
+            TransferStatus::Expired => {}
+            TransferStatus::Committed { height } => {
+                response.waiting_for = WAITING_FOR_SOURCE_CERTIFICATION.into();
+                response.source_height = Some(height.0);
+            }
+            TransferStatus::Certified { receipt, outputs } => {
+                if let Some(output) = outputs.iter().min_by_key(|output| output.get_stage()) {
+                    response.waiting_for = output.get_waiting_for().into();
+                }
+                response.source_height = Some(receipt.certificate.header.height.0);
+                response.receipt = proto::OperationReceipt::new(receipt, Detail::Readable).into();
+                response.outputs = outputs.iter().map(describe_output).collect();
+            }
+        }
+        response
+    }
+}
+
+impl TryFrom<proto::GetTransferStatusResponse> for TransferStatus {
+    type Error = ApiError;
+
+    fn try_from(response: proto::GetTransferStatusResponse) -> Result<Self, ApiError> {
+        Ok(match response.stage.as_known() {
+            Some(STAGE_UNKNOWN) => Self::Unknown,
+            Some(STAGE_EXPIRED) => Self::Expired,
+            Some(STAGE_COMMITTED) => {
+                Self::Committed { height: parse_height("source_height", response.source_height)? }
+            }
+            _ => {
+                let receipt: OperationReceipt = decode_field("receipt", &response.receipt.encoded)?;
+                let exits = receipt.get_exits();
+                if exits.len() != response.outputs.len() {
+                    let cause = format!("expected one for each of the {} exits", exits.len());
+                    return Err(refuse_field("outputs", cause));
+                }
+                let outputs = exits.iter().zip(&response.outputs);
+                let outputs = outputs.map(|(exit, output)| parse_output(exit, output));
+                let outputs = outputs.collect::<Result<_, _>>()?;
+                Self::Certified { receipt, outputs }
+            }
+        })
+    }
+}

@@ -1,0 +1,196 @@
+//! Gets claim proofs, submits claims, and waits for credits.
+
+use std::sync::Mutex;
+
+use buttonwood_api::field::{
+    check_length, decode_field, decode_optional_field, encode_field, refuse_field, require_field,
+};
+use buttonwood_api::limits::MAX_CLAIM_PROOF_BYTES;
+use buttonwood_api::proto;
+use buttonwood_messages::chain::{ClaimProof, GetClaimProof};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{
+    ChainId, ClaimBundle, ClaimReceipt, Exit, ExitTreeProof, OperationReceipt, Position,
+};
+use futures::future::{join_all, try_join_all};
+
+use crate::failure::{Failure, accept_field, check_match};
+use crate::server::Server;
+use crate::{Client, lock_mutex};
+
+/// One result for each exit of a bundle.
+pub type ClaimResults = Vec<Result<ClaimReceipt, ApiError>>;
+
+impl Client {
+    /// Returns a verified proof of the exit at `request.position` of `source`.
+    pub async fn get_claim_proof(
+        &self,
+        source: ChainId,
+        request: GetClaimProof,
+    ) -> Result<ClaimProof, ApiError> {
+        let GetClaimProof { position, max_exit_count, exit_root_height } = request;
+        let call = self.caller.call(Some(source), |server| async move {
+            let request = proto::GetClaimProofRequest {
+                source: Some(source.0),
+                position: Some(position.0),
+                max_exit_count: Some(max_exit_count),
+                exit_root_height: exit_root_height.map(|height| height.0),
+            };
+            let response = server.stub.get_claim_proof(request).await?.into_owned();
+            let bundle: ClaimBundle = accept_field(decode_field("proof", &response.proof))?;
+            let first_exit = bundle.iterate_exits().next().map(|exit| (exit.source, exit.position));
+            check_match(first_exit == Some((source, position)), "proof")?;
+            self.verifier.verify(&server, |keys, cache| bundle.clone().verify(keys, cache)).await?;
+
+            let exit_tree_proof: Option<ExitTreeProof> =
+                accept_field(decode_optional_field("exit_tree_proof", &response.exit_tree_proof))?;
+            let height = exit_tree_proof.as_ref().map(|proof| proof.certificate.header.height);
+            check_match(height == exit_root_height, "exit_tree_proof")?;
+            if let Some(proof) = &exit_tree_proof {
+                check_match(proof.includes_epoch(&bundle.source), "exit_tree_proof")?;
+                self.verify_certificate(&server, &proof.certificate, source, height).await?;
+            }
+            Ok(ClaimProof { bundle, exit_tree_proof })
+        });
+        call.await
+    }
+
+    /// Sends `bundle`, unverified, to its destination, and returns one result for each exit. The
+    /// outer error means that no exit has a receipt or a final error of its own.
+    pub async fn claim(&self, bundle: &ClaimBundle) -> Result<ClaimResults, ApiError> {
+        let proof = &encode_field(bundle);
+        check_length("proof", proof.len(), MAX_CLAIM_PROOF_BYTES)?;
+        // What one attempt has settled outlasts the failure of a later one.
+        let outcomes = &Mutex::new(vec![None; bundle.exits.len()]);
+        let call = self.caller.call(Some(bundle.destination), |server| async move {
+            let request =
+                proto::ClaimRequest { proof: proof.clone(), chain: None, encoded_only: true };
+            let results = server.stub.claim(request).await?.into_owned().results;
+            check_match(results.len() == bundle.exits.len(), "the number of results")?;
+            let mut attempt_result = Ok(());
+            for (index, (exit, result)) in bundle.iterate_exits().zip(results).enumerate() {
+                if lock_mutex(outcomes)[index].is_some() {
+                    continue;
+                }
+                match self.read_claim_result(&server, &exit, result).await {
+                    Err(failure) if failure.error.is_retriable() => attempt_result = Err(failure),
+                    outcome => {
+                        lock_mutex(outcomes)[index] =
+                            Some(outcome.map_err(|failure| failure.error));
+                    }
+                }
+            }
+            attempt_result
+        });
+        let error = call.await.err();
+        let outcomes = std::mem::take(&mut *lock_mutex(outcomes));
+        match error {
+            Some(error) if outcomes.iter().all(Option::is_none) => Err(error),
+            _ => {
+                let complete = |outcome: Option<_>| outcome.or_else(|| error.clone().map(Err));
+                Ok(outcomes.into_iter().filter_map(complete).collect())
+            }
+        }
+    }
+
+    async fn read_claim_result(
+        &self,
+        server: &Server,
+        exit: &Exit,
+        result: proto::ClaimResult,
+    ) -> Result<ClaimReceipt, Failure> {
+        if let Some(error) = result.error.into_option() {
+            return Err(error.into());
+        }
+        let receipt = accept_field(decode_field("receipt", &result.receipt.encoded))?;
+        self.verify_credit(server, &receipt, exit).await.map(|()| receipt)
+    }
+
+    /// Checks that `receipt` proves the credit of `exit` on its destination.
+    pub(crate) async fn verify_credit(
+        &self,
+        server: &Server,
+        receipt: &ClaimReceipt,
+        exit: &Exit,
+    ) -> Result<(), Failure> {
+        let is_of_destination = receipt.certificate.header.chain == exit.destination;
+        check_match(is_of_destination && receipt.exit == *exit, "the claim receipt")?;
+        self.verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await
+    }
+
+    /// Claims the bundles concurrently, and returns their results in order.
+    pub async fn claim_batch(
+        &self,
+        bundles: &[ClaimBundle],
+    ) -> Vec<Result<ClaimResults, ApiError>> {
+        join_all(bundles.iter().map(|bundle| self.claim(bundle))).await
+    }
+
+    /// Claims one output of a withdrawal, with the proof that its receipt holds.
+    pub async fn claim_output(
+        &self,
+        receipt: &OperationReceipt,
+        output_index: usize,
+    ) -> Result<ClaimReceipt, ApiError> {
+        let bundle = receipt.build_claim_bundle(output_index).ok_or_else(|| {
+            refuse_field("output_index", format!("the receipt proves no output {output_index}"))
+        })?;
+        self.claim(&bundle).await?.pop().expect("there is one result for each exit")
+    }
+
+    /// Returns the receipt if the exit at `position` of `source` is claimed on `destination`.
+    pub async fn get_claim(
+        &self,
+        destination: ChainId,
+        source: ChainId,
+        position: Position,
+    ) -> Result<Option<ClaimReceipt>, ApiError> {
+        let call = self.caller.call(Some(destination), |server| async move {
+            self.fetch_claim(&server, destination, source, position).await
+        });
+        call.await
+    }
+
+    async fn fetch_claim(
+        &self,
+        server: &Server,
+        destination: ChainId,
+        source: ChainId,
+        position: Position,
+    ) -> Result<Option<ClaimReceipt>, Failure> {
+        let request = proto::IsClaimedRequest {
+            destination: Some(destination.0),
+            source: Some(source.0),
+            position: Some(position.0),
+        };
+        let response = server.stub.is_claimed(request).await?.into_owned();
+        if !accept_field(require_field("claimed", response.claimed))? {
+            return Ok(None);
+        }
+        let receipt: ClaimReceipt =
+            accept_field(decode_field("receipt", &response.receipt.encoded))?;
+        let exit = Exit { source, position, destination, ..receipt.exit };
+        self.verify_credit(server, &receipt, &exit).await.map(|()| Some(receipt))
+    }
+
+    /// Polls until every exit of `receipt` is credited, and returns the receipts in output order.
+    /// It claims nothing itself. At the retry deadline it fails with `NOT_CERTIFIED`.
+    pub async fn wait_for_settlement(
+        &self,
+        receipt: &OperationReceipt,
+    ) -> Result<Vec<ClaimReceipt>, ApiError> {
+        let credits =
+            receipt.get_exits().iter().map(|&Exit { source, position, destination, .. }| {
+                self.caller.call(Some(destination), move |server| async move {
+                    self.fetch_claim(&server, destination, source, position).await?.ok_or_else(|| {
+                    let message = format!(
+                        "position {position} of chain {source} has no certified credit on chain \
+                         {destination} yet"
+                    );
+                    Failure::new(ErrorCode::NotCertified, message)
+                })
+                })
+            });
+        try_join_all(credits).await
+    }
+}

@@ -1,0 +1,86 @@
+//! The `Client` handle: connecting, and deriving handles with other servers or policies.
+
+use std::sync::Arc;
+
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{Genesis, NetworkId, Registry};
+
+use crate::failure::Failure;
+use crate::retry::Caller;
+use crate::routes::Routes;
+use crate::verifier::{Verifier, fetch_network_info};
+use crate::{FailedAttempt, RetryPolicy};
+
+#[derive(Clone, Debug, Default)]
+pub struct ClientSettings {
+    /// Without it, the client trusts the genesis of the first server that answers.
+    pub expected_network: Option<NetworkId>,
+    pub retry: RetryPolicy,
+}
+
+/// Clones share one HTTP/2 connection for each server in use.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) caller: Caller,
+    pub(crate) verifier: Arc<Verifier>,
+}
+
+impl Client {
+    /// Fetches and verifies the genesis and registry. Each URL is the `http://host:port` or
+    /// `host:port` of a gateway or a chain replica; the first is used until it fails.
+    pub async fn connect(
+        urls: &[impl AsRef<str>],
+        settings: ClientSettings,
+    ) -> Result<Self, ApiError> {
+        let routes = Arc::new(Routes::new(urls)?);
+        let caller = Caller { routes, policy: settings.retry, observer: None };
+        let verifier = caller.call(None, |server| async move {
+            let info = fetch_network_info(&server).await?;
+            let found = info.genesis.compute_network_id();
+            if let Some(expected) = settings.expected_network.filter(|expected| *expected != found)
+            {
+                let message = format!("{} is in network {found}, not {expected}", server.url);
+                return Err(Failure::new(ErrorCode::InvalidArgument, message));
+            }
+            Verifier::new(&info)
+        });
+        let verifier = Arc::new(verifier.await?);
+        Ok(Self { caller, verifier })
+    }
+
+    /// Returns a client with its own connections, to `urls`, that shares the verified registry and
+    /// checkpoints. It connects on first use.
+    pub fn with_urls(&self, urls: &[impl AsRef<str>]) -> Result<Self, ApiError> {
+        let mut client = self.clone();
+        client.caller.routes = Arc::new(Routes::new(urls)?);
+        Ok(client)
+    }
+
+    /// Shares the connections, and is cheap enough for one call.
+    pub fn with_retry_policy(&self, retry: RetryPolicy) -> Self {
+        let mut client = self.clone();
+        client.caller.policy = retry;
+        client
+    }
+
+    /// Returns a client that shows each failed attempt to `observer`. It shares the connections,
+    /// and is cheap enough for one call.
+    pub fn with_observer(&self, observer: impl Fn(&FailedAttempt) + Send + Sync + 'static) -> Self {
+        let mut client = self.clone();
+        client.caller.observer = Some(Arc::new(observer));
+        client
+    }
+
+    pub fn get_network_id(&self) -> NetworkId {
+        self.verifier.network
+    }
+
+    pub fn get_genesis(&self) -> Arc<Genesis> {
+        self.verifier.genesis.clone()
+    }
+
+    /// Returns the latest version that the client has verified.
+    pub fn get_registry(&self) -> Arc<Registry> {
+        self.verifier.get_registry()
+    }
+}

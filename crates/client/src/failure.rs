@@ -1,0 +1,62 @@
+//! Why one attempt failed, with what the choice of the next server needs.
+
+use std::fmt::Display;
+
+use buttonwood_api::{proto, read_connect_error};
+use buttonwood_messages::{ApiError, ErrorCode};
+use connectrpc::ConnectError;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Failure {
+    pub error: ApiError,
+    pub sequencer_address: Option<String>,
+    /// Whether the server itself is unreachable, and not just one chain through it.
+    pub is_server_down: bool,
+}
+
+impl Failure {
+    pub fn new(code: ErrorCode, message: impl Display) -> Self {
+        Self::from_error(ApiError::new(code, message))
+    }
+
+    pub fn from_error(error: ApiError) -> Self {
+        Self { error, sequencer_address: None, is_server_down: false }
+    }
+
+    pub fn from_lost_connection(cause: impl Display) -> Self {
+        let failure =
+            Self::new(ErrorCode::Unavailable, format!("no answer from the server: {cause}"));
+        Self { is_server_down: true, ..failure }
+    }
+
+    pub fn from_invalid_response(cause: impl Display) -> Self {
+        Self::new(ErrorCode::InvalidResponse, format!("the response is invalid: {cause}"))
+    }
+}
+
+/// A malformed field of a response says nothing about the request, so it is never a final error.
+pub(crate) fn accept_field<T>(parsed: Result<T, ApiError>) -> Result<T, Failure> {
+    parsed.map_err(|error| Failure::from_invalid_response(error.message))
+}
+
+/// Fails unless `is_match`, which compares a response's `subject` with the request.
+pub(crate) fn check_match(is_match: bool, subject: &str) -> Result<(), Failure> {
+    if is_match {
+        return Ok(());
+    }
+    Err(Failure::from_invalid_response(format_args!("{subject} does not match the request")))
+}
+
+impl From<proto::Error> for Failure {
+    fn from(mut error: proto::Error) -> Self {
+        let address = std::mem::take(&mut error.sequencer_address);
+        let sequencer_address = Some(address).filter(|address| !address.is_empty());
+        Self { sequencer_address, ..Self::from_error(error.into()) }
+    }
+}
+
+impl From<ConnectError> for Failure {
+    fn from(error: ConnectError) -> Self {
+        read_connect_error(&error).map_or_else(|| Self::from_lost_connection(error), Self::from)
+    }
+}

@@ -1,0 +1,67 @@
+//! The calls about the whole network: information, status and checkpoint time.
+
+use std::time::Duration;
+
+use buttonwood_api::{NetworkInfo, proto};
+use buttonwood_merkle::log::compute_root;
+use buttonwood_messages::aggregator::NetworkStatus;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::hash_network_leaf;
+
+use crate::Client;
+use crate::failure::{Failure, accept_field};
+use crate::verifier::fetch_network_info;
+
+/// The checkpoint time is fetched again after this, which bounds the drift of its estimate.
+const MAX_CLOCK_READING_AGE: Duration = Duration::from_secs(60);
+
+impl Client {
+    /// Also brings [`Self::get_registry`] up to date.
+    pub async fn get_network_info(&self) -> Result<NetworkInfo, ApiError> {
+        let call = self.caller.call(None, |server| async move {
+            let info = fetch_network_info(&server).await?;
+            self.verifier.accept_network_info(&info).map(|()| info)
+        });
+        call.await
+    }
+
+    /// Verifies the checkpoint and the headers. No proof covers the other fields.
+    pub async fn get_network_status(&self) -> Result<NetworkStatus, ApiError> {
+        let call = self.caller.call(None, |server| async move {
+            let response =
+                server.stub.get_network_status(proto::GetNetworkStatusRequest {}).await?;
+            let status: NetworkStatus = accept_field(response.into_owned().try_into())?;
+            let signed = &status.checkpoint;
+            let hashes = status.chains.iter().map(|chain| chain.header.compute_hash());
+            let leaves = Vec::from_iter(hashes.map(|hash| hash_network_leaf(&hash)));
+            if compute_root(&leaves) != signed.checkpoint.network_root {
+                return Err(Failure::from_invalid_response(
+                    "the headers do not match network_root",
+                ));
+            }
+            self.verifier.verify(&server, |keys, cache| signed.verify(&[], keys, cache)).await?;
+            Ok(status)
+        });
+        call.await
+    }
+
+    /// Returns the checkpoint time `lifetime` from now. It never reads the local wall clock, and
+    /// asks a server about once a minute.
+    pub async fn compute_valid_until_ms(&self, lifetime: Duration) -> Result<u64, ApiError> {
+        let estimate_time_ms = || {
+            let reading = self.verifier.get_clock_reading()?;
+            let is_recent = reading.read_at.elapsed() < MAX_CLOCK_READING_AGE;
+            is_recent.then(|| reading.estimate_time_ms(lifetime))
+        };
+        if let Some(time_ms) = estimate_time_ms() {
+            return Ok(time_ms);
+        }
+        let call = self.caller.call(None, |server| async move {
+            self.verifier.refresh_network_info(&server).await?;
+            let message =
+                "the checkpoint time is unknown: the aggregator did not answer the server";
+            estimate_time_ms().ok_or_else(|| Failure::new(ErrorCode::Unavailable, message))
+        });
+        Box::pin(call).await
+    }
+}

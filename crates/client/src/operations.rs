@@ -1,0 +1,111 @@
+//! Submits wallet operations and follows their status.
+
+use buttonwood_api::field::{check_length, decode_field, encode_field};
+use buttonwood_api::{OutputStatus, TransferQuery, TransferStatus};
+use buttonwood_messages::ApiError;
+use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
+use buttonwood_protocol::{
+    Action, Address, Amount, ChainId, Exit, OperationReceipt, Output, SignedOperation, TokenId,
+    TokenOperation,
+};
+
+use crate::failure::{Failure, accept_field, check_match};
+use crate::server::Server;
+use crate::{Client, Wallet};
+
+impl Client {
+    /// Returns the operation's verified receipt, once its epoch is certified. Every attempt sends
+    /// the same bytes. Concurrent calls are batched onto one stream.
+    pub async fn submit(&self, operation: SignedOperation) -> Result<OperationReceipt, ApiError> {
+        // An oversized message would end the stream that other operations share.
+        check_length("outputs", operation.operation.get_outputs().len(), MAX_WITHDRAWAL_OUTPUTS)?;
+        let (operation, encoded) = (&operation, &encode_field(&operation));
+        let call = self.caller.call(Some(operation.operation.chain), |server| async move {
+            let bytes = server.submit_stream.submit(encoded.clone()).await?;
+            let receipt: OperationReceipt = accept_field(decode_field("receipt", &bytes))?;
+            check_match(receipt.is_for(operation), "the receipt")?;
+            self.verifier.verify(&server, |keys, cache| receipt.verify(keys, cache)).await?;
+            Ok(receipt)
+        });
+        call.await
+    }
+
+    /// Submits the operations concurrently, and returns their results in order.
+    pub async fn submit_batch(
+        &self,
+        operations: Vec<SignedOperation>,
+    ) -> Vec<Result<OperationReceipt, ApiError>> {
+        futures::future::join_all(operations.into_iter().map(|signed| self.submit(signed))).await
+    }
+
+    /// Signs and submits a withdrawal with a random transfer id. To resolve an unknown outcome
+    /// afterwards, use [`Wallet::sign_action`] and [`Self::submit`], and keep the operation.
+    pub async fn withdraw(
+        &self,
+        wallet: &Wallet,
+        source: ChainId,
+        outputs: Vec<Output>,
+    ) -> Result<OperationReceipt, ApiError> {
+        self.submit(wallet.sign_action(self, source, Action::Withdraw { outputs }).await?).await
+    }
+
+    /// Like [`Self::withdraw`], for a payment on one chain.
+    pub async fn transfer(
+        &self,
+        wallet: &Wallet,
+        chain: ChainId,
+        recipient: Address,
+        token: TokenId,
+        amount: Amount,
+    ) -> Result<OperationReceipt, ApiError> {
+        let action = Action::Transfer { recipient, token, amount };
+        self.submit(wallet.sign_action(self, chain, action).await?).await
+    }
+
+    /// Like [`Self::withdraw`], to create or mint a token. `wallet` is the token authority.
+    pub async fn issue_token(
+        &self,
+        wallet: &Wallet,
+        chain: ChainId,
+        recipient: Address,
+        operation: TokenOperation,
+    ) -> Result<OperationReceipt, ApiError> {
+        let action = Action::Issue { recipient, operation };
+        self.submit(wallet.sign_action(self, chain, action).await?).await
+    }
+
+    /// Verifies the receipts in the status. A withdrawal's status needs a gateway. A local
+    /// operation's receipt holds only a content hash: check it with `OperationReceipt::is_for`.
+    pub async fn get_transfer_status(
+        &self,
+        query: TransferQuery,
+    ) -> Result<TransferStatus, ApiError> {
+        let call = self.caller.call(Some(query.source), |server| async move {
+            let response = server.stub.get_transfer_status(query.into()).await?;
+            let status = accept_field(response.into_owned().try_into())?;
+            self.verify_status(&server, query, &status).await.map(|()| status)
+        });
+        call.await
+    }
+
+    async fn verify_status(
+        &self,
+        server: &Server,
+        query: TransferQuery,
+        status: &TransferStatus,
+    ) -> Result<(), Failure> {
+        let TransferStatus::Certified { receipt, outputs } = status else { return Ok(()) };
+        let is_queried = |Exit { payment, .. }: &Exit| {
+            (payment.sender, payment.transfer_id) == (query.sender, query.transfer_id)
+        };
+        let is_of_source = receipt.certificate.header.chain == query.source;
+        check_match(is_of_source && receipt.get_exits().iter().all(is_queried), "the receipt")?;
+        self.verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await?;
+        for (exit, output) in receipt.get_exits().iter().zip(outputs) {
+            if let OutputStatus::Settled(credit) = output {
+                self.verify_credit(server, credit, exit).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! Reads one chain: balances, certificates, epochs, genesis and replica status.
+
+use std::sync::Arc;
+
+use buttonwood_api::field::{check_length, decode_field, parse_amount, parse_text, require_field};
+use buttonwood_api::proto;
+use buttonwood_messages::ApiError;
+use buttonwood_messages::chain::{Balances, MAX_BATCH_WALLETS, ReplicaStatus};
+use buttonwood_protocol::{
+    Address, Amount, Certificate, CertifiedEpoch, ChainGenesis, ChainId, Height, TokenId, Witness,
+};
+
+use crate::Client;
+use crate::failure::{Failure, accept_field, check_match};
+use crate::server::Server;
+
+/// The largest encoded chain genesis that the client accepts.
+const MAX_GENESIS_BYTES: usize = 1 << 30;
+
+fn parse_balances(response: proto::GetBalancesResponse) -> Result<Balances, ApiError> {
+    let parse_balance = |balance: &proto::TokenBalance| -> Result<_, ApiError> {
+        Ok((parse_text("token", &balance.token)?, parse_amount("amount", &balance.amount)?))
+    };
+    let wallets = response.wallets.iter();
+    let wallets = wallets.map(|wallet| wallet.balances.iter().map(parse_balance).collect());
+    Ok(Balances {
+        height: Height(require_field("height", response.height)?),
+        wallets: wallets.collect::<Result<_, _>>()?,
+    })
+}
+
+impl Client {
+    /// Reads 1 to `MAX_BATCH_WALLETS` wallets at one certified height. No proof covers a wallet's
+    /// balance.
+    pub async fn get_balances(
+        &self,
+        chain: ChainId,
+        wallets: &[Address],
+        token: Option<TokenId>,
+    ) -> Result<Balances, ApiError> {
+        check_length("wallets", wallets.len(), MAX_BATCH_WALLETS)?;
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::GetBalancesRequest {
+                chain: Some(chain.0),
+                wallets: wallets.iter().map(Address::to_string).collect(),
+                token: token.map(|token| token.to_string()),
+            };
+            let response = server.stub.get_balances(request).await?.into_owned();
+            check_match(response.wallets.len() == wallets.len(), "the number of wallets")?;
+            accept_field(parse_balances(response))
+        });
+        call.await
+    }
+
+    pub async fn get_balance(
+        &self,
+        chain: ChainId,
+        wallet: Address,
+        token: TokenId,
+    ) -> Result<Amount, ApiError> {
+        let balances = self.get_balances(chain, &[wallet], Some(token)).await?;
+        let balance = balances.wallets.iter().flatten().find(|balance| balance.0 == token);
+        Ok(balance.map_or(Amount::ZERO, |balance| balance.1))
+    }
+
+    /// Checks that `certificate` is valid, of `chain` and, if that is given, at `height`.
+    pub(crate) async fn verify_certificate(
+        &self,
+        server: &Server,
+        certificate: &Certificate,
+        chain: ChainId,
+        height: Option<Height>,
+    ) -> Result<(), Failure> {
+        let header = &certificate.header;
+        let is_match = header.chain == chain && height.is_none_or(|height| height == header.height);
+        check_match(is_match, "the certificate")?;
+        self.verifier.verify(server, |keys, cache| certificate.verify(keys, cache)).await
+    }
+
+    /// Returns the certificate at `height`, or with `None` the latest.
+    pub async fn get_certificate(
+        &self,
+        chain: ChainId,
+        height: Option<Height>,
+    ) -> Result<Arc<Certificate>, ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::GetCertificateRequest {
+                chain: Some(chain.0),
+                height: height.map(|height| height.0),
+            };
+            let response = server.stub.get_certificate(request).await?.into_owned();
+            let certificate = accept_field(decode_field("encoded", &response.encoded))?;
+            self.verify_certificate(&server, &certificate, chain, height).await?;
+            Ok(Arc::new(certificate))
+        });
+        call.await
+    }
+
+    /// Returns an epoch's certificate, and a witness that yields its header.
+    pub async fn get_witness(
+        &self,
+        chain: ChainId,
+        height: Height,
+    ) -> Result<(Certificate, Witness), ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::GetWitnessRequest { chain: Some(chain.0), height: Some(height.0) };
+            let response = server.stub.get_witness(request).await?.into_owned();
+            let certificate: Certificate =
+                accept_field(decode_field("encoded_certificate", &response.encoded_certificate))?;
+            self.verify_certificate(&server, &certificate, chain, Some(height)).await?;
+            let witness = Witness::from_bytes(&response.encoded_witness);
+            let witness = witness.map_err(Failure::from_invalid_response)?;
+            let epoch = witness.execute().map_err(Failure::from_invalid_response)?;
+            check_match(epoch.header == certificate.header, "the witness")?;
+            Ok((certificate, witness))
+        });
+        call.await
+    }
+
+    /// Returns 1 to `max_count` consecutive epochs. It verifies their certificates, and leaves
+    /// their records to the audit.
+    pub async fn read_epochs(
+        &self,
+        chain: ChainId,
+        from_height: Height,
+        max_count: u32,
+    ) -> Result<Vec<CertifiedEpoch>, ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::ReadEpochsRequest {
+                chain: Some(chain.0),
+                from_height: Some(from_height.0),
+                max_count: Some(max_count),
+            };
+            let messages = server.stub.read_epochs(request).await?.into_owned().epochs;
+            check_match(
+                (1..=max_count as usize).contains(&messages.len()),
+                "the number of epochs",
+            )?;
+            let (mut epochs, mut height) = (Vec::new(), from_height);
+            for message in messages {
+                let epoch: CertifiedEpoch = accept_field(decode_field("epochs", &message.encoded))?;
+                self.verify_certificate(&server, &epoch.certificate, chain, Some(height)).await?;
+                epochs.push(epoch);
+                height = height.next();
+            }
+            Ok(epochs)
+        });
+        call.await
+    }
+
+    /// Returns the genesis to which the chain's first header in the registry commits.
+    pub async fn get_chain_genesis(&self, chain: ChainId) -> Result<ChainGenesis, ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let mut bytes = Vec::new();
+            for chunk_index in 0..u32::MAX {
+                let request = proto::GetChainGenesisRequest { chain: Some(chain.0), chunk_index };
+                let response = server.stub.get_chain_genesis(request).await?.into_owned();
+                bytes.extend_from_slice(&response.chunk);
+                accept_field(check_length("the genesis", bytes.len(), MAX_GENESIS_BYTES))?;
+                if Some(chunk_index + 1) >= response.chunk_count {
+                    break;
+                }
+            }
+            let genesis: ChainGenesis = accept_field(decode_field("chunk", &bytes))?;
+            let state = genesis.build_state().map_err(Failure::from_invalid_response)?;
+            let ledger_hash = state.get_header().ledger_hash;
+            let verified = self.verifier.verify(&server, |registry, _| {
+                let record = registry.get_chain(chain);
+                let record = record.filter(|record| record.first_header.ledger_hash == ledger_hash);
+                record.map(drop).ok_or("the genesis does not match the chain's first header")
+            });
+            verified.await.map(|()| genesis)
+        });
+        call.await
+    }
+
+    /// A replica answers about itself. A gateway answers about replica `replica_index`, or with
+    /// `None` about the sequencer, and about another replica if there is no sequencer.
+    pub async fn get_replica_status(
+        &self,
+        chain: ChainId,
+        replica_index: Option<u8>,
+    ) -> Result<ReplicaStatus, ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::GetReplicaStatusRequest {
+                chain: Some(chain.0),
+                replica_index: replica_index.map(u32::from),
+            };
+            accept_field(server.stub.get_replica_status(request).await?.into_owned().try_into())
+        });
+        call.await
+    }
+}

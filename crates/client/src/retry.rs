@@ -1,0 +1,191 @@
+//! Runs a call as a series of attempts, with timeouts, backoff and a deadline.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_messages::chain::CALL_TIMEOUT;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::ChainId;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::failure::Failure;
+use crate::routes::Routes;
+use crate::server::Server;
+
+#[derive(Clone, Copy, Debug)]
+pub struct RetryPolicy {
+    /// After this time a call fails with its last retriable error. Zero allows one attempt.
+    pub deadline: Duration,
+    pub initial_backoff: Duration,
+    pub max_backoff: Duration,
+    pub attempt_timeout: Duration,
+}
+
+impl Default for RetryPolicy {
+    fn default() -> Self {
+        Self {
+            deadline: Duration::from_secs(60),
+            initial_backoff: Duration::from_millis(10),
+            max_backoff: Duration::from_millis(250),
+            attempt_timeout: CALL_TIMEOUT + Duration::from_secs(5),
+        }
+    }
+}
+
+impl RetryPolicy {
+    /// One attempt, to one of the client's own URLs. Its error is returned unchanged.
+    pub fn none() -> Self {
+        Self::from_deadline(Duration::ZERO)
+    }
+
+    pub fn from_deadline(deadline: Duration) -> Self {
+        Self { deadline, ..Self::default() }
+    }
+
+    fn allows_retries(&self) -> bool {
+        !self.deadline.is_zero()
+    }
+}
+
+/// What an observer sees of each failed attempt, retriable or final.
+#[derive(Debug)]
+pub struct FailedAttempt<'a> {
+    pub url: &'a str,
+    pub chain: Option<ChainId>,
+    pub started_at: std::time::Instant,
+    pub error: &'a ApiError,
+}
+
+pub(crate) type Observer = Arc<dyn Fn(&FailedAttempt) + Send + Sync>;
+
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub routes: Arc<Routes>,
+    pub policy: RetryPolicy,
+    pub observer: Option<Observer>,
+}
+
+impl Caller {
+    /// Runs `attempt` on the server for `chain` until it succeeds or fails for good.
+    pub async fn call<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        chain: Option<ChainId>,
+        attempt: impl Fn(Arc<Server>) -> F,
+    ) -> Result<T, ApiError> {
+        let mut retry = Retry::new(self, chain);
+        loop {
+            let server = retry.select_server();
+            if let Some(output) = retry.run_attempt(&server, attempt(server.clone())).await? {
+                return Ok(output);
+            }
+        }
+    }
+}
+
+/// The state of one call.
+pub(crate) struct Retry<'a> {
+    caller: &'a Caller,
+    chain: Option<ChainId>,
+    started_at: Instant,
+    backoff: Duration,
+    /// The URLs that answered `WRONG_CHAIN`, or named a sequencer that did.
+    wrong_chain_urls: BTreeSet<String>,
+    /// The URL that named a sequencer in the previous attempt.
+    redirecting_url: Option<String>,
+    /// Explains more than the timeout of an attempt that the deadline cut short.
+    last_error: Option<ApiError>,
+}
+
+impl<'a> Retry<'a> {
+    pub fn new(caller: &'a Caller, chain: Option<ChainId>) -> Self {
+        let (started_at, backoff) = (Instant::now(), caller.policy.initial_backoff);
+        Self {
+            caller,
+            chain,
+            started_at,
+            backoff,
+            wrong_chain_urls: BTreeSet::new(),
+            redirecting_url: None,
+            last_error: None,
+        }
+    }
+
+    pub fn select_server(&self) -> Arc<Server> {
+        self.caller.routes.select_server(self.chain, self.caller.policy.allows_retries())
+    }
+
+    fn get_remaining_time(&self) -> Duration {
+        self.caller.policy.deadline.saturating_sub(self.started_at.elapsed())
+    }
+
+    /// Returns `None`, after the backoff, if the call should be attempted again.
+    pub async fn run_attempt<T>(
+        &mut self,
+        server: &Arc<Server>,
+        attempt: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<Option<T>, ApiError> {
+        let Caller { routes, policy, observer } = self.caller;
+        let started_at = Instant::now().into_std();
+        let limit = match policy.allows_retries() {
+            true => policy.attempt_timeout.min(self.get_remaining_time()),
+            false => policy.attempt_timeout,
+        };
+        let (failure, is_cut_short) = match timeout(limit, attempt).await {
+            Ok(Ok(output)) => return Ok(Some(output)),
+            Ok(Err(failure)) => (failure, false),
+            Err(_) => {
+                let message = format!("{} did not answer within {limit:.1?}", server.url);
+                (Failure::new(ErrorCode::Unavailable, message), limit < policy.attempt_timeout)
+            }
+        };
+        if let Some(observer) = observer {
+            let (url, chain, error) = (&server.url, self.chain, &failure.error);
+            observer(&FailedAttempt { url, chain, started_at, error });
+        }
+        if is_cut_short {
+            let error = self.last_error.take().unwrap_or(failure.error);
+            return Err(self.describe_deadline(error));
+        }
+        routes.record_failure(self.chain, server, &failure);
+        self.wait_for_retry(server, failure).await.map(|()| None)
+    }
+
+    async fn wait_for_retry(&mut self, server: &Server, failure: Failure) -> Result<(), ApiError> {
+        let (Caller { routes, policy, .. }, error) = (self.caller, failure.error);
+        if !policy.allows_retries() {
+            return Err(error);
+        }
+        let redirecting_url = failure.sequencer_address.map(|_| server.url.clone());
+        let redirecting_url = std::mem::replace(&mut self.redirecting_url, redirecting_url);
+        if error.code == ErrorCode::WrongChain {
+            // Another server may be a gateway, or a replica of the right chain.
+            self.wrong_chain_urls.extend(redirecting_url);
+            let is_new = self.wrong_chain_urls.insert(server.url.clone());
+            if routes.get_servers().iter().all(|known| self.wrong_chain_urls.contains(&known.url)) {
+                return Err(error);
+            }
+            if is_new {
+                return Ok(());
+            }
+        } else if !error.is_retriable() {
+            return Err(error);
+        }
+        let delay = self.backoff.mul_f64(rand::random_range(0.5..1.0));
+        sleep(delay.min(self.get_remaining_time())).await;
+        if self.get_remaining_time().is_zero() {
+            return Err(self.describe_deadline(error));
+        }
+        self.backoff = self.backoff.saturating_mul(2).min(policy.max_backoff);
+        self.last_error = Some(error);
+        Ok(())
+    }
+
+    fn describe_deadline(&self, error: ApiError) -> ApiError {
+        let (deadline, cause) = (self.caller.policy.deadline, &error.message);
+        let message = format!("the outcome is unknown after the deadline of {deadline:?}: {cause}");
+        // An unknown outcome is always retriable, even if the last server was of another chain.
+        let code = if error.is_retriable() { error.code } else { ErrorCode::Unavailable };
+        ApiError { code, message, ..error }
+    }
+}

@@ -1,0 +1,142 @@
+//! A verified stream of one chain's certified exits or credits that resumes by itself.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use buttonwood_api::field::decode_field;
+use buttonwood_api::proto;
+use buttonwood_messages::ApiError;
+use buttonwood_protocol::{ChainId, EpochTransfers, Hash, Height, TransferKind};
+use futures::StreamExt;
+use futures::stream::BoxStream;
+
+use crate::Client;
+use crate::failure::{Failure, accept_field, check_match};
+use crate::retry::Retry;
+use crate::server::Server;
+
+/// Yields every certified epoch once and in order, empty ones included.
+pub struct TransferStream {
+    client: Client,
+    cursor: Cursor,
+    subscription: Option<Subscription>,
+    /// The verified epochs of the latest response that are yet to be returned.
+    epochs: VecDeque<EpochTransfers>,
+}
+
+/// Where the verified epochs end.
+#[derive(Clone, Copy)]
+struct Cursor {
+    chain: ChainId,
+    kind: TransferKind,
+    next_height: Height,
+    previous_hash: Option<Hash>,
+}
+
+/// Owns all progress of receiving and verifying, so that a cancelled caller loses none.
+struct Subscription {
+    server: Arc<Server>,
+    responses: BoxStream<'static, Result<(Vec<EpochTransfers>, Cursor), Failure>>,
+}
+
+impl Client {
+    /// Streams the epochs of `chain` from `from_height`, which is at least 1. It connects on first
+    /// use.
+    pub fn subscribe_transfers(
+        &self,
+        chain: ChainId,
+        kind: TransferKind,
+        from_height: Height,
+    ) -> TransferStream {
+        let cursor = Cursor { chain, kind, next_height: from_height, previous_hash: None };
+        TransferStream { client: self.clone(), cursor, subscription: None, epochs: VecDeque::new() }
+    }
+
+    async fn verify_epochs(
+        &self,
+        server: &Server,
+        mut cursor: Cursor,
+        response: proto::SubscribeResponse,
+    ) -> Result<(Vec<EpochTransfers>, Cursor), Failure> {
+        let mut epochs = Vec::with_capacity(response.epochs.len());
+        for message in response.epochs {
+            let epoch: EpochTransfers = accept_field(decode_field("epochs", &message.encoded))?;
+            let header = &epoch.certificate.header;
+            let is_next = (header.chain, header.height) == (cursor.chain, cursor.next_height)
+                && cursor.previous_hash.is_none_or(|hash| hash == header.previous_hash);
+            check_match(is_next, "the epoch's chain, height or previous_hash")?;
+            self.verifier
+                .verify(server, |keys, cache| epoch.verify(cursor.kind, keys, cache))
+                .await?;
+            cursor.next_height = header.height.next();
+            cursor.previous_hash = Some(header.compute_hash());
+            epochs.push(epoch);
+        }
+        Ok((epochs, cursor))
+    }
+}
+
+impl Subscription {
+    fn new(client: Client, server: Arc<Server>, cursor: Cursor) -> Self {
+        let state = (client, server.clone(), cursor, None);
+        let responses = futures::stream::try_unfold(state, |state| async move {
+            let (client, server, cursor, stream) = state;
+            let request = proto::SubscribeRequest {
+                chain: Some(cursor.chain.0),
+                from_height: Some(cursor.next_height.0),
+                encoded_only: true,
+            };
+            let mut stream = match (stream, cursor.kind) {
+                (Some(stream), _) => stream,
+                (None, TransferKind::Exits) => server.stub.subscribe_exits(request).await?,
+                (None, TransferKind::Credits) => server.stub.subscribe_credits(request).await?,
+            };
+            let Some(response) = stream.message().await? else { return Ok(None) };
+            let (epochs, cursor) =
+                client.verify_epochs(&server, cursor, response.to_owned_message()).await?;
+            Ok(Some(((epochs, cursor), (client, server, cursor, Some(stream)))))
+        });
+        Self { server, responses: responses.boxed() }
+    }
+}
+
+impl TransferStream {
+    /// Waits for the next epoch. Cancel-safe. An error is final, or means that no server answered
+    /// within the retry deadline; calling again resumes without gap or repeat.
+    pub async fn receive_epoch(&mut self) -> Result<EpochTransfers, ApiError> {
+        loop {
+            if let Some(epoch) = self.epochs.pop_front() {
+                return Ok(epoch);
+            }
+            self.receive_response().await?;
+        }
+    }
+
+    /// Returns the height of the epoch that [`Self::receive_epoch`] returns next.
+    pub fn get_next_height(&self) -> Height {
+        self.epochs.front().map_or(self.cursor.next_height, |epoch| epoch.certificate.header.height)
+    }
+
+    async fn receive_response(&mut self) -> Result<(), ApiError> {
+        let mut retry = Retry::new(&self.client.caller, Some(self.cursor.chain));
+        loop {
+            let subscription = self.subscription.get_or_insert_with(|| {
+                Subscription::new(self.client.clone(), retry.select_server(), self.cursor)
+            });
+            let attempt = async {
+                let response = subscription.responses.next().await;
+                response.ok_or_else(|| Failure::from_lost_connection("the subscription ended"))?
+            };
+            match retry.run_attempt(&subscription.server, attempt).await {
+                Ok(Some((epochs, cursor))) => {
+                    (self.epochs, self.cursor) = (epochs.into(), cursor);
+                    return Ok(());
+                }
+                failed => {
+                    self.subscription = None;
+                    failed?;
+                }
+            }
+        }
+    }
+}

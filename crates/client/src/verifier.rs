@@ -1,0 +1,134 @@
+//! What a client has verified about its network: genesis, registry and checkpoint time.
+
+use std::fmt::Display;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use buttonwood_api::{NetworkInfo, proto};
+use buttonwood_protocol::{CheckpointCache, Genesis, NetworkId, Registry};
+use tokio::time::{Instant, sleep_until};
+
+use crate::failure::{Failure, accept_field};
+use crate::lock_mutex;
+use crate::server::Server;
+
+/// Responses can fail verification at any rate, so registry fetches are spaced by at least this.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct Verifier {
+    pub network: NetworkId,
+    pub genesis: Arc<Genesis>,
+    registry: Mutex<Arc<Registry>>,
+    cache: CheckpointCache,
+    clock: Mutex<Option<ClockReading>>,
+    /// Held during a fetch.
+    last_refresh: tokio::sync::Mutex<Option<Refresh>>,
+}
+
+#[derive(Clone, Copy)]
+struct Refresh {
+    started_at: Instant,
+    has_succeeded: bool,
+}
+
+/// The time of the latest checkpoint at a moment of the local monotonic clock.
+#[derive(Clone, Copy)]
+pub(crate) struct ClockReading {
+    time_ms: u64,
+    pub read_at: Instant,
+}
+
+impl ClockReading {
+    pub fn estimate_time_ms(&self, offset: Duration) -> u64 {
+        let offset_ms = self.read_at.elapsed().saturating_add(offset).as_millis();
+        self.time_ms.saturating_add(offset_ms.try_into().unwrap_or(u64::MAX))
+    }
+}
+
+pub(crate) async fn fetch_network_info(server: &Server) -> Result<NetworkInfo, Failure> {
+    let response = server.stub.get_network_info(proto::GetNetworkInfoRequest {}).await?;
+    accept_field(response.into_owned().try_into())
+}
+
+impl Verifier {
+    pub fn new(info: &NetworkInfo) -> Result<Self, Failure> {
+        let registry =
+            Registry::from_genesis(&info.genesis).map_err(Failure::from_invalid_response)?;
+        let verifier = Self {
+            network: registry.get_network(),
+            genesis: info.genesis.clone(),
+            registry: Mutex::new(Arc::new(registry)),
+            cache: CheckpointCache::default(),
+            clock: Mutex::default(),
+            last_refresh: Default::default(),
+        };
+        verifier.accept_network_info(info).map(|()| verifier)
+    }
+
+    pub fn get_registry(&self) -> Arc<Registry> {
+        lock_mutex(&self.registry).clone()
+    }
+
+    pub fn get_clock_reading(&self) -> Option<ClockReading> {
+        *lock_mutex(&self.clock)
+    }
+
+    /// Verifies `info`, and adopts its later registry entries and checkpoint time.
+    pub fn accept_network_info(&self, info: &NetworkInfo) -> Result<(), Failure> {
+        if info.genesis != self.genesis {
+            let (found, expected) = (info.genesis.compute_network_id(), self.network);
+            let cause = format!("the server is in network {found}, not {expected}");
+            return Err(Failure::from_invalid_response(cause));
+        }
+        let mut registry = lock_mutex(&self.registry);
+        for (index, entry) in info.registry_entries.iter().enumerate() {
+            match registry.get_entries_after(Default::default()).get(index) {
+                Some(known) if known == entry => {}
+                // An entry that differs from a known one fails here, for its version.
+                _ => Arc::make_mut(&mut registry)
+                    .apply_entry(entry.clone())
+                    .map_err(Failure::from_invalid_response)?,
+            }
+        }
+        if let Some(signed) = &info.checkpoint {
+            signed.verify(&[], &registry, &self.cache).map_err(Failure::from_invalid_response)?;
+            let (time_ms, mut clock) = (signed.checkpoint.time_ms, lock_mutex(&self.clock));
+            if clock.is_none_or(|known| known.time_ms <= time_ms) {
+                *clock = Some(ClockReading { time_ms, read_at: Instant::now() });
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `check`. A failure may be due to a registry version or key rotation that is not known
+    /// here yet, so it counts only after a fetch of the registry from `server`.
+    pub async fn verify<T, E: Display>(
+        &self,
+        server: &Server,
+        check: impl Fn(&Registry, &CheckpointCache) -> Result<T, E>,
+    ) -> Result<T, Failure> {
+        if let Ok(output) = check(&self.get_registry(), &self.cache) {
+            return Ok(output);
+        }
+        // Boxed, because this rare path would otherwise enlarge every call's future.
+        Box::pin(self.refresh_network_info(server)).await?;
+        check(&self.get_registry(), &self.cache).map_err(Failure::from_invalid_response)
+    }
+
+    /// Concurrent callers share a fetch that started after they called.
+    pub async fn refresh_network_info(&self, server: &Server) -> Result<(), Failure> {
+        let called_at = Instant::now();
+        let mut last_refresh = self.last_refresh.lock().await;
+        if let Some(Refresh { started_at, has_succeeded }) = *last_refresh {
+            if has_succeeded && started_at > called_at {
+                return Ok(());
+            }
+            sleep_until(started_at + MIN_REFRESH_INTERVAL).await;
+        }
+        let refresh =
+            last_refresh.insert(Refresh { started_at: Instant::now(), has_succeeded: false });
+        self.accept_network_info(&fetch_network_info(server).await?)?;
+        refresh.has_succeeded = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,158 @@
+//! Bounds the items in flight, so that no client or chain can take a whole limit.
+//!
+//! Each limit is shared by the dynamic threshold rule of packet switches: a user may hold at most as
+//! much as is still free. One stalled chain thus fills half of a connection's limit, and `n` of them
+//! leave about `1 / (n + 1)` of it free.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::ChainId;
+
+use crate::GatewaySettings;
+use crate::gateway::lock_mutex;
+
+#[derive(Clone)]
+pub(crate) struct Admission(Arc<Shared>);
+
+struct Shared {
+    settings: GatewaySettings,
+    usage: Mutex<Usage>,
+}
+
+#[derive(Default)]
+struct Usage {
+    total: usize,
+    by_client: Counts<ClientId>,
+    by_chain: Counts<ChainId>,
+    by_pair: Counts<(ClientId, ChainId)>,
+}
+
+/// Holds only nonzero counts.
+struct Counts<K>(BTreeMap<K, usize>);
+
+impl<K> Default for Counts<K> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<K: Ord> Counts<K> {
+    fn get(&self, key: K) -> usize {
+        self.0.get(&key).copied().unwrap_or(0)
+    }
+
+    fn add(&mut self, key: K, count: usize) {
+        *self.0.entry(key).or_default() += count;
+    }
+
+    fn subtract(&mut self, key: K, count: usize) {
+        let held = self.0.get_mut(&key).expect("a permit's items are counted");
+        *held -= count;
+        if *held == 0 {
+            self.0.remove(&key);
+        }
+    }
+}
+
+/// Counts its items until it is dropped.
+pub(crate) struct Permit {
+    admission: Admission,
+    pub client: ClientId,
+    pub chain: ChainId,
+    item_count: usize,
+}
+
+impl Admission {
+    pub fn new(settings: GatewaySettings) -> Self {
+        Self(Arc::new(Shared { settings, usage: Mutex::default() }))
+    }
+
+    pub fn try_acquire(
+        &self,
+        client: ClientId,
+        chain: ChainId,
+        item_count: usize,
+    ) -> Result<Permit, ApiError> {
+        let item_count = item_count.max(1);
+        let settings = &self.0.settings;
+        let mut usage = lock_mutex(&self.0.usage);
+        let of_pair = usage.by_pair.get((client, chain));
+        let (of_client, of_chain) = (usage.by_client.get(client), usage.by_chain.get(chain));
+        let shares = [
+            ("max_items_per_connection", of_pair, settings.max_items_per_connection - of_client),
+            ("max_items_per_chain", of_pair, settings.max_items_per_chain - of_chain),
+            ("max_items", of_client, settings.max_items - usage.total),
+        ];
+        if let Some((limit, held, _)) = shares.iter().find(|share| share.1 + item_count > share.2) {
+            drop(usage);
+            let message = format!(
+                "{item_count} more items for chain {chain}, with {held} in flight, exceed this \
+                 connection's share of {limit}"
+            );
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        usage.total += item_count;
+        usage.by_client.add(client, item_count);
+        usage.by_chain.add(chain, item_count);
+        usage.by_pair.add((client, chain), item_count);
+        Ok(Permit { admission: self.clone(), client, chain, item_count })
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut usage = lock_mutex(&self.admission.0.usage);
+        usage.total -= self.item_count;
+        usage.by_client.subtract(self.client, self.item_count);
+        usage.by_chain.subtract(self.chain, self.item_count);
+        usage.by_pair.subtract((self.client, self.chain), self.item_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_admission() -> Admission {
+        Admission::new(GatewaySettings {
+            max_items: 4_000,
+            max_items_per_connection: 1_000,
+            max_items_per_chain: 1_000,
+            ..GatewaySettings::default()
+        })
+    }
+
+    fn acquire_until_refused(admission: &Admission, client: u64, chain: u32) -> Vec<Permit> {
+        let acquire = || admission.try_acquire(ClientId(client), ChainId(chain), 1).ok();
+        std::iter::from_fn(acquire).collect()
+    }
+
+    #[test]
+    fn stalled_chains_leave_a_connection_capacity_for_other_chains() {
+        let admission = build_admission();
+        let held = [0, 1, 2, 3].map(|chain| acquire_until_refused(&admission, 0, chain));
+        assert_eq!(held.each_ref().map(Vec::len), [500, 250, 125, 63]);
+        assert!(admission.try_acquire(ClientId(0), ChainId(4), 10).is_ok());
+    }
+
+    #[test]
+    fn flooding_clients_leave_a_chain_capacity_for_other_clients() {
+        let admission = build_admission();
+        let _held = [0, 1, 2].map(|client| acquire_until_refused(&admission, client, 0));
+        let error = admission.try_acquire(ClientId(0), ChainId(0), 1).err().unwrap();
+        assert_eq!(error.code, ErrorCode::Overloaded);
+        assert!(admission.try_acquire(ClientId(3), ChainId(0), 10).is_ok());
+    }
+
+    #[test]
+    fn dropped_permits_leave_no_entries() {
+        let admission = build_admission();
+        drop([0, 1].map(|index| acquire_until_refused(&admission, index, index as u32)));
+        let usage = lock_mutex(&admission.0.usage);
+        assert_eq!(usage.total, 0);
+        assert_eq!(usage.by_client.0.len() + usage.by_chain.0.len() + usage.by_pair.0.len(), 0);
+    }
+}

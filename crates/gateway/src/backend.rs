@@ -1,0 +1,34 @@
+//! What the API needs from the network.
+
+use std::sync::Arc;
+
+use buttonwood_messages::ApiError;
+use buttonwood_messages::aggregator::NetworkStatus;
+use buttonwood_messages::chain::{ChainReply, ClientRequest};
+use buttonwood_protocol::{ChainId, Genesis, NodeId, Registry};
+use futures::future::BoxFuture;
+
+/// Every future completes within a bounded time.
+pub trait Backend: Send + Sync + 'static {
+    /// Calls `chain`, which is in the registry: its replica `replica_index`, or with `None` the
+    /// replica that serves it by default.
+    fn call_chain(
+        &self,
+        chain: ChainId,
+        replica_index: Option<u8>,
+        request: ClientRequest,
+    ) -> BoxFuture<'_, Result<ChainReply, ApiError>>;
+
+    fn get_genesis(&self) -> &Genesis;
+
+    fn get_registry(&self) -> Arc<Registry>;
+
+    /// Returns the latest registry, or `None` if the aggregator is unreachable. Rate-limited.
+    fn fetch_registry(&self) -> BoxFuture<'_, Option<Arc<Registry>>>;
+
+    fn fetch_network_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>>;
+
+    fn list_nodes(&self) -> Vec<NodeId>;
+
+    fn get_public_address(&self, node: NodeId) -> Option<String>;
+}

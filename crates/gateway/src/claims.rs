@@ -1,0 +1,110 @@
+//! The calls that get a claim proof, submit claims and look one up.
+
+use buttonwood_api::field::{
+    check_length, decode_field, encode_field, parse_chain, parse_height, refuse_field,
+    require_field,
+};
+use buttonwood_api::limits::{MAX_CLAIM_PROOF_BYTES, MAX_REQUEST_CLAIMS};
+use buttonwood_api::{Detail, proto};
+use buttonwood_messages::chain::{ClientId, GetClaim, GetClaimProof, SubmitClaim};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
+use buttonwood_protocol::{ClaimBundle, Position};
+
+use crate::gateway::{CallResult, Gateway, refuse_reply};
+
+fn parse_bundle(request: &proto::ClaimRequest) -> Result<ClaimBundle, ApiError> {
+    check_length("proof", request.proof.len(), MAX_CLAIM_PROOF_BYTES)?;
+    let bundle: ClaimBundle = decode_field("proof", &request.proof)?;
+    check_length("proof.exits", bundle.exits.len(), MAX_BUNDLE_EXITS)?;
+    let destination = bundle.destination;
+    match request.chain {
+        _ if bundle.exits.is_empty() => Err(refuse_field("proof", "it holds no exit")),
+        Some(chain) if chain != destination.0 => {
+            let message = format!("the proof is for chain {destination}, not for chain {chain}");
+            Err(ApiError::new(ErrorCode::WrongChain, message))
+        }
+        _ => Ok(bundle),
+    }
+}
+
+impl Gateway {
+    pub async fn get_claim_proof(
+        &self,
+        client: ClientId,
+        request: proto::GetClaimProofRequest,
+    ) -> CallResult<proto::GetClaimProofResponse> {
+        let source = parse_chain("source", request.source)?;
+        let position = Position(require_field("position", request.position)?);
+        let max_exit_count = request.max_exit_count.unwrap_or(1).min(MAX_BUNDLE_EXITS as u32);
+        if max_exit_count == 0 {
+            return Err(refuse_field("max_exit_count", "the value is 0; the minimum is 1").into());
+        }
+        let parse_root_height = |height| parse_height("exit_root_height", Some(height));
+        let exit_root_height = request.exit_root_height.map(parse_root_height).transpose()?;
+        let call = GetClaimProof { position, max_exit_count, exit_root_height };
+        let proof = self.call_chain(client, source, max_exit_count as usize, call).await?;
+        Ok(proto::GetClaimProofResponse {
+            proof: encode_field(&proof.bundle),
+            destination: Some(proof.bundle.destination.0),
+            source_height: Some(proof.bundle.source.height.0),
+            exits: proof.bundle.iterate_exits().map(|exit| (&exit).into()).collect(),
+            exit_tree_proof: proof.exit_tree_proof.as_ref().map(encode_field).unwrap_or_default(),
+        })
+    }
+
+    pub async fn claim(
+        &self,
+        client: ClientId,
+        request: proto::ClaimRequest,
+    ) -> CallResult<proto::ClaimResponse> {
+        let bundle = parse_bundle(&request)?;
+        let (chain, exit_count) = (bundle.destination, bundle.exits.len());
+        let results = self.call_chain(client, chain, exit_count, SubmitClaim { bundle }).await?;
+        if results.len() != exit_count {
+            return Err(refuse_reply(chain));
+        }
+        let detail = Detail::from_encoded_only(request.encoded_only);
+        let results = results.into_iter().map(|result| match result {
+            Ok(receipt) => proto::ClaimResult {
+                receipt: proto::ClaimReceipt::new(&receipt, detail).into(),
+                ..Default::default()
+            },
+            Err(error) => proto::ClaimResult {
+                error: self.describe_error(chain, error).into(),
+                ..Default::default()
+            },
+        });
+        Ok(proto::ClaimResponse { results: results.collect(), ..Default::default() })
+    }
+
+    pub async fn claim_batch(
+        &self,
+        client: ClientId,
+        request: proto::ClaimBatchRequest,
+    ) -> CallResult<proto::ClaimBatchResponse> {
+        check_length("claims", request.claims.len(), MAX_REQUEST_CLAIMS)?;
+        let claims = request.claims.into_iter().map(|claim| async move {
+            self.claim(client, claim).await.unwrap_or_else(|error| proto::ClaimResponse {
+                error: error.into(),
+                ..Default::default()
+            })
+        });
+        Ok(proto::ClaimBatchResponse { claims: futures::future::join_all(claims).await })
+    }
+
+    pub async fn is_claimed(
+        &self,
+        client: ClientId,
+        request: proto::IsClaimedRequest,
+    ) -> CallResult<proto::IsClaimedResponse> {
+        let destination = parse_chain("destination", request.destination)?;
+        let source = parse_chain("source", request.source)?;
+        let position = Position(require_field("position", request.position)?);
+        self.check_chain(source).await?;
+        let receipt =
+            self.call_chain(client, destination, 1, GetClaim { source, position }).await?;
+        let receipt = receipt.map(|receipt| proto::ClaimReceipt::new(&receipt, Detail::Readable));
+        Ok(proto::IsClaimedResponse { claimed: Some(receipt.is_some()), receipt: receipt.into() })
+    }
+}

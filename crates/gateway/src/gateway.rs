@@ -1,0 +1,98 @@
+//! The state that all calls share, and the path of every call to a chain.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use buttonwood_api::proto;
+use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, ClientRequest};
+use buttonwood_messages::{ApiError, Call, ErrorCode};
+use buttonwood_protocol::{ChainId, GroupId, NodeId};
+
+use crate::admission::{Admission, Permit};
+use crate::network::StatusFetch;
+use crate::subscription::Polls;
+use crate::{Backend, GatewaySettings};
+
+/// The items that a read counts as if its reply can have megabytes.
+pub(crate) const BULK_READ_ITEMS: usize = 8_192;
+
+/// Errors take their wire form early, because only the caller of a chain knows whose sequencer a
+/// `NOT_SEQUENCER` error means.
+pub(crate) type CallResult<T> = Result<T, proto::Error>;
+
+pub(crate) struct Gateway {
+    pub backend: Arc<dyn Backend>,
+    pub admission: Admission,
+    pub polls: Mutex<Polls>,
+    /// Held during a fetch.
+    pub last_status: tokio::sync::Mutex<Option<StatusFetch>>,
+}
+
+pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
+}
+
+/// The error for a reply that does not match its request.
+pub(crate) fn refuse_reply(chain: ChainId) -> proto::Error {
+    let message = format!("the reply of chain {chain} does not match the request");
+    ApiError::new(ErrorCode::Unavailable, message).into()
+}
+
+impl Gateway {
+    pub fn new(backend: Arc<dyn Backend>, settings: GatewaySettings) -> Self {
+        let admission = Admission::new(settings);
+        Self { backend, admission, polls: Mutex::default(), last_status: Default::default() }
+    }
+
+    /// Admits `call` as `item_count` items and sends it to the sequencer of `chain`.
+    pub async fn call_chain<C: Call<ChainRequest, ChainReply>>(
+        &self,
+        client: ClientId,
+        chain: ChainId,
+        item_count: usize,
+        call: C,
+    ) -> CallResult<C::Output> {
+        let permit = self.admission.try_acquire(client, chain, item_count)?;
+        self.call_admitted(&permit, None, call).await
+    }
+
+    pub async fn call_admitted<C: Call<ChainRequest, ChainReply>>(
+        &self,
+        permit: &Permit,
+        replica_index: Option<u8>,
+        call: C,
+    ) -> CallResult<C::Output> {
+        let chain = permit.chain;
+        self.check_chain(chain).await?;
+        let request = ClientRequest { client: permit.client, request: call.into() };
+        let reply = self.backend.call_chain(chain, replica_index, request).await;
+        let reply = reply.map_err(|error| self.describe_error(chain, error))?;
+        C::extract_output(reply).ok_or_else(|| refuse_reply(chain))
+    }
+
+    /// `UNKNOWN_CHAIN` is final, so it needs a registry that is known to be the latest.
+    pub async fn check_chain(&self, chain: ChainId) -> Result<(), ApiError> {
+        if chain.0 < self.backend.get_registry().get_chain_count() {
+            return Ok(());
+        }
+        match self.backend.fetch_registry().await.map(|registry| registry.get_chain_count()) {
+            Some(count) if chain.0 < count => Ok(()),
+            Some(count) => {
+                let message = format!("chain {chain} is not among the registry's {count} chains");
+                Err(ApiError::new(ErrorCode::UnknownChain, message))
+            }
+            None => {
+                let message =
+                    format!("cannot look up chain {chain}: the aggregator is unreachable");
+                Err(ApiError::new(ErrorCode::Unavailable, message))
+            }
+        }
+    }
+
+    /// Adds the sequencer's public address to an error of `chain` that names the sequencer.
+    pub fn describe_error(&self, chain: ChainId, error: ApiError) -> proto::Error {
+        let group = GroupId::Chain(chain);
+        let sequencer = error.sequencer.map(|index| NodeId::Replica { group, index });
+        let address = sequencer.and_then(|node| self.backend.get_public_address(node));
+        proto::Error { sequencer_address: address.unwrap_or_default(), ..error.into() }
+    }
+}

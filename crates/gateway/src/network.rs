@@ -1,0 +1,75 @@
+//! The calls that the aggregator answers: network information and network status.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_api::proto;
+use buttonwood_messages::ApiError;
+use buttonwood_messages::aggregator::NetworkStatus;
+use buttonwood_messages::chain::ClientId;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::gateway::{CallResult, Gateway};
+
+/// However many clients ask, fetches of the network status are spaced by at least this.
+const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// After this, network information is answered from what the node knows, so that a client can
+/// connect while the aggregator is down.
+const INFO_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct StatusFetch {
+    started_at: Instant,
+    /// `None` if the fetch was cancelled.
+    result: Option<Result<Arc<NetworkStatus>, ApiError>>,
+}
+
+impl Gateway {
+    /// Callers share a fetch that started after they called, so no gateway shows an earlier state
+    /// than a client has already seen.
+    async fn fetch_network_status(&self) -> Result<Arc<NetworkStatus>, ApiError> {
+        let called_at = Instant::now();
+        let mut last_status = self.last_status.lock().await;
+        if let Some(fetch) = &*last_status {
+            if let Some(result) = fetch.result.as_ref().filter(|_| fetch.started_at > called_at) {
+                return result.clone();
+            }
+            sleep_until(fetch.started_at + MIN_STATUS_INTERVAL).await;
+        }
+        let fetch = last_status.insert(StatusFetch { started_at: Instant::now(), result: None });
+        let result = self.backend.fetch_network_status().await.map(Arc::new);
+        fetch.result.insert(result).clone()
+    }
+
+    pub async fn get_network_status(
+        &self,
+        _: ClientId,
+        _: proto::GetNetworkStatusRequest,
+    ) -> CallResult<proto::GetNetworkStatusResponse> {
+        Ok((&*self.fetch_network_status().await?).into())
+    }
+
+    pub async fn get_network_info(
+        &self,
+        _: ClientId,
+        _: proto::GetNetworkInfoRequest,
+    ) -> CallResult<proto::GetNetworkInfoResponse> {
+        let backend = &self.backend;
+        let (status, _) = tokio::join!(
+            timeout(INFO_FETCH_TIMEOUT, self.fetch_network_status()),
+            timeout(INFO_FETCH_TIMEOUT, backend.fetch_registry()),
+        );
+        let registry = backend.get_registry();
+        let checkpoint = status.ok().and_then(Result::ok).map(|status| status.checkpoint);
+        // A client can verify the checkpoint only with the registry version that it names.
+        let checkpoint = checkpoint
+            .filter(|signed| signed.checkpoint.registry_version <= registry.get_version());
+        let nodes = backend.list_nodes().into_iter();
+        let nodes = nodes.filter_map(|node| Some((node, backend.get_public_address(node)?)));
+        Ok(proto::GetNetworkInfoResponse::new(
+            backend.get_genesis(),
+            &registry,
+            checkpoint.as_ref(),
+            nodes.collect(),
+        ))
+    }
+}

@@ -1,0 +1,122 @@
+//! The backend of a running node: all chains over the transport, or one replica in this process.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::{GetNetworkStatus, NetworkStatus};
+use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ChainService, ClientRequest};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::{ChainId, Genesis, GroupId, NodeId, Registry};
+use buttonwood_transport::{GroupClient, RpcClient};
+use futures::future::BoxFuture;
+
+use crate::Backend;
+use crate::gateway::lock_mutex;
+
+/// Leaves time for a reply that the chain sends at its own timeout.
+const SEQUENCER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::from_secs(1));
+/// A call to a chosen replica asks for its status, which it answers without waiting.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Calls the chain replica in this process.
+pub type LocalCall =
+    Arc<dyn Fn(ClientRequest) -> BoxFuture<'static, Result<ChainReply, ApiError>> + Send + Sync>;
+
+pub(crate) struct NodeBackend {
+    context: NodeContext,
+    local: Option<(ChainId, LocalCall)>,
+    /// Both maps are filled on first use, and bounded by the registry.
+    groups: Mutex<BTreeMap<ChainId, GroupClient<ChainService>>>,
+    replicas: Mutex<BTreeMap<NodeId, RpcClient<ChainService>>>,
+}
+
+impl NodeBackend {
+    pub fn new_routed(context: NodeContext) -> Self {
+        Self { context, local: None, groups: Mutex::default(), replicas: Mutex::default() }
+    }
+
+    pub fn new_local(context: NodeContext, chain: ChainId, call: LocalCall) -> Self {
+        Self { local: Some((chain, call)), ..Self::new_routed(context) }
+    }
+
+    async fn call_remote(
+        &self,
+        chain: ChainId,
+        replica: Option<NodeId>,
+        request: ClientRequest,
+    ) -> Result<ChainReply, ApiError> {
+        let endpoint = &self.context.endpoint;
+        let reply = match replica {
+            Some(node) => {
+                let connect = || RpcClient::new(endpoint, node);
+                let client = lock_mutex(&self.replicas).entry(node).or_insert_with(connect).clone();
+                client.call(&request, REPLICA_TIMEOUT).await
+            }
+            None => {
+                let connect = || GroupClient::new(endpoint, GroupId::Chain(chain));
+                let client = lock_mutex(&self.groups).entry(chain).or_insert_with(connect).clone();
+                client.call(&request, SEQUENCER_TIMEOUT).await
+            }
+        };
+        let message = match reply {
+            // The gateway follows the sequencer itself, so it never sends a client to a replica.
+            Ok(Err(error)) if error.code == ErrorCode::NotSequencer => {
+                format!("chain {chain} has no reachable sequencer: {}", error.message)
+            }
+            Ok(reply) => return reply,
+            Err(error) => format!("chain {chain} did not answer: {error}"),
+        };
+        Err(ApiError::new(ErrorCode::Unavailable, message))
+    }
+}
+
+impl Backend for NodeBackend {
+    fn call_chain(
+        &self,
+        chain: ChainId,
+        replica_index: Option<u8>,
+        request: ClientRequest,
+    ) -> BoxFuture<'_, Result<ChainReply, ApiError>> {
+        let group = GroupId::Chain(chain);
+        let replica = replica_index.map(|index| NodeId::Replica { group, index });
+        let Some((local_chain, call)) = &self.local else {
+            return Box::pin(self.call_remote(chain, replica, request));
+        };
+        let node = self.context.endpoint.get_node_id();
+        if chain == *local_chain && replica.is_none_or(|replica| replica == node) {
+            return call(request);
+        }
+        let target = replica.map_or(format!("chain {chain}"), |replica| replica.to_string());
+        let message = format!("this server is {node}, but the call needs {target}; use a gateway");
+        Box::pin(std::future::ready(Err(ApiError::new(ErrorCode::WrongChain, message))))
+    }
+
+    fn get_genesis(&self) -> &Genesis {
+        &self.context.genesis
+    }
+
+    fn get_registry(&self) -> Arc<Registry> {
+        self.context.registry.get()
+    }
+
+    fn fetch_registry(&self) -> BoxFuture<'_, Option<Arc<Registry>>> {
+        Box::pin(self.context.registry.fetch_latest())
+    }
+
+    fn fetch_network_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>> {
+        Box::pin(async {
+            let status = self.context.aggregator.call(GetNetworkStatus).await;
+            status.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))
+        })
+    }
+
+    fn list_nodes(&self) -> Vec<NodeId> {
+        self.context.endpoint.get_directory().list_nodes()
+    }
+
+    fn get_public_address(&self, node: NodeId) -> Option<String> {
+        self.context.endpoint.get_directory().get_record(node)?.record.public_address
+    }
+}

@@ -1,0 +1,93 @@
+//! Binds the generated service trait to the gateway's calls.
+
+use std::sync::Arc;
+
+use buttonwood_api::{describe_error, proto, to_connect_error};
+use buttonwood_messages::chain::ClientId;
+use buttonwood_protocol::TransferKind;
+use connectrpc::{
+    InboundStream, RequestContext, Response, ServiceRequest, ServiceResult, ServiceStream,
+};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::gateway::Gateway;
+
+pub(crate) struct ApiService(pub Arc<Gateway>);
+
+fn get_client(context: &RequestContext) -> ClientId {
+    *context.extensions().get().expect("every request is tagged with its connection's id")
+}
+
+macro_rules! forward_unary_calls {
+    ($($method:ident($request:ident) -> $response:ident = $handler:ident;)*) => {$(
+        async fn $method(
+            &self,
+            context: RequestContext,
+            request: ServiceRequest<'_, proto::$request>,
+        ) -> ServiceResult<proto::$response> {
+            let response = self.0.$handler(get_client(&context), request.to_owned_message()).await;
+            response.map(Response::new).map_err(to_connect_error)
+        }
+    )*};
+}
+
+macro_rules! forward_subscriptions {
+    ($($method:ident = $kind:ident;)*) => {$(
+        async fn $method(
+            &self,
+            context: RequestContext,
+            request: ServiceRequest<'_, proto::SubscribeRequest>,
+        ) -> ServiceResult<ServiceStream<proto::SubscribeResponse>> {
+            let (client, request) = (get_client(&context), request.to_owned_message());
+            let responses = self.0.clone().subscribe(client, TransferKind::$kind, request);
+            Ok(Response::stream(responses.map_err(to_connect_error)?.map_err(to_connect_error)))
+        }
+    )*};
+}
+
+#[allow(refining_impl_trait, reason = "the handlers return concrete messages")]
+impl proto::Buttonwood for ApiService {
+    forward_unary_calls! {
+        withdraw(WithdrawRequest) -> SubmitResponse = submit;
+        transfer(TransferRequest) -> SubmitResponse = submit;
+        create_token(CreateTokenRequest) -> SubmitResponse = submit;
+        mint_token(MintTokenRequest) -> SubmitResponse = submit;
+        submit(Operation) -> SubmitResponse = submit;
+        submit_batch(SubmitBatchRequest) -> SubmitBatchResponse = submit_batch;
+        get_claim_proof(GetClaimProofRequest) -> GetClaimProofResponse = get_claim_proof;
+        claim(ClaimRequest) -> ClaimResponse = claim;
+        claim_batch(ClaimBatchRequest) -> ClaimBatchResponse = claim_batch;
+        is_claimed(IsClaimedRequest) -> IsClaimedResponse = is_claimed;
+        get_transfer_status(GetTransferStatusRequest) -> GetTransferStatusResponse
+            = get_transfer_status;
+        get_balances(GetBalancesRequest) -> GetBalancesResponse = get_balances;
+        get_certificate(GetCertificateRequest) -> GetCertificateResponse = get_certificate;
+        get_witness(GetWitnessRequest) -> GetWitnessResponse = get_witness;
+        read_epochs(ReadEpochsRequest) -> ReadEpochsResponse = read_epochs;
+        get_chain_genesis(GetChainGenesisRequest) -> GetChainGenesisResponse = get_chain_genesis;
+        get_network_info(GetNetworkInfoRequest) -> GetNetworkInfoResponse = get_network_info;
+        get_network_status(GetNetworkStatusRequest) -> GetNetworkStatusResponse
+            = get_network_status;
+        get_replica_status(GetReplicaStatusRequest) -> GetReplicaStatusResponse
+            = get_replica_status;
+    }
+
+    forward_subscriptions! {
+        subscribe_exits = Exits;
+        subscribe_credits = Credits;
+    }
+
+    async fn submit_stream(
+        &self,
+        context: RequestContext,
+        requests: InboundStream<proto::SubmitBatchRequest>,
+    ) -> ServiceResult<ServiceStream<proto::SubmitBatchResponse>> {
+        let requests = requests.map(|request| {
+            request
+                .map(|request| request.to_owned_message())
+                .map_err(|error| describe_error(&error))
+        });
+        let responses = self.0.clone().submit_stream(get_client(&context), requests);
+        Ok(Response::stream(responses.map_err(to_connect_error)))
+    }
+}

@@ -1,0 +1,254 @@
+//! Submits wallet operations: alone, in a batch or on a stream, grouped by chain.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use buttonwood_api::field::{check_length, refuse_field};
+use buttonwood_api::limits::MAX_REQUEST_OPERATIONS;
+use buttonwood_api::{Detail, proto};
+use buttonwood_messages::ApiError;
+use buttonwood_messages::chain::{
+    ClientId, MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS, SubmitOperations,
+};
+use buttonwood_protocol::{ChainId, SignedOperation};
+use futures::{Stream, StreamExt};
+use tokio::sync::mpsc;
+
+use crate::admission::Permit;
+use crate::gateway::{CallResult, Gateway, refuse_reply};
+
+/// The most request messages that have already arrived and are grouped together.
+const MAX_MERGED_REQUESTS: usize = 32;
+/// A response message takes no further group once it has this many results.
+const TARGET_RESPONSE_RESULTS: usize = 1_000;
+
+/// The operations of one `SubmitOperations`.
+#[derive(Default)]
+struct Group {
+    ids: Vec<u64>,
+    operations: Vec<SignedOperation>,
+    item_count: usize,
+}
+
+/// The permit is held until the results are read, which bounds what a slow reader leaves behind.
+struct GroupResults {
+    results: Vec<proto::OperationResult>,
+    _permit: Permit,
+}
+
+/// Checks what needs neither the registry nor the chain's state.
+fn parse_operation(
+    request: impl TryInto<SignedOperation, Error = ApiError>,
+) -> Result<SignedOperation, ApiError> {
+    let signed = request.try_into()?;
+    signed.operation.validate(signed.operation.chain, u32::MAX)?;
+    Ok(signed)
+}
+
+fn count_items(signed: &SignedOperation) -> usize {
+    signed.operation.get_outputs().len().max(1)
+}
+
+fn build_failure(id: u64, error: proto::Error) -> proto::OperationResult {
+    proto::OperationResult { id: Some(id), error: error.into(), ..Default::default() }
+}
+
+fn check_request(request: &proto::SubmitBatchRequest) -> Result<(), ApiError> {
+    let count = request.operations.len();
+    check_length("operations", count, MAX_REQUEST_OPERATIONS)?;
+    if request.first_id.checked_add(count as u64).is_none() {
+        let cause = format!("{count} ids from {} on overflow 64 bits", request.first_id);
+        return Err(refuse_field("first_id", cause));
+    }
+    Ok(())
+}
+
+/// Collects operations into groups, and then starts one task for each group.
+#[derive(Default)]
+struct Dispatch {
+    groups: BTreeMap<(ChainId, Detail), Vec<Group>>,
+    refusals: Vec<proto::OperationResult>,
+}
+
+impl Dispatch {
+    fn add_request(&mut self, request: &proto::SubmitBatchRequest) -> Result<(), ApiError> {
+        check_request(request)?;
+        let detail = Detail::from_encoded_only(request.encoded_only);
+        for (operation, id) in request.operations.iter().zip(request.first_id..) {
+            match parse_operation(operation) {
+                Ok(signed) => self.add_operation(id, signed, detail),
+                Err(error) => self.refusals.push(build_failure(id, error.into())),
+            }
+        }
+        Ok(())
+    }
+
+    fn add_operation(&mut self, id: u64, signed: SignedOperation, detail: Detail) {
+        let item_count = count_items(&signed);
+        let groups = self.groups.entry((signed.operation.chain, detail)).or_default();
+        if groups.last().is_none_or(|group| {
+            group.ids.len() == MAX_BATCH_OPERATIONS
+                || group.item_count + item_count > MAX_BATCH_OUTPUTS
+        }) {
+            groups.push(Group::default());
+        }
+        let group = groups.last_mut().expect("a group was pushed if there was none");
+        group.ids.push(id);
+        group.operations.push(signed);
+        group.item_count += item_count;
+    }
+
+    /// Returns the results of the operations that were refused. The others go to `sender`, whose
+    /// queue is bounded by their permits.
+    fn start_calls(
+        mut self,
+        gateway: &Arc<Gateway>,
+        client: ClientId,
+        sender: &mpsc::UnboundedSender<GroupResults>,
+    ) -> Vec<proto::OperationResult> {
+        for ((chain, detail), groups) in self.groups {
+            for group in groups {
+                let permit = match gateway.admission.try_acquire(client, chain, group.item_count) {
+                    Ok(permit) => permit,
+                    Err(error) => {
+                        let refuse = |id: &u64| build_failure(*id, error.clone().into());
+                        self.refusals.extend(group.ids.iter().map(refuse));
+                        continue;
+                    }
+                };
+                // A task of its own, so that a slow reader never suspends a call midway.
+                let (gateway, sender) = (gateway.clone(), sender.clone());
+                tokio::spawn(async move {
+                    let results = gateway.submit_group(&permit, group, detail).await;
+                    sender.send(GroupResults { results, _permit: permit }).ok();
+                });
+            }
+        }
+        self.refusals
+    }
+}
+
+impl Gateway {
+    async fn submit_group(
+        &self,
+        permit: &Permit,
+        Group { ids, operations, .. }: Group,
+        detail: Detail,
+    ) -> Vec<proto::OperationResult> {
+        let error = match self.call_admitted(permit, None, SubmitOperations { operations }).await {
+            Ok(results) if results.len() == ids.len() => {
+                let results = ids.into_iter().zip(results).map(|(id, result)| match result {
+                    Ok(receipt) => proto::OperationResult {
+                        id: Some(id),
+                        receipt: proto::OperationReceipt::new(&receipt, detail).into(),
+                        ..Default::default()
+                    },
+                    Err(error) => build_failure(id, self.describe_error(permit.chain, error)),
+                });
+                return results.collect();
+            }
+            Ok(_) => refuse_reply(permit.chain),
+            Err(error) => error,
+        };
+        ids.into_iter().map(|id| build_failure(id, error.clone())).collect()
+    }
+
+    /// Submits a request of any of the single-operation types.
+    pub async fn submit<R>(&self, client: ClientId, request: R) -> CallResult<proto::SubmitResponse>
+    where
+        SignedOperation: for<'a> TryFrom<&'a R, Error = ApiError>,
+    {
+        let signed = parse_operation(&request)?;
+        let (chain, item_count) = (signed.operation.chain, count_items(&signed));
+        let call = SubmitOperations { operations: vec![signed] };
+        let result = self.call_chain(client, chain, item_count, call).await?.pop();
+        let receipt = result.ok_or_else(|| refuse_reply(chain))?;
+        let receipt = receipt.map_err(|error| self.describe_error(chain, error))?;
+        let receipt = proto::OperationReceipt::new(&receipt, Detail::Readable);
+        Ok(proto::SubmitResponse { receipt: receipt.into() })
+    }
+
+    pub async fn submit_batch(
+        self: &Arc<Self>,
+        client: ClientId,
+        request: proto::SubmitBatchRequest,
+    ) -> CallResult<proto::SubmitBatchResponse> {
+        let mut dispatch = Dispatch::default();
+        dispatch.add_request(&request)?;
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let mut results = dispatch.start_calls(self, client, &sender);
+        drop(sender);
+        while let Some(group) = receiver.recv().await {
+            results.extend(group.results);
+        }
+        results.sort_unstable_by_key(|result| result.id);
+        Ok(proto::SubmitBatchResponse { results })
+    }
+
+    /// Reads requests only while the responses are read. It ends after the last request's results,
+    /// or at a malformed message.
+    pub fn submit_stream<S>(
+        self: Arc<Self>,
+        client: ClientId,
+        requests: S,
+    ) -> impl Stream<Item = CallResult<proto::SubmitBatchResponse>> + use<S>
+    where
+        S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin,
+    {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let requests = requests.ready_chunks(MAX_MERGED_REQUESTS);
+        let stream =
+            SubmitStream { gateway: self, client, requests, sender: Some(sender), receiver };
+        futures::stream::try_unfold(stream, |mut stream| async move {
+            let results = stream.receive_results().await?;
+            Ok(results.map(|results| (proto::SubmitBatchResponse { results }, stream)))
+        })
+    }
+}
+
+struct SubmitStream<S> {
+    gateway: Arc<Gateway>,
+    client: ClientId,
+    requests: S,
+    /// `None` after the last request.
+    sender: Option<mpsc::UnboundedSender<GroupResults>>,
+    receiver: mpsc::UnboundedReceiver<GroupResults>,
+}
+
+impl<S: Stream<Item = Vec<CallResult<proto::SubmitBatchRequest>>> + Unpin> SubmitStream<S> {
+    async fn receive_results(&mut self) -> CallResult<Option<Vec<proto::OperationResult>>> {
+        loop {
+            tokio::select! {
+                group = self.receiver.recv() => {
+                    return Ok(group.map(|group| self.append_ready_results(group.results)));
+                }
+                requests = self.requests.next(), if self.sender.is_some() => {
+                    let (Some(requests), Some(sender)) = (requests, &self.sender) else {
+                        self.sender = None;
+                        continue;
+                    };
+                    let mut dispatch = Dispatch::default();
+                    for request in requests {
+                        dispatch.add_request(&request?)?;
+                    }
+                    let refusals = dispatch.start_calls(&self.gateway, self.client, sender);
+                    if !refusals.is_empty() {
+                        return Ok(Some(refusals));
+                    }
+                }
+            }
+        }
+    }
+
+    fn append_ready_results(
+        &mut self,
+        mut results: Vec<proto::OperationResult>,
+    ) -> Vec<proto::OperationResult> {
+        while results.len() < TARGET_RESPONSE_RESULTS
+            && let Ok(group) = self.receiver.try_recv()
+        {
+            results.extend(group.results);
+        }
+        results
+    }
+}

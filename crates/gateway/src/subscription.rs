@@ -1,0 +1,75 @@
+//! Streams a chain's certified exits or credits. Subscribers at the same height share one long poll.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use buttonwood_api::field::{parse_chain, parse_height};
+use buttonwood_api::{Detail, proto};
+use buttonwood_messages::chain::{ClientId, ReadTransfers};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{ChainId, EpochTransfers, Height, TransferKind};
+use futures::Stream;
+use tokio::sync::watch;
+
+use crate::gateway::{CallResult, Gateway, lock_mutex};
+
+/// The items that a subscription, and each poll that it starts, counts as.
+const SUBSCRIPTION_ITEMS: usize = 64;
+
+type PollKey = (ChainId, TransferKind, Height);
+type PollResult = CallResult<Arc<Vec<EpochTransfers>>>;
+/// The polls in flight. Each holds a permit.
+pub(crate) type Polls = BTreeMap<PollKey, watch::Receiver<Option<PollResult>>>;
+
+impl Gateway {
+    pub fn subscribe(
+        self: Arc<Self>,
+        client: ClientId,
+        kind: TransferKind,
+        request: proto::SubscribeRequest,
+    ) -> CallResult<impl Stream<Item = CallResult<proto::SubscribeResponse>> + use<>> {
+        let chain = parse_chain("chain", request.chain)?;
+        let from_height = parse_height("from_height", request.from_height)?;
+        let detail = Detail::from_encoded_only(request.encoded_only);
+        let permit = self.admission.try_acquire(client, chain, SUBSCRIPTION_ITEMS)?;
+        let state = (self, permit, from_height);
+        Ok(futures::stream::try_unfold(state, move |(gateway, permit, height)| async move {
+            let epochs = gateway.poll_transfers(client, (chain, kind, height)).await?;
+            let height = Height(height.0.saturating_add(epochs.len() as u64));
+            let epochs = epochs.iter().map(|epoch| proto::EpochTransfers::new(epoch, detail));
+            let response =
+                proto::SubscribeResponse { epochs: epochs.collect(), next_height: Some(height.0) };
+            Ok(Some((response, (gateway, permit, height))))
+        }))
+    }
+
+    async fn poll_transfers(self: &Arc<Self>, client: ClientId, key: PollKey) -> PollResult {
+        let mut receiver = self.join_poll(client, key)?;
+        let result = receiver.wait_for(Option::is_some).await.ok().and_then(|value| value.clone());
+        result.ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the server is stopping"))?
+    }
+
+    fn join_poll(
+        self: &Arc<Self>,
+        client: ClientId,
+        key: PollKey,
+    ) -> Result<watch::Receiver<Option<PollResult>>, ApiError> {
+        let mut polls = lock_mutex(&self.polls);
+        if let Some(receiver) = polls.get(&key) {
+            return Ok(receiver.clone());
+        }
+        let (chain, kind, from_height) = key;
+        let permit = self.admission.try_acquire(client, chain, SUBSCRIPTION_ITEMS)?;
+        let (sender, receiver) = watch::channel(None);
+        polls.insert(key, receiver.clone());
+        // A task of its own, so that the poll does not depend on its first subscriber.
+        let gateway = self.clone();
+        tokio::spawn(async move {
+            let call = ReadTransfers { kind, from_height };
+            let result = gateway.call_admitted(&permit, None, call).await;
+            lock_mutex(&gateway.polls).remove(&key);
+            sender.send_replace(Some(result.map(Arc::new)));
+        });
+        Ok(receiver)
+    }
+}
