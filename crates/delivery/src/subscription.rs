@@ -109,3 +109,55 @@ impl Subscription {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::testing::build_withdrawal;
+
+    use super::*;
+
+    fn build_subscription(credit: u64, gaps: &[(u64, u64)]) -> Subscription {
+        let gaps =
+            gaps.iter().map(|&(start, end)| Gap { start: Position(start), end: Position(end) });
+        Subscription { id: 1, credit, gaps: gaps.collect() }
+    }
+
+    fn build_exits(positions: &[u64]) -> Vec<ClaimedExit> {
+        let (range_start, payment) = (Position(0), build_withdrawal(0, 1).payment);
+        let positions = positions.iter().copied().map(Position);
+        positions.map(|position| ClaimedExit { position, range_start, payment }).collect()
+    }
+
+    #[test]
+    fn bundle_takes_credit_and_advances_across_gaps() {
+        let mut subscription = build_subscription(20, &[(2, 4), (6, 9), (12, 13)]);
+        subscription.accept_bundle(&build_exits(&[3, 6])).unwrap();
+        assert_eq!(subscription, build_subscription(10, &[(7, 9), (12, 13)]));
+    }
+
+    #[test]
+    fn refused_bundle_changes_nothing() {
+        let original = build_subscription(10, &[(2, 4), (6, u64::MAX)]);
+        let mut manual = build_exits(&[2]);
+        manual[0].payment.claim_mode = ClaimMode::Manual;
+        for (exits, expected) in [
+            (build_exits(&[]), Violation::ExitCount(0)),
+            (build_exits(&[2, 3, 6]), Violation::CreditOverrun { required: 11, available: 10 }),
+            (build_exits(&[2, 4]), Violation::UnrequestedExit(Position(4))),
+            (build_exits(&[3, 3]), Violation::UnrequestedExit(Position(3))),
+            (build_exits(&[u64::MAX]), Violation::UnrequestedExit(Gap::OPEN_END)),
+            (manual, Violation::UnrequestedExit(Position(2))),
+        ] {
+            let mut subscription = original.clone();
+            assert_eq!(subscription.accept_bundle(&exits), Err(expected));
+            assert_eq!(subscription, original);
+        }
+    }
+
+    #[test]
+    fn empty_or_overlapping_gaps_are_malformed_but_the_last_cursor_is_not() {
+        assert!(!build_subscription(0, &[(2, 2)]).is_well_formed());
+        assert!(!build_subscription(0, &[(2, 5), (4, 6)]).is_well_formed());
+        assert!(Subscription::from_cursor(1, 0, Gap::OPEN_END).is_well_formed());
+    }
+}

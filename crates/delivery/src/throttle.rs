@@ -28,3 +28,17 @@ impl Throttle {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn cost_beyond_the_burst_is_delayed_by_the_rate() {
+        let (mut throttle, started_at) = (Throttle::new(100, 50), Instant::now());
+        for (cost, expected_ms) in [(50, 0), (10, 100), (10, 200), (300, 3200)] {
+            throttle.charge_cost(cost).await;
+            assert_eq!(started_at.elapsed(), Duration::from_millis(expected_ms));
+        }
+    }
+}

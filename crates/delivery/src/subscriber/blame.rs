@@ -59,3 +59,25 @@ impl Blame {
         self.last_blame_times.get(&source).is_none_or(|time| *time + BLAME_INTERVAL <= now)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_source_causes_one_change_of_relayer_in_an_interval() {
+        let (mut blame, now) = (Blame::default(), Instant::now());
+        assert!(blame.record_invalid_bundle(ChainId(1), now));
+        assert!(!blame.record_invalid_bundle(ChainId(1), now + BLAME_INTERVAL / 2));
+        assert!((1..10).all(|round| !blame.record_missed_exit(ChainId(1), round, now)));
+        assert!(blame.record_invalid_bundle(ChainId(2), now));
+        assert!(blame.record_invalid_bundle(ChainId(1), now + BLAME_INTERVAL));
+    }
+
+    #[test]
+    fn missed_exits_count_only_in_two_nearby_rounds() {
+        let (mut blame, now) = (Blame::default(), Instant::now());
+        let verdicts = [1, 1, 20, 21].map(|round| blame.record_missed_exit(ChainId(1), round, now));
+        assert_eq!(verdicts, [false, false, false, true]);
+    }
+}

@@ -284,3 +284,17 @@ async fn send_subscriptions(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn consecutive_chains_cover_every_pair_of_first_and_second_relayer() {
+        let relayers = Vec::from_iter((0..4).map(NodeId::Relayer));
+        let orders = (0..12).map(|chain| order_relayers(relayers.clone(), ChainId(chain)));
+        assert_eq!(BTreeSet::from_iter(orders.map(|order| (order[0], order[1]))).len(), 12);
+    }
+}

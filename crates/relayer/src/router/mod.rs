@@ -258,3 +258,6 @@ impl Router {
         Ok(filter)
     }
 }
+
+#[cfg(test)]
+mod tests;

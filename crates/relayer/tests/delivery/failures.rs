@@ -1,0 +1,105 @@
+//! Delivery while sequencers and relayers crash or pause. Times are simulated.
+
+use std::time::Duration;
+
+use buttonwood_delivery::DeliveryPath::{Rescan, Subscription};
+use buttonwood_protocol::testing::build_withdrawal;
+use buttonwood_runtime::simulation::Failure;
+
+use crate::cluster::*;
+
+/// Returns a cluster in which one exit has been credited.
+fn start_with_one_credit() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.publish_exits(SOURCE, 1);
+    cluster.wait_for_credits(DESTINATION, 1, SUBSCRIPTION_TIMEOUT);
+    cluster
+}
+
+#[test]
+fn delivery_resumes_as_soon_as_a_crashed_source_has_a_new_sequencer() {
+    let mut cluster = start_with_one_credit();
+    let sequencer = cluster.machines[&get_replica(SOURCE, 0)];
+    cluster.simulation.fail_machine(sequencer, Failure::ProcessCrash);
+    cluster.publish_exits(SOURCE, 1);
+    cluster.run_for_ms(400);
+    cluster.get_chain(SOURCE).leader.send_replace(Some(2));
+    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(60));
+    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), [0, 1]);
+}
+
+#[test]
+fn relayer_leaves_a_paused_sequencer() {
+    let mut cluster = start_with_one_credit();
+    cluster.simulation.set_paused(cluster.machines[&get_replica(SOURCE, 0)], true);
+    cluster.get_chain(SOURCE).leader.send_replace(Some(1));
+    cluster.publish_exits(SOURCE, 1);
+    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(1700));
+}
+
+#[test]
+fn new_sequencer_of_a_destination_continues_from_the_cursor() {
+    let mut cluster = start_with_one_credit();
+    cluster.simulation.set_paused(cluster.machines[&get_replica(DESTINATION, 0)], true);
+    cluster.publish_exits(SOURCE, 2);
+    cluster.run_for_ms(100);
+    cluster.get_chain(DESTINATION).leader.send_replace(Some(1));
+    cluster.wait_for_credits(DESTINATION, 3, Duration::from_millis(200));
+    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), [0, 1, 2]);
+}
+
+#[test]
+fn destination_leaves_a_crashed_relayer() {
+    let mut cluster = start_with_one_credit();
+    cluster.simulation.fail_machine(cluster.machines[&PRIMARY_RELAYER], Failure::ProcessCrash);
+    cluster.publish_exits(SOURCE, 1);
+    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(200));
+}
+
+#[test]
+fn destination_leaves_a_paused_relayer() {
+    let mut cluster = start_with_one_credit();
+    cluster.simulation.set_paused(cluster.machines[&PRIMARY_RELAYER], true);
+    cluster.publish_exits(SOURCE, 1);
+    cluster.wait_for_credits(DESTINATION, 2, Duration::from_secs(3));
+}
+
+#[test]
+fn dropped_bundle_is_delivered_again_although_a_later_one_committed() {
+    let mut cluster = start_with_one_credit();
+    cluster.get_chain(DESTINATION).lock_state().drop_count = 1;
+    (0..3).for_each(|_| cluster.publish_exits(SOURCE, 1));
+    cluster.wait_for_credits(DESTINATION, 4, SUBSCRIPTION_TIMEOUT);
+    assert_eq!(cluster.list_arrivals(SOURCE, Rescan), []);
+}
+
+#[test]
+fn every_exit_is_credited_through_random_faults() {
+    let mut cluster = Cluster::start();
+    let machines = Vec::from_iter(cluster.machines.values().copied());
+    for _ in 0..200 {
+        for source in 0..CHAIN_COUNT {
+            let destinations = (0..CHAIN_COUNT).filter(|destination| *destination != source);
+            cluster.publish_epoch(source, destinations.map(|to| build_withdrawal(to, 5)).collect());
+        }
+        let simulation = &mut cluster.simulation;
+        let machine = machines[simulation.draw_random(0..=machines.len() as u64 - 1) as usize];
+        let chain = &cluster.chains[simulation.draw_random(0..=2) as usize];
+        match simulation.draw_random(0..=9) {
+            0 => simulation.restart_process(machine),
+            1 => simulation.reset_connections(machine),
+            2 => simulation.partition_machines(&[machine]),
+            3 => _ = chain.leader.send_replace(Some(simulation.draw_random(0..=2) as u8)),
+            4 => chain.lock_state().drop_count = 2,
+            5 | 6 => simulation.heal_network(),
+            _ => {}
+        }
+        let duration_ms = simulation.draw_random(1..=300);
+        cluster.run_for_ms(duration_ms);
+    }
+    cluster.simulation.heal_network();
+    for destination in 0..CHAIN_COUNT {
+        cluster.wait_for_credits(destination, 400, Duration::from_secs(20));
+        assert_eq!(cluster.get_chain(destination).lock_state().invalid_count, 0);
+    }
+}

@@ -1,0 +1,7 @@
+//! Delivery from sources through relayers to destinations, in the deterministic simulation.
+
+mod cluster;
+mod failures;
+mod healthy;
+mod lying_nodes;
+mod mock_chain;
