@@ -157,7 +157,10 @@ impl Applier {
         let (host, log, flushed) = (self.host.clone(), self.log.clone(), self.flushed.clone());
         self.running_flush.spawn(async move {
             // The other two replicas can commit an entry before this one has synced it.
-            log.wait_until_synced().await;
+            if log.wait_until_synced().await.is_err() {
+                // The replica is stopping, and drops this task.
+                return std::future::pending().await;
+            }
             let snapshot = host.run_blocking(move || job.run()).await;
             flushed.send_replace(FlushedState { id: Some(applied_id), snapshot });
         });

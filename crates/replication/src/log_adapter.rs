@@ -57,8 +57,7 @@ impl RaftLogStorage<Types> for Log {
 
     async fn save_vote(&mut self, vote: &RaftVote) -> io::Result<()> {
         self.update_hard_state(|state| state.vote = Some((*vote).into()));
-        self.wait_until_synced().await;
-        Ok(())
+        self.wait_until_synced().await
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

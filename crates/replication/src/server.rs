@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use buttonwood_protocol::{NodeRecord, SignedNodeRecord};
-use buttonwood_transport::{Incoming, Receiver, Sender, serve_rpc};
+use buttonwood_transport::{Incoming, Receiver, Sender, Service, serve_rpc};
 use futures::StreamExt;
 use openraft::raft::TransferLeaderRequest;
 use tokio::task::JoinSet;
@@ -31,21 +31,17 @@ pub(crate) async fn serve_peers(member: Arc<Member>) {
             _ = sender.send(&reply.await).await;
         },
     );
-    // Weak, so that a connection that outlives the replica does not keep its files open.
-    let weak_member = Arc::downgrade(&member);
+    let server = member.clone();
     let control = serve_rpc::<ControlService>(&endpoint, move |peer: Arc<NodeRecord>, request| {
-        let member = weak_member.upgrade();
-        async move {
-            let Some(member) = member else { return std::future::pending().await };
-            member.peers.serve_request(&peer, handle_control(&member, &peer, request)).await
-        }
+        let member = server.clone();
+        async move { member.peers.serve_request(&peer, handle_control(&member, &peer, request)).await }
     });
     tokio::join!(control, appends, snapshots);
 }
 
 /// Runs `serve` for each connection. A peer's new connection ends its previous one, whose other
 /// end may be gone without having closed it.
-async fn accept_newest<S: buttonwood_transport::Service, F>(
+async fn accept_newest<S: Service, F>(
     member: &Arc<Member>,
     mut incoming: Incoming<S>,
     serve: impl Fn(Arc<Member>, NodeRecord, Sender<S::Response>, Receiver<S::Request>) -> F,
@@ -95,7 +91,7 @@ async fn handle_control(
 ) -> Result<Response, Refusal> {
     match request {
         ControlRequest::Probe { nonce, record } if record.record == *peer => {
-            Ok(handle_probe(member, nonce, record).await)
+            handle_probe(member, nonce, record).await
         }
         ControlRequest::Probe { .. } => {
             Err(Refusal::from_error("the probe's record differs from the connection's"))
@@ -117,16 +113,20 @@ async fn handle_control(
 }
 
 /// Answers even while this replica is behind its own gate, or no group could restart.
-async fn handle_probe(member: &Member, nonce: u64, record: SignedNodeRecord) -> Response {
+async fn handle_probe(
+    member: &Member,
+    nonce: u64,
+    record: SignedNodeRecord,
+) -> Result<Response, Refusal> {
     let log = &member.peers.log;
     member.peers.register_record(record);
-    log.wait_until_synced().await;
-    Response::Probe(Box::new(ProbeResponse {
+    log.wait_until_synced().await.map_err(Refusal::from_error)?;
+    Ok(Response::Probe(Box::new(ProbeResponse {
         nonce,
         last_log_id: log.get_last_id(),
         hard_state: log.get_hard_state(),
         has_passed_gate: member.get_raft().is_ok(),
-    }))
+    })))
 }
 
 async fn handle_vote(

@@ -10,7 +10,7 @@ use crate::Role;
 use crate::applier::Applier;
 use crate::gate::Report;
 use crate::member::Member;
-use crate::messages::{ControlRequest, ProbeResponse, Refusal, Response};
+use crate::messages::{ControlRequest, ProbeResponse, Response};
 use crate::network::Network;
 use crate::peers::{PeerError, Peers};
 use crate::purge::purge_after_flushes;
@@ -57,8 +57,8 @@ async fn probe_missing_peers(member: &Member) {
     let probe = |index| async move {
         let response = match probe_peer(&member.peers, index, nonce).await {
             Ok(response) => response,
-            Err(error @ PeerError::Refused(Refusal::Replaced(_))) => {
-                return tracing::error!(peer = index, %error, "stop this replica");
+            Err(PeerError::Transport(error)) if !error.is_retriable() => {
+                return tracing::error!(peer = index, %error, "the restart gate cannot be passed");
             }
             Err(error) => return tracing::debug!(peer = index, %error, "probe failed"),
         };
@@ -100,7 +100,7 @@ async fn start_raft(member: &Member, term_floor: u64) -> Raft {
             state.vote = Some(Vote { term, voted_for: *own_index, is_committed: false });
         }
     });
-    log.wait_until_synced().await;
+    log.wait_until_synced().await.expect("the log's writer runs as long as this task");
 
     let host = endpoint.get_host();
     let applier = Applier::new(

@@ -40,6 +40,7 @@ struct State {
     index: Index,
     hard_state: HardState,
     batch: Batch,
+    has_writer: bool,
 }
 
 struct Shared {
@@ -50,6 +51,18 @@ struct Shared {
 
 #[derive(Clone)]
 pub(crate) struct Log(Arc<Shared>);
+
+/// Releases everyone who waits for a sync when the writer task is dropped.
+struct WriterGuard(Log);
+
+impl Drop for WriterGuard {
+    fn drop(&mut self) {
+        if let Ok(mut state) = self.0.0.state.lock() {
+            state.has_writer = false;
+            state.batch.callbacks.clear();
+        }
+    }
+}
 
 impl Log {
     /// Opens the log in the existing `directory`, and returns it with its writer task, which the
@@ -76,9 +89,11 @@ impl Log {
             index: recovered.index,
             hard_state: recovered.hard_state,
             batch: Batch::default(),
+            has_writer: true,
         });
         let log = Self(Arc::new(Shared { host, state, batch_queued: Notify::new() }));
-        Ok((log.clone(), run_writer(log, pool, segment)))
+        let guard = WriterGuard(log.clone());
+        Ok((log, async move { run_writer(&guard.0, pool, segment).await }))
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -132,17 +147,17 @@ impl Log {
             state.batch.size_bytes += entry.get_size_bytes() as u64;
             state.batch.records.push(Record::Entry { previous_id, entry });
         }
-        state.batch.callbacks.push(Box::new(on_synced));
+        if state.has_writer {
+            state.batch.callbacks.push(Box::new(on_synced));
+        }
         self.0.batch_queued.notify_one();
     }
 
-    /// Waits until all earlier changes are durable, which is never if the writer has stopped.
-    pub async fn wait_until_synced(&self) {
+    /// Waits until all earlier changes are durable. Fails only if the replica is stopping.
+    pub async fn wait_until_synced(&self) -> io::Result<()> {
         let (sender, receiver) = oneshot::channel();
         self.append_entries([], move || _ = sender.send(()));
-        if receiver.await.is_err() {
-            std::future::pending::<()>().await;
-        }
+        receiver.await.map_err(|_| io::Error::other("the log's writer has stopped"))
     }
 
     pub fn truncate_after(&self, id: Option<LogId>) {

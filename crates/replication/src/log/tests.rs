@@ -1,1 +1,237 @@
-//! Tests of the log.
+//! The log against a plain model, and its recovery from damaged files.
+
+use std::path::Path;
+
+use buttonwood_runtime::FileSystem;
+use buttonwood_runtime::simulation::SimulatedDisk;
+use proptest::prelude::*;
+use tokio::task::JoinSet;
+
+use super::*;
+use crate::types::{Payload, Vote};
+
+const DIRECTORY: &str = "log";
+
+struct OpenLog {
+    log: Log,
+    disk: SimulatedDisk,
+    _writer: JoinSet<()>,
+}
+
+fn create_disk() -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    disk.create_directory(DIRECTORY.as_ref()).unwrap();
+    disk.sync_parent_directory(DIRECTORY.as_ref()).unwrap();
+    disk
+}
+
+fn build_entry(term: u64, index: u64, length: usize) -> Entry {
+    let command = vec![(term * 31 + index) as u8 | 1; length];
+    Entry { id: LogId { term, index }, payload: Payload::Command(command.into()) }
+}
+
+impl OpenLog {
+    async fn open(disk: SimulatedDisk, flushed_id: Option<LogId>) -> Self {
+        let host = Host::real().with_file_system(Arc::new(disk.clone()));
+        let (log, writer) = Log::open(host, DIRECTORY.into(), flushed_id).await.unwrap();
+        Self { log, disk, _writer: JoinSet::from_iter([writer]) }
+    }
+
+    /// Returns a log whose `entry_count` entries of `length` bytes were synced one by one.
+    async fn create_filled(entry_count: u64, length: usize) -> Self {
+        let open = Self::open(create_disk(), None).await;
+        for index in 0..entry_count {
+            open.append_synced(vec![build_entry(1, index, length)]).await;
+        }
+        open
+    }
+
+    async fn append_synced(&self, entries: Vec<Entry>) {
+        self.log.append_entries(entries, || {});
+        self.log.wait_until_synced().await.unwrap();
+    }
+
+    async fn read_all(&self) -> Vec<Entry> {
+        self.log.read_entries(0..u64::MAX, usize::MAX).await
+    }
+
+    /// Returns a copy of the disk in which a byte of the first segment is inverted.
+    fn copy_corrupted(&self, offset: u64) -> SimulatedDisk {
+        let disk = self.disk.copy();
+        disk.corrupt_byte(&segment::get_segment_path(DIRECTORY.as_ref(), 0), offset).unwrap();
+        disk
+    }
+}
+
+#[tokio::test]
+async fn a_batch_costs_one_sync() {
+    let open = OpenLog::create_filled(1, 300).await;
+    let sync_count = open.disk.get_sync_count();
+    open.append_synced((1..20).map(|index| build_entry(1, index, 300)).collect()).await;
+    open.log.wait_until_synced().await.unwrap();
+    assert_eq!(open.disk.get_sync_count(), sync_count + 1);
+}
+
+#[tokio::test]
+async fn a_torn_tail_is_dropped_and_never_returns() {
+    for seed in 0..40 {
+        let open = OpenLog::create_filled(3, 300).await;
+        open.disk.schedule_crash(1);
+        let torn: Vec<_> = (3..9).map(|index| build_entry(1, index, 3000)).collect();
+        open.append_synced(torn.clone()).await;
+
+        let open = OpenLog::open(open.disk.copy_after_power_loss(seed), None).await;
+        let mut expected = open.read_all().await;
+        assert!(torn.starts_with(&expected[3..]));
+        expected.push(build_entry(2, expected.len() as u64, 3000));
+        open.append_synced(expected[expected.len() - 1..].to_vec()).await;
+        let open = OpenLog::open(open.disk.copy_after_power_loss(seed), None).await;
+        assert_eq!(open.read_all().await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_corrupt_record_leaves_the_valid_prefix_and_a_usable_log() {
+    let open = OpenLog::create_filled(100, 10_000).await;
+    let mut expected = open.read_all().await;
+    let open = OpenLog::open(open.copy_corrupted(55_000), None).await;
+    expected.truncate(5);
+    assert_eq!(open.read_all().await, expected);
+
+    expected.push(build_entry(2, 5, 10));
+    open.append_synced(expected[5..].to_vec()).await;
+    assert_eq!(OpenLog::open(open.disk.copy(), None).await.read_all().await, expected);
+}
+
+#[tokio::test]
+async fn a_corrupt_record_behind_the_flushed_state_loses_nothing_after_it() {
+    let open = OpenLog::create_filled(200, 10_000).await;
+    let flushed_id = Some(LogId { term: 1, index: 190 });
+    let recovered = OpenLog::open(open.copy_corrupted(55_000), flushed_id).await;
+    assert!(open.read_all().await.ends_with(&recovered.read_all().await));
+    assert_eq!(recovered.log.get_last_id(), open.log.get_last_id());
+}
+
+#[tokio::test]
+async fn a_log_that_lacks_the_flushed_entry_restarts_after_it() {
+    let open = OpenLog::create_filled(10, 300).await;
+    for flushed_id in [LogId { term: 2, index: 5 }, LogId { term: 1, index: 20 }] {
+        let recovered = OpenLog::open(open.disk.copy(), Some(flushed_id)).await;
+        assert_eq!(recovered.log.get_last_id(), Some(flushed_id));
+        assert_eq!(recovered.read_all().await, []);
+    }
+}
+
+#[tokio::test]
+async fn purged_segments_are_recycled_or_deleted() {
+    let open = OpenLog::open(create_disk(), None).await;
+    for index in 0..1500 {
+        open.append_synced(vec![build_entry(1, index, 100_000)]).await;
+        open.log.purge(LogId { term: 1, index });
+    }
+    let files = open.disk.list_files(Path::new(DIRECTORY)).unwrap();
+    assert!(files.iter().map(|(_, length)| length).sum::<u64>() < 75_000_000, "{files:?}");
+}
+
+#[tokio::test]
+async fn repeated_restarts_do_not_accumulate_segments() {
+    let mut open = OpenLog::create_filled(1, 300).await;
+    for term in 1..20 {
+        let vote = Some(Vote { term, voted_for: 1, is_committed: false });
+        open.log.update_hard_state(|state| state.vote = vote);
+        open.log.wait_until_synced().await.unwrap();
+        for seed in 0..2 {
+            open = OpenLog::open(open.disk.copy_after_power_loss(seed), None).await;
+            assert_eq!(open.log.get_hard_state().vote, vote);
+        }
+    }
+    assert!(open.disk.list_files(Path::new(DIRECTORY)).unwrap().len() <= 3);
+}
+
+#[derive(Clone, Debug)]
+enum Operation {
+    Append {
+        lengths: Vec<usize>,
+    },
+    /// A new leader replaces up to `entry_count` entries with one of its own.
+    Overwrite {
+        entry_count: usize,
+    },
+    FlushAndPurge {
+        entry_count: usize,
+    },
+    InstallSnapshot {
+        distance: u64,
+    },
+    LosePower {
+        seed: u64,
+    },
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let lengths = prop::collection::vec(prop_oneof![4 => 0..2000usize, 1 => 0..200_000usize], 1..8);
+    prop_oneof![
+        8 => lengths.prop_map(|lengths| Operation::Append { lengths }),
+        2 => (0..10usize).prop_map(|entry_count| Operation::Overwrite { entry_count }),
+        2 => (1..20usize).prop_map(|entry_count| Operation::FlushAndPurge { entry_count }),
+        1 => (0..12u64).prop_map(|distance| Operation::InstallSnapshot { distance }),
+        2 => any::<u64>().prop_map(|seed| Operation::LosePower { seed }),
+    ]
+}
+
+async fn compare_with_model(operations: Vec<Operation>) {
+    let mut open = OpenLog::open(create_disk(), None).await;
+    // The model: the entries after `flushed_id`.
+    let (mut entries, mut flushed_id, mut term) = (Vec::<Entry>::new(), None, 1);
+    for operation in operations {
+        let first_index = get_next_index(flushed_id);
+        let mut appended_lengths = Vec::new();
+        match operation {
+            Operation::Append { lengths } => appended_lengths = lengths,
+            Operation::Overwrite { entry_count } => {
+                term += 1;
+                entries.truncate(entries.len().saturating_sub(entry_count));
+                open.log.truncate_after(entries.last().map(|entry| entry.id).or(flushed_id));
+                appended_lengths.push(entry_count);
+            }
+            Operation::FlushAndPurge { entry_count } => {
+                let last = entries.drain(..entry_count.min(entries.len())).next_back();
+                flushed_id = last.map(|entry| entry.id).or(flushed_id);
+                flushed_id.into_iter().for_each(|id| open.log.purge(id));
+            }
+            Operation::InstallSnapshot { distance } => {
+                term += 1;
+                entries.clear();
+                open.log.truncate_after(flushed_id);
+                open.log.purge(*flushed_id.insert(LogId { term, index: first_index + distance }));
+            }
+            Operation::LosePower { seed } => {
+                let hard_state = open.log.get_hard_state();
+                open = OpenLog::open(open.disk.copy_after_power_loss(seed), flushed_id).await;
+                assert_eq!(open.log.get_hard_state(), hard_state);
+            }
+        }
+        let vote = Some(Vote { term, voted_for: 0, is_committed: true });
+        open.log.update_hard_state(|state| state.vote = vote);
+        let old_count = entries.len();
+        for length in appended_lengths {
+            entries.push(build_entry(term, first_index + entries.len() as u64, length));
+        }
+        open.append_synced(entries[old_count..].to_vec()).await;
+
+        let range = get_next_index(flushed_id)..u64::MAX;
+        assert!(open.log.read_entries(range.clone(), usize::MAX).await == entries);
+        assert!(open.log.read_entries(range, 1).await == entries[..entries.len().min(1)]);
+        assert_eq!(open.log.get_last_id(), entries.last().map(|entry| entry.id).or(flushed_id));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn the_log_matches_a_model(operations in prop::collection::vec(generate_operation(), 1..80)) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        runtime.block_on(compare_with_model(operations));
+    }
+}

@@ -70,7 +70,7 @@ impl SegmentPool {
 }
 
 /// Writes `log`'s queued records, starting in the empty `segment`. A failed write or sync panics.
-pub(super) async fn run_writer(log: Log, mut pool: SegmentPool, segment: Segment) {
+pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segment) {
     let mut appender = Appender::new(segment);
     let mut end_index = 0;
     let mut activated_at = Instant::now();

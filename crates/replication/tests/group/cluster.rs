@@ -1,0 +1,243 @@
+//! A simulated group of three replicas and an operator.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_replication::{
+    AdminError, NotLeader, Replica, ReplicaStatus, ReplicationSettings, Role, get_replica_status,
+    initialize_group,
+};
+use buttonwood_runtime::simulation::{MachineId, ProcessStatus, Simulation, SimulationSettings};
+use buttonwood_storage::{DataDirectory, DirectoryIdentity};
+use buttonwood_transport::Endpoint;
+use buttonwood_transport::testing::TestNetwork;
+use futures::FutureExt;
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+use crate::history::{History, build_command, load_history, read_ids};
+
+pub const GROUP: GroupId = GroupId::Aggregator;
+/// Simulated time.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What a running process exposes to the test.
+type Slot<T> = Arc<Mutex<Option<(T, Handle)>>>;
+
+pub struct Cluster {
+    pub simulation: Simulation,
+    /// Replicas 0 to 2, then their replacements.
+    pub machines: Vec<MachineId>,
+    /// The id of each acknowledged command, by position.
+    pub acknowledged: Arc<Mutex<BTreeMap<u64, u64>>>,
+    pub initialization_check: Arc<Mutex<Result<(), String>>>,
+    replicas: Vec<Slot<Replica<History>>>,
+    operator: Slot<Endpoint>,
+    network: TestNetwork,
+    settings: ReplicationSettings,
+    last_command_id: u64,
+}
+
+pub fn get_node_id(index: usize) -> NodeId {
+    NodeId::Replica { group: GROUP, index: index as u8 }
+}
+
+/// Settings under which a few commands cause flushes, purges and snapshots.
+pub fn build_small_settings() -> ReplicationSettings {
+    let defaults = ReplicationSettings::default();
+    ReplicationSettings { flush_interval_bytes: 8000, retained_log_bytes: 4000, ..defaults }
+}
+
+impl Cluster {
+    pub fn start(seed: u64, timing: SimulationSettings, settings: ReplicationSettings) -> Self {
+        let mut network = TestNetwork::default();
+        network.add_node(NodeId::Operator, 0, "operator:1");
+        for index in 0..3 {
+            network.add_node(get_node_id(index), 0, &format!("replica-{index}:1"));
+        }
+        let mut cluster = Self {
+            simulation: Simulation::new(seed, timing),
+            machines: Vec::new(),
+            acknowledged: Arc::default(),
+            initialization_check: Arc::new(Mutex::new(Ok(()))),
+            replicas: Vec::new(),
+            operator: Slot::default(),
+            network: network.clone(),
+            settings,
+            last_command_id: 0,
+        };
+        (0..3).for_each(|index| cluster.add_replica(index));
+        let slot = cluster.operator.clone();
+        cluster.simulation.add_machine("operator", move |host| {
+            let (network, slot) = (network.clone(), slot.clone());
+            async move {
+                let endpoint = network.build_endpoint(host, NodeId::Operator);
+                *slot.lock().unwrap() = Some((endpoint, Handle::current()));
+                std::future::pending().await
+            }
+        });
+        cluster.run_for_ms(1);
+        cluster
+    }
+
+    /// Returns a group that replica 0 leads.
+    pub fn start_initialized(seed: u64, settings: ReplicationSettings) -> Self {
+        let mut cluster = Self::start(seed, SimulationSettings::default(), settings);
+        cluster.initialize_group(0).unwrap();
+        assert_eq!(cluster.wait_for_leader(&[0, 1, 2]), 0);
+        cluster
+    }
+
+    fn add_replica(&mut self, index: usize) {
+        let (node, slot) = (get_node_id(index), Slot::default());
+        self.replicas.push(slot.clone());
+        let check = self.initialization_check.clone();
+        let inputs = (self.network.clone(), self.settings.clone(), slot, check);
+        self.machines.push(self.simulation.add_machine(node.to_string(), move |host| {
+            let (network, settings, slot, check) = inputs.clone();
+            *slot.lock().unwrap() = None;
+            async move {
+                let identity = DirectoryIdentity { network: network.network, node };
+                let directory = DataDirectory::open(&host, "data", identity).unwrap();
+                let endpoint = network.build_endpoint(host, node);
+                endpoint.listen(&network.records[&node].record.address).await.unwrap();
+                let replica =
+                    Replica::start(&endpoint, directory, settings, load_history).await.unwrap();
+                *slot.lock().unwrap() = Some((replica.clone(), Handle::current()));
+                replica.serve_admin(move || std::future::ready(check.lock().unwrap().clone())).await
+            }
+        }));
+    }
+
+    /// Starts incarnation 1 of replica `index` on a new machine, whose number it returns. The
+    /// other replicas' configurations keep the old record.
+    pub fn add_replacement(&mut self, index: usize) -> usize {
+        self.network.add_node(get_node_id(index), 1, &format!("replacement-{index}:1"));
+        self.add_replica(index);
+        self.machines.len() - 1
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        self.simulation.run_for(Duration::from_millis(duration_ms));
+    }
+
+    #[track_caller]
+    pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.simulation.get_elapsed() + TIMEOUT;
+        while !condition(self) {
+            let roles: Vec<_> = (0..self.machines.len()).map(|at| self.get_role(at)).collect();
+            assert!(self.simulation.get_elapsed() < deadline, "timed out with roles {roles:?}");
+            self.run_for_ms(1);
+        }
+    }
+
+    #[track_caller]
+    pub fn wait_for_task<T>(&mut self, task: JoinHandle<T>) -> T {
+        self.wait_until(|_| task.is_finished());
+        task.now_or_never().unwrap().unwrap()
+    }
+
+    /// Returns `None` unless the machine's replica is running.
+    pub fn get_role(&self, machine: usize) -> Option<Role> {
+        let status = self.simulation.get_status(self.machines[machine]);
+        let slot = self.replicas[machine].lock().unwrap();
+        let (replica, _) = slot.as_ref().filter(|_| status == ProcessStatus::Running)?;
+        Some(replica.watch_role().borrow().clone())
+    }
+
+    pub fn is_leader(&self, machine: usize) -> bool {
+        matches!(self.get_role(machine), Some(Role::Leader { .. }))
+    }
+
+    #[track_caller]
+    pub fn wait_for_leader(&mut self, candidates: &[usize]) -> usize {
+        let find = |cluster: &Self| candidates.iter().copied().find(|at| cluster.is_leader(*at));
+        self.wait_until(|cluster| find(cluster).is_some());
+        find(self).unwrap()
+    }
+
+    pub fn spawn_on_replica<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        machine: usize,
+        operation: impl FnOnce(Replica<History>) -> F,
+    ) -> JoinHandle<F::Output> {
+        let (replica, runtime) = self.replicas[machine].lock().unwrap().clone().unwrap();
+        runtime.spawn(operation(replica))
+    }
+
+    fn run_on_operator<F: Future<Output: Send> + Send + 'static>(
+        &mut self,
+        operation: impl FnOnce(Endpoint) -> F,
+    ) -> F::Output {
+        let (endpoint, runtime) = self.operator.lock().unwrap().clone().unwrap();
+        self.wait_for_task(runtime.spawn(operation(endpoint)))
+    }
+
+    pub fn initialize_group(&mut self, first_leader: u8) -> Result<(), AdminError> {
+        self.run_on_operator(|operator| async move {
+            initialize_group(&operator, GROUP, first_leader).await
+        })
+    }
+
+    pub fn get_status(&mut self, index: usize) -> ReplicaStatus {
+        self.run_on_operator(|operator| async move {
+            get_replica_status(&operator, get_node_id(index)).await.unwrap()
+        })
+    }
+
+    pub fn spawn_proposal(
+        &mut self,
+        machine: usize,
+        length: usize,
+    ) -> JoinHandle<Result<(), NotLeader>> {
+        self.last_command_id += 1;
+        let (id, acknowledged) = (self.last_command_id, self.acknowledged.clone());
+        self.spawn_on_replica(machine, |replica| async move {
+            let position = replica.propose(build_command(id, length)).await?;
+            let previous_id = acknowledged.lock().unwrap().insert(position, id);
+            assert_eq!(previous_id, None, "position {position} was acknowledged twice");
+            Ok(())
+        })
+    }
+
+    #[track_caller]
+    pub fn commit_commands(&mut self, machine: usize, command_count: usize) {
+        for _ in 0..command_count {
+            let task = self.spawn_proposal(machine, 1000);
+            self.wait_for_task(task).unwrap();
+        }
+    }
+
+    pub fn read_history(&mut self, machine: usize) -> Vec<u64> {
+        self.wait_until(|cluster| cluster.get_role(machine).is_some());
+        let read =
+            |replica: Replica<History>| async move { read_ids(&*replica.lock_state().await) };
+        let task = self.spawn_on_replica(machine, read);
+        self.wait_for_task(task)
+    }
+
+    /// Waits until `machines` have the same history, which must hold every acknowledged command.
+    #[track_caller]
+    pub fn assert_converged(&mut self, machines: &[usize]) {
+        let mut leader = 0;
+        self.wait_until(|cluster| {
+            leader = cluster.wait_for_leader(machines);
+            let task = cluster.spawn_proposal(leader, 100);
+            cluster.wait_for_task(task).is_ok()
+        });
+        let expected = self.read_history(leader);
+        for (position, id) in self.acknowledged.lock().unwrap().iter() {
+            assert_eq!(expected.get(*position as usize), Some(id), "position {position}");
+        }
+        for machine in machines {
+            self.wait_until(|cluster| {
+                cluster.run_for_ms(50);
+                let history = cluster.read_history(*machine);
+                assert!(expected.starts_with(&history), "machine {machine} has diverged");
+                history == expected
+            });
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! A state machine that archives every command. A command starts with a `u64` id.
+
+use buttonwood_protocol::{decode, encode};
+use buttonwood_replication::{ReplicatedState, StateMachine};
+use buttonwood_storage::Store;
+use bytes::Bytes;
+
+const COUNT_KEY: &[u8] = b"count";
+
+pub struct History {
+    /// Kept only in memory between flushes.
+    command_count: u64,
+}
+
+fn build_key(position: u64) -> Vec<u8> {
+    [b"h".as_slice(), &position.to_be_bytes()].concat()
+}
+
+pub fn build_command(id: u64, length: usize) -> Bytes {
+    let mut command = id.to_le_bytes().to_vec();
+    command.resize(length, id as u8);
+    command.into()
+}
+
+pub fn load_history(store: &mut Store) -> History {
+    History { command_count: store.get(COUNT_KEY).map_or(0, |value| decode(&value).unwrap()) }
+}
+
+/// Returns the ids of all applied commands, read from the archive.
+pub fn read_ids(state: &ReplicatedState<History>) -> Vec<u64> {
+    let read_id = |position| {
+        let location = decode(&state.store.get(&build_key(position)).unwrap()).unwrap();
+        let command = state.store.get_archive().read_record(location);
+        let id = decode(&command[..8]).unwrap();
+        assert!(command == build_command(id, command.len()));
+        id
+    };
+    (0..state.machine.command_count).map(read_id).collect()
+}
+
+impl StateMachine for History {
+    /// The command's position.
+    type Output = u64;
+
+    fn apply(&mut self, store: &mut Store, command: &[u8]) -> u64 {
+        let location = store.append_record(command);
+        store.put(&build_key(self.command_count), &encode(&location));
+        self.command_count += 1;
+        self.command_count - 1
+    }
+
+    fn prepare_flush(&mut self, store: &mut Store) {
+        store.put(COUNT_KEY, &encode(&self.command_count));
+    }
+}

@@ -1,0 +1,9 @@
+//! A group of three replicas, under the simulation and on real sockets and files.
+
+mod cluster;
+mod history;
+mod leadership;
+mod loopback;
+mod random_faults;
+mod restart_gate;
+mod storage_faults;

@@ -1,0 +1,121 @@
+//! Starts on current, old and empty disks, and replacements.
+
+use buttonwood_replication::{ReplicationSettings, Role};
+use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
+
+use crate::cluster::{Cluster, build_small_settings};
+
+#[test]
+fn a_group_restarts_after_a_total_power_loss() {
+    for seed in 0..5 {
+        let mut cluster = Cluster::start_initialized(seed, build_small_settings());
+        cluster.commit_commands(0, 30);
+        cluster.spawn_proposal(0, 5000);
+        cluster.run_for_ms(seed);
+        for machine in cluster.machines.clone() {
+            cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+            cluster.simulation.restart_process(machine);
+        }
+        cluster.assert_converged(&[0, 1, 2]);
+    }
+}
+
+#[test]
+fn a_restarted_replica_says_which_dead_peer_it_waits_for() {
+    let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+    cluster.commit_commands(0, 3);
+    cluster.simulation.fail_machine(cluster.machines[2], Failure::PowerLoss);
+    cluster.simulation.restart_process(cluster.machines[1]);
+    cluster.run_for_ms(5000);
+    assert_eq!(
+        cluster.get_status(1).role.to_string(),
+        "behind the restart gate: waiting for replica 2, until that replica returns or the \
+         operator starts its replacement on an empty disk"
+    );
+    assert!(!cluster.is_leader(0));
+    let replacement = cluster.add_replacement(2);
+    cluster.assert_converged(&[0, 1, replacement]);
+}
+
+#[test]
+fn a_wiped_follower_catches_up_by_snapshot_with_its_archive() {
+    let mut cluster = Cluster::start_initialized(1, build_small_settings());
+    let task = cluster.spawn_proposal(0, 3 << 20);
+    cluster.wait_for_task(task).unwrap();
+    cluster.commit_commands(0, 60);
+    assert!(cluster.get_status(0).purged_index.is_some());
+    cluster.simulation.replace_disk(cluster.machines[2], &SimulatedDisk::default());
+    cluster.simulation.restart_process(cluster.machines[2]);
+    cluster.assert_converged(&[0, 1, 2]);
+}
+
+#[test]
+fn a_wiped_follower_catches_up_with_an_idle_leader() {
+    let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+    cluster.commit_commands(0, 3);
+    cluster.run_for_ms(1000);
+    cluster.simulation.replace_disk(cluster.machines[2], &SimulatedDisk::default());
+    cluster.simulation.restart_process(cluster.machines[2]);
+    cluster.wait_until(|cluster| cluster.read_history(2).len() == 3);
+}
+
+/// Returns a group in which only replicas 0 and 1 have the last commands, and an earlier copy of
+/// replica 1's disk.
+fn commit_without_replica_2() -> (Cluster, SimulatedDisk) {
+    let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+    cluster.commit_commands(0, 3);
+    let old_disk = cluster.simulation.get_disk(cluster.machines[1]).copy();
+    cluster.simulation.block_links(&[cluster.machines[0]], &[cluster.machines[2]]);
+    cluster.commit_commands(0, 3);
+    (cluster, old_disk)
+}
+
+#[test]
+fn an_old_disk_elects_nobody_while_the_leader_is_cut_off() {
+    let (mut cluster, old_disk) = commit_without_replica_2();
+    cluster.simulation.partition_machines(&[cluster.machines[0]]);
+    cluster.simulation.replace_disk(cluster.machines[1], &old_disk);
+    cluster.simulation.restart_process(cluster.machines[1]);
+    cluster.run_for_ms(15_000);
+    assert_eq!(cluster.get_role(1), Some(Role::Gated { waiting_for: vec![0] }));
+    assert!(!cluster.is_leader(2));
+    cluster.simulation.heal_network();
+    cluster.assert_converged(&[0, 1, 2]);
+}
+
+#[test]
+fn an_old_disk_that_passed_the_gate_does_not_vote_for_a_log_below_the_floor() {
+    let (mut cluster, old_disk) = commit_without_replica_2();
+    cluster.simulation.replace_disk(cluster.machines[1], &old_disk);
+    cluster.simulation.restart_process(cluster.machines[1]);
+    cluster.wait_until(|cluster| matches!(cluster.get_role(1), Some(Role::Follower { .. })));
+    cluster.simulation.partition_machines(&[cluster.machines[0]]);
+    cluster.run_for_ms(15_000);
+    assert!(!cluster.is_leader(1) && !cluster.is_leader(2));
+    cluster.simulation.heal_network();
+    cluster.assert_converged(&[0, 1, 2]);
+}
+
+#[test]
+fn a_replaced_leader_is_refused_even_after_its_peers_restart() {
+    let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+    cluster.commit_commands(0, 3);
+    cluster.simulation.partition_machines(&[cluster.machines[0]]);
+    let replacement = cluster.add_replacement(0);
+    cluster.assert_converged(&[replacement, 1, 2]);
+    let old_history = cluster.read_history(0);
+
+    for machine in [cluster.machines[1], cluster.machines[2]] {
+        cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+        cluster.simulation.restart_process(machine);
+    }
+    cluster.simulation.heal_network();
+    cluster.assert_converged(&[replacement, 1, 2]);
+    cluster.run_for_ms(5000);
+    assert!(!cluster.is_leader(0));
+    assert_eq!(cluster.read_history(0), old_history);
+
+    cluster.simulation.restart_process(cluster.machines[0]);
+    cluster.run_for_ms(5000);
+    assert_eq!(cluster.get_role(0), Some(Role::Gated { waiting_for: vec![1, 2] }));
+}
