@@ -1,1 +1,83 @@
-fn main() {}
+//! The `buttonwood-bench` command line.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use buttonwood_bench::check::check_history;
+use buttonwood_bench::run::{RunOptions, run_benchmark};
+use buttonwood_bench::scenario::{GenerateOptions, generate_trace};
+use clap::Parser;
+
+/// Generates traces, replays them against a real cluster, and checks the promises.
+///
+/// Exits with 1 if a promise was broken or a fault was skipped, and with 2 on any other error.
+#[derive(Parser)]
+#[command(name = "buttonwood-bench", version)]
+enum Command {
+    /// Writes the trace of a named scenario.
+    Generate {
+        #[command(flatten)]
+        options: GenerateOptions,
+        #[arg(long)]
+        output_directory: PathBuf,
+    },
+    /// Starts a cluster, replays a trace, and checks every promise.
+    Run(RunOptions),
+    /// Checks the history of an earlier run.
+    CheckHistory {
+        /// The run's output directory.
+        result: PathBuf,
+    },
+}
+
+/// Returns whether every promise held.
+fn execute_command(command: Command) -> anyhow::Result<bool> {
+    match command {
+        Command::Generate { options, output_directory } => {
+            let trace = generate_trace(&options)?;
+            trace.write(&output_directory)?;
+            println!(
+                "wrote {} chains, {} wallets, {} transfers and {} faults to {}",
+                trace.chain_count,
+                trace.accounts.len(),
+                trace.transfers.len(),
+                trace.faults.len(),
+                output_directory.display()
+            );
+            Ok(true)
+        }
+        Command::Run(options) => {
+            let report = run_benchmark(&options)?;
+            println!("{report}");
+            Ok(report.is_success)
+        }
+        Command::CheckHistory { result } => {
+            let verdict = check_history(&result)?;
+            for violation in verdict.violations.list_descriptions() {
+                println!("violation: {violation}");
+            }
+            for fault in verdict.list_skipped_faults() {
+                println!("skipped fault: {fault}");
+            }
+            println!(
+                "{}: {} violations in {} calls and {} credits",
+                if verdict.is_success() { "PASSED" } else { "FAILED" },
+                verdict.violations.get_count(),
+                verdict.facts.call_count,
+                verdict.facts.credits.len()
+            );
+            Ok(verdict.is_success())
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    match execute_command(Command::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::from(1),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Checks a history against each promise. `run` and `check-history` both call [`check_history`].
+
+mod balances;
+mod claims;
+mod epochs;
+mod facts;
+mod ingest;
+mod liveness;
+#[cfg(test)]
+mod tests;
+mod withdrawals;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use crate::history::{HISTORY_FILE_NAME, read_history};
+pub use facts::{Facts, Outcome};
+
+/// The most violations of one check that are described. The others are counted.
+const MAX_DESCRIPTIONS: usize = 10;
+
+/// `docs/benchmark.md` says what each one checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Check {
+    SingleCredit,
+    DurableClaim,
+    CertifiedExit,
+    SingleExecution,
+    HeightOrder,
+    StatusOrder,
+    RetriableErrors,
+    Balances,
+    Conservation,
+    Audit,
+    Deadline,
+    Completion,
+    NodeExit,
+}
+
+#[derive(Debug, Default)]
+pub struct Violations {
+    /// The count and the first descriptions.
+    by_check: BTreeMap<Check, (u64, Vec<String>)>,
+}
+
+impl Violations {
+    fn add(&mut self, check: Check, description: std::fmt::Arguments) {
+        let (count, descriptions) = self.by_check.entry(check).or_default();
+        *count += 1;
+        if descriptions.len() < MAX_DESCRIPTIONS {
+            descriptions.push(description.to_string());
+        }
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.by_check.values().map(|(count, _)| count).sum()
+    }
+
+    pub fn list_descriptions(&self) -> Vec<String> {
+        let mut lines = Vec::new();
+        for (check, (count, descriptions)) in &self.by_check {
+            lines.extend(descriptions.iter().map(|description| format!("{check}: {description}")));
+            if *count > MAX_DESCRIPTIONS as u64 {
+                lines.push(format!("{check}: {} more", count - MAX_DESCRIPTIONS as u64));
+            }
+        }
+        lines
+    }
+}
+
+/// Adds a violation of a [`Check`], with a formatted description.
+macro_rules! add_violation {
+    ($violations:expr, $check:ident, $($description:tt)+) => {
+        $violations.add($crate::check::Check::$check, format_args!($($description)+))
+    };
+}
+use add_violation;
+
+pub struct Verdict {
+    pub facts: Facts,
+    pub violations: Violations,
+    /// By the chains that no fault targets.
+    pub missed_deadline_count: u64,
+}
+
+impl Verdict {
+    fn new(facts: Facts, mut violations: Violations) -> Self {
+        claims::check_claims(&facts, &mut violations);
+        withdrawals::check_withdrawals(&facts, &mut violations);
+        epochs::check_epochs(&facts, &mut violations);
+        balances::check_balances(&facts, &mut violations);
+        liveness::check_completion(&facts, &mut violations);
+        let missed_deadline_count = liveness::check_deadlines(&facts, &mut violations);
+        Self { facts, violations, missed_deadline_count }
+    }
+
+    pub fn list_skipped_faults(&self) -> Vec<String> {
+        let faults = self.facts.faults.iter();
+        faults
+            .filter_map(|fault| Some(format!("{}: {}", fault.row, fault.skip_reason.as_ref()?)))
+            .collect()
+    }
+
+    /// Returns whether every fault was performed and no promise was broken.
+    pub fn is_success(&self) -> bool {
+        self.violations.get_count() == 0 && self.list_skipped_faults().is_empty()
+    }
+}
+
+/// Checks the history in a run's output directory.
+pub fn check_history(output_directory: &Path) -> anyhow::Result<Verdict> {
+    let mut ingest = ingest::Ingest::default();
+    read_history(&output_directory.join(HISTORY_FILE_NAME), |event| ingest.apply_event(event))?;
+    ingest.finish()
+}

@@ -1,0 +1,113 @@
+//! The history file: a format tag, then an LZ4 frame of borsh-encoded events and an end marker.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lz4_flex::frame::{FrameDecoder, FrameEncoder, FrameInfo};
+
+use super::Event;
+
+pub const HISTORY_FILE_NAME: &str = "history.bin";
+const FORMAT_TAG: &[u8; 16] = b"bw-history-v001\n";
+const BLOCK_BYTES: usize = 1 << 20;
+/// Recording blocks only when the disk is this many blocks behind.
+const MAX_QUEUED_BLOCKS: usize = 1_024;
+
+/// Appends events from any thread. Another thread compresses and writes them.
+pub struct Recorder {
+    created_at: Instant,
+    /// `None` once the file is finished.
+    output: Mutex<Option<Output>>,
+}
+
+struct Output {
+    block: Vec<u8>,
+    blocks: SyncSender<Vec<u8>>,
+    writer: JoinHandle<io::Result<()>>,
+}
+
+impl Output {
+    /// `None` is the end marker.
+    fn append_event(&mut self, event: Option<&Event>) {
+        event.serialize(&mut self.block).expect("an event can be encoded");
+        if self.block.len() >= BLOCK_BYTES || event.is_none() {
+            let block = std::mem::replace(&mut self.block, Vec::with_capacity(2 * BLOCK_BYTES));
+            // The writer stops only on an error, which `finish` returns.
+            let _ = self.blocks.send(block);
+        }
+    }
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> anyhow::Result<Self> {
+        let mut file =
+            File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let (blocks, receiver) = sync_channel::<Vec<u8>>(MAX_QUEUED_BLOCKS);
+        let writer = std::thread::spawn(move || {
+            file.write_all(FORMAT_TAG)?;
+            let frame_info = FrameInfo::new().block_checksums(true);
+            let mut encoder = FrameEncoder::with_frame_info(frame_info, file);
+            receiver.iter().try_for_each(|block| encoder.write_all(&block))?;
+            encoder.finish()?.flush()
+        });
+        let output = Mutex::new(Some(Output { block: Vec::new(), blocks, writer }));
+        Ok(Self { created_at: Instant::now(), output })
+    }
+
+    pub fn get_time_us(&self) -> u64 {
+        self.convert_to_time_us(Instant::now())
+    }
+
+    pub fn convert_to_time_us(&self, instant: Instant) -> u64 {
+        instant.saturating_duration_since(self.created_at).as_micros() as u64
+    }
+
+    pub fn convert_to_instant(&self, time_us: u64) -> Instant {
+        self.created_at + Duration::from_micros(time_us)
+    }
+
+    pub fn record_event(&self, event: &Event) {
+        if let Some(output) = &mut *self.output.lock().expect("no holder of the lock panics") {
+            output.append_event(Some(event));
+        }
+    }
+
+    /// Completes the file. Later events are dropped.
+    pub fn finish(&self) -> anyhow::Result<()> {
+        let output = self.output.lock().expect("no holder of the lock panics").take();
+        let Some(mut output) = output else { return Ok(()) };
+        output.append_event(None);
+        drop(output.blocks);
+        let result = output.writer.join().expect("the writer does not panic");
+        result.with_context(|| format!("cannot write {HISTORY_FILE_NAME}"))
+    }
+}
+
+/// Calls `visit` with each event in the order of recording.
+pub fn read_history(
+    path: &Path,
+    mut visit: impl FnMut(Event) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut read_events = || {
+        let mut file = BufReader::new(File::open(path)?);
+        let mut tag = [0; FORMAT_TAG.len()];
+        let is_history = file.read_exact(&mut tag).is_ok() && tag == *FORMAT_TAG;
+        ensure!(is_history, "it does not start with {}", FORMAT_TAG.escape_ascii());
+        let mut reader = BufReader::with_capacity(BLOCK_BYTES, FrameDecoder::new(file));
+        for index in 0u64.. {
+            let event = Option::<Event>::deserialize_reader(&mut reader)
+                .with_context(|| format!("event {index} is truncated or corrupt"))?;
+            let Some(event) = event else { break };
+            visit(event).with_context(|| format!("event {index} is invalid"))?;
+        }
+        Ok(())
+    };
+    read_events().with_context(|| format!("cannot read history {}", path.display()))
+}

@@ -1,0 +1,246 @@
+//! The history of a run: everything that the clients sent and received, with its times.
+//!
+//! Times are microseconds on the load generator's monotonic clock, from the history's creation. The
+//! SDK has verified every receipt and certificate, so the history keeps their facts without proofs.
+
+mod file;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_client::{ErrorCode, Stage};
+use buttonwood_protocol::{Amount, ChainId, EpochHeader, Exit, Hash, Height, Position, TokenId};
+
+use crate::trace::{Account, AccountIndex, Allocation, Transfer, TransferIndex};
+pub use file::{HISTORY_FILE_NAME, Recorder, read_history};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    /// The first event.
+    Setup(Box<Setup>),
+    /// Defines the next transfer indexes: first the trace's rows, then what fault actions add.
+    Transfers(Vec<Transfer>),
+    /// Time 0 of the trace.
+    LoadStarted {
+        time_us: u64,
+    },
+    /// Every row has finished, or the wait for them has timed out.
+    LoadEnded {
+        time_us: u64,
+    },
+    Call(Call),
+    /// An item of a chain's credit stream.
+    Epoch {
+        received_us: u64,
+        epoch: Epoch,
+        credits: Vec<ObservedExit>,
+    },
+    Fault(FaultRecord),
+    Audit {
+        chain: ChainId,
+        error: Option<String>,
+    },
+    /// An honest node has exited, although no fault killed it.
+    NodeExited {
+        description: String,
+    },
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    clap::ValueEnum,
+    strum::Display,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Cadence {
+    #[default]
+    Adaptive,
+    Fixed,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Setup {
+    pub chain_count: u32,
+    pub cadence: Cadence,
+    pub row_count: u32,
+    pub accounts: Vec<Account>,
+    pub allocations: Vec<Allocation>,
+    /// Their balances are not read, and they are not audited.
+    pub dishonest_chains: Vec<ChainId>,
+}
+
+/// A failed attempt, or a call's result. A result's `sent_us` is that of the call's first attempt.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Call {
+    pub sent_us: u64,
+    pub received_us: u64,
+    pub route: Route,
+    /// The chain that the request is for.
+    pub chain: ChainId,
+    pub request: Request,
+    pub result: Result<Reply, Failure>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Route {
+    /// Through the gateways, with the SDK's retries.
+    Gateways,
+    /// One attempt, directly to the chain's replica with this index.
+    Replica(u8),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    Withdraw(TransferIndex),
+    /// A claim that is not valid may get any error.
+    Claim {
+        exits: Vec<ObservedExit>,
+        is_valid: bool,
+    },
+    GetClaim {
+        source: ChainId,
+        position: Position,
+    },
+    GetStatus(TransferIndex),
+    GetLatestCertificate,
+    GetBalances {
+        accounts: Vec<AccountIndex>,
+        is_final: bool,
+    },
+    /// Recorded only when it fails. The stream's items are [`Event::Epoch`].
+    SubscribeCredits,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    Withdrawn(Receipt),
+    /// By exit of the request.
+    Claimed(Vec<Result<Receipt, ErrorCode>>),
+    Claim(Option<Receipt>),
+    Status {
+        stage: TransferStage,
+        exit: Option<Receipt>,
+        credit: Option<Receipt>,
+    },
+    Certificate(HeaderId),
+    /// By account of the request.
+    Balances {
+        height: Height,
+        balances: Vec<Vec<(TokenId, Amount)>>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Failure {
+    Error(ErrorCode),
+    /// The client stopped waiting for the reply.
+    Cancelled,
+}
+
+/// The SDK's [`Stage`], with an encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum TransferStage {
+    Unknown,
+    Expired,
+    Committed,
+    ExitCertified,
+    ClaimCommitted,
+    Settled,
+}
+
+impl From<Stage> for TransferStage {
+    fn from(stage: Stage) -> Self {
+        match stage {
+            Stage::Unknown => Self::Unknown,
+            Stage::Expired => Self::Expired,
+            Stage::Committed => Self::Committed,
+            Stage::ExitCertified => Self::ExitCertified,
+            Stage::ClaimCommitted => Self::ClaimCommitted,
+            Stage::Settled => Self::Settled,
+        }
+    }
+}
+
+/// Acknowledges an exit on its source, or its credit on its destination.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub header: HeaderId,
+    pub exit: ObservedExit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeaderId {
+    pub chain: ChainId,
+    pub height: Height,
+    /// The first 8 bytes of the header's hash.
+    pub hash_prefix: u64,
+}
+
+fn get_hash_prefix(hash: &Hash) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| hash[index]))
+}
+
+impl From<&EpochHeader> for HeaderId {
+    fn from(header: &EpochHeader) -> Self {
+        let hash_prefix = get_hash_prefix(&header.compute_hash());
+        Self { chain: header.chain, height: header.height, hash_prefix }
+    }
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Epoch {
+    pub header: HeaderId,
+    pub previous_hash_prefix: u64,
+    pub first_position: Position,
+    pub exit_count: u32,
+    pub claim_count: u32,
+    pub witness_bytes: u32,
+}
+
+impl Epoch {
+    pub fn new(header: &EpochHeader, witness_bytes: u32) -> Self {
+        Self {
+            header: header.into(),
+            previous_hash_prefix: get_hash_prefix(&header.previous_hash),
+            first_position: header.first_position,
+            exit_count: header.exit_count,
+            claim_count: header.claim_count,
+            witness_bytes,
+        }
+    }
+}
+
+/// An exit, without loss: a short form if it matches a transfer, and in full otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ObservedExit {
+    /// Every other field equals that of the transfer that its transfer id names.
+    Matched { transfer: TransferIndex, position: Position, range_start: Position },
+    /// Only a dishonest chain may certify one.
+    Unmatched { exit: Box<Exit>, recipient: Option<AccountIndex> },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FaultRecord {
+    /// The fault's row in `faults.csv`.
+    pub row: String,
+    pub started_us: u64,
+    pub ended_us: u64,
+    pub impact: FaultImpact,
+    /// Why the fault was not performed.
+    pub skip_reason: Option<String>,
+}
+
+/// Which liveness promises a fault suspends. None suspends a safety promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FaultImpact {
+    None,
+    /// This chain's deadlines and transfers, for the whole run.
+    Chain(ChainId),
+    /// Every chain's deadline, while the fault lasts.
+    Network,
+}

@@ -1,0 +1,15 @@
+//! The load generator, fault injector and history checker. See `docs/benchmark.md`.
+//!
+//! ```text
+//! scenario ─▶ trace ─▶ run (load + faults) ─▶ history ─▶ check ─▶ report
+//! ```
+
+pub mod check;
+pub mod faults;
+pub mod history;
+pub mod load;
+mod output_file;
+pub mod report;
+pub mod run;
+pub mod scenario;
+pub mod trace;

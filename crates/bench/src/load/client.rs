@@ -1,0 +1,307 @@
+//! [`RecordingClient`]: the SDK's calls, each of which leaves its attempts in the history.
+//!
+//! A call through the gateways retries until it has a final result, so its caller bounds it with a
+//! timeout or cancels it. A call to a replica makes one attempt.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Context;
+use buttonwood_client::{
+    ApiError, Balances, Client, ClientSettings, OutputStatus, RetryPolicy, TransferQuery,
+    TransferStatus, TransferStream,
+};
+use buttonwood_protocol::{
+    Certificate, ChainId, ClaimBundle, ClaimReceipt, Exit, GroupId, Height, NetworkId, NodeId,
+    OperationReceipt, Position, TransferKind,
+};
+use foldhash::HashMap;
+
+use super::{TransferTable, build_transfer_id};
+use crate::history::{Call, Event, Failure, Receipt, Recorder, Reply, Request, Route};
+use crate::trace::{AccountIndex, TransferIndex};
+
+const RETRY_DEADLINE: Duration = Duration::from_secs(86_400);
+/// Keeps the streams of one HTTP/2 connection below a server's usual limit.
+const CREDIT_STREAMS_PER_CONNECTION: u32 = 64;
+
+pub struct RecordingClient {
+    table: TransferTable,
+    recorder: Arc<Recorder>,
+    /// Each prefers another gateway. A chain always uses the same one, so its operations batch.
+    gateway_clients: Vec<Client>,
+    stream_clients: Vec<Client>,
+    replica_addresses: HashMap<NodeId, String>,
+    replica_clients: Mutex<HashMap<NodeId, Client>>,
+}
+
+/// Records its call when it is dropped, so a cancelled call is in the history too.
+struct PendingCall<'a> {
+    recorder: &'a Recorder,
+    call: Option<Call>,
+}
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        if let Some(call) = self.call.take() {
+            let received_us = self.recorder.get_time_us();
+            self.recorder.record_event(&Event::Call(Call { received_us, ..call }));
+        }
+    }
+}
+
+impl RecordingClient {
+    pub async fn connect(
+        gateway_urls: &[String],
+        network: NetworkId,
+        table: TransferTable,
+        recorder: Arc<Recorder>,
+    ) -> anyhow::Result<Self> {
+        let settings = ClientSettings { expected_network: Some(network), ..Default::default() };
+        let client = Client::connect(gateway_urls, settings).await;
+        let client =
+            client.with_context(|| format!("cannot connect to gateways {gateway_urls:?}"))?;
+        let replica_addresses = client.get_network_info().await?.nodes.into_iter().collect();
+        let client = client.with_retry_policy(RetryPolicy::from_deadline(RETRY_DEADLINE));
+        let open_connections = |count: usize| {
+            let clients = (0..count).map(|index| {
+                let mut urls = gateway_urls.to_vec();
+                urls.rotate_left(index % gateway_urls.len());
+                client.with_urls(&urls)
+            });
+            clients.collect::<Result<Vec<_>, _>>()
+        };
+        let stream_connection_count =
+            table.get_trace().chain_count.div_ceil(CREDIT_STREAMS_PER_CONNECTION) as usize;
+        Ok(Self {
+            gateway_clients: open_connections(gateway_urls.len())?,
+            stream_clients: open_connections(
+                stream_connection_count.next_multiple_of(gateway_urls.len()),
+            )?,
+            replica_addresses,
+            replica_clients: Mutex::default(),
+            table,
+            recorder,
+        })
+    }
+
+    pub fn get_table(&self) -> &TransferTable {
+        &self.table
+    }
+
+    pub fn get_recorder(&self) -> &Recorder {
+        &self.recorder
+    }
+
+    /// Returns the SDK's client, for requests that no check needs, such as claim proofs.
+    pub fn get_unrecorded_client(&self, chain: ChainId) -> &Client {
+        &self.gateway_clients[chain.0 as usize % self.gateway_clients.len()]
+    }
+
+    fn get_replica_client(&self, chain: ChainId, index: u8) -> Result<Client, ApiError> {
+        let node = NodeId::Replica { group: GroupId::Chain(chain), index };
+        let mut clients = self.replica_clients.lock().expect("no holder of the lock panics");
+        if let Some(client) = clients.get(&node) {
+            return Ok(client.clone());
+        }
+        // The SDK refuses an empty list, which is the error for a replica that does not exist.
+        let urls = Vec::from_iter(self.replica_addresses.get(&node));
+        let client =
+            self.gateway_clients[0].with_urls(&urls)?.with_retry_policy(RetryPolicy::none());
+        clients.insert(node, client.clone());
+        Ok(client)
+    }
+
+    /// Returns a client that records each attempt that it is going to retry.
+    fn observe_retries(&self, client: &Client, chain: ChainId, request: Request) -> Client {
+        let recorder = self.recorder.clone();
+        client.with_observer(move |attempt| {
+            if attempt.error.is_retriable() {
+                recorder.record_event(&Event::Call(Call {
+                    sent_us: recorder.convert_to_time_us(attempt.started_at),
+                    received_us: recorder.get_time_us(),
+                    route: Route::Gateways,
+                    chain,
+                    request: request.clone(),
+                    result: Err(Failure::Error(attempt.error.code)),
+                }));
+            }
+        })
+    }
+
+    async fn record_call<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        route: Route,
+        chain: ChainId,
+        request: Request,
+        send: impl FnOnce(Client) -> F,
+        build_reply: impl FnOnce(&T) -> Reply,
+    ) -> Result<T, ApiError> {
+        let client = match route {
+            Route::Gateways => {
+                self.observe_retries(self.get_unrecorded_client(chain), chain, request.clone())
+            }
+            Route::Replica(index) => self.get_replica_client(chain, index)?,
+        };
+        let sent_us = self.recorder.get_time_us();
+        let result = Err(Failure::Cancelled);
+        let mut pending = PendingCall { recorder: &self.recorder, call: None };
+        let call =
+            pending.call.insert(Call { sent_us, received_us: 0, route, chain, request, result });
+        let result = send(client).await;
+        call.result = result.as_ref().map(build_reply).map_err(|error| Failure::Error(error.code));
+        result
+    }
+
+    fn build_receipt(&self, certificate: &Certificate, exit: &Exit) -> Receipt {
+        Receipt { header: (&certificate.header).into(), exit: self.table.match_exit(exit) }
+    }
+
+    fn build_exit_receipt(&self, receipt: &OperationReceipt) -> Receipt {
+        let exit = receipt.get_exits().first().expect("the SDK matches a receipt with its request");
+        self.build_receipt(&receipt.certificate, exit)
+    }
+
+    fn build_credit_receipt(&self, receipt: &ClaimReceipt) -> Receipt {
+        self.build_receipt(&receipt.certificate, &receipt.exit)
+    }
+
+    /// Sends a transfer's withdrawal. Sending it again is a duplicate with the same transfer id.
+    pub async fn withdraw(
+        &self,
+        route: Route,
+        index: TransferIndex,
+    ) -> Result<OperationReceipt, ApiError> {
+        let transfer = self.table.get_transfer(index);
+        let send = |client: Client| async move {
+            client.submit(self.table.build_signed_operation(index)).await
+        };
+        let build_reply = |receipt: &_| Reply::Withdrawn(self.build_exit_receipt(receipt));
+        let result = self
+            .record_call(route, transfer.source, Request::Withdraw(index), send, build_reply)
+            .await;
+        if !result.as_ref().is_err_and(ApiError::is_retriable) {
+            self.table.mark_answered(index, result.is_ok() && transfer.get_due_time_ms().is_some());
+        }
+        result
+    }
+
+    /// Sends a claim to `bundle.destination`. With `is_valid`, a final error is a violation.
+    pub async fn claim(
+        &self,
+        route: Route,
+        bundle: &ClaimBundle,
+        is_valid: bool,
+    ) -> Result<Vec<Result<ClaimReceipt, ApiError>>, ApiError> {
+        let exits = bundle.iterate_exits().map(|exit| self.table.match_exit(&exit)).collect();
+        let send = |client: Client| async move { client.claim(bundle).await };
+        let build_reply = |results: &Vec<Result<ClaimReceipt, ApiError>>| {
+            let results = results.iter().map(|result| match result {
+                Ok(receipt) => Ok(self.build_credit_receipt(receipt)),
+                Err(error) => Err(error.code),
+            });
+            Reply::Claimed(results.collect())
+        };
+        self.record_call(
+            route,
+            bundle.destination,
+            Request::Claim { exits, is_valid },
+            send,
+            build_reply,
+        )
+        .await
+    }
+
+    pub async fn get_claim(
+        &self,
+        route: Route,
+        destination: ChainId,
+        source: ChainId,
+        position: Position,
+    ) -> Result<Option<ClaimReceipt>, ApiError> {
+        let send =
+            |client: Client| async move { client.get_claim(destination, source, position).await };
+        let build_reply = |receipt: &Option<ClaimReceipt>| {
+            Reply::Claim(receipt.as_ref().map(|receipt| self.build_credit_receipt(receipt)))
+        };
+        self.record_call(
+            route,
+            destination,
+            Request::GetClaim { source, position },
+            send,
+            build_reply,
+        )
+        .await
+    }
+
+    pub async fn get_status(&self, index: TransferIndex) -> Result<TransferStatus, ApiError> {
+        let transfer = self.table.get_transfer(index);
+        let query = TransferQuery {
+            source: transfer.source,
+            sender: self.table.get_wallets().get_address(transfer.sender),
+            transfer_id: build_transfer_id(index),
+            valid_until_ms: None,
+        };
+        let send = |client: Client| async move { client.get_transfer_status(query).await };
+        let build_reply = |status: &TransferStatus| {
+            let (mut exit, mut credit) = (None, None);
+            if let TransferStatus::Certified { receipt, outputs } = status {
+                exit = receipt
+                    .get_exits()
+                    .first()
+                    .map(|exit| self.build_receipt(&receipt.certificate, exit));
+                if let Some(OutputStatus::Settled(receipt)) = outputs.first() {
+                    credit = Some(self.build_credit_receipt(receipt));
+                }
+            }
+            Reply::Status { stage: status.get_stage().into(), exit, credit }
+        };
+        self.record_call(
+            Route::Gateways,
+            transfer.source,
+            Request::GetStatus(index),
+            send,
+            build_reply,
+        )
+        .await
+    }
+
+    pub async fn get_latest_certificate(
+        &self,
+        route: Route,
+        chain: ChainId,
+    ) -> Result<Arc<Certificate>, ApiError> {
+        let send = |client: Client| async move { client.get_certificate(chain, None).await };
+        let build_reply =
+            |certificate: &Arc<Certificate>| Reply::Certificate((&certificate.header).into());
+        self.record_call(route, chain, Request::GetLatestCertificate, send, build_reply).await
+    }
+
+    /// With `is_final`, the answer goes into `balances.csv` and the check of each token's total.
+    pub async fn get_balances(
+        &self,
+        route: Route,
+        chain: ChainId,
+        accounts: &[AccountIndex],
+        is_final: bool,
+    ) -> Result<Balances, ApiError> {
+        let wallets = self.table.get_wallets();
+        let addresses =
+            Vec::from_iter(accounts.iter().map(|account| wallets.get_address(*account)));
+        let send =
+            |client: Client| async move { client.get_balances(chain, &addresses, None).await };
+        let build_reply = |answer: &Balances| Reply::Balances {
+            height: answer.height,
+            balances: answer.wallets.clone(),
+        };
+        let request = Request::GetBalances { accounts: accounts.to_vec(), is_final };
+        self.record_call(route, chain, request, send, build_reply).await
+    }
+
+    /// The stream's failed attempts are recorded. Its caller records the items.
+    pub(super) fn subscribe_credits(&self, chain: ChainId) -> TransferStream {
+        let client = &self.stream_clients[chain.0 as usize % self.stream_clients.len()];
+        let client = self.observe_retries(client, chain, Request::SubscribeCredits);
+        client.subscribe_transfers(chain, TransferKind::Credits, Height(1))
+    }
+}

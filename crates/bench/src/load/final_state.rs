@@ -1,0 +1,74 @@
+//! After the load: reads every balance, looks up unanswered withdrawals, and audits each chain.
+//!
+//! A step that fails or times out leaves a gap in the history, which its check reports.
+
+use std::time::Duration;
+
+use buttonwood_audit::audit_chain;
+use buttonwood_client::messages::chain::MAX_BATCH_WALLETS;
+use buttonwood_protocol::{ChainId, Height};
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
+
+use super::Load;
+use crate::history::{Event, Route};
+use crate::trace::AccountIndex;
+
+/// For one read of balances, for one stream's catch-up, and for all status look-ups.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// For one chain, beyond the time that its transfers take.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
+const AUDIT_TIMEOUT_PER_TRANSFER: Duration = Duration::from_micros(200);
+const MAX_CONCURRENT_CHAINS: usize = 32;
+const MAX_CONCURRENT_LOOKUPS: usize = 256;
+
+/// The order matters. The streams reach the heights of the balances, so every credit in a balance
+/// is known. The look-ups follow the streams, so every exit of a streamed epoch is known.
+pub async fn read_final_state(load: &Load, honest_chains: &[ChainId]) {
+    let client = load.get_client();
+    let trace = client.get_table().get_trace();
+    let mut accounts_by_chain = vec![Vec::new(); trace.chain_count as usize];
+    for (index, account) in (0..).zip(&trace.accounts) {
+        accounts_by_chain[account.chain.0 as usize].push(index);
+    }
+    stream::iter(honest_chains)
+        .for_each_concurrent(MAX_CONCURRENT_CHAINS, |chain| {
+            read_balances(load, *chain, &accounts_by_chain[chain.0 as usize])
+        })
+        .await;
+    load.stop_streams().await;
+
+    let mut transfers = client.get_table().list_unanswered_transfers();
+    transfers.retain(|index| {
+        honest_chains.binary_search(&client.get_table().get_transfer(*index).source).is_ok()
+    });
+    let lookups =
+        stream::iter(transfers).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |index| async move {
+            let _ = client.get_status(index).await;
+        });
+    let _ = timeout(READ_TIMEOUT, lookups).await;
+
+    let audit_timeout = AUDIT_TIMEOUT + AUDIT_TIMEOUT_PER_TRANSFER * trace.transfers.len() as u32;
+    stream::iter(honest_chains)
+        .for_each_concurrent(MAX_CONCURRENT_CHAINS, |&chain| async move {
+            let sdk_client = client.get_unrecorded_client(chain).clone();
+            let audit = async move { audit_chain(&sdk_client, chain, |_, _| {}).await.map(drop) };
+            let result = tokio::spawn(timeout(audit_timeout, audit)).await;
+            let error = match result.expect("the audit does not panic") {
+                Ok(result) => result.err().map(|error| error.to_string()),
+                Err(_) => Some(format!("the audit did not complete within {audit_timeout:?}")),
+            };
+            client.get_recorder().record_event(&Event::Audit { chain, error });
+        })
+        .await;
+}
+
+async fn read_balances(load: &Load, chain: ChainId, accounts: &[AccountIndex]) {
+    let mut height = Height(0);
+    for accounts in accounts.chunks(MAX_BATCH_WALLETS) {
+        let read = load.get_client().get_balances(Route::Gateways, chain, accounts, true);
+        let Ok(Ok(balances)) = timeout(READ_TIMEOUT, read).await else { break };
+        height = height.max(balances.height);
+    }
+    let _ = timeout(READ_TIMEOUT, load.wait_until_streamed(chain, height)).await;
+}

@@ -1,0 +1,196 @@
+//! [`Load`]: sends each row at its time, makes its claim if it needs one, and follows every chain's
+//! credit stream.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Context;
+use buttonwood_protocol::{ChainId, Height};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::RecordingClient;
+use super::prober::{ProbeTargets, run_prober};
+use crate::history::{Call, Epoch, Event, Failure, Request, Route};
+use crate::trace::TransferIndex;
+
+const STREAM_START_TIMEOUT: Duration = Duration::from_secs(60);
+/// The pause after a credit stream's final error.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How long calls that are in flight when the load ends may take to complete.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Tasks that are cancelled together.
+#[derive(Default)]
+struct TaskGroup {
+    tracker: TaskTracker,
+    cancellation: CancellationToken,
+}
+
+impl TaskGroup {
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tracker.spawn(self.cancellation.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Returns when every task has ended, so that its calls are in the history.
+    async fn cancel_after(&self, delay: Duration) {
+        self.tracker.close();
+        if timeout(delay, self.tracker.wait()).await.is_err() {
+            self.cancellation.cancel();
+            self.tracker.wait().await;
+        }
+    }
+}
+
+pub struct Load {
+    client: RecordingClient,
+    started_at: OnceLock<Instant>,
+    /// By chain: the height of the last epoch that its credit stream delivered.
+    streamed_heights: Vec<watch::Sender<Height>>,
+    pub(super) probe_targets: ProbeTargets,
+    requests: TaskGroup,
+    streams: TaskGroup,
+}
+
+impl Load {
+    /// Opens the credit streams, and waits until each has delivered an epoch.
+    pub async fn prepare(client: RecordingClient) -> anyhow::Result<Arc<Self>> {
+        let chains = (0..client.get_table().get_trace().chain_count).map(ChainId);
+        let load = Arc::new(Self {
+            client,
+            started_at: OnceLock::new(),
+            streamed_heights: chains.clone().map(|_| watch::Sender::new(Height(0))).collect(),
+            probe_targets: ProbeTargets::default(),
+            requests: TaskGroup::default(),
+            streams: TaskGroup::default(),
+        });
+        for chain in chains.clone() {
+            load.streams.spawn_task(load.clone().follow_credits(chain));
+        }
+        let deadline = Instant::now() + STREAM_START_TIMEOUT;
+        for chain in chains {
+            timeout_at(deadline, load.wait_until_streamed(chain, Height(1))).await.with_context(
+                || format!("chain {chain} streamed no epoch within {STREAM_START_TIMEOUT:?}"),
+            )?;
+        }
+        Ok(load)
+    }
+
+    pub fn get_client(&self) -> &RecordingClient {
+        &self.client
+    }
+
+    /// Spawns a task that is cancelled when the load ends.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.requests.spawn_task(task);
+    }
+
+    /// Converts a time of the trace's clock, which must have started.
+    pub fn convert_to_instant(&self, time_ms: u64) -> Instant {
+        *self.started_at.get().expect("the clock has started") + Duration::from_millis(time_ms)
+    }
+
+    /// Starts the trace's clock, and sends each row at its time from then on.
+    pub fn start_clock(self: &Arc<Self>) {
+        let recorder = self.client.get_recorder();
+        let time_us = recorder.get_time_us();
+        self.started_at.set(recorder.convert_to_instant(time_us).into()).expect("it starts once");
+        recorder.record_event(&Event::LoadStarted { time_us });
+        self.spawn_task(self.clone().dispatch_rows());
+    }
+
+    /// Probes until every row has finished, or for `wait` past the trace's last row, due claim and
+    /// fault. `faults` runs to completion in any case. Then cancels what is still in flight.
+    pub async fn wait_until_finished(
+        self: &Arc<Self>,
+        faults: impl Future<Output = ()>,
+        wait: Duration,
+    ) {
+        let table = self.client.get_table();
+        let wait_for_rows = async {
+            let end = self.convert_to_instant(table.get_trace().get_end_time_ms());
+            faults.await;
+            let deadline = end.max(Instant::now()) + wait;
+            sleep_until(end).await;
+            // The check of the history reports the rows that are unfinished after a timeout.
+            let _ = timeout_at(deadline, table.wait_until_rows_finish()).await;
+        };
+        tokio::select! {
+            () = wait_for_rows => {}
+            () = run_prober(self) => {}
+        }
+        let recorder = self.client.get_recorder();
+        recorder.record_event(&Event::LoadEnded { time_us: recorder.get_time_us() });
+        self.requests.cancel_after(DRAIN_TIMEOUT).await;
+    }
+
+    async fn dispatch_rows(self: Arc<Self>) {
+        let mut previous_time_ms = 0;
+        for (index, row) in (0..).zip(&self.client.get_table().get_trace().transfers) {
+            if row.time_ms > previous_time_ms {
+                sleep_until(self.convert_to_instant(row.time_ms.into())).await;
+                previous_time_ms = row.time_ms;
+                self.probe_targets.set_sent_row(index);
+            }
+            self.spawn_task(self.clone().replay_row(index));
+        }
+    }
+
+    async fn replay_row(self: Arc<Self>, index: TransferIndex) {
+        let Ok(receipt) = self.client.withdraw(Route::Gateways, index).await else { return };
+        let row = self.client.get_table().get_transfer(index);
+        self.probe_targets.set_withdrawn_row(index, receipt.get_exits()[0].position);
+        let needs_claim =
+            row.claim_delay_ms.is_some() || receipt.certificate.inclusion.is_over_quota;
+        let Some(due_time_ms) = row.get_due_time_ms().filter(|_| needs_claim) else { return };
+        // Boxed, so that the many rows with an automatic claim do not reserve memory for it.
+        Box::pin(async move {
+            let bundle = receipt.build_claim_bundle(0).expect("the SDK has verified the receipt");
+            sleep_until(self.convert_to_instant(due_time_ms)).await;
+            // The history holds the result, and the credit stream finishes the row.
+            let _ = self.client.claim(Route::Gateways, &bundle, true).await;
+        })
+        .await;
+    }
+
+    async fn follow_credits(self: Arc<Self>, chain: ChainId) {
+        let (table, recorder) = (self.client.get_table(), self.client.get_recorder());
+        let mut stream = self.client.subscribe_credits(chain);
+        loop {
+            let sent_us = recorder.get_time_us();
+            let result = stream.receive_epoch().await;
+            let received_us = recorder.get_time_us();
+            match result {
+                Ok(item) => {
+                    let epoch = Epoch::new(&item.certificate.header, item.witness_bytes);
+                    let credits =
+                        Vec::from_iter(item.transfers.iter().map(|exit| table.match_exit(exit)));
+                    credits.iter().for_each(|credit| table.mark_credited(credit));
+                    if let Some(credit) = credits.last() {
+                        self.probe_targets.set_credited_exit(credit);
+                    }
+                    recorder.record_event(&Event::Epoch { received_us, epoch, credits });
+                    self.streamed_heights[chain.0 as usize].send_replace(epoch.header.height);
+                }
+                Err(error) => {
+                    let (route, request) = (Route::Gateways, Request::SubscribeCredits);
+                    let result = Err(Failure::Error(error.code));
+                    let call = Call { sent_us, received_us, route, chain, request, result };
+                    recorder.record_event(&Event::Call(call));
+                    sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    pub(super) async fn wait_until_streamed(&self, chain: ChainId, height: Height) {
+        let mut heights = self.streamed_heights[chain.0 as usize].subscribe();
+        heights.wait_for(|streamed| *streamed >= height).await.expect("`self` holds the sender");
+    }
+
+    pub(super) async fn stop_streams(&self) {
+        self.streams.cancel_after(Duration::ZERO).await;
+    }
+}

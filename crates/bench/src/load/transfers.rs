@@ -1,0 +1,218 @@
+//! [`TransferTable`]: every transfer of a run with its signature, and how far each has come.
+
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
+use std::sync::{Arc, RwLock};
+
+use buttonwood_protocol::{
+    Action, Amount, Exit, Genesis, NetworkId, Operation, Output, SecretKey, Signature,
+    SignedOperation, TransferId, WalletKey,
+};
+use rayon::prelude::*;
+use tokio::sync::Notify;
+
+use super::{Wallets, derive_wallet_key};
+use crate::history::{Event, ObservedExit, Recorder};
+use crate::trace::{Trace, Transfer, TransferIndex};
+
+/// Long enough that no operation expires in any run.
+const OPERATION_LIFETIME_MS: u64 = 30 * 86_400_000;
+const ROWS_PER_SIGNING_TASK: usize = 1_024;
+const ROWS_PER_EVENT: usize = 10_000;
+const NO_PANIC: &str = "no holder of the lock panics";
+
+/// The source has given a receipt or a final error.
+const ANSWERED: u8 = 1;
+/// The exit is credited, or no credit is expected.
+const RESOLVED: u8 = 2;
+
+pub fn build_transfer_id(index: TransferIndex) -> TransferId {
+    TransferId(u128::from(index).to_be_bytes())
+}
+
+pub struct TransferTable {
+    trace: Arc<Trace>,
+    wallets: Wallets,
+    recorder: Arc<Recorder>,
+    network: NetworkId,
+    valid_until_ms: u64,
+    /// By row.
+    signatures: Vec<Signature>,
+    /// By row.
+    flags: Vec<AtomicU8>,
+    added_transfers: RwLock<Vec<(Transfer, AtomicU8)>>,
+    unfinished_row_count: AtomicUsize,
+    rows_finished: Notify,
+}
+
+impl TransferTable {
+    /// Signs every row, on all cores, and defines the rows in the history.
+    pub fn new(
+        trace: Arc<Trace>,
+        wallets: Wallets,
+        genesis: &Genesis,
+        recorder: Arc<Recorder>,
+    ) -> Self {
+        for rows in trace.transfers.chunks(ROWS_PER_EVENT) {
+            recorder.record_event(&Event::Transfers(rows.to_vec()));
+        }
+        let mut table = Self {
+            network: genesis.compute_network_id(),
+            valid_until_ms: genesis.time_ms + OPERATION_LIFETIME_MS,
+            signatures: Vec::new(),
+            flags: trace.transfers.iter().map(|_| AtomicU8::new(0)).collect(),
+            added_transfers: RwLock::default(),
+            unfinished_row_count: AtomicUsize::new(trace.transfers.len()),
+            rows_finished: Notify::new(),
+            trace,
+            wallets,
+            recorder,
+        };
+        table.signatures = table.sign_rows();
+        table
+    }
+
+    /// Deriving a key costs as much as a signature, so the rows are signed in order of sender.
+    fn sign_rows(&self) -> Vec<Signature> {
+        let rows = &self.trace.transfers;
+        let mut signatures = vec![Signature([0; 64]); rows.len()];
+        let mut slots =
+            Vec::from_iter(rows.iter().map(|row| row.sender).zip(0..).zip(&mut signatures));
+        slots.par_sort_unstable_by_key(|(key, _)| *key);
+        slots.par_chunks_mut(ROWS_PER_SIGNING_TASK).for_each(|slots| {
+            for slots in slots.chunk_by_mut(|left, right| left.0.0 == right.0.0) {
+                let key = self.derive_sender_key(&rows[slots[0].0.1 as usize]);
+                for ((_, index), signature) in slots {
+                    let operation = self.build_operation(*index, &rows[*index as usize]);
+                    **signature = operation.sign(self.network, &key).signature;
+                }
+            }
+        });
+        signatures
+    }
+
+    fn derive_sender_key(&self, transfer: &Transfer) -> SecretKey {
+        derive_wallet_key(self.trace.accounts[transfer.sender as usize].wallet)
+    }
+
+    fn build_output(&self, transfer: &Transfer) -> Output {
+        Output {
+            destination: transfer.destination,
+            recipient: self.wallets.get_address(transfer.recipient),
+            token: self.trace.get_token_id(transfer.token),
+            amount: Amount(transfer.amount),
+            claim_mode: transfer.get_claim_mode(),
+        }
+    }
+
+    fn build_operation(&self, index: TransferIndex, transfer: &Transfer) -> Operation {
+        Operation {
+            chain: transfer.source,
+            transfer_id: build_transfer_id(index),
+            valid_until_ms: self.valid_until_ms,
+            action: Action::Withdraw { outputs: vec![self.build_output(transfer)] },
+        }
+    }
+
+    pub fn get_trace(&self) -> &Trace {
+        &self.trace
+    }
+
+    pub fn get_wallets(&self) -> &Wallets {
+        &self.wallets
+    }
+
+    /// Defines a transfer that is not a row. The checks account for it like a row, except that it
+    /// need not finish and has no latency.
+    pub fn add_transfer(&self, transfer: Transfer) -> TransferIndex {
+        let mut added_transfers = self.added_transfers.write().expect(NO_PANIC);
+        // Recorded under the lock, because the order of the events assigns the indexes.
+        self.recorder.record_event(&Event::Transfers(vec![transfer]));
+        added_transfers.push((transfer, AtomicU8::new(0)));
+        (self.flags.len() + added_transfers.len() - 1) as TransferIndex
+    }
+
+    fn visit_entry<T>(
+        &self,
+        index: TransferIndex,
+        visit: impl FnOnce(&Transfer, &AtomicU8) -> T,
+    ) -> Option<T> {
+        let index = index as usize;
+        let Some(added_index) = index.checked_sub(self.flags.len()) else {
+            return Some(visit(&self.trace.transfers[index], &self.flags[index]));
+        };
+        let added_transfers = self.added_transfers.read().expect(NO_PANIC);
+        added_transfers.get(added_index).map(|(transfer, flags)| visit(transfer, flags))
+    }
+
+    pub fn get_transfer(&self, index: TransferIndex) -> Transfer {
+        self.visit_entry(index, |transfer, _| *transfer).expect("the transfer is defined")
+    }
+
+    pub fn build_signed_operation(&self, index: TransferIndex) -> SignedOperation {
+        let transfer = self.get_transfer(index);
+        let operation = self.build_operation(index, &transfer);
+        let Some(&signature) = self.signatures.get(index as usize) else {
+            return operation.sign(self.network, &self.derive_sender_key(&transfer));
+        };
+        let signer = WalletKey::Ed25519(self.wallets.get_public_key(transfer.sender));
+        SignedOperation { signer, operation, signature }
+    }
+
+    /// Compares every field of `exit` with the transfer that its transfer id names.
+    pub fn match_exit(&self, exit: &Exit) -> ObservedExit {
+        let Exit { source, position, range_start, destination, payment } = *exit;
+        let index = TransferIndex::try_from(u128::from_be_bytes(payment.transfer_id.0)).ok();
+        let is_match = |transfer: &Transfer, _: &AtomicU8| {
+            let sender = self.wallets.get_address(transfer.sender);
+            let expected = self.build_output(transfer).to_withdrawal(sender, payment.transfer_id);
+            (transfer.source, expected.destination, expected.payment)
+                == (source, destination, payment)
+        };
+        match index.filter(|index| self.visit_entry(*index, is_match) == Some(true)) {
+            Some(transfer) => ObservedExit::Matched { transfer, position, range_start },
+            None => ObservedExit::Unmatched {
+                exit: Box::new(*exit),
+                recipient: self.wallets.find_account(destination, payment.recipient),
+            },
+        }
+    }
+
+    fn set_flags(&self, index: TransferIndex, added: u8) {
+        const FINISHED: u8 = ANSWERED | RESOLVED;
+        let previous = self.visit_entry(index, |_, flags| flags.fetch_or(added, Ordering::Relaxed));
+        let is_finishing =
+            previous.is_some_and(|flags| flags != FINISHED && flags | added == FINISHED);
+        if is_finishing
+            && (index as usize) < self.flags.len()
+            && self.unfinished_row_count.fetch_sub(1, Ordering::AcqRel) == 1
+        {
+            self.rows_finished.notify_one();
+        }
+    }
+
+    pub(super) fn mark_answered(&self, index: TransferIndex, is_credit_expected: bool) {
+        self.set_flags(index, if is_credit_expected { ANSWERED } else { ANSWERED | RESOLVED });
+    }
+
+    pub(super) fn mark_credited(&self, exit: &ObservedExit) {
+        if let ObservedExit::Matched { transfer, .. } = exit {
+            self.set_flags(*transfer, RESOLVED);
+        }
+    }
+
+    pub(super) async fn wait_until_rows_finish(&self) {
+        if self.unfinished_row_count.load(Ordering::Acquire) > 0 {
+            self.rows_finished.notified().await;
+        }
+    }
+
+    pub(super) fn list_unanswered_transfers(&self) -> Vec<TransferIndex> {
+        let added_transfers = self.added_transfers.read().expect(NO_PANIC);
+        let all_flags = self.flags.iter().chain(added_transfers.iter().map(|(_, flags)| flags));
+        let is_unanswered = |flags: &AtomicU8| flags.load(Ordering::Relaxed) & ANSWERED == 0;
+        (0..)
+            .zip(all_flags)
+            .filter_map(|(index, flags)| is_unanswered(flags).then_some(index))
+            .collect()
+    }
+}

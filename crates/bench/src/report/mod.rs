@@ -1,0 +1,213 @@
+//! A run's outputs. All but the measurements from `/proc` are derived from its history.
+
+mod chart;
+mod html;
+mod latency;
+mod tables;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fmt, fs};
+
+use anyhow::Context;
+use serde::Serialize;
+
+use crate::check::{Facts, Verdict};
+use crate::run::{LOAD_GENERATOR_ROLE, RunMeasurements};
+use latency::{Latency, Percentiles};
+
+/// `report.json`. `docs/benchmark.md` describes each field.
+#[derive(Serialize)]
+pub struct Report {
+    pub is_success: bool,
+    violations: Vec<String>,
+    violation_count: u64,
+    skipped_faults: Vec<String>,
+    certified_spam_exit_count: u64,
+    chain_count: u32,
+    row_count: u32,
+    outcome_counts: BTreeMap<&'static str, u64>,
+    timed_seconds: f64,
+    missed_deadline_count: u64,
+    max_send_delay_ms: i64,
+    error_counts: BTreeMap<&'static str, u64>,
+    #[serde(flatten)]
+    measurements: RunMeasurements,
+    latency: LatencySummary,
+}
+
+/// Of the rows between honest chains.
+#[derive(Serialize)]
+struct LatencySummary {
+    overall: Option<Percentiles>,
+    worst_chain: Option<u32>,
+    worst_chain_p99_ms: Option<Latency>,
+    by_chain: Vec<ChainLatency>,
+}
+
+#[derive(Serialize)]
+struct ChainLatency {
+    chain: u32,
+    as_source: Option<Percentiles>,
+    as_destination: Option<Percentiles>,
+}
+
+impl ChainLatency {
+    fn get_worse_p99(&self) -> Option<Latency> {
+        self.as_source.iter().chain(&self.as_destination).map(|side| side.p99_ms).max()
+    }
+}
+
+impl LatencySummary {
+    fn compute(facts: &Facts) -> Self {
+        let mut overall = Vec::new();
+        let mut by_chain = vec![(Vec::new(), Vec::new()); facts.chains.len()];
+        for (row, latency) in iterate_latencies(facts) {
+            overall.push(latency);
+            by_chain[row.source.0 as usize].0.push(latency);
+            by_chain[row.destination.0 as usize].1.push(latency);
+        }
+        let by_chain =
+            Vec::from_iter((0..).zip(by_chain).map(|(chain, (sent, received))| ChainLatency {
+                chain,
+                as_source: Percentiles::compute(sent),
+                as_destination: Percentiles::compute(received),
+            }));
+        let p99s = by_chain.iter().filter_map(|chain| Some((chain.get_worse_p99()?, chain.chain)));
+        let (worst_chain_p99_ms, worst_chain) = p99s.max().unzip();
+        Self { overall: Percentiles::compute(overall), worst_chain, worst_chain_p99_ms, by_chain }
+    }
+}
+
+fn iterate_latencies(facts: &Facts) -> impl Iterator<Item = (&crate::trace::Transfer, Latency)> {
+    facts.iterate_rows().filter_map(|(_, row, progress)| {
+        let latency = Latency::from_outcome(facts.get_outcome(row, progress))?;
+        (facts.is_honest(row.source) && facts.is_honest(row.destination)).then_some((row, latency))
+    })
+}
+
+/// Counts the exits in dishonest chains' certified epochs, apart from those of the trace's rows.
+fn count_spam_exits(facts: &Facts) -> u64 {
+    let epochs =
+        facts.chains.iter().filter(|chain| chain.is_dishonest).flat_map(|chain| &chain.epochs);
+    let row_exits = facts.iterate_rows().filter(|(_, row, progress)| {
+        let chain = facts.get_chain(row.source);
+        chain.is_dishonest
+            && progress.execution.is_some_and(|exit| exit.height <= chain.get_streamed_height())
+    });
+    epochs
+        .map(|epoch| u64::from(epoch.exit_count))
+        .sum::<u64>()
+        .saturating_sub(row_exits.count() as u64)
+}
+
+impl Report {
+    fn new(verdict: &Verdict, measurements: RunMeasurements) -> Self {
+        let facts = &verdict.facts;
+        let outcome_names = ["settled", "unclaimed", "rejected", "unfinished"];
+        let mut outcome_counts = BTreeMap::from_iter(outcome_names.map(|name| (name, 0)));
+        let mut max_send_delay_ms = 0;
+        for (_, row, progress) in facts.iterate_rows() {
+            *outcome_counts.entry(facts.get_outcome(row, progress).into()).or_default() += 1;
+            let sent_ms =
+                facts.convert_to_trace_ms(progress.first_sent_us.unwrap_or(facts.load_ended_us));
+            max_send_delay_ms = max_send_delay_ms.max(sent_ms - i64::from(row.time_ms));
+        }
+        Self {
+            is_success: verdict.is_success(),
+            violations: verdict.violations.list_descriptions(),
+            violation_count: verdict.violations.get_count(),
+            skipped_faults: verdict.list_skipped_faults(),
+            certified_spam_exit_count: count_spam_exits(facts),
+            chain_count: facts.setup.chain_count,
+            row_count: facts.setup.row_count,
+            outcome_counts,
+            timed_seconds: facts.convert_to_trace_ms(facts.load_ended_us) as f64 / 1000.0,
+            missed_deadline_count: verdict.missed_deadline_count,
+            max_send_delay_ms,
+            error_counts: facts
+                .error_counts
+                .iter()
+                .map(|(code, count)| (code.get_name(), *count))
+                .collect(),
+            measurements,
+            latency: LatencySummary::compute(facts),
+        }
+    }
+}
+
+fn format_pairs<T>(pairs: &BTreeMap<&str, T>, format_value: impl Fn(&T) -> String) -> String {
+    let pairs =
+        Vec::from_iter(pairs.iter().map(|(name, value)| format!("{name} {}", format_value(value))));
+    if pairs.is_empty() { "none".into() } else { pairs.join(", ") }
+}
+
+/// The summary that `run` prints last.
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { row_count, chain_count, timed_seconds, latency, .. } = self;
+        for violation in &self.violations {
+            writeln!(formatter, "violation: {violation}")?;
+        }
+        for fault in &self.skipped_faults {
+            writeln!(formatter, "skipped fault: {fault}")?;
+        }
+        let outcomes = format_pairs(&self.outcome_counts, u64::to_string);
+        writeln!(
+            formatter,
+            "{row_count} rows on {chain_count} chains in {timed_seconds:.1} s: {outcomes}"
+        )?;
+        if let (Some(overall), Some(chain), Some(chain_p99_ms)) =
+            (latency.overall, latency.worst_chain, latency.worst_chain_p99_ms)
+        {
+            let Percentiles { p50_ms, p99_ms, max_ms, .. } = overall;
+            writeln!(
+                formatter,
+                "latency: p50 {p50_ms} ms, p99 {p99_ms} ms, max {max_ms} ms; worst chain ({chain}) \
+                 p99 {chain_p99_ms} ms"
+            )?;
+        }
+        let resources = &self.measurements.resources;
+        let cores = format_pairs(&resources.cpu_seconds, |seconds| {
+            format!("{:.2}", seconds / timed_seconds)
+        });
+        writeln!(formatter, "cores: {cores}")?;
+        let sum_nodes = |bytes: &BTreeMap<&str, u64>| {
+            let nodes = bytes.iter().filter(|(role, _)| **role != LOAD_GENERATOR_ROLE);
+            nodes.map(|(_, bytes)| bytes).sum::<u64>() >> 20
+        };
+        writeln!(
+            formatter,
+            "nodes: peak RSS {} MiB, peak PSS {} MiB, {} MiB written to disk",
+            sum_nodes(&resources.peak_rss_bytes),
+            sum_nodes(&resources.peak_pss_bytes),
+            resources.disk_bytes_written >> 20
+        )?;
+        writeln!(formatter, "errors: {}", format_pairs(&self.error_counts, u64::to_string))?;
+        write!(
+            formatter,
+            "{}: {} violations, {} skipped faults, {} missed deadlines",
+            if self.is_success { "PASSED" } else { "FAILED" },
+            self.violation_count,
+            self.skipped_faults.len(),
+            self.missed_deadline_count
+        )
+    }
+}
+
+pub fn write_outputs(
+    directory: &Path,
+    verdict: &Verdict,
+    measurements: RunMeasurements,
+) -> anyhow::Result<Report> {
+    tables::write_tables(directory, &verdict.facts)?;
+    let report = Report::new(verdict, measurements);
+    let json = serde_json::to_string_pretty(&report)? + "\n";
+    for (name, text) in
+        [("report.json", json), ("report.html", html::render_page(&report, &verdict.facts))]
+    {
+        let path = directory.join(name);
+        fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(report)
+}

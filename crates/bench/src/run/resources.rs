@@ -1,0 +1,133 @@
+//! Measures CPU time, memory and disk writes by role, from `/proc`.
+//!
+//! A process that is killed loses what it used since the last sample. Without `/proc`, nothing is
+//! measured.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use buttonwood_deployment::LocalCluster;
+use buttonwood_protocol::{GroupId, NodeId};
+use procfs_core::FromRead;
+use procfs_core::process::{Io, SmapsRollup, Stat};
+use serde::Serialize;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Reading PSS walks a process's page tables, so only one sample in this many does.
+const SAMPLES_PER_PSS_SAMPLE: u64 = 15;
+pub const LOAD_GENERATOR_ROLE: &str = "load_generator";
+
+type ByRole<T> = BTreeMap<&'static str, T>;
+
+/// A role's peak is that of the sum over its processes.
+#[derive(Debug, Default, Serialize)]
+pub struct ResourceUsage {
+    pub cpu_seconds: ByRole<f64>,
+    pub peak_rss_bytes: ByRole<u64>,
+    pub peak_pss_bytes: ByRole<u64>,
+    /// By the nodes, without the load generator.
+    pub disk_bytes_written: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counters {
+    cpu_ticks: u64,
+    written_bytes: u64,
+}
+
+#[derive(Default)]
+struct Sampler {
+    usage: ResourceUsage,
+    /// By process id and start time.
+    previous_counters: BTreeMap<(u32, u64), Counters>,
+    sample_count: u64,
+}
+
+fn get_role(node: NodeId) -> &'static str {
+    match node {
+        NodeId::Replica { group: GroupId::Chain(_), .. } => "chain",
+        NodeId::Replica { group: GroupId::Aggregator, .. } => "aggregator",
+        NodeId::Checker(_) => "checker",
+        NodeId::Relayer(_) => "relayer",
+        NodeId::Gateway(_) => "gateway",
+        NodeId::Operator => "operator",
+    }
+}
+
+fn read_pss_bytes(process_id: u32) -> Option<u64> {
+    let rollup = SmapsRollup::from_file(format!("/proc/{process_id}/smaps_rollup")).ok()?;
+    rollup.memory_map_rollup.0.first()?.extension.map.get("Pss").copied()
+}
+
+fn raise_peaks(peaks: &mut ByRole<u64>, sums: ByRole<u64>) {
+    for (role, sum) in sums {
+        let peak = peaks.entry(role).or_default();
+        *peak = sum.max(*peak);
+    }
+}
+
+impl Sampler {
+    fn take_sample(&mut self, cluster: &LocalCluster, reads_pss: bool) {
+        let nodes = cluster.list_process_ids().into_iter().map(|(node, id)| (get_role(node), id));
+        let (mut rss_bytes, mut pss_bytes) = (ByRole::default(), ByRole::default());
+        for (role, process_id) in nodes.chain([(LOAD_GENERATOR_ROLE, std::process::id())]) {
+            let Ok(stat) = Stat::from_file(format!("/proc/{process_id}/stat")) else { continue };
+            let io = Io::from_file(format!("/proc/{process_id}/io"));
+            let counters = Counters {
+                cpu_ticks: stat.utime + stat.stime,
+                written_bytes: io.map_or(0, |io| io.write_bytes),
+            };
+            // A process that appears after the first sample has started within the timed part.
+            let initial = if self.sample_count == 0 { counters } else { Counters::default() };
+            let key = (process_id, stat.starttime);
+            let previous = self.previous_counters.insert(key, counters).unwrap_or(initial);
+            *self.usage.cpu_seconds.entry(role).or_default() +=
+                counters.cpu_ticks.saturating_sub(previous.cpu_ticks) as f64
+                    / rustix::param::clock_ticks_per_second() as f64;
+            if role != LOAD_GENERATOR_ROLE {
+                self.usage.disk_bytes_written +=
+                    counters.written_bytes.saturating_sub(previous.written_bytes);
+            }
+            *rss_bytes.entry(role).or_default() += stat.rss * rustix::param::page_size() as u64;
+            if reads_pss {
+                *pss_bytes.entry(role).or_default() += read_pss_bytes(process_id).unwrap_or(0);
+            }
+        }
+        raise_peaks(&mut self.usage.peak_rss_bytes, rss_bytes);
+        raise_peaks(&mut self.usage.peak_pss_bytes, pss_bytes);
+        self.sample_count += 1;
+    }
+}
+
+/// Samples on its own thread until it is stopped or dropped.
+pub(super) struct ResourceMonitor {
+    running: Sender<()>,
+    thread: JoinHandle<ResourceUsage>,
+}
+
+impl ResourceMonitor {
+    pub fn start(cluster: Arc<LocalCluster>) -> Self {
+        let mut sampler = Sampler::default();
+        sampler.take_sample(&cluster, false);
+        let (running, receiver) = channel();
+        let thread = std::thread::spawn(move || {
+            while receiver.recv_timeout(SAMPLE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                sampler.take_sample(&cluster, sampler.sample_count % SAMPLES_PER_PSS_SAMPLE == 0);
+            }
+            sampler.take_sample(&cluster, true);
+            for seconds in sampler.usage.cpu_seconds.values_mut() {
+                *seconds = (*seconds * 100.0).round() / 100.0;
+            }
+            sampler.usage
+        });
+        Self { running, thread }
+    }
+
+    pub fn stop(self) -> ResourceUsage {
+        drop(self.running);
+        self.thread.join().expect("the sampler does not panic")
+    }
+}

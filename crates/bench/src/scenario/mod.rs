@@ -1,0 +1,144 @@
+//! The named scenarios of `generate`. A new scenario is one more entry of [`SCENARIOS`].
+
+mod workload;
+
+use anyhow::{Context, ensure};
+
+use crate::trace::Trace;
+pub use workload::Workload;
+
+pub struct Scenario {
+    pub name: &'static str,
+    pub description: &'static str,
+    /// The workload at scale 1.
+    pub workload: Workload,
+    /// Adds faults or further rows to the trace that was generated from the scaled workload.
+    pub extend_trace: Option<fn(&mut Trace, &Workload)>,
+}
+
+const PEAK: Workload = Workload {
+    chain_count: 300,
+    wallet_count: 2_000_000,
+    token_count: 100,
+    transfers_per_second: 15_000.0,
+    duration_s: 60,
+    busiest_chain_share: 0.3,
+    burst_multiplier: 2.0,
+    manual_claim_share: 0.04,
+    unclaimed_share: 0.01,
+    max_claim_delay_ms: 5_000,
+};
+
+pub const SCENARIOS: &[Scenario] = &[Scenario {
+    name: "peak",
+    description: "300 chains, 2 million wallets and 15,000 skewed transfers/s for 60 s",
+    workload: PEAK,
+    extend_trace: None,
+}];
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct GenerateOptions {
+    /// The scenario's name.
+    #[arg(long, value_parser = list_scenario_names())]
+    pub scenario: String,
+    /// Multiplies the chain count, the wallet count and the rate.
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
+    /// The same seed gives the same trace.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Replaces the scenario's duration.
+    #[arg(long)]
+    pub duration_s: Option<u32>,
+    /// Replaces the scaled average rate, in transfers a second.
+    #[arg(long)]
+    pub rate: Option<f64>,
+}
+
+fn list_scenario_names() -> clap::builder::PossibleValuesParser {
+    let values = SCENARIOS.iter().map(|scenario| {
+        clap::builder::PossibleValue::new(scenario.name).help(scenario.description)
+    });
+    clap::builder::PossibleValuesParser::new(values)
+}
+
+pub fn generate_trace(options: &GenerateOptions) -> anyhow::Result<Trace> {
+    let GenerateOptions { scenario: name, scale, seed, duration_s, rate } = options;
+    let scenario = SCENARIOS.iter().find(|scenario| scenario.name == name);
+    let scenario = scenario.with_context(|| format!("scenario {name:?} does not exist"))?;
+    ensure!(scale.is_finite() && *scale > 0.0, "scale {scale} is invalid: expected more than 0");
+    let mut workload = scenario.workload.apply_scale(*scale);
+    workload.duration_s = duration_s.unwrap_or(workload.duration_s);
+    workload.transfers_per_second = rate.unwrap_or(workload.transfers_per_second);
+    let mut trace = workload.generate_trace(*seed)?;
+    if let Some(extend_trace) = scenario.extend_trace {
+        extend_trace(&mut trace, &workload);
+    }
+    Ok(trace)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::trace::NEVER_MS;
+
+    fn build_options(seed: u64) -> GenerateOptions {
+        let scenario = "peak".into();
+        GenerateOptions { scenario, scale: 0.1, seed, duration_s: Some(20), rate: None }
+    }
+
+    #[test]
+    fn peak_has_its_rate_skew_bursts_and_claim_modes() {
+        let trace = generate_trace(&build_options(1)).unwrap();
+        let compute_share = |is_counted: &dyn Fn(&crate::trace::Transfer) -> bool| {
+            trace.transfers.iter().filter(|row| is_counted(row)).count() as f64 / 30_000.0
+        };
+        assert_eq!((trace.chain_count, trace.accounts.len()), (30, 200_030));
+        assert!((0.97..1.03).contains(&compute_share(&|_| true)));
+        assert!((0.28..0.32).contains(&compute_share(&|row| row.source.0 == 0)));
+        assert!((0.04..0.06).contains(&compute_share(&|row| row.claim_delay_ms.is_some())));
+        assert!(compute_share(&|row| row.claim_delay_ms == Some(NEVER_MS)) > 0.005);
+        assert!((0..20).any(|second| compute_share(&|row| row.time_ms / 1000 == second) > 0.08));
+        assert!(trace.transfers.is_sorted_by_key(|row| row.time_ms));
+        assert!(trace.transfers.iter().all(|row| row.source != row.destination));
+    }
+
+    #[test]
+    fn genesis_funds_every_wallet_and_covers_all_of_its_withdrawals() {
+        let trace = generate_trace(&build_options(2)).unwrap();
+        let mut balances = BTreeMap::new();
+        let mut is_funded = vec![false; trace.accounts.len()];
+        for allocation in &trace.allocations {
+            is_funded[allocation.account as usize] = allocation.amount > 0;
+            let key = (allocation.account, allocation.token);
+            assert_eq!(balances.insert(key, allocation.amount), None);
+        }
+        assert!(!is_funded.contains(&false));
+        for row in &trace.transfers {
+            let balance = balances.get_mut(&(row.sender, row.token)).unwrap();
+            *balance = balance.checked_sub(row.amount).unwrap();
+        }
+    }
+
+    #[test]
+    fn the_seed_determines_the_trace() {
+        let [first, same, other] =
+            [3, 3, 4].map(|seed| generate_trace(&build_options(seed)).unwrap());
+        assert!(first == same && first != other);
+    }
+
+    #[test]
+    fn invalid_parameters_are_named() {
+        for (options, expected) in [
+            (GenerateOptions { scale: 0.0, ..build_options(0) }, "scale 0"),
+            (GenerateOptions { scale: 1e6, ..build_options(0) }, "chain_count 300000000"),
+            (GenerateOptions { rate: Some(-1.0), ..build_options(0) }, "rate -1"),
+            (GenerateOptions { duration_s: Some(0), ..build_options(0) }, "duration_s 0"),
+        ] {
+            let message = generate_trace(&options).err().unwrap().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

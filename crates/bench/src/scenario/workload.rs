@@ -1,0 +1,211 @@
+//! Generates skewed, bursty traffic and a genesis that covers it.
+
+use std::ops::Range;
+
+use anyhow::ensure;
+use buttonwood_protocol::limits::MAX_CHAINS;
+use buttonwood_protocol::{ChainId, Quota};
+use foldhash::HashMap;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_distr::weighted::WeightedAliasIndex;
+use rand_distr::{Distribution, Poisson, Zipf};
+
+use crate::trace::{Account, AccountIndex, Allocation, NEVER_MS, Trace, Transfer};
+
+/// One second in each period of this length is a burst.
+const BURST_PERIOD_S: u32 = 10;
+/// What a wallet holds beyond the sum of its withdrawals.
+const SPARE_AMOUNT: u128 = 1_000_000;
+/// Amounts are log-uniform from 1 to 10 to this power.
+const MAX_AMOUNT_EXPONENT: f64 = 9.0;
+const RESERVED_WALLET_AMOUNT: u128 = 1_000_000_000_000;
+/// Keeps wallet and row indexes within 32 bits.
+const MAX_ROW_COUNT: f64 = 1e9;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Workload {
+    pub chain_count: u32,
+    pub wallet_count: u32,
+    pub token_count: u32,
+    /// The average over the whole duration, bursts included.
+    pub transfers_per_second: f64,
+    pub duration_s: u32,
+    /// The share of the transfers that chain 0 sends, unless Zipf's law gives it more.
+    pub busiest_chain_share: f64,
+    /// The rate in a burst, relative to the rate between bursts.
+    pub burst_multiplier: f64,
+    pub manual_claim_share: f64,
+    /// The share of manual exits that are never claimed, in addition to `manual_claim_share`.
+    pub unclaimed_share: f64,
+    pub max_claim_delay_ms: u32,
+}
+
+type Random = Xoshiro256PlusPlus;
+
+/// Draws indexes of a range by Zipf's law with exponent 1.
+struct SkewedRange {
+    start: u32,
+    ranks: Zipf<f64>,
+}
+
+impl SkewedRange {
+    fn new(range: Range<u32>) -> Self {
+        let ranks = Zipf::new(range.len() as f64, 1.0).expect("the range is not empty");
+        Self { start: range.start, ranks }
+    }
+
+    fn draw_index(&self, random: &mut Random) -> u32 {
+        self.start + self.ranks.sample(random) as u32 - 1
+    }
+}
+
+impl Workload {
+    pub fn apply_scale(self, scale: f64) -> Self {
+        let multiply = |count: u32| (f64::from(count) * scale).round() as u32;
+        Self {
+            chain_count: multiply(self.chain_count).max(2),
+            wallet_count: multiply(self.wallet_count),
+            transfers_per_second: self.transfers_per_second * scale,
+            ..self
+        }
+    }
+
+    fn validate(&self) -> anyhow::Result<()> {
+        let Self { chain_count, duration_s, transfers_per_second: rate, .. } = *self;
+        ensure!(
+            chain_count as usize <= MAX_CHAINS,
+            "chain_count {chain_count} is invalid: expected at most {MAX_CHAINS}"
+        );
+        let max_duration_s = NEVER_MS / 1000;
+        ensure!(
+            (1..=max_duration_s).contains(&duration_s),
+            "duration_s {duration_s} is invalid: expected 1 to {max_duration_s}"
+        );
+        ensure!(
+            rate > 0.0 && rate * f64::from(duration_s) <= MAX_ROW_COUNT,
+            "rate {rate} is invalid: expected more than 0, and at most {MAX_ROW_COUNT} rows"
+        );
+        Ok(())
+    }
+
+    pub fn generate_trace(&self, seed: u64) -> anyhow::Result<Trace> {
+        self.validate()?;
+        let mut random = Random::seed_from_u64(seed);
+        let shares = self.compute_source_shares();
+        let mut trace = Trace { chain_count: self.chain_count, ..Trace::default() };
+        let wallets = self.add_wallets(&mut trace, &shares);
+        trace.transfers = self.generate_transfers(&shares, &wallets, &mut random);
+        self.add_allocations(&mut trace, &mut random);
+        let busiest_rate = shares[0] * self.transfers_per_second * self.burst_multiplier;
+        trace.exit_quota = Some(busiest_rate.ceil() as u32)
+            .filter(|rate| *rate > Quota::default().exits_per_second);
+        Ok(trace)
+    }
+
+    fn compute_source_shares(&self) -> Vec<f64> {
+        let weights = (2..=self.chain_count).map(|rank| 1.0 / f64::from(rank));
+        let other_weight = weights.clone().sum::<f64>();
+        let busiest_share = self.busiest_chain_share.max(1.0 / (1.0 + other_weight));
+        let other_shares = weights.map(|weight| (1.0 - busiest_share) * weight / other_weight);
+        std::iter::once(busiest_share).chain(other_shares).collect()
+    }
+
+    /// Spreads half of the wallets evenly and half by traffic. Returns each chain's wallets.
+    fn add_wallets(&self, trace: &mut Trace, shares: &[f64]) -> Vec<SkewedRange> {
+        let mut cumulative_share = 0.0;
+        let ranges = (0..).map(ChainId).zip(shares).map(|(chain, share)| {
+            cumulative_share += (share + 1.0 / f64::from(self.chain_count)) / 2.0;
+            let start = trace.accounts.len() as AccountIndex;
+            let end = (cumulative_share * f64::from(self.wallet_count)).round() as AccountIndex;
+            let range = start..end.max(start + 1);
+            trace
+                .accounts
+                .extend(range.clone().map(|index| Account { chain, wallet: index.into() }));
+            SkewedRange::new(range)
+        });
+        ranges.collect()
+    }
+
+    /// Returns the rate of each second.
+    fn draw_rates(&self, random: &mut Random) -> Vec<f64> {
+        let mut weights = vec![1.0; self.duration_s as usize];
+        for period in weights.chunks_mut(BURST_PERIOD_S as usize) {
+            period[random.random_range(0..period.len())] = self.burst_multiplier;
+        }
+        let average_weight = weights.iter().sum::<f64>() / f64::from(self.duration_s);
+        weights.iter().map(|weight| self.transfers_per_second * weight / average_weight).collect()
+    }
+
+    fn draw_claim_delay_ms(&self, random: &mut Random) -> Option<u32> {
+        match random.random::<f64>() - self.unclaimed_share {
+            draw if draw < 0.0 => Some(NEVER_MS),
+            draw if draw < self.manual_claim_share => {
+                Some(random.random_range(0..=self.max_claim_delay_ms))
+            }
+            _ => None,
+        }
+    }
+
+    fn generate_transfers(
+        &self,
+        shares: &[f64],
+        wallets: &[SkewedRange],
+        random: &mut Random,
+    ) -> Vec<Transfer> {
+        let sources = WeightedAliasIndex::new(shares.to_vec()).expect("the shares are positive");
+        // The busiest destinations are other chains than the busiest sources.
+        let mut destinations = Vec::from_iter(0..self.chain_count as usize);
+        destinations.shuffle(random);
+        let destination_ranks = SkewedRange::new(0..self.chain_count);
+        let tokens = SkewedRange::new(0..self.token_count);
+        let mut transfers = Vec::new();
+        for (second, rate) in (0..).zip(self.draw_rates(random)) {
+            let Ok(arrivals) = Poisson::new(rate / 1000.0) else { continue };
+            for time_ms in second * 1000..(second + 1) * 1000 {
+                for _ in 0..arrivals.sample(random) as usize {
+                    let source = sources.sample(random);
+                    let mut destination = source;
+                    while destination == source {
+                        destination = destinations[destination_ranks.draw_index(random) as usize];
+                    }
+                    transfers.push(Transfer {
+                        time_ms,
+                        source: ChainId(source as u32),
+                        sender: wallets[source].draw_index(random),
+                        destination: ChainId(destination as u32),
+                        recipient: wallets[destination].draw_index(random),
+                        token: tokens.draw_index(random),
+                        amount: 10f64.powf(random.random_range(0.0..MAX_AMOUNT_EXPONENT)) as u128,
+                        claim_delay_ms: self.draw_claim_delay_ms(random),
+                    });
+                }
+            }
+        }
+        transfers
+    }
+
+    /// Funds every wallet, and adds a reserved wallet to each chain.
+    fn add_allocations(&self, trace: &mut Trace, random: &mut Random) {
+        let tokens = SkewedRange::new(0..self.token_count);
+        let mut amounts = HashMap::default();
+        for account in 0..trace.accounts.len() as AccountIndex {
+            amounts.insert((account, tokens.draw_index(random)), SPARE_AMOUNT);
+        }
+        for transfer in &trace.transfers {
+            *amounts.entry((transfer.sender, transfer.token)).or_default() += transfer.amount;
+        }
+        trace.filler_token = self.token_count;
+        for chain in (0..self.chain_count).map(ChainId) {
+            let account = trace.accounts.len() as AccountIndex;
+            trace.accounts.push(Account { chain, wallet: account.into() });
+            trace.reserved_accounts.push(Some(account));
+            amounts.insert((account, trace.filler_token), RESERVED_WALLET_AMOUNT);
+        }
+        trace.allocations = (amounts.into_iter())
+            .map(|((account, token), amount)| Allocation { account, token, amount })
+            .collect();
+        trace.allocations.sort_unstable_by_key(|allocation| (allocation.account, allocation.token));
+    }
+}
