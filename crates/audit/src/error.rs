@@ -1,0 +1,45 @@
+//! The reasons for which an audit fails.
+
+use buttonwood_protocol::{
+    Address, CertificateError, ChainId, GenesisError, Height, LedgerError, OperationError,
+    RegistryError, TransferId, WitnessError,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AuditError {
+    #[error("the network's genesis or a registry entry is invalid: {0}")]
+    Registry(#[from] RegistryError),
+    #[error("chain {0} is not in the registry")]
+    UnknownChain(ChainId),
+    #[error("the chain's genesis is invalid: {0}")]
+    Genesis(#[from] GenesisError),
+    #[error("the genesis of chain {0} does not match the chain's first header in the registry")]
+    GenesisMismatch(ChainId),
+    #[error("epoch {height} of chain {chain}: {fault}")]
+    Epoch { chain: ChainId, height: Height, fault: Box<EpochFault> },
+}
+
+/// What is wrong with one epoch. An `index` counts the epoch's operations from 0.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EpochFault {
+    #[error("the witness is invalid: {0}")]
+    Witness(#[from] WitnessError),
+    #[error("the witness yields another header than the certified one")]
+    HeaderMismatch,
+    #[error("the certificate is invalid: {0}")]
+    Certificate(#[from] CertificateError),
+    #[error("the record, of epoch {height} of chain {chain}, does not extend the previous epoch")]
+    NotLinked { chain: ChainId, height: Height },
+    #[error("the wallet operations do not match the witness's {0}")]
+    OperationsMismatch(&'static str),
+    #[error("operation {index} is invalid: {cause}")]
+    InvalidOperation { index: usize, cause: OperationError },
+    #[error("operation {index} has an invalid signature")]
+    InvalidSignature { index: usize },
+    #[error("operation {index} repeats transfer id {transfer_id} of wallet {sender}")]
+    RepeatedTransferId { index: usize, sender: Address, transfer_id: TransferId },
+    #[error("operation {index} breaks a ledger rule: {cause}")]
+    Ledger { index: usize, cause: LedgerError },
+    #[error("the wallets' sums and token supplies do not match balance_root")]
+    BalanceMismatch,
+}

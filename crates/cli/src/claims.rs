@@ -1,0 +1,102 @@
+//! `claim-proof`, `claim` and `is-claimed`. A proof file holds an encoded claim bundle in hexadecimal.
+
+use std::path::Path;
+
+use buttonwood_client::{ApiError, Client, ErrorCode, GetClaimProof};
+use buttonwood_deployment::read_text_file;
+use buttonwood_protocol::{ChainId, ClaimBundle, Position, decode, encode};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use serde_json::{Value, json};
+
+use crate::arguments::{ClaimArguments, ClaimProofArguments};
+use crate::failure::Failure;
+use crate::output::write_file;
+use crate::views::{describe_credit, describe_exit};
+
+const MAX_CONCURRENT_PROOF_REQUESTS: usize = 32;
+
+pub async fn fetch_bundle(
+    client: &Client,
+    source: ChainId,
+    position: Position,
+    max_exit_count: u32,
+) -> Result<ClaimBundle, ApiError> {
+    let request = GetClaimProof { position, max_exit_count, exit_root_height: None };
+    Ok(client.get_claim_proof(source, request).await?.bundle)
+}
+
+fn read_bundle(path: &Path) -> Result<ClaimBundle, Failure> {
+    let bytes = hex::decode(read_text_file(path)?.trim()).map_err(|error| error.to_string());
+    bytes.and_then(|bytes| decode(&bytes).map_err(|error| error.to_string())).map_err(|cause| {
+        let message = format!("{} is not a claim proof: {cause}", path.display());
+        Failure::from_code(ErrorCode::InvalidArgument, message)
+    })
+}
+
+pub async fn get_claim_proof(
+    client: &Client,
+    arguments: ClaimProofArguments,
+) -> Result<Value, Failure> {
+    let ClaimProofArguments { source, position, max_exit_count, output_file } = arguments;
+    let bundle = fetch_bundle(client, source, position, max_exit_count).await?;
+    let proof = hex::encode(encode(&bundle));
+    if let Some(path) = &output_file {
+        write_file(path, format!("{proof}\n").as_bytes())?;
+    }
+    Ok(json!({
+        "source_height": bundle.source.height.0,
+        "exits": Vec::from_iter(bundle.iterate_exits().map(|exit| describe_exit(&exit))),
+        "proof": output_file.is_none().then_some(proof),
+    }))
+}
+
+/// One refused claim does not stop the others. The command then fails, and still reports them all.
+pub async fn claim_exits(client: &Client, arguments: ClaimArguments) -> Result<Value, Failure> {
+    let mut bundles: Vec<_> =
+        arguments.proof_files.iter().map(|path| read_bundle(path)).collect::<Result<_, _>>()?;
+    if let Some(source) = arguments.source {
+        let fetches = stream::iter(arguments.position)
+            .map(|position| fetch_bundle(client, source, position, 1))
+            .buffered(MAX_CONCURRENT_PROOF_REQUESTS);
+        bundles.extend(fetches.try_collect::<Vec<_>>().await?);
+    }
+    let (mut claims, mut failures) = (Vec::new(), Vec::new());
+    for (bundle, results) in bundles.iter().zip(client.claim_batch(&bundles).await) {
+        // A bundle without exits is refused too, and must not look like a success.
+        let results = results.unwrap_or_else(|error| vec![Err(error); bundle.exits.len().max(1)]);
+        let mut exits = bundle.iterate_exits();
+        for (result, exit) in results.into_iter().map(|result| (result, exits.next())) {
+            claims.push(result.map_or_else(
+                |error| {
+                    let mut view = exit.as_ref().map_or(json!({}), describe_exit);
+                    let failure = Failure::from(error);
+                    view["error"] = failure.to_json();
+                    failures.push(failure);
+                    view
+                },
+                |receipt| describe_credit(&receipt),
+            ));
+        }
+    }
+    let note = format!("{} of {} claims failed", failures.len(), claims.len());
+    let report = json!({ "claims": claims });
+    // A retriable failure comes first, because its claim's outcome is still open.
+    match failures.into_iter().min_by_key(|failure| !failure.is_retriable()) {
+        Some(failure) => Err(failure.with_note(note).with_partial_report(report)),
+        None => Ok(report),
+    }
+}
+
+pub async fn get_claim(
+    client: &Client,
+    source: ChainId,
+    position: Position,
+    destination: Option<ChainId>,
+) -> Result<Value, Failure> {
+    let destination = match destination {
+        Some(destination) => destination,
+        None => fetch_bundle(client, source, position, 1).await?.destination,
+    };
+    let receipt = client.get_claim(destination, source, position).await?;
+    Ok(json!({ "is_claimed": receipt.is_some(), "claim": receipt.as_ref().map(describe_credit) }))
+}

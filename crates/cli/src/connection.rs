@@ -1,0 +1,22 @@
+//! Connects a client command to `--url`, or to the local devnet.
+
+use std::time::Duration;
+
+use buttonwood_client::{Client, ClientSettings, RetryPolicy};
+
+use crate::arguments::GlobalOptions;
+use crate::devnet::Devnet;
+use crate::failure::Failure;
+
+pub async fn connect(options: &GlobalOptions) -> Result<Client, Failure> {
+    let (urls, expected_network) = if options.url.is_empty() {
+        let deployment = Devnet::new(&options.devnet)?
+            .open_running()
+            .map_err(|failure| failure.with_note("or name a gateway with --url"))?;
+        (deployment.list_gateway_urls(), options.network.or(Some(deployment.get_network_id())))
+    } else {
+        (options.url.clone(), options.network)
+    };
+    let retry = RetryPolicy::from_deadline(Duration::from_secs(options.timeout_seconds));
+    Ok(Client::connect(&urls, ClientSettings { expected_network, retry }).await?)
+}

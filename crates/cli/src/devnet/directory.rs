@@ -1,0 +1,168 @@
+//! [`Devnet`]: a devnet's directory, with its network, wallets and supervisor lock.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use buttonwood_deployment::{ChainSpec, Deployment, LoopbackPorts, NetworkSpec, generate_network};
+use buttonwood_protocol::{Allocation, Amount, ChainId, TokenId};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
+use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
+use serde_json::{Value, json};
+
+use crate::failure::{Failure, FailureClass, IoContext};
+use crate::wallet::{generate_key, read_wallet};
+
+const DEFAULT_CHAIN_COUNT: u32 = 3;
+/// The first is every chain's token authority.
+const WALLET_NAMES: [&str; 2] = ["alice", "bob"];
+/// What each wallet holds on chain N of the token `N:0`.
+const WALLET_BALANCE: Amount = Amount(1_000_000);
+const SUPPLY_CAP: Amount = Amount(1_000_000_000);
+const LOCK_FILE: &str = "supervisor.lock";
+
+pub struct Devnet {
+    root: PathBuf,
+}
+
+impl Devnet {
+    pub fn new(root: &Path) -> Result<Self, Failure> {
+        let absolute = std::path::absolute(root);
+        Ok(Self { root: absolute.with_action(format_args!("resolve {}", root.display()))? })
+    }
+
+    pub fn get_root(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn create_root(&self) -> Result<(), Failure> {
+        fs::create_dir_all(&self.root).with_action(format_args!("create {}", self.root.display()))
+    }
+
+    pub fn open(&self) -> Result<Deployment, Failure> {
+        if !Deployment::exists(&self.root) {
+            let root = self.root.display();
+            let message = format!("{root} holds no devnet; create one with `buttonwood devnet up`");
+            return Err(Failure::new(FailureClass::Local, "DEVNET_NOT_FOUND", message));
+        }
+        Ok(Deployment::open(&self.root)?)
+    }
+
+    pub fn open_running(&self) -> Result<Deployment, Failure> {
+        let deployment = self.open()?;
+        self.find_supervisor()?.ok_or_else(|| self.build_stopped_failure())?;
+        Ok(deployment)
+    }
+
+    pub fn build_stopped_failure(&self) -> Failure {
+        let root = self.root.display();
+        let message =
+            format!("the devnet in {root} is stopped; start it with `buttonwood devnet up`");
+        Failure::new(FailureClass::Local, "DEVNET_STOPPED", message)
+    }
+
+    pub fn build_busy_failure(&self) -> Failure {
+        let message = format!("another supervisor has locked {}", self.root.display());
+        Failure::new(FailureClass::Retriable, "DEVNET_BUSY", message)
+    }
+
+    pub fn check_chain_count(&self, requested: Option<u32>) -> Result<(), Failure> {
+        let Some(requested) = requested.filter(|_| Deployment::exists(&self.root)) else {
+            return Ok(());
+        };
+        let existing = self.open()?.get_chain_count();
+        if existing == requested {
+            return Ok(());
+        }
+        let message = format!(
+            "the devnet in {} has {existing} chains, not the {requested} of --chains; to replace it, \
+             stop it and remove that directory, or choose another with --devnet",
+            self.root.display()
+        );
+        Err(Failure::new(FailureClass::Usage, "DEVNET_MISMATCH", message))
+    }
+
+    /// Makes this process the supervisor until it closes any descriptor of the lock file, which
+    /// [`Self::find_supervisor`] does. With a POSIX lock the kernel tells others the holder's process
+    /// id, so there is no process id file that could be stale.
+    pub fn lock(&self) -> Result<File, Failure> {
+        self.create_root()?;
+        let path = self.root.join(LOCK_FILE);
+        let action = format!("lock {}", path.display());
+        let file = File::create(&path).with_action(&action)?;
+        match fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
+            Err(Errno::AGAIN | Errno::ACCESS) => Err(self.build_busy_failure()),
+            result => result.map(|()| file).with_action(&action),
+        }
+    }
+
+    pub fn find_supervisor(&self) -> Result<Option<Pid>, Failure> {
+        let path = self.root.join(LOCK_FILE);
+        let action = format!("read the lock of {}", path.display());
+        let file = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result.with_action(&action)?,
+        };
+        let holder = fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)).with_action(&action)?;
+        Ok(holder.and_then(|lock| lock.pid))
+    }
+
+    fn get_key_path(&self, wallet_name: &str) -> PathBuf {
+        self.root.join("wallets").join(format!("{wallet_name}.key"))
+    }
+
+    /// The caller holds the lock.
+    pub fn open_or_generate(
+        &self,
+        chain_count: Option<u32>,
+        ports: &mut LoopbackPorts,
+    ) -> Result<Deployment, Failure> {
+        if Deployment::exists(&self.root) {
+            self.check_chain_count(chain_count)?;
+            return self.open();
+        }
+        Deployment::remove_incomplete(&self.root)?;
+        let mut addresses = Vec::new();
+        for path in WALLET_NAMES.map(|name| self.get_key_path(name)) {
+            if !path.exists() {
+                let directory = path.parent().expect("a key file is in a directory");
+                fs::create_dir_all(directory)
+                    .with_action(format_args!("create {}", directory.display()))?;
+                generate_key(&path)?;
+            }
+            addresses.push(read_wallet(&path)?.get_address());
+        }
+        let tokens = (0..chain_count.unwrap_or(DEFAULT_CHAIN_COUNT))
+            .map(|chain| TokenId { issuer: ChainId(chain), index: 0 });
+        let chains = tokens.clone().map(|token| {
+            let fund = |&wallet| Allocation { wallet, token, amount: WALLET_BALANCE };
+            ChainSpec::new(addresses[0], addresses.iter().map(fund).collect())
+        });
+        let mut spec = NetworkSpec::new(chains.collect());
+        spec.supply_caps = tokens.map(|token| (token, SUPPLY_CAP)).collect();
+        Ok(generate_network(&self.root, spec, |node| ports.allocate_node_addresses(node))?)
+    }
+
+    pub fn describe(&self, supervisor: Option<Pid>) -> Result<Value, Failure> {
+        let deployment = self.open()?;
+        // A user may have moved a key file, which is no reason to fail.
+        let wallets = WALLET_NAMES.iter().filter_map(|name| {
+            let path = self.get_key_path(name);
+            let address = read_wallet(&path).ok()?.get_address().to_string();
+            Some(
+                json!({ "name": name, "address": address, "key_file": path.display().to_string() }),
+            )
+        });
+        Ok(json!({
+            "state": if supervisor.is_some() { "running" } else { "stopped" },
+            "directory": self.root.display().to_string(),
+            "supervisor_pid": supervisor.map(|pid| pid.as_raw_nonzero().get()),
+            "network": deployment.get_network_id().to_string(),
+            "chain_count": deployment.get_chain_count(),
+            "gateways": deployment.list_gateway_urls(),
+            "wallets": Vec::from_iter(wallets),
+            "genesis_funds": format!("each wallet: {WALLET_BALANCE} of token N:0 on each chain N"),
+        }))
+    }
+}

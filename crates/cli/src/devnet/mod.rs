@@ -1,0 +1,103 @@
+//! `devnet up`, `status` and `down`.
+
+mod directory;
+mod launcher;
+mod supervisor;
+
+use std::path::Path;
+use std::time::Duration;
+
+use buttonwood_deployment::{Deployment, Operator, raise_open_file_limit};
+use buttonwood_protocol::NodeId;
+pub use directory::Devnet;
+use futures::stream::{self, StreamExt};
+use rustix::io::Errno;
+use rustix::process::{Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::arguments::DevnetCommand;
+use crate::failure::{Failure, FailureClass, IoContext};
+use crate::output::Printer;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_CONCURRENT_ROLE_REQUESTS: usize = 128;
+
+pub async fn run_command(
+    command: DevnetCommand,
+    root: &Path,
+    printer: Printer,
+) -> Result<(), Failure> {
+    let devnet = Devnet::new(root)?;
+    let report = match command {
+        DevnetCommand::Up { chains, foreground: true, detach_when_ready } => {
+            return supervisor::supervise(&devnet, chains, detach_when_ready, printer).await;
+        }
+        DevnetCommand::Up { chains, .. } => start_devnet(&devnet, chains).await?,
+        DevnetCommand::Status => get_status(&devnet).await?,
+        DevnetCommand::Down => stop_devnet(&devnet).await?,
+    };
+    printer.print_report(&report)
+}
+
+async fn start_devnet(devnet: &Devnet, chain_count: Option<u32>) -> Result<Value, Failure> {
+    devnet.check_chain_count(chain_count)?;
+    if devnet.find_supervisor()?.is_none() {
+        launcher::launch_supervisor(devnet, chain_count).await?;
+    } else if Deployment::exists(devnet.get_root()) {
+        Operator::new(&devnet.open()?)?.wait_until_ready(Instant::now() + READY_TIMEOUT).await?;
+    } else {
+        return Err(devnet.build_busy_failure());
+    }
+    devnet.describe(devnet.find_supervisor()?)
+}
+
+async fn get_status(devnet: &Devnet) -> Result<Value, Failure> {
+    let supervisor = devnet.find_supervisor()?;
+    let mut report = devnet.describe(supervisor)?;
+    if supervisor.is_none() {
+        return Err(devnet.build_stopped_failure().with_partial_report(report));
+    }
+    raise_open_file_limit();
+    let deployment = &devnet.open()?;
+    let operator = &Operator::new(deployment)?;
+    let describe_node = |node| async move {
+        let role = match node {
+            NodeId::Replica { .. } => operator.get_role(node).await.map(|role| role.to_string()),
+            _ => operator.probe_node(node).await.map(|()| "listening".to_owned()),
+        };
+        json!({
+            "node": node.to_string(),
+            "url": deployment.get_public_url(node),
+            "state": role.unwrap_or_else(|error| format!("unreachable: {error}")),
+        })
+    };
+    let nodes = stream::iter(deployment.list_nodes()).map(describe_node);
+    report["nodes"] = nodes.buffered(MAX_CONCURRENT_ROLE_REQUESTS).collect::<Vec<_>>().await.into();
+    Ok(report)
+}
+
+/// The supervisor releases its lock only after its nodes are gone.
+async fn stop_devnet(devnet: &Devnet) -> Result<Value, Failure> {
+    let Some(supervisor) = devnet.find_supervisor()? else {
+        devnet.open()?;
+        return Ok(json!({ "state": "stopped", "was_running": false }));
+    };
+    for signal in [Signal::TERM, Signal::KILL] {
+        match kill_process(supervisor, signal) {
+            Err(Errno::SRCH) => {}
+            result => result.with_action(format_args!("signal supervisor {supervisor}"))?,
+        }
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while Instant::now() < deadline {
+            if devnet.find_supervisor()? != Some(supervisor) {
+                return Ok(json!({ "state": "stopped", "was_running": true }));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    let message = format!("supervisor {supervisor} has not exited after SIGKILL");
+    Err(Failure::new(FailureClass::Retriable, "DEVNET_BUSY", message))
+}

@@ -1,0 +1,136 @@
+//! [`Failure`]: why a command failed, as a stable code, a cause and an exit code.
+
+use std::error::Error;
+use std::fmt::Display;
+use std::io;
+
+use buttonwood_audit::{DownloadError, ExportError};
+use buttonwood_client::{ApiError, ErrorCode};
+use buttonwood_deployment::{ConfigError, DeploymentError};
+use clap::error::ErrorKind;
+use serde_json::{Value, json};
+
+/// The value is the process's exit code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FailureClass {
+    /// A local file or process failed.
+    Local = 1,
+    Usage = 2,
+    /// The network refused the request for good.
+    Refused = 3,
+    /// The outcome is unknown, and the same request should be sent again.
+    Retriable = 4,
+    Configuration = 5,
+    /// An audit or a check of the demo did not hold.
+    Verification = 6,
+    Interrupted = 130,
+}
+
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub class: FailureClass,
+    pub code: &'static str,
+    pub message: String,
+    /// The results of the parts of the command that did succeed.
+    pub partial_report: Option<Box<Value>>,
+}
+
+impl Failure {
+    pub fn new(class: FailureClass, code: &'static str, message: impl Display) -> Self {
+        Self { class, code, message: message.to_string(), partial_report: None }
+    }
+
+    pub fn from_code(code: ErrorCode, message: impl Display) -> Self {
+        ApiError::new(code, message).into()
+    }
+
+    /// Prints help or the version and exits, if that is what `error` stands for.
+    pub fn from_usage_error(error: clap::Error) -> Self {
+        if !error.use_stderr()
+            || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand
+        {
+            error.exit();
+        }
+        let mut message = error.to_string().trim_start_matches("error: ").trim_end().to_owned();
+        let cause = error.source().and_then(|source| source.downcast_ref::<ApiError>());
+        if let Some(cause) = cause {
+            message = message.replace(&cause.to_string(), &cause.message);
+        }
+        Self::from_code(cause.map_or(ErrorCode::InvalidArgument, |cause| cause.code), message)
+    }
+
+    pub fn with_note(self, note: impl Display) -> Self {
+        Self { message: format!("{}; {note}", self.message), ..self }
+    }
+
+    pub fn with_partial_report(self, report: Value) -> Self {
+        Self { partial_report: Some(Box::new(report)), ..self }
+    }
+
+    pub fn is_retriable(&self) -> bool {
+        matches!(self.class, FailureClass::Retriable | FailureClass::Interrupted)
+    }
+
+    pub fn to_json(&self) -> Value {
+        json!({ "code": self.code, "message": self.message, "retriable": self.is_retriable() })
+    }
+}
+
+impl From<ApiError> for Failure {
+    fn from(error: ApiError) -> Self {
+        let class = match error.code {
+            code if code.is_retriable() => FailureClass::Retriable,
+            ErrorCode::InvalidArgument | ErrorCode::InvalidAddress => FailureClass::Usage,
+            _ => FailureClass::Refused,
+        };
+        Self::new(class, error.code.get_name(), error.message)
+    }
+}
+
+impl From<ConfigError> for Failure {
+    fn from(error: ConfigError) -> Self {
+        Self::new(FailureClass::Configuration, error.code.get_name(), error)
+    }
+}
+
+impl From<DeploymentError> for Failure {
+    fn from(error: DeploymentError) -> Self {
+        match error {
+            DeploymentError::Config(error) => error.into(),
+            DeploymentError::Io { .. } => Self::new(FailureClass::Local, "IO_ERROR", error),
+            _ => Self::new(FailureClass::Local, "START_FAILED", error),
+        }
+    }
+}
+
+impl From<ExportError> for Failure {
+    fn from(error: ExportError) -> Self {
+        match error {
+            ExportError::Io(_) => Self::new(FailureClass::Local, "IO_ERROR", error),
+            _ => Self::new(FailureClass::Verification, "AUDIT_FAILED", error),
+        }
+    }
+}
+
+impl From<DownloadError> for Failure {
+    fn from(error: DownloadError) -> Self {
+        match error {
+            DownloadError::Api(error) => error.into(),
+            DownloadError::Audit(error) => ExportError::from(error).into(),
+            DownloadError::Io(_) => Self::new(FailureClass::Local, "IO_ERROR", error),
+        }
+    }
+}
+
+pub trait IoContext<T> {
+    /// Names the `action` that failed, such as "write FILE".
+    fn with_action(self, action: impl Display) -> Result<T, Failure>;
+}
+
+impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
+    fn with_action(self, action: impl Display) -> Result<T, Failure> {
+        self.map_err(|cause| {
+            DeploymentError::Io { action: action.to_string(), cause: cause.into() }.into()
+        })
+    }
+}

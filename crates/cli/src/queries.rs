@@ -1,0 +1,192 @@
+//! The commands that read certified state.
+
+use std::path::Path;
+
+use buttonwood_client::{Client, ErrorCode, RetryPolicy, TransferQuery, TransferStatus};
+use buttonwood_protocol::{
+    Address, Amount, ChainId, Height, REPLICA_COUNT, TokenId, TransferKind, encode,
+};
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use crate::arguments::{StreamArguments, StreamKind, TransferStatusArguments};
+use crate::failure::Failure;
+use crate::output::{Printer, render_pairs, write_file};
+use crate::views::{describe_certificate, describe_exit, describe_output};
+
+pub fn describe_transfer(query: &TransferQuery, status: &TransferStatus) -> Value {
+    let mut report = json!({
+        "transfer_id": query.transfer_id.to_string(),
+        "chain": query.source.0,
+        "sender": query.sender.to_string(),
+        "stage": status.get_stage().to_string(),
+    });
+    match status {
+        TransferStatus::Unknown | TransferStatus::Expired => {}
+        TransferStatus::Committed { height } => {
+            report["height"] = json!(height.0);
+            report["waiting_for"] = json!("the certificate of the source's epoch");
+        }
+        TransferStatus::Certified { receipt, outputs } => {
+            report["height"] = json!(receipt.certificate.header.height.0);
+            if !outputs.is_empty() {
+                let outputs = receipt.get_exits().iter().zip(outputs);
+                report["outputs"] =
+                    outputs.map(|(exit, status)| describe_output(exit, status)).collect();
+            }
+        }
+    }
+    report
+}
+
+pub async fn get_transfer_status(
+    client: &Client,
+    arguments: TransferStatusArguments,
+) -> Result<Value, Failure> {
+    let TransferStatusArguments { chain: source, sender, id: transfer_id, valid_until_ms } =
+        arguments;
+    let query = TransferQuery { source, sender, transfer_id, valid_until_ms };
+    Ok(describe_transfer(&query, &client.get_transfer_status(query).await?))
+}
+
+pub async fn get_balances(
+    client: &Client,
+    chain: ChainId,
+    addresses: &[Address],
+    token: Option<TokenId>,
+) -> Result<Value, Failure> {
+    let balances = client.get_balances(chain, addresses, token).await?;
+    let rows = addresses.iter().zip(balances.wallets).flat_map(|(address, mut holdings)| {
+        if holdings.is_empty() {
+            holdings.extend(token.map(|token| (token, Amount::ZERO)));
+        }
+        holdings.into_iter().map(move |(token, amount)| {
+            json!({
+                "address": address.to_string(),
+                "token": token.to_string(),
+                "amount": amount.to_string(),
+            })
+        })
+    });
+    Ok(json!({ "chain": chain.0, "height": balances.height.0, "balances": Vec::from_iter(rows) }))
+}
+
+pub async fn get_certificate(
+    client: &Client,
+    chain: ChainId,
+    height: Option<Height>,
+) -> Result<Value, Failure> {
+    let certificate = client.get_certificate(chain, height).await?;
+    let mut report = describe_certificate(&certificate);
+    report["certificate"] = hex::encode(encode(&*certificate)).into();
+    Ok(report)
+}
+
+pub async fn get_witness(
+    client: &Client,
+    chain: ChainId,
+    height: Height,
+    output_file: Option<&Path>,
+) -> Result<Value, Failure> {
+    let (certificate, witness) = client.get_witness(chain, height).await?;
+    let bytes = encode(&witness);
+    if let Some(path) = output_file {
+        write_file(path, &bytes)?;
+    }
+    Ok(json!({
+        "chain": chain.0,
+        "height": height.0,
+        "header_hash": hex::encode(certificate.header.compute_hash()),
+        "exit_count": certificate.header.exit_count,
+        "claim_count": certificate.header.claim_count,
+        "witness_bytes": bytes.len(),
+        "witness": output_file.is_none().then(|| hex::encode(&bytes)),
+    }))
+}
+
+pub async fn get_status(client: &Client, chain: Option<ChainId>) -> Result<Value, Failure> {
+    let status = client.get_network_status().await?;
+    let checkpoint = status.checkpoint.checkpoint;
+    let standings = status.chains.iter();
+    let chains = Vec::from_iter(
+        standings.filter(|standing| chain.is_none_or(|chain| chain == standing.header.chain)).map(
+            |standing| {
+                json!({
+                    "chain": standing.header.chain.0,
+                    "height": standing.header.height.0,
+                    "age_ms": checkpoint.time_ms.saturating_sub(standing.certified_at_ms),
+                    "next_position": standing.header.get_next_position().to_string(),
+                    "is_active": standing.is_active,
+                    "is_over_quota": standing.is_over_quota,
+                    "has_equivocated": standing.equivocation.is_some(),
+                    "refusal": standing.refusal,
+                })
+            },
+        ),
+    );
+    let replicas = match chain {
+        Some(chain) if chains.is_empty() => {
+            let message = format!("chain {chain} is not among the {} chains", status.chains.len());
+            return Err(Failure::from_code(ErrorCode::UnknownChain, message));
+        }
+        Some(chain) => Some(describe_replicas(client, chain).await),
+        None => None,
+    };
+    Ok(json!({
+        "network": client.get_network_id().to_string(),
+        "checkpoint_sequence": checkpoint.sequence,
+        "checkpoint_time_ms": checkpoint.time_ms,
+        "registry_version": checkpoint.registry_version.0,
+        "chains": chains,
+        "replicas": replicas,
+    }))
+}
+
+async fn describe_replicas(client: &Client, chain: ChainId) -> Vec<Value> {
+    // A dead replica is part of the answer, and no reason to retry.
+    let client = &client.with_retry_policy(RetryPolicy::none());
+    let describe_replica = |index| async move {
+        let result = client.get_replica_status(chain, Some(index)).await;
+        let status = result.as_ref().ok();
+        json!({
+            "replica": index,
+            "is_sequencer": status.is_some_and(|status| status.is_sequencer),
+            "role": status.map_or("unreachable", |status| &status.role),
+            "committed_height": status.map(|status| status.committed_height.0),
+            "certified_height": status.map(|status| status.certified_height.0),
+            "problem": result.clone().map_or_else(|error| Some(error.message), |status| status.problem),
+        })
+    };
+    join_all((0..REPLICA_COUNT).map(describe_replica)).await
+}
+
+/// Prints one line for each transfer.
+pub async fn stream_transfers(
+    client: &Client,
+    arguments: StreamArguments,
+    printer: Printer,
+) -> Result<(), Failure> {
+    let StreamArguments { kind, chain, from_height, to_height } = arguments;
+    if let Some(to_height) = to_height.filter(|to_height| *to_height < from_height) {
+        let message = format!("--to-height {to_height} is below --from-height {from_height}");
+        return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
+    }
+    let kind = match kind {
+        StreamKind::Exits => TransferKind::Exits,
+        StreamKind::Credits => TransferKind::Credits,
+    };
+    let mut stream = client.subscribe_transfers(chain, kind, from_height);
+    while to_height.is_none_or(|to_height| stream.get_next_height() <= to_height) {
+        let height = stream.get_next_height();
+        let epoch = stream.receive_epoch().await.map_err(|error| match error.is_retriable() {
+            true => Failure::from(error).with_note(format!("resume with --from-height {height}")),
+            false => error.into(),
+        })?;
+        for exit in &epoch.transfers {
+            let mut view = describe_exit(exit);
+            view["height"] = json!(epoch.certificate.header.height.0);
+            printer.print_line(&render_pairs(&view), &view)?;
+        }
+    }
+    Ok(())
+}

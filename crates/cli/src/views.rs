@@ -1,0 +1,76 @@
+//! The JSON form of protocol values. Amounts and positions are strings, since they may pass 2^53.
+
+use buttonwood_client::OutputStatus;
+use buttonwood_protocol::{Certificate, ClaimMode, ClaimReceipt, Exit};
+use serde_json::{Value, json};
+
+pub fn describe_exit(exit: &Exit) -> Value {
+    let payment = &exit.payment;
+    json!({
+        "source": exit.source.0,
+        "position": exit.position.to_string(),
+        "destination": exit.destination.0,
+        "sender": payment.sender.to_string(),
+        "recipient": payment.recipient.to_string(),
+        "token": payment.token.to_string(),
+        "amount": payment.amount.to_string(),
+        "transfer_id": payment.transfer_id.to_string(),
+        "claim_mode": match payment.claim_mode {
+            ClaimMode::Automatic => "automatic",
+            ClaimMode::Manual => "manual",
+        },
+    })
+}
+
+pub fn describe_credit(receipt: &ClaimReceipt) -> Value {
+    let mut view = describe_exit(&receipt.exit);
+    view["destination_height"] = json!(receipt.certificate.header.height.0);
+    view
+}
+
+/// One output of a withdrawal whose sender, source and transfer id are printed above it.
+pub fn describe_output(exit: &Exit, status: &OutputStatus) -> Value {
+    let (height, waiting_for) = match status {
+        OutputStatus::ExitCertified(wait) => (None, Some(wait.to_string())),
+        OutputStatus::ClaimCommitted { height } => {
+            (Some(*height), Some("the certificate of the destination's epoch".to_owned()))
+        }
+        OutputStatus::Settled(receipt) => (Some(receipt.certificate.header.height), None),
+    };
+    json!({
+        "position": exit.position.to_string(),
+        "destination": exit.destination.0,
+        "recipient": exit.payment.recipient.to_string(),
+        "token": exit.payment.token.to_string(),
+        "amount": exit.payment.amount.to_string(),
+        "stage": status.get_stage().to_string(),
+        "destination_height": height.map(|height| height.0),
+        "waiting_for": waiting_for,
+    })
+}
+
+pub fn describe_certificate(Certificate { header, inclusion }: &Certificate) -> Value {
+    let checkpoint = inclusion.get_checkpoint();
+    json!({
+        "chain": header.chain.0,
+        "height": header.height.0,
+        "header_hash": hex::encode(header.compute_hash()),
+        "previous_hash": hex::encode(header.previous_hash),
+        "timestamp_ms": header.timestamp_ms,
+        "registry_version": header.registry_version.0,
+        "first_position": header.first_position.to_string(),
+        "exit_count": header.exit_count,
+        "claim_count": header.claim_count,
+        "epoch_exit_root": hex::encode(header.epoch_exit_root),
+        "exit_root": hex::encode(header.exit_root),
+        "claim_root": hex::encode(header.claim_root),
+        "balance_root": hex::encode(header.balance_root),
+        "nullifier_root": hex::encode(header.nullifier_root),
+        "exit_cursor_root": hex::encode(header.exit_cursor_root),
+        "ledger_hash": hex::encode(header.ledger_hash),
+        "stored_height": header.stored_height.0,
+        "is_over_quota": inclusion.is_over_quota,
+        "checkpoint_sequence": checkpoint.sequence,
+        "checkpoint_time_ms": checkpoint.time_ms,
+    })
+}

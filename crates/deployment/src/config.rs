@@ -1,0 +1,177 @@
+//! [`NodeConfig`]: the TOML file of one node, and the checks that need no other file.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use buttonwood_aggregator::AggregatorSettings;
+use buttonwood_chain::ChainSettings;
+use buttonwood_checker::CheckerSettings;
+use buttonwood_gateway::GatewaySettings;
+use buttonwood_protocol::{GroupId, NetworkId, NodeId};
+use buttonwood_relayer::RelayerSettings;
+use serde::{Deserialize, Serialize};
+use serde_with::{As, DisplayFromStr, Same};
+use toml::{Table, Value};
+use tracing_subscriber::filter::Targets;
+
+use crate::spec::{has_public_api, parse_port};
+use crate::{ConfigError, ConfigErrorCode, read_text_file};
+
+/// Paths are relative to the directory of the file. `docs/configuration.md` describes each key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    #[serde(with = "As::<DisplayFromStr>")]
+    pub node: NodeId,
+    #[serde(with = "As::<DisplayFromStr>")]
+    pub network: NetworkId,
+    pub listen_address: String,
+    pub public_listen_address: Option<String>,
+    pub genesis_file: PathBuf,
+    pub node_records_file: PathBuf,
+    pub chain_genesis_file: Option<PathBuf>,
+    pub credential_file: PathBuf,
+    /// One key for a chain replica or a checker. An aggregator replica has more around a rotation.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signing_key_files: Vec<PathBuf>,
+    pub data_directory: Option<PathBuf>,
+    pub log_filter: Option<String>,
+    /// Where this node connects to a peer, instead of the address in the peer's record.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(with = "As::<BTreeMap<DisplayFromStr, Same>>")]
+    pub address_overrides: BTreeMap<NodeId, String>,
+    pub chain: Option<ChainSettings>,
+    pub aggregator: Option<AggregatorSettings>,
+    pub checker: Option<CheckerSettings>,
+    pub relayer: Option<RelayerSettings>,
+    pub gateway: Option<GatewaySettings>,
+}
+
+impl NodeConfig {
+    /// Parses and validates the file at `path`.
+    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        let text = read_text_file(path)?;
+        let table = text.parse::<Table>().map_err(|error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+            let cause = format!("line {line}: {}", error.message());
+            ConfigError::new(ConfigErrorCode::Malformed, path, cause)
+        })?;
+        let config: Self = serde_path_to_error::deserialize(table).map_err(|error| {
+            let (key, cause) = (error.path().to_string(), error.inner().message());
+            let (code, key) = match cause.strip_prefix("missing field ") {
+                Some(field) => {
+                    let key = format!("{key}.{}", field.trim_matches('`'));
+                    (ConfigErrorCode::MissingKey, key.trim_start_matches('.').to_owned())
+                }
+                None if cause.starts_with("unknown field") => (ConfigErrorCode::UnknownKey, key),
+                None => (ConfigErrorCode::InvalidValue, key),
+            };
+            ConfigError::new(code, path, cause).with_key(&key)
+        })?;
+        config.validate(path)?;
+        Ok(config)
+    }
+
+    /// `path` is named in the error.
+    pub(crate) fn validate(&self, path: &Path) -> Result<(), ConfigError> {
+        self.check_keys_of_role(path)?;
+        let check_value = |key: &str, result: Option<Result<(), String>>| {
+            result.unwrap_or(Ok(())).map_err(|cause| {
+                ConfigError::new(ConfigErrorCode::InvalidValue, path, cause).with_key(key)
+            })
+        };
+        let check_address = |address: &String| parse_port(address).map(drop);
+        check_value("listen_address", Some(check_address(&self.listen_address)))?;
+        check_value(
+            "public_listen_address",
+            self.public_listen_address.as_ref().map(check_address),
+        )?;
+        for (peer, address) in &self.address_overrides {
+            check_value(&format!("address_overrides.{peer}"), Some(check_address(address)))?;
+        }
+        check_value("log_filter", Some(self.parse_log_filter().map(drop)))?;
+        check_value("chain", self.chain.as_ref().map(ChainSettings::validate))?;
+        check_value("aggregator", self.aggregator.as_ref().map(AggregatorSettings::validate))?;
+        check_value("checker", self.checker.as_ref().map(CheckerSettings::validate))?;
+        check_value("relayer", self.relayer.as_ref().map(RelayerSettings::validate))?;
+        check_value("gateway", self.gateway.as_ref().map(GatewaySettings::validate))
+    }
+
+    /// Refuses a key that the node's role would ignore, and requires those that it needs.
+    fn check_keys_of_role(&self, path: &Path) -> Result<(), ConfigError> {
+        let node = self.node;
+        let refuse = |code, key, cause| Err(ConfigError::new(code, path, cause).with_key(key));
+        if node == NodeId::Operator {
+            let cause = "the operator does not run as a node".to_owned();
+            return refuse(ConfigErrorCode::InvalidValue, "node", cause);
+        }
+        let is_chain = node.get_chain().is_some();
+        let is_aggregator = matches!(node, NodeId::Replica { group: GroupId::Aggregator, .. });
+        let is_checker = matches!(node, NodeId::Checker(_));
+        let is_replica = is_chain || is_aggregator;
+        // Each row: the key, whether it is present, and whether the role uses it.
+        let required_keys = [
+            ("public_listen_address", self.public_listen_address.is_some(), has_public_api(node)),
+            ("chain_genesis_file", self.chain_genesis_file.is_some(), is_chain),
+            ("signing_key_files", !self.signing_key_files.is_empty(), is_replica || is_checker),
+            ("data_directory", self.data_directory.is_some(), is_replica),
+        ];
+        let optional_keys = [
+            ("chain", self.chain.is_some(), is_chain),
+            ("aggregator", self.aggregator.is_some(), is_aggregator),
+            ("checker", self.checker.is_some(), is_checker),
+            ("relayer", self.relayer.is_some(), matches!(node, NodeId::Relayer(_))),
+            ("gateway", self.gateway.is_some(), matches!(node, NodeId::Gateway(_))),
+        ];
+        for (key, is_present, is_used) in required_keys {
+            if is_used && !is_present {
+                return refuse(ConfigErrorCode::MissingKey, key, format!("{node} needs this key"));
+            }
+        }
+        for (key, is_present, is_used) in required_keys.into_iter().chain(optional_keys) {
+            if is_present && !is_used {
+                let cause = format!("{node} does not use this key");
+                return refuse(ConfigErrorCode::UnknownKey, key, cause);
+            }
+        }
+        let key_count = self.signing_key_files.len();
+        if key_count > 1 && !is_aggregator {
+            let cause = format!("{node} takes 1 file, not {key_count}");
+            return refuse(ConfigErrorCode::InvalidValue, "signing_key_files", cause);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn parse_log_filter(&self) -> Result<Option<Targets>, String> {
+        let Some(filter) = &self.log_filter else { return Ok(None) };
+        // `Targets` reads a mistyped level as a module name, which would turn all logging off.
+        let targets = filter.parse::<Targets>().ok();
+        targets.filter(|targets| targets.default_level().is_some()).map(Some).ok_or_else(|| {
+            format!("{filter:?} is not a level with optional module=level pairs, such as \"info\"")
+        })
+    }
+
+    /// Leaves out settings that have their default value, so that a later version's defaults apply.
+    pub(crate) fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        let mut table = Table::try_from(self)?;
+        let defaults = Table::from_iter([
+            ("chain".to_owned(), Value::try_from(ChainSettings::default())?),
+            ("aggregator".to_owned(), Value::try_from(AggregatorSettings::default())?),
+            ("checker".to_owned(), Value::try_from(CheckerSettings::default())?),
+            ("relayer".to_owned(), Value::try_from(RelayerSettings::default())?),
+            ("gateway".to_owned(), Value::try_from(GatewaySettings::default())?),
+        ]);
+        remove_defaults(&mut table, &defaults);
+        toml::to_string(&table)
+    }
+}
+
+fn remove_defaults(table: &mut Table, defaults: &Table) {
+    table.retain(|key, value| defaults.get(key) != Some(value));
+    for (key, value) in table.iter_mut() {
+        if let (Value::Table(table), Some(Value::Table(defaults))) = (value, defaults.get(key)) {
+            remove_defaults(table, defaults);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! [`Deployment`]: the directory of a generated network, and the operator's changes to it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use buttonwood_protocol::{
+    ChainId, Genesis, NetworkId, NodeId, NodeRecord, SecretKey, SignedNodeRecord,
+};
+
+use crate::error::IoContext;
+use crate::files::{
+    NODE_RECORDS, PUBLIC_MODE, SECRET_MODE, encode_key, replace_file, sync_parent_directory,
+};
+use crate::generate::{generate_key, refuse_spec};
+use crate::loaded_node::read_genesis;
+use crate::{DeploymentError, LoadedNode, NodeAddresses, NodeConfig, read_key_file};
+
+/// Paths below the root, and then below a node's directory.
+pub(crate) mod layout {
+    use super::{ChainId, NodeId, Path, PathBuf};
+
+    pub const DIRECTORIES: [&str; 3] = ["operator", "network", "nodes"];
+    pub const GENESIS_FILE: &str = "network/genesis.bin";
+    pub const NODE_RECORDS_FILE: &str = "network/node-records.bin";
+    pub const OPERATOR_KEY_FILE: &str = "operator/operator.key";
+    pub const OPERATOR_CREDENTIAL_FILE: &str = "operator/credential.key";
+    /// Exists until every Raft group has been initialized.
+    pub const UNINITIALIZED_MARKER: &str = "operator/uninitialized";
+
+    pub const ROOT_FROM_NODE_DIRECTORY: &str = "../..";
+    pub const CONFIG_FILE: &str = "node.toml";
+    pub const CREDENTIAL_FILE: &str = "credential.key";
+    pub const SIGNING_KEY_FILE: &str = "signing.key";
+    pub const DATA_DIRECTORY: &str = "data";
+    pub const LOG_FILE: &str = "node.log";
+
+    pub fn get_chain_genesis_file(chain: ChainId) -> String {
+        format!("network/chain-{chain}-genesis.bin")
+    }
+
+    pub fn get_node_directory(root: &Path, node: NodeId) -> PathBuf {
+        root.join("nodes").join(node.to_string())
+    }
+}
+
+/// Clones share the node records.
+#[derive(Clone)]
+pub struct Deployment {
+    root: PathBuf,
+    network: NetworkId,
+    genesis: Arc<Genesis>,
+    records: Arc<Mutex<BTreeMap<NodeId, SignedNodeRecord>>>,
+}
+
+impl Deployment {
+    /// Returns whether `root` holds a completely generated network.
+    pub fn exists(root: &Path) -> bool {
+        root.join(layout::GENESIS_FILE).exists()
+    }
+
+    /// Removes what an interrupted generation left in `root`. Leaves a complete network alone.
+    pub fn remove_incomplete(root: &Path) -> Result<(), DeploymentError> {
+        // The first file that a generation writes shows that the directories are its own.
+        if Self::exists(root) || !root.join(layout::UNINITIALIZED_MARKER).exists() {
+            return Ok(());
+        }
+        for directory in layout::DIRECTORIES.map(|name| root.join(name)).iter().rev() {
+            match fs::remove_dir_all(directory) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result.with_path("remove", directory)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads only public files.
+    pub fn open(root: &Path) -> Result<Self, DeploymentError> {
+        let root = std::path::absolute(root).with_path("resolve", root)?;
+        let genesis = read_genesis(&root.join(layout::GENESIS_FILE), None)?;
+        let network = genesis.compute_network_id();
+        let (_, records): (_, Vec<SignedNodeRecord>) =
+            NODE_RECORDS.read(&root.join(layout::NODE_RECORDS_FILE), Some(network))?;
+        let records = records.into_iter().map(|signed| (signed.record.node, signed)).collect();
+        Ok(Self {
+            root,
+            network,
+            genesis: Arc::new(genesis),
+            records: Arc::new(Mutex::new(records)),
+        })
+    }
+
+    fn lock_records(&self) -> MutexGuard<'_, BTreeMap<NodeId, SignedNodeRecord>> {
+        self.records.lock().expect("no holder of the lock panics")
+    }
+
+    pub fn get_root(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn get_network_id(&self) -> NetworkId {
+        self.network
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    pub fn get_chain_count(&self) -> u32 {
+        self.genesis.chains.len() as u32
+    }
+
+    /// Returns every node that runs as a process.
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.lock_records().keys().copied().filter(|node| *node != NodeId::Operator).collect()
+    }
+
+    pub fn list_records(&self) -> Vec<SignedNodeRecord> {
+        self.lock_records().values().cloned().collect()
+    }
+
+    pub fn get_record(&self, node: NodeId) -> Result<SignedNodeRecord, DeploymentError> {
+        self.lock_records().get(&node).cloned().ok_or(DeploymentError::UnknownNode(node))
+    }
+
+    /// Returns the URL of the public API of a gateway or chain replica.
+    pub fn get_public_url(&self, node: NodeId) -> Option<String> {
+        Some(format!("http://{}", self.get_record(node).ok()?.record.public_address?))
+    }
+
+    /// By gateway index.
+    pub fn list_gateway_urls(&self) -> Vec<String> {
+        let gateways =
+            self.list_nodes().into_iter().filter(|node| matches!(node, NodeId::Gateway(_)));
+        gateways.filter_map(|node| self.get_public_url(node)).collect()
+    }
+
+    pub fn get_config_path(&self, node: NodeId) -> PathBuf {
+        layout::get_node_directory(&self.root, node).join(layout::CONFIG_FILE)
+    }
+
+    /// Returns the generated location of a replica's data. It exists from the replica's first start.
+    pub fn get_data_directory(&self, node: NodeId) -> PathBuf {
+        layout::get_node_directory(&self.root, node).join(layout::DATA_DIRECTORY)
+    }
+
+    pub fn get_log_path(&self, node: NodeId) -> PathBuf {
+        layout::get_node_directory(&self.root, node).join(layout::LOG_FILE)
+    }
+
+    /// Returns the node's configuration with its secrets.
+    pub fn load_node(&self, node: NodeId) -> Result<LoadedNode, DeploymentError> {
+        Ok(LoadedNode::load(&self.get_config_path(node))?)
+    }
+
+    /// Returns the key that signs node records and registry updates.
+    pub fn read_operator_key(&self) -> Result<SecretKey, DeploymentError> {
+        Ok(read_key_file(&self.root.join(layout::OPERATOR_KEY_FILE))?)
+    }
+
+    /// Rewrites a node's configuration file, without its comments. The node reads it when it starts.
+    pub fn edit_config(
+        &self,
+        node: NodeId,
+        edit: impl FnOnce(&mut NodeConfig),
+    ) -> Result<(), DeploymentError> {
+        let path = self.get_config_path(node);
+        let mut config = NodeConfig::read(&path)?;
+        edit(&mut config);
+        config.validate(&path)?;
+        replace_file(&path, config.to_toml().map_err(refuse_spec)?.as_bytes(), PUBLIC_MODE)
+    }
+
+    /// Gives `node` a record with a higher incarnation, a new credential and, optionally, new
+    /// `addresses`. Its data directory is left as it is. If interrupted, it can be repeated.
+    pub fn issue_replacement(
+        &self,
+        node: NodeId,
+        addresses: Option<NodeAddresses>,
+    ) -> Result<SignedNodeRecord, DeploymentError> {
+        let (operator_key, credential) = (self.read_operator_key()?, generate_key());
+        let mut records = self.lock_records();
+        let previous = &records.get(&node).ok_or(DeploymentError::UnknownNode(node))?.record;
+        let mut record = NodeRecord {
+            incarnation: previous.incarnation.saturating_add(1),
+            credential: credential.get_public_key(),
+            ..previous.clone()
+        };
+        if let Some(addresses) = addresses {
+            addresses.validate(node).map_err(refuse_spec)?;
+            (record.address, record.public_address) = (addresses.address, addresses.public_address);
+            self.edit_config(node, |config| {
+                config.listen_address = addresses.listen_address;
+                config.public_listen_address = addresses.public_listen_address;
+            })?;
+        }
+        let directory = layout::get_node_directory(&self.root, node);
+        replace_file(
+            &directory.join(layout::CREDENTIAL_FILE),
+            &encode_key(&credential),
+            SECRET_MODE,
+        )?;
+        let signed = record.sign(self.network, &operator_key);
+        records.insert(node, signed.clone());
+        let bytes = NODE_RECORDS.encode(self.network, &Vec::from_iter(records.values()));
+        replace_file(&self.root.join(layout::NODE_RECORDS_FILE), &bytes, PUBLIC_MODE)?;
+        Ok(signed)
+    }
+
+    /// Returns whether every Raft group has been initialized. From then on, a group whose disks are
+    /// all empty is never initialized again.
+    pub fn is_initialized(&self) -> bool {
+        !self.root.join(layout::UNINITIALIZED_MARKER).exists()
+    }
+
+    pub(crate) fn mark_initialized(&self) -> Result<(), DeploymentError> {
+        let path = self.root.join(layout::UNINITIALIZED_MARKER);
+        fs::remove_file(&path).with_path("remove", &path)?;
+        sync_parent_directory(&path)
+    }
+}

@@ -1,0 +1,213 @@
+//! Turns a [`NetworkSpec`] into keys, a genesis and one directory for each node.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use buttonwood_protocol::limits::MAX_CHAINS;
+use buttonwood_protocol::{
+    ChainGenesis, ChainId, Genesis, GenesisChain, GroupId, NetworkId, NodeId, NodeRecord, Registry,
+    SecretKey, TokenId, assign_issued_amounts,
+};
+use buttonwood_runtime::Host;
+use rayon::prelude::*;
+
+use crate::deployment::layout::{self, get_chain_genesis_file, get_node_directory};
+use crate::error::IoContext;
+use crate::files::{
+    CHAIN_GENESIS, GENESIS, NODE_RECORDS, PUBLIC_MODE, SECRET_MODE, create_file, encode_key,
+    replace_file, sync_parent_directory,
+};
+use crate::{
+    Deployment, DeploymentError, NetworkSpec, NodeAddresses, NodeConfig, RoleSettings,
+    create_key_file,
+};
+
+pub(crate) fn generate_key() -> SecretKey {
+    SecretKey::from_seed(Host::real().get_random_seed())
+}
+
+pub(crate) fn refuse_spec(cause: impl ToString) -> DeploymentError {
+    DeploymentError::InvalidSpec(cause.to_string())
+}
+
+struct SigningKeys {
+    operator: SecretKey,
+    aggregator: SecretKey,
+    checkers: Vec<SecretKey>,
+    chains: Vec<SecretKey>,
+}
+
+impl SigningKeys {
+    fn generate(spec: &NetworkSpec) -> Self {
+        Self {
+            operator: generate_key(),
+            aggregator: generate_key(),
+            checkers: (0..spec.checker_count).map(|_| generate_key()).collect(),
+            chains: spec.chains.iter().map(|_| generate_key()).collect(),
+        }
+    }
+
+    fn get_node_key(&self, node: NodeId) -> Option<&SecretKey> {
+        match node {
+            NodeId::Replica { group: GroupId::Aggregator, .. } => Some(&self.aggregator),
+            NodeId::Replica { group: GroupId::Chain(chain), .. } => {
+                self.chains.get(chain.0 as usize)
+            }
+            NodeId::Checker(index) => self.checkers.get(usize::from(index)),
+            NodeId::Operator | NodeId::Relayer(_) | NodeId::Gateway(_) => None,
+        }
+    }
+}
+
+struct GeneratedNode {
+    config: NodeConfig,
+    credential: SecretKey,
+}
+
+/// Writes a new network into `root`, and returns it. An invalid `spec` writes nothing, and no
+/// existing file is overwritten. `assign_addresses` is called once for each of `spec.list_nodes()`.
+pub fn generate_network(
+    root: &Path,
+    mut spec: NetworkSpec,
+    mut assign_addresses: impl FnMut(NodeId) -> Result<NodeAddresses, DeploymentError>,
+) -> Result<Deployment, DeploymentError> {
+    let chain_count = spec.chains.len();
+    if !(1..=MAX_CHAINS).contains(&chain_count) {
+        return Err(refuse_spec(format!(
+            "it has {chain_count} chains; expected 1 to {MAX_CHAINS}"
+        )));
+    }
+    if spec.relayer_count == 0 || spec.gateway_count == 0 {
+        return Err(refuse_spec("relayer_count and gateway_count must be at least 1"));
+    }
+    let keys = SigningKeys::generate(&spec);
+    let (genesis, chains) = build_genesis(&mut spec, &keys)?;
+    let network = Registry::from_genesis(&genesis).map_err(refuse_spec)?.get_network();
+
+    let sign_record = |node, address, public_address, credential: &SecretKey| {
+        let credential = credential.get_public_key();
+        NodeRecord { node, incarnation: 1, address, public_address, credential }
+            .sign(network, &keys.operator)
+    };
+    // The operator only opens connections, so its record has no address.
+    let operator_credential = generate_key();
+    let mut records =
+        vec![sign_record(NodeId::Operator, String::new(), None, &operator_credential)];
+    let mut nodes = Vec::new();
+    for node in spec.list_nodes() {
+        let (addresses, credential) = (assign_addresses(node)?, generate_key());
+        addresses.validate(node).map_err(refuse_spec)?;
+        let has_signing_key = keys.get_node_key(node).is_some();
+        let config = build_config(node, network, &addresses, has_signing_key, &spec.settings);
+        config.validate(&get_node_directory(root, node).join(layout::CONFIG_FILE))?;
+        records.push(sign_record(node, addresses.address, addresses.public_address, &credential));
+        nodes.push(GeneratedNode { config, credential });
+    }
+
+    fs::create_dir_all(root).with_path("create", root)?;
+    for directory in layout::DIRECTORIES.map(|name| root.join(name)) {
+        fs::create_dir(&directory).with_path("create", &directory)?;
+    }
+    create_file(&root.join(layout::UNINITIALIZED_MARKER), &[], PUBLIC_MODE)?;
+    create_key_file(&root.join(layout::OPERATOR_KEY_FILE), &keys.operator)?;
+    create_key_file(&root.join(layout::OPERATOR_CREDENTIAL_FILE), &operator_credential)?;
+    nodes.par_iter().try_for_each(|node| write_node(root, node, &keys))?;
+    sync_parent_directory(&get_node_directory(root, NodeId::Gateway(0)))?;
+    chains.par_iter().try_for_each(|chain| {
+        let path = root.join(get_chain_genesis_file(chain.chain));
+        create_file(&path, &CHAIN_GENESIS.encode(network, chain), PUBLIC_MODE)
+    })?;
+    let records = NODE_RECORDS.encode(network, &records);
+    replace_file(&root.join(layout::NODE_RECORDS_FILE), &records, PUBLIC_MODE)?;
+    sync_parent_directory(&root.join(layout::DIRECTORIES[0]))?;
+    // Last: without this file the directory is not a network, and no node starts from it.
+    replace_file(
+        &root.join(layout::GENESIS_FILE),
+        &GENESIS.encode(network, &genesis),
+        PUBLIC_MODE,
+    )?;
+    Deployment::open(root)
+}
+
+/// Moves the allocations out of `spec`.
+fn build_genesis(
+    spec: &mut NetworkSpec,
+    keys: &SigningKeys,
+) -> Result<(Genesis, Vec<ChainGenesis>), DeploymentError> {
+    let mut chains =
+        Vec::from_iter(spec.chains.iter_mut().zip(0..).map(|(chain, id)| ChainGenesis {
+            chain: ChainId(id),
+            token_authority: chain.token_authority,
+            first_position: chain.first_position,
+            tokens: Vec::new(),
+            allocations: std::mem::take(&mut chain.allocations),
+        }));
+    assign_issued_amounts(&mut chains, &spec.supply_caps).map_err(refuse_spec)?;
+    let genesis_chains = (&chains, &spec.chains, &keys.chains)
+        .into_par_iter()
+        .map(|(chain, chain_spec, key)| {
+            let first_header = chain.build_state().map_err(refuse_spec)?.get_header().clone();
+            Ok(GenesisChain { key: key.get_public_key(), quota: chain_spec.quota, first_header })
+        })
+        .collect::<Result<_, DeploymentError>>()?;
+    let listed_tokens = chains.iter().flat_map(|chain| {
+        chain.tokens.iter().map(|token| TokenId { issuer: chain.chain, index: token.index })
+    });
+    let genesis = Genesis {
+        time_ms: Host::real().get_unix_time_ms(),
+        operator_key: keys.operator.get_public_key(),
+        aggregator_key: keys.aggregator.get_public_key(),
+        attestation_threshold: spec.attestation_threshold,
+        checker_keys: keys.checkers.iter().map(SecretKey::get_public_key).collect(),
+        chains: genesis_chains,
+        listed_tokens: listed_tokens.collect(),
+    };
+    Ok((genesis, chains))
+}
+
+fn build_config(
+    node: NodeId,
+    network: NetworkId,
+    addresses: &NodeAddresses,
+    has_signing_key: bool,
+    settings: &RoleSettings,
+) -> NodeConfig {
+    let root = Path::new(layout::ROOT_FROM_NODE_DIRECTORY);
+    let is_aggregator = matches!(node, NodeId::Replica { group: GroupId::Aggregator, .. });
+    NodeConfig {
+        node,
+        network,
+        listen_address: addresses.listen_address.clone(),
+        public_listen_address: addresses.public_listen_address.clone(),
+        genesis_file: root.join(layout::GENESIS_FILE),
+        node_records_file: root.join(layout::NODE_RECORDS_FILE),
+        chain_genesis_file: node.get_chain().map(|chain| root.join(get_chain_genesis_file(chain))),
+        credential_file: layout::CREDENTIAL_FILE.into(),
+        signing_key_files: Vec::from_iter(has_signing_key.then(|| layout::SIGNING_KEY_FILE.into())),
+        data_directory: matches!(node, NodeId::Replica { .. })
+            .then(|| PathBuf::from(layout::DATA_DIRECTORY)),
+        log_filter: None,
+        address_overrides: BTreeMap::new(),
+        chain: node.get_chain().map(|_| settings.chain.clone()),
+        aggregator: is_aggregator.then(|| settings.aggregator.clone()),
+        checker: matches!(node, NodeId::Checker(_)).then(|| settings.checker.clone()),
+        relayer: matches!(node, NodeId::Relayer(_)).then(|| settings.relayer.clone()),
+        gateway: matches!(node, NodeId::Gateway(_)).then(|| settings.gateway.clone()),
+    }
+}
+
+fn write_node(
+    root: &Path,
+    node: &GeneratedNode,
+    keys: &SigningKeys,
+) -> Result<(), DeploymentError> {
+    let directory = get_node_directory(root, node.config.node);
+    fs::create_dir(&directory).with_path("create", &directory)?;
+    let text = node.config.to_toml().map_err(refuse_spec)?;
+    create_file(&directory.join(layout::CONFIG_FILE), text.as_bytes(), PUBLIC_MODE)?;
+    if let Some(key) = keys.get_node_key(node.config.node) {
+        create_file(&directory.join(layout::SIGNING_KEY_FILE), &encode_key(key), SECRET_MODE)?;
+    }
+    create_key_file(&directory.join(layout::CREDENTIAL_FILE), &node.credential)
+}

@@ -1,0 +1,223 @@
+//! [`LoadedNode`]: a node's configuration, with the files that it names read and checked.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::{
+    ChainGenesis, ChainId, Genesis, GroupId, NetworkId, NodeId, SecretKey, SignedNodeRecord,
+};
+use buttonwood_runtime::Host;
+use buttonwood_storage::{DataDirectory, DirectoryIdentity, StorageError};
+use buttonwood_transport::{Directory, Endpoint};
+
+use crate::ConfigErrorCode::{
+    ForeignData, InvalidValue, KeyMismatch, Malformed, ResourceUnavailable,
+};
+use crate::files::{CHAIN_GENESIS, GENESIS, NODE_RECORDS};
+use crate::{ConfigError, ConfigErrorCode, NodeConfig, read_key_file};
+
+#[derive(Clone)]
+pub struct LoadedNode {
+    pub config: NodeConfig,
+    pub genesis: Genesis,
+    pub records: Vec<SignedNodeRecord>,
+    pub credential: SecretKey,
+    pub signing_keys: Vec<SecretKey>,
+    own_record: SignedNodeRecord,
+    file: ConfigFile,
+}
+
+/// Resolves the paths in a configuration file, and attributes errors to its keys.
+#[derive(Clone)]
+pub(crate) struct ConfigFile(PathBuf);
+
+impl ConfigFile {
+    fn resolve_path(&self, path: &Path) -> PathBuf {
+        self.0.parent().unwrap_or(Path::new("")).join(path)
+    }
+
+    fn build_error(
+        &self,
+        code: ConfigErrorCode,
+        key: &str,
+        cause: impl fmt::Display,
+    ) -> ConfigError {
+        ConfigError::new(code, &self.0, cause).with_key(key)
+    }
+
+    fn read_named_file<T>(
+        &self,
+        key: &str,
+        path: &Path,
+        read: impl FnOnce(&Path) -> Result<T, ConfigError>,
+    ) -> Result<T, ConfigError> {
+        read(&self.resolve_path(path)).map_err(|error| self.build_error(error.code, key, error))
+    }
+}
+
+pub(crate) fn read_genesis(
+    path: &Path,
+    expected_network: Option<NetworkId>,
+) -> Result<Genesis, ConfigError> {
+    let (network, genesis) = GENESIS.read::<Genesis>(path, expected_network)?;
+    if genesis.compute_network_id() != network {
+        return Err(ConfigError::new(
+            Malformed,
+            path,
+            "its contents do not hash to its network id",
+        ));
+    }
+    Ok(genesis)
+}
+
+/// The endpoint does not listen yet.
+pub(crate) fn create_endpoint(
+    host: Host,
+    genesis: &Genesis,
+    own_record: SignedNodeRecord,
+    credential: SecretKey,
+    records: &[SignedNodeRecord],
+) -> Endpoint {
+    let directory = Directory::new(records.iter().cloned());
+    let network = genesis.compute_network_id();
+    Endpoint::new(host, network, genesis.operator_key, own_record, credential, directory)
+}
+
+impl LoadedNode {
+    /// Writes nothing.
+    pub fn load(config_path: &Path) -> Result<Self, ConfigError> {
+        let config = NodeConfig::read(config_path)?;
+        let (file, node, network) =
+            (ConfigFile(config_path.to_owned()), config.node, config.network);
+        let genesis = file.read_named_file("genesis_file", &config.genesis_file, |path| {
+            read_genesis(path, Some(network))
+        })?;
+        let (_, records): (_, Vec<SignedNodeRecord>) =
+            file.read_named_file("node_records_file", &config.node_records_file, |path| {
+                NODE_RECORDS.read(path, Some(network))
+            })?;
+        let find_record = |key: &str, node| {
+            records.iter().find(|signed| signed.record.node == node).ok_or_else(|| {
+                file.build_error(
+                    InvalidValue,
+                    key,
+                    format!("node_records_file does not list {node}"),
+                )
+            })
+        };
+        let own_record = find_record("node", node)?.clone();
+        for peer in config.address_overrides.keys() {
+            find_record(&format!("address_overrides.{peer}"), *peer)?;
+        }
+        let verified = own_record.verify(network, &genesis.operator_key);
+        verified.map_err(|error| file.build_error(Malformed, "node_records_file", error))?;
+
+        let credential =
+            file.read_named_file("credential_file", &config.credential_file, read_key_file)?;
+        let (found, record) = (credential.get_public_key(), &own_record.record);
+        if found != record.credential {
+            let cause = format!(
+                "its public key is {found}, but the record of {node}, incarnation {}, has {}",
+                record.incarnation, record.credential
+            );
+            return Err(file.build_error(KeyMismatch, "credential_file", cause));
+        }
+        let signing_keys = config
+            .signing_key_files
+            .iter()
+            .map(|path| file.read_named_file("signing_key_files", path, read_key_file))
+            .collect::<Result<_, _>>()?;
+        let loaded = Self { config, genesis, records, credential, signing_keys, own_record, file };
+        loaded.check_signing_keys()?;
+        loaded.check_chain_genesis_file()?;
+        Ok(loaded)
+    }
+
+    fn check_signing_keys(&self) -> Result<(), ConfigError> {
+        let node = self.config.node;
+        let expected = match node {
+            NodeId::Replica { group: GroupId::Aggregator, .. } => Some(self.genesis.aggregator_key),
+            NodeId::Replica { group: GroupId::Chain(chain), .. } => {
+                self.genesis.chains.get(chain.0 as usize).map(|chain| chain.key)
+            }
+            NodeId::Checker(index) => self.genesis.checker_keys.get(usize::from(index)).copied(),
+            NodeId::Operator | NodeId::Relayer(_) | NodeId::Gateway(_) => None,
+        };
+        // A node that joined after the genesis has no key in it.
+        let Some(expected) = expected else { return Ok(()) };
+        if self.signing_keys.iter().any(|key| key.get_public_key() == expected) {
+            return Ok(());
+        }
+        let cause = format!("no file holds the key of {node}, whose public key is {expected}");
+        Err(self.file.build_error(KeyMismatch, "signing_key_files", cause))
+    }
+
+    /// Reads only the file's first bytes: its size must not slow a restart.
+    fn check_chain_genesis_file(&self) -> Result<(), ConfigError> {
+        let Some(path) = &self.config.chain_genesis_file else { return Ok(()) };
+        self.file.read_named_file("chain_genesis_file", path, |path| {
+            let chain: ChainId = CHAIN_GENESIS.read_first_field(path, self.config.network)?;
+            if Some(chain) == self.config.node.get_chain() {
+                return Ok(());
+            }
+            let cause = format!("it is of chain {chain}, but the node is {}", self.config.node);
+            Err(ConfigError::new(ForeignData, path, cause))
+        })
+    }
+
+    /// Returns a function that reads the genesis of this replica's chain.
+    ///
+    /// # Panics
+    /// If the node is not a chain replica.
+    pub fn build_chain_genesis_reader(
+        &self,
+    ) -> impl Fn() -> Result<ChainGenesis, ConfigError> + Send + Sync + 'static {
+        let path = self.config.chain_genesis_file.clone().expect("the node is a chain replica");
+        let (file, network) = (self.file.clone(), self.config.network);
+        move || {
+            file.read_named_file("chain_genesis_file", &path, |path| {
+                Ok(CHAIN_GENESIS.read(path, Some(network))?.1)
+            })
+        }
+    }
+
+    /// Starts listening on `listen_address`.
+    pub async fn create_context(&self, host: Host) -> Result<NodeContext, ConfigError> {
+        let (record, credential) = (self.own_record.clone(), self.credential.clone());
+        let endpoint = create_endpoint(host, &self.genesis, record, credential, &self.records);
+        for (peer, address) in &self.config.address_overrides {
+            endpoint.get_directory().set_address_override(*peer, address);
+        }
+        let address = &self.config.listen_address;
+        let listening = endpoint.listen(address).await;
+        listening.map_err(|error| self.build_listen_error("listen_address", address, error))?;
+        NodeContext::new(endpoint, self.genesis.clone())
+            .map_err(|error| self.file.build_error(Malformed, "genesis_file", error))
+    }
+
+    pub(crate) fn build_listen_error(
+        &self,
+        key: &str,
+        address: &str,
+        error: impl fmt::Display,
+    ) -> ConfigError {
+        let cause = format!("cannot listen on {address}: {error}");
+        self.file.build_error(ResourceUnavailable, key, cause)
+    }
+
+    /// # Panics
+    /// If the node is not a replica.
+    pub fn open_data_directory(&self, host: &Host) -> Result<DataDirectory, ConfigError> {
+        let path = self.config.data_directory.as_ref().expect("the node is a replica");
+        let identity = DirectoryIdentity { network: self.config.network, node: self.config.node };
+        DataDirectory::open(host, self.file.resolve_path(path), identity).map_err(|error| {
+            let code = match error {
+                StorageError::IdentityMismatch { .. } => ForeignData,
+                StorageError::Corrupt { .. } => Malformed,
+                _ => ResourceUnavailable,
+            };
+            self.file.build_error(code, "data_directory", error)
+        })
+    }
+}

@@ -1,0 +1,167 @@
+//! [`Operator`]: the admin calls that initialize a network and tell whether it is ready.
+
+use std::fmt;
+use std::time::Duration;
+
+use buttonwood_messages::chain::{ChainService, ClientId, ClientRequest, GetCertificate};
+use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
+use buttonwood_replication::{AdminError, Role, get_replica_status, initialize_group};
+use buttonwood_runtime::Host;
+use buttonwood_transport::{Endpoint, GroupClient};
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::deployment::layout;
+use crate::loaded_node::create_endpoint;
+use crate::{Deployment, DeploymentError, list_replicas, read_key_file};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A stopped replica accepts a connection and never answers.
+const ROLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the operator's open connections.
+const MAX_CONCURRENT_GROUPS: usize = 64;
+
+pub struct Operator {
+    deployment: Deployment,
+    endpoint: Endpoint,
+}
+
+/// Repeats `attempt` until it succeeds. A timeout names the `condition` and the last error.
+async fn retry_until<T, F: Future<Output = Result<T, String>>>(
+    deadline: Instant,
+    condition: impl fmt::Display,
+    attempt: impl Fn() -> F,
+) -> Result<T, DeploymentError> {
+    let mut last_error = "no reply".to_owned();
+    while let Ok(result) = timeout_at(deadline, attempt()).await {
+        match result {
+            Ok(value) => return Ok(value),
+            Err(error) => last_error = error,
+        }
+        if timeout_at(deadline, sleep(RETRY_INTERVAL)).await.is_err() {
+            break;
+        }
+    }
+    Err(DeploymentError::Timeout { condition: condition.to_string(), last_error })
+}
+
+impl Operator {
+    /// Reads the operator's credential. Connections open on demand.
+    pub fn new(deployment: &Deployment) -> Result<Self, DeploymentError> {
+        let endpoint = create_endpoint(
+            Host::real(),
+            deployment.get_genesis(),
+            deployment.get_record(NodeId::Operator)?,
+            read_key_file(&deployment.get_root().join(layout::OPERATOR_CREDENTIAL_FILE))?,
+            &deployment.list_records(),
+        );
+        Ok(Self { deployment: deployment.clone(), endpoint })
+    }
+
+    /// Returns the operator's endpoint, which knows every replacement issued so far.
+    pub fn get_endpoint(&self) -> &Endpoint {
+        for record in self.deployment.list_records() {
+            self.endpoint.get_directory().insert_record(record);
+        }
+        &self.endpoint
+    }
+
+    async fn run_for_each_chain<F: Future<Output = Result<(), DeploymentError>>>(
+        &self,
+        run: impl Fn(ChainId) -> F,
+    ) -> Result<(), DeploymentError> {
+        let chains = stream::iter(0..self.deployment.get_chain_count());
+        chains.map(ChainId).map(run).buffer_unordered(MAX_CONCURRENT_GROUPS).try_collect().await
+    }
+
+    /// Initializes the aggregator and then each chain, unless that has been completed before. After
+    /// an interruption it continues with the groups that remain.
+    pub async fn initialize_network(&self, deadline: Instant) -> Result<(), DeploymentError> {
+        if self.deployment.is_initialized() {
+            return Ok(());
+        }
+        let endpoint = self.get_endpoint();
+        let initialize = |group: GroupId, first_leader: u8| {
+            retry_until(deadline, format!("the initialization of {group}"), move || async move {
+                match initialize_group(endpoint, group, first_leader).await {
+                    Ok(()) | Err(AdminError::AlreadyInitialized(_)) => Ok(()),
+                    Err(error) => Err(error.to_string()),
+                }
+            })
+        };
+        initialize(GroupId::Aggregator, 0).await?;
+        self.find_leader(GroupId::Aggregator, deadline).await?;
+        // Spreads the sequencers over the replica indexes, which a deployment maps to zones.
+        let choose_leader = |chain: ChainId| (chain.0 % u32::from(REPLICA_COUNT)) as u8;
+        self.run_for_each_chain(|chain| initialize(GroupId::Chain(chain), choose_leader(chain)))
+            .await?;
+        self.deployment.mark_initialized()
+    }
+
+    /// Waits until every chain's sequencer returns a certificate, and every node accepts connections.
+    pub async fn wait_until_ready(&self, deadline: Instant) -> Result<(), DeploymentError> {
+        let endpoint = self.get_endpoint();
+        self.find_leader(GroupId::Aggregator, deadline).await?;
+        let request = GetCertificate { height: None }.into();
+        let request = &ClientRequest { client: ClientId(0), request };
+        self.run_for_each_chain(|chain| async move {
+            let client = &GroupClient::<ChainService>::new(endpoint, GroupId::Chain(chain));
+            retry_until(deadline, format!("a certified epoch of chain {chain}"), || async move {
+                let reply = client.call(request, CALL_TIMEOUT).await;
+                reply
+                    .map_err(|error| error.to_string())?
+                    .map(drop)
+                    .map_err(|error| error.to_string())
+            })
+            .await
+        })
+        .await?;
+        for node in self.deployment.list_nodes() {
+            retry_until(deadline, format!("{node} to listen"), || self.probe_node(node)).await?;
+        }
+        Ok(())
+    }
+
+    /// Opens and closes a TCP connection to the node's public address, or else to its only one.
+    pub async fn probe_node(&self, node: NodeId) -> Result<(), String> {
+        let record = self.deployment.get_record(node).map_err(|error| error.to_string())?.record;
+        let address = record.public_address.unwrap_or(record.address);
+        match tokio::time::timeout(CALL_TIMEOUT, self.endpoint.get_host().connect(&address)).await {
+            Ok(socket) => socket.map(drop).map_err(|error| format!("{address}: {error}")),
+            Err(_) => Err(format!("{address}: no connection within {CALL_TIMEOUT:?}")),
+        }
+    }
+
+    /// Returns a replica's Raft role, or why it did not answer.
+    pub async fn get_role(&self, replica: NodeId) -> Result<Role, String> {
+        let record = self.deployment.get_record(replica).map_err(|error| error.to_string())?;
+        self.endpoint.get_directory().insert_record(record);
+        let status = get_replica_status(&self.endpoint, replica);
+        match tokio::time::timeout(ROLE_TIMEOUT, status).await {
+            Ok(status) => status.map(|status| status.role).map_err(|error| error.to_string()),
+            Err(_) => Err(format!("no reply within {ROLE_TIMEOUT:?}")),
+        }
+    }
+
+    /// Returns the first replica of `group` that reports that it leads.
+    pub async fn find_leader(
+        &self,
+        group: GroupId,
+        deadline: Instant,
+    ) -> Result<NodeId, DeploymentError> {
+        let wait_for_leadership = |replica| async move {
+            retry_until(deadline, format!("a leader of {group}"), || async move {
+                match self.get_role(replica).await {
+                    Ok(Role::Leader { .. }) => Ok(replica),
+                    Ok(role) => Err(format!("{replica}: {role}")),
+                    Err(error) => Err(format!("{replica}: {error}")),
+                }
+            })
+            .await
+        };
+        // Each wait ends only with leadership or at the deadline, so the first result is the answer.
+        let mut waits = FuturesUnordered::from_iter(list_replicas(group).map(wait_for_leadership));
+        waits.next().await.expect("a group has replicas")
+    }
+}

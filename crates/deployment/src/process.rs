@@ -1,0 +1,105 @@
+//! Spawns node processes that cannot outlive the process that supervises them.
+//!
+//! A node that runs with `--exit-with-parent` exits when its standard input, a pipe that only the
+//! supervisor writes to, closes. A stopped process cannot notice that, so on Linux it also asks for
+//! SIGKILL when its parent dies. Elsewhere the kernel sends SIGHUP to a stopped, orphaned process
+//! group, and each node has a group of its own.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, PipeReader, PipeWriter, Read, Seek, SeekFrom};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, SyncSender};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+const LOG_TAIL_BYTES: u64 = 4096;
+/// The most that macOS accepts when the hard limit is unlimited.
+const FALLBACK_OPEN_FILE_LIMIT: u64 = 10_240;
+
+/// How to start a node. `--config FILE --exit-with-parent` follow `arguments`.
+#[derive(Clone, Debug)]
+pub struct NodeCommand {
+    pub program: PathBuf,
+    pub arguments: Vec<OsString>,
+    pub environment: Vec<(OsString, OsString)>,
+}
+
+impl NodeCommand {
+    /// Returns the command `<buttonwood_executable> node`.
+    pub fn new(buttonwood_executable: impl Into<PathBuf>) -> Self {
+        let program = buttonwood_executable.into();
+        Self { program, arguments: vec!["node".into()], environment: Vec::new() }
+    }
+}
+
+/// Raises the soft limit to the hard limit: a node holds a connection to each of its peers.
+pub fn raise_open_file_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = maximum.unwrap_or(FALLBACK_OPEN_FILE_LIMIT);
+    if current.is_some_and(|current| current < raised)
+        && let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: Some(raised), maximum })
+    {
+        tracing::warn!(%error, "cannot raise the open-file limit to {raised}");
+    }
+}
+
+/// Holds two file descriptors, whatever the number of nodes. Dropping it ends them all.
+pub(crate) struct Spawner {
+    requests: SyncSender<(Command, SyncSender<io::Result<Child>>)>,
+    pipe_reader: PipeReader,
+    _pipe_writer: PipeWriter,
+}
+
+impl Spawner {
+    pub fn new() -> io::Result<Self> {
+        let (pipe_reader, _pipe_writer) = io::pipe()?;
+        let (requests, receiver) = mpsc::sync_channel::<(Command, SyncSender<_>)>(0);
+        // Linux sends the parent-death signal when the spawning thread ends, so one thread that lives
+        // as long as this value spawns every node.
+        std::thread::Builder::new().name("node-spawner".to_owned()).spawn(move || {
+            for (mut command, reply) in receiver {
+                reply.send(command.spawn()).expect("the caller waits for the reply");
+            }
+        })?;
+        Ok(Self { requests, pipe_reader, _pipe_writer })
+    }
+
+    pub fn spawn_node(
+        &self,
+        node_command: &NodeCommand,
+        config_path: &Path,
+        log_path: &Path,
+    ) -> io::Result<Child> {
+        let mut command = Command::new(&node_command.program);
+        command
+            .args(&node_command.arguments)
+            .arg("--config")
+            .arg(config_path)
+            .arg("--exit-with-parent")
+            .envs(node_command.environment.iter().cloned())
+            .stdin(self.pipe_reader.try_clone()?)
+            .stdout(Stdio::null())
+            .stderr(File::options().create(true).append(true).open(log_path)?)
+            // A terminal's Ctrl-C then reaches only the supervisor.
+            .process_group(0);
+        let (reply, receiver) = mpsc::sync_channel(1);
+        self.requests.send((command, reply)).expect("the spawning thread is running");
+        receiver.recv().expect("the spawning thread replies")
+    }
+}
+
+/// Returns the last few kilobytes of a log, or the reason why they cannot be read.
+pub fn read_log_tail(path: &Path) -> String {
+    let mut bytes = Vec::new();
+    let result = File::open(path).and_then(|mut file| {
+        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+        file.take(LOG_TAIL_BYTES).read_to_end(&mut bytes)
+    });
+    match result {
+        Ok(_) => String::from_utf8_lossy(&bytes).trim_end().to_owned(),
+        Err(error) => format!("(cannot read {}: {error})", path.display()),
+    }
+}

@@ -1,0 +1,209 @@
+//! Runs one node as the whole of this process.
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, panic, process, thread};
+
+use buttonwood_aggregator::AggregatorHandle;
+use buttonwood_chain::{ChainConfig, ChainHandle};
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::{ChainId, GroupId, NodeId};
+use buttonwood_runtime::Host;
+use futures::FutureExt;
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::layer::SubscriberExt;
+
+use crate::error::IoContext;
+use crate::{DeploymentError, LoadedNode, NodeConfig, raise_open_file_limit};
+
+/// Tokio's default is a worker for each core, which a machine with hundreds of nodes cannot afford.
+const MAX_WORKER_THREADS: usize = 4;
+/// Blocking threads wait for the disk as well as compute, so a small machine needs this many too.
+const MIN_BLOCKING_THREAD_LIMIT: usize = 8;
+/// Tokio starts blocking threads on demand, and ends one that has been idle for this long.
+const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(2);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeLifetime {
+    /// Until SIGTERM or SIGINT.
+    Independent,
+    /// Also until the parent process dies or closes the pipe that is this process's standard input.
+    BoundToParent,
+}
+
+enum RunningRole {
+    Chain(ChainHandle),
+    Aggregator(AggregatorHandle),
+    Stateless,
+}
+
+/// Runs `node` until it is told to stop. The caller then exits the process.
+pub fn run_node(
+    node: LoadedNode,
+    host: Host,
+    lifetime: NodeLifetime,
+) -> Result<(), DeploymentError> {
+    let runtime = prepare_node_process(&node.config, lifetime)?;
+    let result = runtime.block_on(async {
+        let listen = |kind| signal(kind).with_action("install a signal handler");
+        let role = start_role(node, host).await?;
+        // Until here, the default action of these signals ends the process, which leads nothing yet.
+        let (mut terminate, mut interrupt) =
+            (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
+        tracing::info!("serving");
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        if tokio::time::timeout(HANDOVER_TIMEOUT, role.stop()).await.is_err() {
+            tracing::warn!("stopping without having handed over leadership");
+        }
+        Ok(())
+    });
+    // Dropping the tasks one by one would let the others see their channels close, and panic.
+    std::mem::forget(runtime);
+    result
+}
+
+/// Sets up this process for a node: abort on panic, logging, the open-file limit and `lifetime`.
+/// Returns the runtime that suits the node's role.
+pub fn prepare_node_process(
+    config: &NodeConfig,
+    lifetime: NodeLifetime,
+) -> Result<Runtime, DeploymentError> {
+    let print_panic = panic::take_hook();
+    // Tokio would contain a task's panic, and leave the node running with a broken invariant.
+    panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        process::abort();
+    }));
+    start_logging(config);
+    raise_open_file_limit();
+
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = match config.node.get_chain() {
+        Some(_) => Builder::new_current_thread(),
+        None => Builder::new_multi_thread(),
+    };
+    let runtime = builder
+        .worker_threads(core_count.min(MAX_WORKER_THREADS))
+        .max_blocking_threads(core_count.max(MIN_BLOCKING_THREAD_LIMIT))
+        .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
+        .enable_all()
+        .build()
+        .with_action("build the async runtime")?;
+    if lifetime == NodeLifetime::BoundToParent {
+        bind_to_parent(&runtime).with_action("watch standard input for --exit-with-parent")?;
+    }
+    Ok(runtime)
+}
+
+fn start_logging(config: &NodeConfig) {
+    // openraft logs every failed request to a peer that is down.
+    let quiet =
+        || Targets::new().with_default(LevelFilter::WARN).with_target("openraft", LevelFilter::OFF);
+    let filter = config.parse_log_filter().ok().flatten().unwrap_or_else(quiet);
+    // A full disk or a closed standard error must not stop the node.
+    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let subscriber = tracing_subscriber::registry().with(layer).with(filter);
+    // This fails only if the calling program has its own subscriber, which then stays in effect.
+    tracing::subscriber::set_global_default(subscriber).ok();
+}
+
+fn bind_to_parent(runtime: &Runtime) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    let _context = runtime.enter();
+    let mut input = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
+    runtime.spawn(async move {
+        while input.read_u8().await.is_ok() {}
+        process::exit(0);
+    });
+    Ok(())
+}
+
+async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, DeploymentError> {
+    let (config, context) = (&node.config, node.create_context(host.clone()).await?);
+    let get_signing_key = || node.signing_keys[0].clone();
+    match config.node {
+        NodeId::Replica { group: GroupId::Chain(chain), .. } => {
+            return start_chain(&node, context, chain).await.map(RunningRole::Chain);
+        }
+        NodeId::Replica { group: GroupId::Aggregator, .. } => {
+            let (directory, keys) = (node.open_data_directory(&host)?, node.signing_keys.clone());
+            let settings = config.aggregator.clone().unwrap_or_default();
+            let handle = buttonwood_aggregator::start(context, directory, keys, settings).await;
+            return handle
+                .map(RunningRole::Aggregator)
+                .map_err(|error| refuse_start(config, error));
+        }
+        NodeId::Checker(_) => {
+            let settings = config.checker.clone().unwrap_or_default();
+            buttonwood_checker::start(context, get_signing_key(), settings);
+        }
+        NodeId::Relayer(_) => {
+            buttonwood_relayer::start(context, config.relayer.clone().unwrap_or_default());
+        }
+        NodeId::Gateway(_) => {
+            let (address, settings) = (get_public_address(config), config.gateway.clone());
+            buttonwood_gateway::start(context, address, settings.unwrap_or_default())
+                .await
+                .map_err(|error| {
+                    node.build_listen_error("public_listen_address", address, error)
+                })?;
+        }
+        NodeId::Operator => unreachable!("a validated configuration does not name the operator"),
+    }
+    Ok(RunningRole::Stateless)
+}
+
+async fn start_chain(
+    node: &LoadedNode,
+    context: NodeContext,
+    chain: ChainId,
+) -> Result<ChainHandle, DeploymentError> {
+    let read_genesis = node.build_chain_genesis_reader();
+    let chain_config = ChainConfig {
+        directory: node.open_data_directory(context.get_host())?,
+        chain_key: node.signing_keys[0].clone(),
+        read_genesis: Arc::new(move || read_genesis().map_err(|error| error.to_string())),
+        settings: node.config.chain.clone().unwrap_or_default(),
+    };
+    let handle = buttonwood_chain::start(context.clone(), chain_config).await;
+    let handle = handle.map_err(|error| refuse_start(&node.config, error))?;
+    let api_handle = handle.clone();
+    let call = Arc::new(move |request| {
+        let handle = api_handle.clone();
+        async move { handle.call(request).await }.boxed()
+    });
+    let address = get_public_address(&node.config);
+    buttonwood_gateway::start_for_replica(context, address, chain, call)
+        .await
+        .map_err(|error| node.build_listen_error("public_listen_address", address, error))?;
+    Ok(handle)
+}
+
+fn get_public_address(config: &NodeConfig) -> &str {
+    config.public_listen_address.as_ref().expect("a validated configuration has the role's keys")
+}
+
+fn refuse_start(config: &NodeConfig, cause: impl ToString) -> DeploymentError {
+    DeploymentError::Start { node: config.node, cause: cause.to_string() }
+}
+
+impl RunningRole {
+    async fn stop(self) {
+        match self {
+            Self::Chain(handle) => handle.stop().await,
+            Self::Aggregator(handle) => handle.stop().await,
+            Self::Stateless => {}
+        }
+    }
+}
