@@ -1,0 +1,1 @@
+"""Verifier for Buttonwood witnesses and exports, written from docs/protocol.md alone."""

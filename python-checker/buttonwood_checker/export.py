@@ -1,0 +1,116 @@
+"""Offline verification of an export file, one frame in memory at a time."""
+
+import hashlib
+from dataclasses import dataclass
+from typing import BinaryIO
+
+from .borsh import Reader, decode_exact
+from .checkpoints import Certificate, verify_certificate
+from .errors import VerificationError, prefix_errors
+from .headers import EpochHeader, check_headers_equal
+from .ledger import ChainGenesis, skip_signed_operation
+from .registry import Registry
+from .registry_types import Genesis, RegistryEntry
+from .witness import verify_witness
+from .witness_types import Witness
+
+FILE_PREFIX = b"buttonwood-export\x01"
+_CHUNK_BYTES = 2**20
+
+
+@dataclass(frozen=True, slots=True)
+class ExportSummary:
+    network_id: bytes
+    last_header: EpochHeader
+
+
+class _FrameReader:
+    def __init__(self, stream: BinaryIO) -> None:
+        self._stream = stream
+        self._checksum = hashlib.sha256()
+
+    def read_bytes(self, length: int) -> bytes:
+        """Read in chunks, so that a corrupt `length` allocates no more than the file holds."""
+        data = bytearray()
+        while len(data) < length:
+            chunk = self._stream.read(min(length - len(data), _CHUNK_BYTES))
+            if not chunk:
+                raise VerificationError(
+                    f"file is truncated: expected {length} bytes, found {len(data)}"
+                )
+            data += chunk
+        self._checksum.update(data)
+        return bytes(data)
+
+    def read_frame(self) -> bytes:
+        return self.read_bytes(int.from_bytes(self.read_bytes(4), "little"))
+
+    def verify_checksum(self) -> None:
+        expected = self._checksum.digest()
+        stored = self.read_bytes(32)
+        if stored != expected:
+            raise VerificationError(f"file has {stored.hex()}, expected {expected.hex()}")
+        if self._stream.read(1):
+            raise VerificationError("file has trailing bytes")
+
+
+def verify_export(stream: BinaryIO, expected_network_id: bytes | None = None) -> ExportSummary:
+    frames = _FrameReader(stream)
+    with prefix_errors("file prefix"):
+        prefix = frames.read_bytes(len(FILE_PREFIX))
+        if prefix != FILE_PREFIX:
+            raise VerificationError(f"found {prefix!r}, expected {FILE_PREFIX!r}")
+    with prefix_errors("origin (epoch 0)"):
+        registry, header = _verify_origin(frames.read_frame(), expected_network_id)
+    while True:
+        with prefix_errors(f"epoch {header.height + 1}"):
+            frame = frames.read_frame()
+            if not frame:
+                break
+            header = _verify_epoch(registry, header, frame)
+    with prefix_errors(f"checksum after epoch {header.height}"):
+        frames.verify_checksum()
+    return ExportSummary(registry.network_id, header)
+
+
+def _decode_origin(reader: Reader) -> tuple[Genesis, tuple[RegistryEntry, ...], ChainGenesis]:
+    return (
+        Genesis.decode(reader),
+        reader.read_list(RegistryEntry.decode),
+        ChainGenesis.decode(reader),
+    )
+
+
+def _verify_origin(frame: bytes, expected_network_id: bytes | None) -> tuple[Registry, EpochHeader]:
+    genesis, entries, chain_genesis = decode_exact(frame, _decode_origin)
+    if expected_network_id is not None and genesis.network_id != expected_network_id:
+        raise VerificationError(
+            f"network id is {genesis.network_id.hex()}, expected {expected_network_id.hex()}"
+        )
+    with prefix_errors("genesis"):
+        registry = Registry(genesis)
+    for entry in entries:
+        with prefix_errors(f"registry entry {registry.version + 1}"):
+            registry.apply_entry(entry)
+    with prefix_errors("first header"):
+        header = registry.get_first_header(chain_genesis.chain)
+        check_headers_equal(chain_genesis.derive_first_header(), header)
+    return registry, header
+
+
+def _decode_epoch(reader: Reader) -> tuple[Certificate, Witness]:
+    certificate, witness = Certificate.decode(reader), Witness.decode(reader)
+    reader.read_list(skip_signed_operation)
+    return certificate, witness
+
+
+def _verify_epoch(registry: Registry, previous: EpochHeader, frame: bytes) -> EpochHeader:
+    certificate, witness = decode_exact(frame, _decode_epoch)
+    with prefix_errors("witness does not start from the previous header"):
+        check_headers_equal(witness.previous.header, previous)
+    header = verify_witness(registry, witness)
+    with prefix_errors("witness does not yield the certificate's header"):
+        check_headers_equal(header, certificate.header)
+    with prefix_errors("certificate"):
+        verify_certificate(registry, certificate)
+    return header

@@ -1,0 +1,95 @@
+"""The parts of the wallet ledger that an export needs: chain genesis and operation syntax."""
+
+from dataclasses import dataclass
+from typing import Self
+
+from .borsh import Reader, check_uint
+from .errors import VerificationError
+from .exits import TokenId
+from .hashing import Tag, hash_value
+from .headers import EpochHeader, build_first_header
+from .merkle_map import KeyKind, MerkleMap, build_key
+from .witness_types import TokenOperation
+
+
+@dataclass(frozen=True, slots=True)
+class GenesisToken:
+    index: int
+    issued: int
+    cap: int
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(reader.read_uint(32), reader.read_uint(128), reader.read_uint(128))
+
+
+@dataclass(frozen=True, slots=True)
+class Allocation:
+    wallet: bytes
+    token: TokenId
+    amount: int
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(reader.read_address(), TokenId.decode(reader), reader.read_uint(128))
+
+
+@dataclass(frozen=True, slots=True)
+class ChainGenesis:
+    chain: int
+    token_authority: bytes
+    first_position: int
+    tokens: tuple[GenesisToken, ...]
+    allocations: tuple[Allocation, ...]
+    ledger_hash: bytes
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        start = reader.offset
+        return cls(
+            chain=reader.read_uint(32),
+            token_authority=reader.read_address(),
+            first_position=reader.read_uint(64),
+            tokens=reader.read_list(GenesisToken.decode),
+            allocations=reader.read_list(Allocation.decode),
+            ledger_hash=hash_value(Tag.CHAIN_GENESIS, reader.get_bytes_since(start)),
+        )
+
+    def derive_first_header(self) -> EpochHeader:
+        balances = MerkleMap()
+        for token in self.tokens:
+            cap_key = build_key(KeyKind.SUPPLY_CAP, self.chain, token.index)
+            if balances.get_value(cap_key) is not None:
+                raise VerificationError(f"chain_genesis repeats token index {token.index}")
+            balances.put_value(cap_key, token.cap)
+            issued_key = build_key(KeyKind.ISSUED_AMOUNT, self.chain, token.index)
+            balances.put_value(issued_key, token.issued)
+        for allocation in self.allocations:
+            key = build_key(KeyKind.BALANCE, allocation.token.issuer, allocation.token.index)
+            total = (balances.get_value(key) or 0) + allocation.amount
+            if total:
+                balances.put_value(key, check_uint(total, 128, f"token {allocation.token} balance"))
+        return build_first_header(
+            self.chain, self.ledger_hash, self.first_position, balances.compute_root()
+        )
+
+
+def skip_signed_operation(reader: Reader) -> None:
+    """Consume one `SignedOperation`, checking its encoding only."""
+    reader.read_variant("WalletKey", 1)
+    reader.read_public_key()
+    reader.read_bytes(4 + 16 + 8)  # chain, transfer_id, valid_until_ms
+    match reader.read_variant("Action", 3):
+        case 0:  # Withdraw
+            reader.read_list(_skip_output)
+        case 1:  # Transfer
+            reader.read_bytes(20 + 8 + 16)  # recipient, token, amount
+        case _:  # Issue
+            reader.read_address()
+            TokenOperation.decode(reader)
+    reader.read_signature()
+
+
+def _skip_output(reader: Reader) -> None:
+    reader.read_bytes(4 + 20 + 8 + 16)  # destination, recipient, token, amount
+    reader.read_variant("ClaimMode", 2)

@@ -1,0 +1,175 @@
+"""The registry: validation of the genesis and of each later version."""
+
+import struct
+from dataclasses import dataclass
+from typing import assert_never
+
+from . import registry_types as types
+from .borsh import check_uint
+from .ed25519 import decode_public_key, is_valid_signature
+from .errors import VerificationError, prefix_errors
+from .hashing import Tag, build_statement, hash_value
+from .headers import EpochHeader, build_first_header, check_headers_equal
+
+MAX_ID_COUNT = 65_536
+
+
+@dataclass(slots=True)
+class AggregatorKey:
+    public_key: bytes
+    first_sequence: int
+    retirement: types.KeyRetirement | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class _Chain:
+    first_header: EpochHeader
+    admission_version: int
+
+
+def _check_public_key(key: bytes) -> None:
+    if decode_public_key(key) is None:
+        raise VerificationError(f"key {key.hex()} is not a curve point or has small order")
+
+
+def _check_quota(quota: types.Quota) -> None:
+    if quota.exits_per_second < 1 or quota.burst_seconds < 1:
+        raise VerificationError(f"both fields of {quota} must be at least 1")
+
+
+def _check_threshold(threshold: int, active_count: int) -> None:
+    if not 1 <= threshold <= active_count:
+        raise VerificationError(
+            f"threshold {threshold} is not between 1 and the {active_count} active checkers"
+        )
+
+
+class Registry:
+    """The registry state that witnesses, certificates and later entries depend on."""
+
+    def __init__(self, genesis: types.Genesis) -> None:
+        _check_public_key(genesis.operator_key)
+        _check_public_key(genesis.aggregator_key)
+        self.network_id = genesis.network_id
+        self.version = 0
+        self._operator_key = genesis.operator_key
+        self._aggregator_keys = [AggregatorKey(genesis.aggregator_key, first_sequence=1)]
+        self._threshold = genesis.attestation_threshold
+        self._checker_keys: set[bytes] = set()
+        self._active_checkers: set[int] = set()
+        self._chains: list[_Chain] = []
+        for key in genesis.checker_keys:
+            self._add_checker(key)
+        _check_threshold(self._threshold, len(self._active_checkers))
+        for chain_id, chain in enumerate(genesis.chains):
+            header = chain.first_header
+            expected = build_first_header(
+                chain_id, header.ledger_hash, header.first_position, header.balance_root
+            )
+            with prefix_errors(f"chain {chain_id}"):
+                check_headers_equal(header, expected)
+                self._add_chain(chain.key, chain.quota, _Chain(header, admission_version=0))
+        for token in genesis.listed_tokens:
+            self.check_chain_listed(token.issuer, 0)
+
+    def check_version_known(self, version: int) -> None:
+        if version > self.version:
+            raise VerificationError(
+                f"registry_version {version} is unknown; the latest is {self.version}"
+            )
+
+    def check_chain_listed(self, chain: int, version: int) -> None:
+        if chain >= len(self._chains) or self._chains[chain].admission_version > version:
+            raise VerificationError(f"registry version {version} does not list chain {chain}")
+
+    def get_first_header(self, chain: int) -> EpochHeader:
+        self.check_chain_listed(chain, self.version)
+        return self._chains[chain].first_header
+
+    def get_aggregator_key(self, sequence: int) -> AggregatorKey:
+        for key in reversed(self._aggregator_keys):
+            if key.first_sequence <= sequence:
+                return key
+        raise VerificationError(f"sequence is {sequence}, expected at least 1")
+
+    def verify_signature(self, key: bytes, tag: Tag, digest: bytes, signature: bytes) -> None:
+        if not is_valid_signature(key, build_statement(tag, self.network_id, digest), signature):
+            raise VerificationError(f"{tag.name} signature is invalid for key {key.hex()}")
+
+    def apply_entry(self, entry: types.RegistryEntry) -> None:
+        """Add one version. An invalid `entry` leaves the registry unchanged."""
+        if entry.version != self.version + 1:
+            raise VerificationError(f"version is {entry.version}, expected {self.version + 1}")
+        self.verify_signature(
+            self._operator_key, Tag.REGISTRY_UPDATE, entry.update_hash, entry.signature
+        )
+        if entry.retirement is not None and not isinstance(entry.change, types.RotateAggregatorKey):
+            raise VerificationError(f"{type(entry.change).__name__} must not have a retirement")
+        self._apply_change(entry)
+        self.version = entry.version
+
+    def _apply_change(self, entry: types.RegistryEntry) -> None:
+        match entry.change:
+            case types.AdmitChain(key, quota, ledger_hash):
+                first_header = build_first_header(len(self._chains), ledger_hash)
+                self._add_chain(key, quota, _Chain(first_header, entry.version))
+            case types.SetChainActive(chain, _):
+                self.check_chain_listed(chain, self.version)
+            case types.SetChainQuota(chain, quota):
+                self.check_chain_listed(chain, self.version)
+                _check_quota(quota)
+            case types.RotateChainKey(chain, key):
+                self.check_chain_listed(chain, self.version)
+                _check_public_key(key)
+            case types.ListToken(token):
+                self.check_chain_listed(token.issuer, self.version)
+            case types.AddChecker(key):
+                self._add_checker(key)
+            case types.RemoveChecker(checker):
+                if checker not in self._active_checkers:
+                    raise VerificationError(f"checker {checker} is not active")
+                _check_threshold(self._threshold, len(self._active_checkers) - 1)
+                self._active_checkers.remove(checker)
+            case types.SetAttestationThreshold(threshold):
+                _check_threshold(threshold, len(self._active_checkers))
+                self._threshold = threshold
+            case types.RotateAggregatorKey(key):
+                self._rotate_aggregator_key(key, entry)
+            case types.RotateOperatorKey(key):
+                _check_public_key(key)
+                self._operator_key = key
+            case _:
+                assert_never(entry.change)
+
+    def _add_chain(self, key: bytes, quota: types.Quota, chain: _Chain) -> None:
+        _check_public_key(key)
+        _check_quota(quota)
+        if len(self._chains) >= MAX_ID_COUNT:
+            raise VerificationError(f"all {MAX_ID_COUNT} chain ids are in use")
+        self._chains.append(chain)
+
+    def _add_checker(self, key: bytes) -> None:
+        _check_public_key(key)
+        if key in self._checker_keys:
+            raise VerificationError(f"checker key {key.hex()} is already registered")
+        if len(self._checker_keys) >= MAX_ID_COUNT:
+            raise VerificationError(f"all {MAX_ID_COUNT} checker ids are in use")
+        self._active_checkers.add(len(self._checker_keys))
+        self._checker_keys.add(key)
+
+    def _rotate_aggregator_key(self, key: bytes, entry: types.RegistryEntry) -> None:
+        _check_public_key(key)
+        retirement = entry.retirement
+        if retirement is None:
+            raise VerificationError("RotateAggregatorKey must have a retirement")
+        encoding = struct.pack(
+            "<IQ32s", entry.version, retirement.checkpoint_count, retirement.checkpoints_root
+        )
+        digest = hash_value(Tag.KEY_RETIREMENT, encoding)
+        self.verify_signature(key, Tag.KEY_RETIREMENT, digest, retirement.signature)
+        old_key = self._aggregator_keys[-1]
+        first_sequence = check_uint(
+            old_key.first_sequence + retirement.checkpoint_count, 64, "first sequence"
+        )
+        old_key.retirement = retirement
+        self._aggregator_keys.append(AggregatorKey(key, first_sequence))

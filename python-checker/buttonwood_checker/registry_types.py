@@ -1,0 +1,180 @@
+"""Decoding of the genesis and of registry entries."""
+
+from dataclasses import dataclass
+from typing import Self
+
+from .borsh import Reader
+from .exits import TokenId
+from .hashing import Tag, hash_value
+from .headers import EpochHeader
+
+
+@dataclass(frozen=True, slots=True)
+class Quota:
+    exits_per_second: int
+    burst_seconds: int
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(reader.read_uint(32), reader.read_uint(32))
+
+
+@dataclass(frozen=True, slots=True)
+class GenesisChain:
+    key: bytes
+    quota: Quota
+    first_header: EpochHeader
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(reader.read_public_key(), Quota.decode(reader), EpochHeader.decode(reader))
+
+
+@dataclass(frozen=True, slots=True)
+class Genesis:
+    time_ms: int
+    operator_key: bytes
+    aggregator_key: bytes
+    attestation_threshold: int
+    checker_keys: tuple[bytes, ...]
+    chains: tuple[GenesisChain, ...]
+    listed_tokens: tuple[TokenId, ...]
+    network_id: bytes
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        start = reader.offset
+        return cls(
+            time_ms=reader.read_uint(64),
+            operator_key=reader.read_public_key(),
+            aggregator_key=reader.read_public_key(),
+            attestation_threshold=reader.read_uint(8),
+            checker_keys=reader.read_list(Reader.read_public_key),
+            chains=reader.read_list(GenesisChain.decode),
+            listed_tokens=reader.read_list(TokenId.decode),
+            network_id=hash_value(Tag.GENESIS, reader.get_bytes_since(start)),
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class AdmitChain:
+    key: bytes
+    quota: Quota
+    ledger_hash: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class SetChainActive:
+    chain: int
+    is_active: bool
+
+
+@dataclass(frozen=True, slots=True)
+class SetChainQuota:
+    chain: int
+    quota: Quota
+
+
+@dataclass(frozen=True, slots=True)
+class RotateChainKey:
+    chain: int
+    key: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class ListToken:
+    token: TokenId
+
+
+@dataclass(frozen=True, slots=True)
+class AddChecker:
+    key: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class RemoveChecker:
+    checker: int
+
+
+@dataclass(frozen=True, slots=True)
+class SetAttestationThreshold:
+    threshold: int
+
+
+@dataclass(frozen=True, slots=True)
+class RotateAggregatorKey:
+    key: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class RotateOperatorKey:
+    key: bytes
+
+
+RegistryChange = (
+    AdmitChain
+    | SetChainActive
+    | SetChainQuota
+    | RotateChainKey
+    | ListToken
+    | AddChecker
+    | RemoveChecker
+    | SetAttestationThreshold
+    | RotateAggregatorKey
+    | RotateOperatorKey
+)
+
+
+def _decode_change(reader: Reader) -> RegistryChange:
+    match reader.read_variant("RegistryChange", 10):
+        case 0:
+            return AdmitChain(reader.read_public_key(), Quota.decode(reader), reader.read_hash())
+        case 1:
+            return SetChainActive(reader.read_uint(32), reader.read_bool())
+        case 2:
+            return SetChainQuota(reader.read_uint(32), Quota.decode(reader))
+        case 3:
+            return RotateChainKey(reader.read_uint(32), reader.read_public_key())
+        case 4:
+            return ListToken(TokenId.decode(reader))
+        case 5:
+            return AddChecker(reader.read_public_key())
+        case 6:
+            return RemoveChecker(reader.read_uint(16))
+        case 7:
+            return SetAttestationThreshold(reader.read_uint(8))
+        case 8:
+            return RotateAggregatorKey(reader.read_public_key())
+        case _:
+            return RotateOperatorKey(reader.read_public_key())
+
+
+@dataclass(frozen=True, slots=True)
+class KeyRetirement:
+    checkpoint_count: int
+    checkpoints_root: bytes
+    signature: bytes
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(reader.read_uint(64), reader.read_hash(), reader.read_signature())
+
+
+@dataclass(frozen=True, slots=True)
+class RegistryEntry:
+    version: int
+    change: RegistryChange
+    update_hash: bytes
+    signature: bytes
+    retirement: KeyRetirement | None
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        start = reader.offset
+        return cls(
+            version=reader.read_uint(32),
+            change=_decode_change(reader),
+            update_hash=hash_value(Tag.REGISTRY_UPDATE, reader.get_bytes_since(start)),
+            signature=reader.read_signature(),
+            retirement=reader.read_option(KeyRetirement.decode),
+        )

@@ -1,0 +1,114 @@
+"""Steps 5 to 8 of `verify_witness`: the updates of a chain's three maps."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import groupby, pairwise
+
+from .borsh import U64_MAX, check_uint
+from .errors import VerificationError
+from .exits import TokenId, hash_exit
+from .merkle_map import KeyKind, MerkleMap, build_key
+from .witness_types import EpochInput, SourceClaims, TokenOperation, Withdrawal
+
+
+def nullify_claims(nullifiers: MerkleMap, claims: SourceClaims) -> None:
+    runs: list[tuple[int, int]] = []
+    for credit in claims.exits:
+        if not credit.range_start <= credit.position < U64_MAX:
+            raise VerificationError(
+                f"invalid range: range_start {credit.range_start}, position {credit.position}"
+            )
+        if runs and credit.range_start == runs[-1][1] + 1:
+            runs[-1] = (runs[-1][0], credit.position)
+        else:
+            runs.append((credit.range_start, credit.position))
+    for first, last in runs:
+        nullify_range(nullifiers, claims.source.chain, first, last)
+
+
+def nullify_range(nullifiers: MerkleMap, source: int, first: int, last: int) -> None:
+    """Remove the positions `first` to `last`, inclusive, from the gaps of `source`."""
+    base_key = build_key(KeyKind.NULLIFIER_GAP, source, 0)
+    gap = nullifiers.find_successor(base_key + last + 1)
+    if gap is not None and gap.key <= base_key + U64_MAX:
+        start, end = gap.value, gap.key - base_key
+    else:
+        start, end = 0, U64_MAX
+    if start > first:
+        raise VerificationError(
+            f"positions {first} to {last} of chain {source} overlap a claimed range"
+        )
+    if last + 1 < end or end == U64_MAX:
+        nullifiers.put_value(base_key + end, last + 1)
+    else:
+        nullifiers.delete_key(base_key + end)
+    if start < first:
+        nullifiers.put_value(base_key + first, start)
+
+
+def create_exits(
+    cursors: MerkleMap, chain: int, first_position: int, withdrawals: Sequence[Withdrawal]
+) -> list[bytes]:
+    """Assign positions to `withdrawals` and return the leaf hashes of their exits."""
+    sort_keys = ((item.destination, item.payment.claim_mode) for item in withdrawals)
+    if any(first > second for first, second in pairwise(sort_keys)):
+        raise VerificationError("withdrawals are not sorted by destination and claim mode")
+    check_uint(first_position + len(withdrawals), 64, "first_position plus the withdrawal count")
+    exit_hashes = []
+    position = first_position
+    for destination, group in groupby(withdrawals, key=lambda item: item.destination):
+        if destination == chain:
+            raise VerificationError(f"withdrawal destination {destination} is the source chain")
+        cursor_key = build_key(KeyKind.EXIT_CURSOR, destination, 0)
+        range_start = check_uint(cursors.get_value(cursor_key) or 0, 64, "exit cursor")
+        for withdrawal in group:
+            if withdrawal.payment.amount == 0:
+                raise VerificationError(f"withdrawal at position {position} has amount 0")
+            exit_hashes.append(
+                hash_exit(chain, position, range_start, destination, withdrawal.payment)
+            )
+            position += 1
+            range_start = position
+        cursors.put_value(cursor_key, position)
+    return exit_hashes
+
+
+def apply_token_operation(balances: MerkleMap, chain: int, operation: TokenOperation) -> None:
+    token = TokenId(chain, operation.index)
+    issued_key = build_key(KeyKind.ISSUED_AMOUNT, chain, operation.index)
+    cap_key = build_key(KeyKind.SUPPLY_CAP, chain, operation.index)
+    issued, cap = balances.get_value(issued_key), balances.get_value(cap_key)
+    if issued is None or cap is None:
+        if operation.cap is None:
+            raise VerificationError(f"Mint of token {token}, which does not exist")
+        issued, cap = 0, operation.cap
+    elif operation.cap is not None:
+        raise VerificationError(f"Create of token {token}, which already exists")
+    issued += operation.amount
+    if issued > cap:
+        raise VerificationError(f"issued amount {issued} of token {token} exceeds its cap {cap}")
+    balances.put_value(issued_key, issued)
+    balances.put_value(cap_key, cap)
+
+
+def update_balances(balances: MerkleMap, chain: int, epoch_input: EpochInput) -> None:
+    inflows: defaultdict[TokenId, int] = defaultdict(int)
+    outflows: defaultdict[TokenId, int] = defaultdict(int)
+    for credit in epoch_input.list_credits():
+        inflows[credit.payment.token] += credit.payment.amount
+    for operation in epoch_input.token_operations:
+        inflows[TokenId(chain, operation.index)] += operation.amount
+    for withdrawal in epoch_input.withdrawals:
+        outflows[withdrawal.payment.token] += withdrawal.payment.amount
+    for token in sorted(inflows.keys() | outflows.keys()):
+        key = build_key(KeyKind.BALANCE, token.issuer, token.index)
+        available = (balances.get_value(key) or 0) + inflows[token]
+        check_uint(available, 128, f"token {token} balance")
+        if outflows[token] > available:
+            raise VerificationError(
+                f"withdrawals of {outflows[token]} exceed the balance {available} of token {token}"
+            )
+        if outflows[token] == available:
+            balances.delete_key(key)
+        else:
+            balances.put_value(key, available - outflows[token])

@@ -1,0 +1,151 @@
+"""Decoding of witnesses."""
+
+from dataclasses import dataclass
+from typing import Self
+
+from .borsh import Reader
+from .checkpoints import SignedCheckpoint
+from .exits import Payment
+from .headers import EpochHeader, ExitSummary
+from .merkle_map import PrunedNode, decode_pruned_node
+
+
+@dataclass(frozen=True, slots=True)
+class PrunedState:
+    header: EpochHeader
+    frontier: tuple[bytes, ...]
+    balances: tuple[PrunedNode, ...]
+    nullifiers: tuple[PrunedNode, ...]
+    exit_cursors: tuple[PrunedNode, ...]
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(
+            header=EpochHeader.decode(reader),
+            frontier=reader.read_hashes(),
+            balances=reader.read_list(decode_pruned_node),
+            nullifiers=reader.read_list(decode_pruned_node),
+            exit_cursors=reader.read_list(decode_pruned_node),
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class ClaimedExit:
+    position: int
+    range_start: int
+    payment: Payment
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(reader.read_uint(64), reader.read_uint(64), Payment.decode(reader))
+
+
+@dataclass(frozen=True, slots=True)
+class SourceClaims:
+    leaf_index: int
+    is_over_quota: bool
+    source: ExitSummary
+    exits: tuple[ClaimedExit, ...]
+    exit_proof: tuple[bytes, ...]
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(
+            leaf_index=reader.read_uint(32),
+            is_over_quota=reader.read_bool(),
+            source=ExitSummary.decode(reader),
+            exits=reader.read_list(ClaimedExit.decode),
+            exit_proof=reader.read_hashes(),
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class CheckpointClaims:
+    checkpoint: SignedCheckpoint
+    sources: tuple[SourceClaims, ...]
+    header_proof: tuple[bytes, ...]
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(
+            checkpoint=SignedCheckpoint.decode(reader),
+            sources=reader.read_list(SourceClaims.decode),
+            header_proof=reader.read_hashes(),
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class TokenOperation:
+    """`Create` if `cap` is present, otherwise `Mint`."""
+
+    index: int
+    amount: int
+    cap: int | None
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        is_create = reader.read_variant("TokenOperation", 2) == 0
+        return cls(
+            index=reader.read_uint(32),
+            amount=reader.read_uint(128),
+            cap=reader.read_uint(128) if is_create else None,
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Withdrawal:
+    destination: int
+    payment: Payment
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(reader.read_uint(32), Payment.decode(reader))
+
+
+@dataclass(frozen=True, slots=True)
+class EpochInput:
+    timestamp_ms: int
+    registry_version: int
+    stored_height: int
+    ledger_hash: bytes
+    claims: tuple[CheckpointClaims, ...]
+    token_operations: tuple[TokenOperation, ...]
+    withdrawals: tuple[Withdrawal, ...]
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(
+            timestamp_ms=reader.read_uint(64),
+            registry_version=reader.read_uint(32),
+            stored_height=reader.read_uint(64),
+            ledger_hash=reader.read_hash(),
+            claims=reader.read_list(CheckpointClaims.decode),
+            token_operations=reader.read_list(TokenOperation.decode),
+            withdrawals=reader.read_list(Withdrawal.decode),
+        )
+
+    def list_source_claims(self) -> list[SourceClaims]:
+        return [source for claims in self.claims for source in claims.sources]
+
+    def list_credits(self) -> list[ClaimedExit]:
+        return [credit for source in self.list_source_claims() for credit in source.exits]
+
+
+@dataclass(frozen=True, slots=True)
+class Witness:
+    version: int
+    previous: PrunedState
+    input: EpochInput
+    retirement_proofs: tuple[tuple[bytes, ...], ...]
+    encoded_length: int
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        start = reader.offset
+        return cls(
+            version=reader.read_uint(8),
+            previous=PrunedState.decode(reader),
+            input=EpochInput.decode(reader),
+            retirement_proofs=reader.read_list(Reader.read_hashes),
+            encoded_length=reader.offset - start,
+        )
