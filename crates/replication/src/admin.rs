@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::member::Member;
 use crate::raft_types::build_membership;
 use crate::startup::probe_peer;
-use crate::types::{HardState, LogId, list_peers};
+use crate::types::{has_data, list_peers};
 use crate::{AdminError, Role};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -136,10 +136,6 @@ pub(crate) async fn serve_admin(member: &Arc<Member>, check_initialization: Init
         }
     })
     .await;
-}
-
-fn has_data(hard_state: &HardState, last_log_id: Option<LogId>) -> bool {
-    last_log_id.is_some() || hard_state.vote.is_some_and(|vote| vote.term > 0)
 }
 
 impl AdminServer {

@@ -3,6 +3,8 @@
 //! A reply travels on its request's TLS connection, which no process start outlives. So a reply
 //! is never delivered to a later start of the sender.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{NodeId, SignedNodeRecord};
 use buttonwood_storage::MAX_VALUE_BYTES;
@@ -74,6 +76,9 @@ impl Service for SnapshotService {
     const MAX_REQUEST_BYTES: usize =
         SNAPSHOT_CHUNK_BYTES + MAX_VALUE_BYTES + MAX_SMALL_MESSAGE_BYTES;
     const MAX_RESPONSE_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
+    // An install may take minutes. Pings tell that apart from a follower that has lost power.
+    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(1));
+    const PING_TIMEOUT: Duration = Duration::from_secs(10);
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         are_peers(client, server)

@@ -12,6 +12,7 @@ use openraft::{RaftMetrics, ServerState};
 
 use crate::member::Member;
 use crate::raft_types::{Raft, Types};
+use crate::types::has_data;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
@@ -83,7 +84,10 @@ pub(crate) async fn publish_roles(member: &Member, raft: &Raft) {
 /// Returns the role, and for a leader when it ends unless a follower acknowledges it again.
 fn derive_role(member: &Member, metrics: &RaftMetrics<Types>) -> (Role, Option<InstantOf<Types>>) {
     let term = metrics.current_term;
-    if term == 0 && metrics.last_log_index.is_none() {
+    // Asks the log, because the metrics are empty until openraft first publishes them.
+    let log = &member.peers.log;
+    let last_log_id = log.get_last_id();
+    if !log.read_hard_state(|state| has_data(state, last_log_id)) {
         return (Role::Uninitialized, None);
     }
     let leader = Role::Leader { term };

@@ -76,3 +76,8 @@ impl HardState {
         self.records[usize::from(index)].as_ref().map_or(0, |signed| signed.record.incarnation)
     }
 }
+
+/// Returns whether a replica in this state has taken part in an initialized group.
+pub(crate) fn has_data(hard_state: &HardState, last_log_id: Option<LogId>) -> bool {
+    last_log_id.is_some() || hard_state.vote.is_some_and(|vote| vote.term > 0)
+}
