@@ -13,3 +13,4 @@ mod state;
 
 pub use handle::{ChainConfig, ChainHandle, ChainStartError, start};
 pub use settings::{ChainSettings, ClaimPolicy, EpochCadence};
+pub use state::Epoch;

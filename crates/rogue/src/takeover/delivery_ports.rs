@@ -1,0 +1,86 @@
+//! A rogue chain as a source and as a destination of automatic claims.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use buttonwood_delivery::{
+    CertifiedExits, ClaimSink, DeliveryOutcome, DeliveryPath, ExitHistory, Publisher,
+};
+use buttonwood_protocol::{ChainId, ClaimBundle, Gap, Position};
+
+use super::Chain;
+use super::sealer::Job;
+use crate::{lock_mutex, run_blocking};
+
+/// Holds the spam epochs of a whole burst allowance, which every destination catches up on.
+const MAX_REBUILT_EPOCHS: usize = 16;
+
+impl Chain {
+    /// Serves relayers, except while the chain withholds its exits.
+    pub(super) async fn publish_exits(self: &Arc<Self>) -> Infallible {
+        let publisher = Publisher::start(&self.hub.context, || None);
+        let mut is_withholding = self.is_withholding.subscribe();
+        loop {
+            drop(is_withholding.wait_for(|is_withholding| !is_withholding).await);
+            tokio::select! {
+                () = publisher.serve(self.clone(), self.deliverable_epochs.subscribe()) => {}
+                _ = is_withholding.changed() => {}
+            }
+        }
+    }
+}
+
+impl ExitHistory for Chain {
+    async fn find_epoch(&self, destination: ChainId, from: Position) -> Option<CertifiedExits> {
+        let entry = self.lock_history().find_delivery_epoch(destination, from)?;
+        let (certificate, height) = (entry.certificate.clone(), entry.certificate.header.height);
+        let cached = lock_mutex(&self.rebuilt_epochs)
+            .iter()
+            .find(|epoch| epoch.header.height == height)
+            .cloned();
+        if let Some(epoch) = cached {
+            return Some(CertifiedExits { certificate, epoch });
+        }
+        let epoch = run_blocking(move || entry.load_executed()).await;
+        let mut cache = lock_mutex(&self.rebuilt_epochs);
+        cache.truncate(MAX_REBUILT_EPOCHS - 1);
+        cache.push_front(epoch.clone());
+        Some(CertifiedExits { certificate, epoch })
+    }
+}
+
+impl ClaimSink for Chain {
+    /// Starts at each source's first gap. An exit that arrives a second time is skipped.
+    async fn get_cursors(&self) -> BTreeMap<ChainId, Position> {
+        let state = &mut self.sealer.lock().await.state;
+        let sources = (0..self.hub.context.registry.get().get_chain_count()).map(ChainId);
+        sources.map(|source| (source, state.find_gap(source, Position(0)).start)).collect()
+    }
+
+    async fn list_gaps(&self, source: ChainId, from: Position, limit: usize) -> Vec<Gap> {
+        let state = &mut self.sealer.lock().await.state;
+        let gaps = std::iter::successors(Some(state.find_gap(source, from)), |gap| {
+            (gap.end != Gap::OPEN_END).then(|| state.find_gap(source, gap.end))
+        });
+        gaps.take(limit).collect()
+    }
+
+    fn submit(
+        &self,
+        bundle: ClaimBundle,
+        _: DeliveryPath,
+        report: Box<dyn FnOnce(DeliveryOutcome) + Send>,
+    ) {
+        // The caller may hold a lock that `report` takes.
+        let outcome = match (self.verify_claims(bundle), self.jobs.try_reserve()) {
+            (Ok(claims), Ok(permit)) => {
+                let report = |credited_count| report(DeliveryOutcome::Committed { credited_count });
+                return permit.send(Job::Claims(claims, Box::new(report)));
+            }
+            (Err(error), _) if !error.is_retriable() => DeliveryOutcome::Invalid,
+            _ => DeliveryOutcome::Dropped,
+        };
+        tokio::spawn(async move { report(outcome) });
+    }
+}

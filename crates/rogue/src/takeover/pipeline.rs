@@ -1,0 +1,129 @@
+//! Seals, checks and certifies a rogue chain's epochs, with all three steps running at once.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_delivery::CertifiedExits;
+use buttonwood_messages::aggregator::AttestedHeader;
+use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
+use buttonwood_protocol::{Certificate, EpochInput, ExecutedEpoch, encode};
+use futures::{StreamExt, stream};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use super::Chain;
+use super::sealer::{Sealer, Uncertified};
+use crate::{RogueError, run_blocking};
+
+const EPOCH_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_EPOCH_INTERVAL: Duration = Duration::from_secs(2);
+/// How often the sealer looks for a full epoch of spam, or for work that is due.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_CHECKS_IN_FLIGHT: usize = 6;
+const MAX_SUBMITTED_HEADERS: usize = 8;
+const _: () =
+    assert!(MAX_CHECKS_IN_FLIGHT + 2 * MAX_SUBMITTED_HEADERS + 3 < MAX_UNSTORED_EPOCHS as usize);
+
+type Attested = (AttestedHeader, Arc<ExecutedEpoch>);
+
+impl Chain {
+    /// Every epoch is valid, so a refusal is an error.
+    pub(super) async fn run_pipeline(&self) -> Result<Infallible, RogueError> {
+        let (sealed_sender, sealed) = mpsc::channel(1);
+        let (attested_sender, attested) = mpsc::channel(MAX_SUBMITTED_HEADERS);
+        tokio::select! {
+            never = self.seal_epochs(sealed_sender) => Ok(never),
+            result = self.attest_epochs(sealed, attested_sender) => result,
+            result = self.certify_epochs(attested) => result,
+        }
+    }
+
+    async fn seal_epochs(&self, output: mpsc::Sender<Uncertified>) -> Infallible {
+        let (mut jobs_sealed_at, mut spam_sealed_at) = (Instant::now(), Instant::now());
+        loop {
+            let permit = output.reserve().await.expect("the next step is running");
+            let (mut sealer, now) = (self.sealer.clone().lock_owned().await, Instant::now());
+            let interval = if sealer.has_jobs() { EPOCH_INTERVAL } else { IDLE_EPOCH_INTERVAL };
+            let is_spam_due = sealer.is_spam_epoch_full(now)
+                || (now >= spam_sealed_at + EPOCH_INTERVAL && sealer.count_due_spam(now) > 0);
+            let input = self.build_empty_input(&sealer);
+            if now >= jobs_sealed_at + interval {
+                jobs_sealed_at = now;
+                permit.send(run_blocking(move || sealer.seal_jobs(input)).await);
+            } else if is_spam_due {
+                spam_sealed_at = now;
+                let sealed = run_blocking(move || sealer.seal_spam(input, now)).await;
+                permit.send(sealed.expect("spam is due"));
+            } else {
+                drop(sealer);
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    fn build_empty_input(&self, sealer: &Sealer) -> EpochInput {
+        let latest = self.latest_certificate.borrow();
+        let input = sealer.state.build_empty_input();
+        EpochInput {
+            timestamp_ms: input.timestamp_ms.max(latest.inclusion.get_checkpoint().time_ms),
+            stored_height: latest.header.height,
+            ..input
+        }
+    }
+
+    async fn attest_epochs(
+        &self,
+        mut sealed: mpsc::Receiver<Uncertified>,
+        output: mpsc::Sender<Attested>,
+    ) -> Result<Infallible, RogueError> {
+        let attest_epoch = |Uncertified { epoch, witness }| async move {
+            let (witness, height) =
+                (run_blocking(move || encode(&witness)).await, epoch.header.height);
+            match self.hub.attest_witness(witness.into(), height.0 as usize).await {
+                Ok(attestations) => {
+                    Ok((self.hub.sign_header(epoch.header.clone(), attestations), epoch))
+                }
+                Err(error) => Err(RogueError::Violation(format!(
+                    "a checker refused valid epoch {height}: {error}"
+                ))),
+            }
+        };
+        let epochs = stream::poll_fn(|context| sealed.poll_recv(context));
+        let mut results = epochs.map(attest_epoch).buffered(MAX_CHECKS_IN_FLIGHT);
+        loop {
+            let attested = results.next().await.expect("the previous step is running")?;
+            output.send(attested).await.expect("the next step is running");
+        }
+    }
+
+    async fn certify_epochs(
+        &self,
+        mut attested: mpsc::Receiver<Attested>,
+    ) -> Result<Infallible, RogueError> {
+        let mut pending = VecDeque::<Attested>::new();
+        loop {
+            if pending.is_empty() {
+                pending.extend(attested.recv().await);
+            }
+            let free_count = MAX_SUBMITTED_HEADERS - pending.len();
+            pending.extend(std::iter::from_fn(|| attested.try_recv().ok()).take(free_count));
+            let headers = pending.iter().map(|(header, _)| header.clone()).collect();
+            let reply = self.hub.submit_headers(headers).await.map_err(|error| {
+                RogueError::Violation(format!("the aggregator refused a valid header: {error}"))
+            })?;
+            for inclusion in reply.inclusions {
+                let (_, epoch) =
+                    pending.pop_front().expect("each inclusion is of a submitted header");
+                let certificate = Arc::new(Certificate { header: epoch.header.clone(), inclusion });
+                self.lock_history().add_certificate(certificate.clone());
+                self.latest_certificate.send_replace(certificate.clone());
+                if !epoch.exits.is_empty() && !certificate.inclusion.is_over_quota {
+                    // Nobody receives it while the chain withholds its exits.
+                    drop(self.deliverable_epochs.send(CertifiedExits { certificate, epoch }));
+                }
+            }
+        }
+    }
+}
