@@ -29,15 +29,15 @@ pub enum FailureClass {
 #[derive(Clone, Debug)]
 pub struct Failure {
     pub class: FailureClass,
-    pub code: &'static str,
+    pub code: String,
     pub message: String,
     /// The results of the parts of the command that did succeed.
     pub partial_report: Option<Box<Value>>,
 }
 
 impl Failure {
-    pub fn new(class: FailureClass, code: &'static str, message: impl Display) -> Self {
-        Self { class, code, message: message.to_string(), partial_report: None }
+    pub fn new(class: FailureClass, code: &str, message: impl Display) -> Self {
+        Self { class, code: code.to_owned(), message: message.to_string(), partial_report: None }
     }
 
     pub fn from_code(code: ErrorCode, message: impl Display) -> Self {
@@ -69,6 +69,15 @@ impl Failure {
 
     pub fn is_retriable(&self) -> bool {
         matches!(self.class, FailureClass::Retriable | FailureClass::Interrupted)
+    }
+
+    /// Rebuilds the failure of another `buttonwood` process.
+    pub fn from_json(error: &Value, exit_code: Option<i32>) -> Self {
+        use FailureClass::*;
+        let classes = [Local, Usage, Refused, Retriable, Configuration, Verification, Interrupted];
+        let class = classes.into_iter().find(|class| Some(*class as i32) == exit_code);
+        let get_text = |field| error[field].as_str().unwrap_or_default();
+        Self::new(class.unwrap_or(Local), get_text("code"), get_text("message"))
     }
 
     pub fn to_json(&self) -> Value {

@@ -167,13 +167,8 @@ impl LocalCluster {
         // The lock is held to the end, so that a node cannot start while its old process holds its ports.
         let children = &mut self.lock_state().children;
         let mut killed = Vec::from_iter(nodes.iter().filter_map(|node| children.remove(node)));
-        let signalled = Vec::from_iter(killed.iter_mut().map(Child::kill));
-        let reaped =
-            killed.iter_mut().zip(signalled).map(|(child, sent)| sent.and_then(|()| child.wait()));
-        Vec::from_iter(reaped)
-            .into_iter()
-            .try_for_each(|result| result.map(drop))
-            .with_action("kill a node")
+        killed.iter_mut().try_for_each(Child::kill).with_action("kill a node")?;
+        killed.iter_mut().try_for_each(|child| child.wait().map(drop)).with_action("reap a node")
     }
 
     pub fn kill_node(&self, node: NodeId) -> Result<(), DeploymentError> {

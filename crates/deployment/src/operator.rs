@@ -82,16 +82,18 @@ impl Operator {
             return Ok(());
         }
         let endpoint = self.get_endpoint();
-        let initialize = |group: GroupId, first_leader: u8| {
-            retry_until(deadline, format!("the initialization of {group}"), move || async move {
+        let initialize = |group: GroupId, first_leader: u8| async move {
+            retry_until(deadline, format!("the initialization of {group}"), || async move {
                 match initialize_group(endpoint, group, first_leader).await {
                     Ok(()) | Err(AdminError::AlreadyInitialized(_)) => Ok(()),
                     Err(error) => Err(error.to_string()),
                 }
             })
+            .await?;
+            // A leader shows that the initialization is committed, and so survives a crash.
+            self.find_leader(group, deadline).await.map(drop)
         };
         initialize(GroupId::Aggregator, 0).await?;
-        self.find_leader(GroupId::Aggregator, deadline).await?;
         // Spreads the sequencers over the replica indexes, which a deployment maps to zones.
         let choose_leader = |chain: ChainId| (chain.0 % u32::from(REPLICA_COUNT)) as u8;
         self.run_for_each_chain(|chain| initialize(GroupId::Chain(chain), choose_leader(chain)))

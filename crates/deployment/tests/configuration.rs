@@ -1,9 +1,11 @@
-//! Generates networks, and loads their configuration files with and without mistakes.
+//! Generates networks, and sets nodes up from their configuration files, with and without mistakes.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
+use std::process::Command;
 
 use buttonwood_deployment::ConfigErrorCode::*;
 use buttonwood_deployment::*;
@@ -277,4 +279,25 @@ fn concurrent_allocators_never_share_a_port() {
             assert!(addresses.insert(address));
         }
     }
+}
+
+/// Runs itself again as the node's process.
+#[test]
+fn panic_in_a_task_aborts_the_process() {
+    const CONFIG_VARIABLE: &str = "BUTTONWOOD_TEST_CONFIG";
+    if let Some(path) = std::env::var_os(CONFIG_VARIABLE) {
+        let config = NodeConfig::read(path.as_ref()).unwrap();
+        let runtime = prepare_node_process(&config, NodeLifetime::Independent).unwrap();
+        runtime.block_on(runtime.spawn(async { panic!("broken invariant") })).ok();
+        return;
+    }
+    let (directory, deployment) = generate(build_spec(2));
+    let output = Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", "panic_in_a_task_aborts_the_process", "--nocapture"])
+        .env(CONFIG_VARIABLE, deployment.get_config_path(REPLICA))
+        .current_dir(directory.path())
+        .output()
+        .unwrap();
+    assert_eq!(output.status.signal(), Some(rustix::process::Signal::ABORT.as_raw()));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("broken invariant"));
 }

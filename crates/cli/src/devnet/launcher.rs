@@ -44,13 +44,8 @@ pub async fn launch_supervisor(devnet: &Devnet, chain_count: Option<u32>) -> Res
         };
         match report.get("error") {
             Some(error) => {
-                let get_text = |field| error[field].as_str().unwrap_or_default();
-                let class = match error["retriable"] == true {
-                    true => FailureClass::Retriable,
-                    false => FailureClass::Local,
-                };
-                let message = format!("{}: {}", get_text("code"), get_text("message"));
-                Err(Failure::new(class, "START_FAILED", message))
+                let status = child.wait().await.with_action("wait for the supervisor to stop")?;
+                Err(Failure::from_json(error, status.code()))
             }
             None => input.write_all(b"\n").await.with_action("detach the supervisor"),
         }

@@ -30,7 +30,8 @@ pub async fn supervise(
     if is_launched {
         setsid().with_action("detach from the terminal")?;
     }
-    let _lock = devnet.lock()?;
+    // Held until the process exits, which is what `devnet down` waits for.
+    std::mem::forget(devnet.lock()?);
     let start = async {
         let mut ports = LoopbackPorts::new(PortRange::Persistent);
         let deployment = devnet.open_or_generate(chain_count, &mut ports)?;

@@ -31,7 +31,12 @@ fn post_json(url: &str, method: &str, request: &Value) -> (u16, Value) {
     let mut response = String::new();
     socket.read_to_string(&mut response).unwrap();
     let (head, body) = response.split_once("\r\n\r\n").unwrap();
-    (head[9..12].parse().unwrap(), serde_json::from_str(body).expect(&response))
+    // Chunk sizes and chunks alternate, and compact JSON holds no line break.
+    let body = match head.contains("transfer-encoding: chunked") {
+        true => body.split("\r\n").skip(1).step_by(2).collect(),
+        false => body.to_owned(),
+    };
+    (head[9..12].parse().unwrap(), serde_json::from_str(&body).expect(&response))
 }
 
 #[track_caller]
@@ -116,7 +121,7 @@ async fn check_bad_withdrawals(network: &Network) {
     mistyped.push(if last == 'q' { 'p' } else { 'q' });
     for (request, code, cause) in [
         (build_withdrawal(network, 3, SUPPLY).await, "INSUFFICIENT_BALANCE", "less than"),
-        (build_withdrawal(network, 1, 26).await, "TRANSFER_ID_CONFLICT", "0101"),
+        (build_withdrawal(network, 1, 26).await, "TRANSFER_ID_CONFLICT", "other contents"),
         (replace("/outputs/0/amount", json!("2")), "INVALID_SIGNATURE", "signature"),
         (replace("/outputs/0/recipient", json!(mistyped)), "INVALID_ADDRESS", "mistyped"),
         (replace("/outputs", json!(vec![&valid["outputs"][0]; 1001])), "REQUEST_TOO_LARGE", "1001"),

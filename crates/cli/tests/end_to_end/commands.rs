@@ -183,7 +183,7 @@ fn check_refusals(network: &Network) {
     for (command, exit_code, code, cause) in [
         (build_withdrawal(network, SUPPLY), 3, "INSUFFICIENT_BALANCE", "less than"),
         (build_withdrawal(network, 0), 3, "INVALID_AMOUNT", "0"),
-        (format!("{withdrawal} --id {ID}"), 3, "TRANSFER_ID_CONFLICT", ID),
+        (format!("{withdrawal} --id {ID}"), 3, "TRANSFER_ID_CONFLICT", "other contents"),
         (withdrawal.replace(&bob, &mistyped), 2, "INVALID_ADDRESS", "mistyped"),
         (
             withdrawal.replace("--destination 1", "--destination 0"),
