@@ -4,7 +4,6 @@ from dataclasses import dataclass
 from typing import Self
 
 from .borsh import Reader, check_uint
-from .errors import VerificationError
 from .exits import TokenId
 from .hashing import Tag, hash_value
 from .headers import EpochHeader, build_first_header
@@ -59,8 +58,6 @@ class ChainGenesis:
         balances = MerkleMap()
         for token in self.tokens:
             cap_key = build_key(KeyKind.SUPPLY_CAP, self.chain, token.index)
-            if balances.get_value(cap_key) is not None:
-                raise VerificationError(f"chain_genesis repeats token index {token.index}")
             balances.put_value(cap_key, token.cap)
             issued_key = build_key(KeyKind.ISSUED_AMOUNT, self.chain, token.index)
             balances.put_value(issued_key, token.issued)
