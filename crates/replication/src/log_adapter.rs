@@ -9,6 +9,24 @@ use crate::log::Log;
 use crate::messages::MAX_APPEND_BATCH_BYTES;
 use crate::raft_types::{RaftEntry, RaftLogId, RaftVote, Types};
 
+/// Reports a failure if the log drops it because the replica is stopping. A request that waited
+/// for the sync would otherwise keep Raft, and the lock on the data directory, alive.
+struct Completion(Option<IOFlushed<Types>>);
+
+impl Completion {
+    fn report_success(mut self) {
+        self.0.take().expect("a completion is reported once").io_completed(Ok(()));
+    }
+}
+
+impl Drop for Completion {
+    fn drop(&mut self) {
+        if let Some(callback) = self.0.take() {
+            callback.io_completed(Err(io::Error::other("the log's writer has stopped")));
+        }
+    }
+}
+
 impl RaftLogReader<Types> for Log {
     async fn try_get_log_entries<R: RangeBounds<u64> + Send>(
         &mut self,
@@ -64,7 +82,8 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = RaftEntry> + Send,
     {
-        self.append_entries(entries.into_iter().map(Into::into), || callback.io_completed(Ok(())));
+        let completion = Completion(Some(callback));
+        self.append_entries(entries.into_iter().map(Into::into), || completion.report_success());
         Ok(())
     }
 

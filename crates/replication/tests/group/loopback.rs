@@ -72,5 +72,5 @@ async fn restart_and_wipe() {
 
 #[tokio::test]
 async fn a_group_restarts_with_one_empty_directory() {
-    timeout(Duration::from_secs(300), restart_and_wipe()).await.unwrap();
+    timeout(Duration::from_secs(120), restart_and_wipe()).await.unwrap();
 }

@@ -26,7 +26,7 @@ fn a_leader_with_a_corrupt_record_restarts_and_catches_up() {
 fn a_full_disk_stops_the_process_and_loses_nothing() {
     let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
     let machine = cluster.machines[0];
-    cluster.simulation.allow_panics(machine, true);
+    cluster.simulation.allow_panics(machine, Some("no storage space"));
     cluster.simulation.get_disk(machine).set_full(true);
     cluster.commit_commands(0, 3);
     cluster.spawn_proposal(0, 1 << 20);
