@@ -222,7 +222,7 @@ fn panic_in_any_task_fails_the_simulation_with_its_seed() {
 fn allowed_panic_stops_only_its_process() {
     let mut simulation = build_simulation(6);
     let machine = simulation.add_machine("node", panic_in_background);
-    simulation.allow_panics(machine, true);
+    simulation.allow_panics(machine, Some("injected panic"));
     simulation.run_for(SECOND);
     assert_eq!(simulation.get_status(machine), ProcessStatus::Panicked);
 }

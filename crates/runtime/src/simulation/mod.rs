@@ -12,10 +12,11 @@ mod inode;
 mod network;
 mod platform;
 mod process;
+mod running;
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 pub use disk::SimulatedDisk;
@@ -23,6 +24,7 @@ use network::Network;
 use platform::ProcessContext;
 use process::{Process, Program};
 use rand::{RngExt, SeedableRng};
+pub use running::{RunningProcess, get_running_process};
 
 use crate::Host;
 
@@ -83,7 +85,7 @@ pub enum ProcessStatus {
 }
 
 struct Machine {
-    name: String,
+    name: Arc<str>,
     program: Box<Program>,
     process: Option<Process>,
     status: ProcessStatus,
@@ -91,7 +93,8 @@ struct Machine {
     clock_offset_ms: Arc<AtomicI64>,
     /// What happens when the disk reaches its scheduled crash.
     scheduled_failure: Failure,
-    is_panic_allowed: bool,
+    /// A panic whose message contains this is a process crash.
+    allowed_panic: Option<&'static str>,
 }
 
 pub struct Simulation {
@@ -121,14 +124,14 @@ impl Simulation {
     ) -> MachineId {
         let machine = MachineId(self.machines.len());
         self.machines.push(Machine {
-            name: name.into(),
+            name: name.into().into(),
             program: Box::new(move |host| Box::pin(program(host))),
             process: None,
             status: ProcessStatus::Exited,
             disk: SimulatedDisk::default(),
             clock_offset_ms: Arc::default(),
             scheduled_failure: Failure::PowerLoss,
-            is_panic_allowed: false,
+            allowed_panic: None,
         });
         self.restart_process(machine);
         machine
@@ -193,12 +196,14 @@ impl Simulation {
         let machine = &mut self.machines[id.0];
         let context = ProcessContext {
             machine: id,
+            name: machine.name.clone(),
             network: self.network.clone(),
             disk: machine.disk.clone(),
             settings: self.settings.clone(),
             clock_offset_ms: machine.clock_offset_ms.clone(),
             random: Mutex::new(Random::from_rng(&mut self.random)),
             is_stopped: AtomicBool::new(false),
+            panic_message: OnceLock::new(),
         };
         let process = Process::start(context, &machine.program, self.random.random(), now_ms);
         (machine.process, machine.status) = (Some(process), ProcessStatus::Running);
@@ -213,10 +218,10 @@ impl Simulation {
         }
     }
 
-    /// Makes a panic on `machine` a process crash, as a disk fault requires. By default a panic
-    /// fails the simulation.
-    pub fn allow_panics(&mut self, machine: MachineId, is_allowed: bool) {
-        self.machines[machine.0].is_panic_allowed = is_allowed;
+    /// Makes a panic on `machine` whose message contains `text` a process crash, as a disk fault
+    /// requires. Any other panic fails the simulation.
+    pub fn allow_panics(&mut self, machine: MachineId, text: Option<&'static str>) {
+        self.machines[machine.0].allowed_panic = text;
     }
 
     pub fn set_clock_offset_ms(&mut self, machine: MachineId, offset_ms: i64) {
@@ -275,12 +280,13 @@ impl Simulation {
             else {
                 continue;
             };
-            let has_panicked = process.run_step(start_ms, end_ms);
+            let panic_message = process.run_step(start_ms, end_ms);
             let status = if machine.disk.has_crashed() {
                 ProcessStatus::Failed(machine.scheduled_failure)
-            } else if has_panicked {
+            } else if let Some(message) = panic_message {
                 let (name, seed) = (&machine.name, self.seed);
-                assert!(machine.is_panic_allowed, "{name} panicked at {start_ms} ms, seed={seed}");
+                let is_allowed = machine.allowed_panic.is_some_and(|text| message.contains(text));
+                assert!(is_allowed, "{name} panicked at {start_ms} ms, seed={seed}: {message}");
                 ProcessStatus::Panicked
             } else if process.has_exited() {
                 ProcessStatus::Exited

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -17,12 +17,15 @@ use crate::{Acceptor, BoxFuture, Listener, Platform, Socket};
 
 pub(super) struct ProcessContext {
     pub machine: MachineId,
+    pub name: Arc<str>,
     pub network: SharedNetwork,
     pub disk: SimulatedDisk,
     pub settings: SimulationSettings,
     pub clock_offset_ms: Arc<AtomicI64>,
     pub random: Mutex<super::Random>,
     pub is_stopped: AtomicBool,
+    /// The first panic's location and message.
+    pub panic_message: OnceLock<String>,
 }
 
 impl ProcessContext {

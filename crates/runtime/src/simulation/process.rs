@@ -1,15 +1,15 @@
 //! One simulated process: a current-thread tokio runtime whose clock moves only when it is stepped.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
+use tokio::runtime::{Builder, RngSeed, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::platform::ProcessContext;
+use super::running::run_as_process;
 use crate::{BoxFuture, Host};
 
 pub(super) type Program = dyn Fn(Host) -> BoxFuture<'static, ()>;
@@ -28,7 +28,6 @@ impl Process {
             .enable_time()
             .start_paused(true)
             .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
-            .unhandled_panic(UnhandledPanic::ShutdownRuntime)
             .build()
             .expect("a runtime without an IO driver needs no system resources");
         let context = Arc::new(context);
@@ -40,8 +39,8 @@ impl Process {
         Self { context, runtime, main_task, clock: (now_ms, started_at) }
     }
 
-    /// Runs the process from `start_ms` to `end_ms`, and returns whether a task panicked.
-    pub fn run_step(&mut self, start_ms: u64, end_ms: u64) -> bool {
+    /// Runs the process from `start_ms` to `end_ms`, and returns the message of its panic, if any.
+    pub fn run_step(&mut self, start_ms: u64, end_ms: u64) -> Option<&str> {
         let paused_duration = Duration::from_millis(start_ms - self.clock.0);
         let deadline = self.clock.1 + Duration::from_millis(end_ms - self.clock.0);
         self.clock = (end_ms, deadline);
@@ -51,7 +50,8 @@ impl Process {
             }
             tokio::time::sleep_until(deadline).await;
         };
-        catch_unwind(AssertUnwindSafe(|| self.runtime.block_on(step))).is_err()
+        run_as_process(&self.context, start_ms, || self.runtime.block_on(step));
+        self.context.panic_message.get().map(String::as_str)
     }
 
     pub fn has_exited(&self) -> bool {

@@ -1,0 +1,116 @@
+//! Every final error has a cause, and every receipt and proof verifies.
+
+use buttonwood_messages::chain::{ChainReply, ChainRequest};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{CheckpointCache, SignedOperation};
+
+use super::model::{get_operation_key, list_debits};
+use super::{Model, Verdict, check_calls, ensure};
+use crate::Call;
+
+/// Only the ledger may refuse a well-formed request for good, and only on a state that existed.
+pub(super) fn check_errors(model: &Model) -> Verdict {
+    check_calls(model, |_, call| {
+        let results = call.list_operation_results();
+        if results.is_empty() {
+            let error = call.list_errors().into_iter().find(|error| !error.is_retriable());
+            return error.map_or(Ok(()), |error| Err(error.to_string()));
+        }
+        for (signed, result) in results {
+            if let Err(error) = result {
+                ensure!(
+                    error.is_retriable() || is_justified(model, call, signed, error),
+                    "{error}"
+                );
+            }
+        }
+        Ok(())
+    })
+}
+
+fn is_justified(model: &Model, call: &Call, signed: &SignedOperation, error: &ApiError) -> bool {
+    match error.code {
+        ErrorCode::TransferIdConflict => {
+            let executed = model.operations.get(&get_operation_key(signed));
+            executed
+                .is_some_and(|(_, executed)| executed.operation.action != signed.operation.action)
+        }
+        ErrorCode::Expired => {
+            let last = model.outcome.epochs[call.chain.0 as usize].last();
+            last.is_some_and(|last| {
+                last.certificate.header.timestamp_ms > signed.operation.valid_until_ms
+            })
+        }
+        ErrorCode::InsufficientBalance => list_debits(signed).into_iter().any(|(token, debit)| {
+            let key = (call.chain, signed.compute_sender(), token);
+            let balances = model.list_balances_from(key, model.get_acknowledged_height(call));
+            balances.iter().any(|(_, balance)| *balance < debit)
+        }),
+        _ => false,
+    }
+}
+
+pub(super) fn check_proofs(model: &Model) -> Verdict {
+    let (registry, cache) = (&model.registry, &CheckpointCache::default());
+    check_calls(model, |_, call| {
+        for receipt in call.list_operation_receipts() {
+            receipt.verify(registry, cache).map_err(|error| error.to_string())?;
+        }
+        for (signed, result) in call.list_operation_results() {
+            ensure!(
+                result.iter().all(|receipt| receipt.is_for(signed)),
+                "the receipt is for other contents"
+            );
+        }
+        for receipt in call.list_claim_receipts() {
+            receipt.verify(registry, cache).map_err(|error| error.to_string())?;
+        }
+        match (&call.request, &call.result) {
+            (
+                ChainRequest::SubmitOperations(request),
+                Ok(ChainReply::SubmitOperations(results)),
+            ) => {
+                ensure!(request.operations.len() == results.len(), "an operation has no result");
+            }
+            (ChainRequest::SubmitClaim(request), Ok(ChainReply::SubmitClaim(results))) => {
+                ensure!(request.bundle.exits.len() == results.len(), "an exit has no result");
+                for (exit, result) in request.bundle.iterate_exits().zip(results) {
+                    ensure!(
+                        result.iter().all(|receipt| receipt.exit == exit),
+                        "the receipt is for another exit"
+                    );
+                }
+            }
+            (ChainRequest::GetClaimProof(request), Ok(ChainReply::GetClaimProof(proof))) => {
+                let bundle = proof
+                    .bundle
+                    .clone()
+                    .verify(registry, cache)
+                    .map_err(|error| error.to_string())?;
+                ensure!(
+                    bundle.exits[0].position == request.position,
+                    "the proof is for another position"
+                );
+                let tree_proof = proof
+                    .exit_tree_proof
+                    .as_ref()
+                    .filter(|proof| proof.includes_epoch(&bundle.source));
+                let root_height = tree_proof.map(|proof| proof.certificate.header.height);
+                ensure!(root_height == request.exit_root_height, "the exit tree proof is invalid");
+            }
+            (ChainRequest::ReadTransfers(request), Ok(ChainReply::ReadTransfers(epochs))) => {
+                for (height, epoch) in (request.from_height.0..).zip(epochs) {
+                    ensure!(
+                        epoch.certificate.header.height.0 == height,
+                        "the page skips height {height}"
+                    );
+                    epoch
+                        .verify(request.kind, registry, cache)
+                        .map_err(|error| error.to_string())?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    })
+}

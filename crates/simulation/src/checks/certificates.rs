@@ -1,0 +1,85 @@
+//! Nothing forks, and reads never go back in height.
+
+use std::collections::BTreeMap;
+
+use buttonwood_messages::ErrorCode;
+use buttonwood_messages::chain::{ChainReply, ChainRequest};
+use buttonwood_protocol::Checkpoint;
+
+use super::{Model, Verdict, check_calls, ensure};
+
+/// Every certificate that a client saw is the one that the chain exports for that height.
+pub(super) fn check_headers(model: &Model) -> Verdict {
+    check_calls(model, |_, call| {
+        for certificate in call.list_certificates() {
+            let height = certificate.header.height;
+            let exported = model.get_epoch(call.chain, height).map(|epoch| &epoch.certificate);
+            ensure!(
+                exported == Some(certificate),
+                "the certificate at height {height} is not the exported one"
+            );
+        }
+        Ok(())
+    })
+}
+
+/// The checkpoints that anyone saw form one hash chain, and certify each chain's heights in order.
+pub(super) fn check_checkpoints(model: &Model) -> Verdict {
+    let outcome = model.outcome;
+    let exported = outcome.epochs.iter().flatten().map(|epoch| &epoch.certificate);
+    let certificates =
+        outcome.calls.iter().flat_map(|call| call.list_certificates()).chain(exported);
+    let included = certificates.map(|certificate| &certificate.inclusion.checkpoint);
+    let mut checkpoints = BTreeMap::<u64, Checkpoint>::new();
+    for checkpoint in included.chain(&outcome.checkpoints).map(|signed| signed.checkpoint) {
+        let sequence = checkpoint.sequence;
+        let first = *checkpoints.entry(sequence).or_insert(checkpoint);
+        ensure!(first == checkpoint, "two checkpoints have sequence {sequence}");
+    }
+    for (earlier, later) in checkpoints.values().zip(checkpoints.values().skip(1)) {
+        let sequence = later.sequence;
+        ensure!(earlier.time_ms <= later.time_ms, "time decreases at checkpoint {sequence}");
+        ensure!(
+            earlier.sequence + 1 < sequence || later.previous_hash == earlier.compute_hash(),
+            "checkpoint {sequence} does not extend its predecessor"
+        );
+    }
+    for (chain, epochs) in outcome.epochs.iter().enumerate() {
+        let sequences =
+            epochs.iter().map(|epoch| epoch.certificate.inclusion.get_checkpoint().sequence);
+        ensure!(sequences.is_sorted(), "chain {chain} was not certified in order of height");
+    }
+    Ok(())
+}
+
+/// A read covers every height that any client had seen certified before it began.
+pub(super) fn check_read_heights(model: &Model) -> Verdict {
+    check_calls(model, |_, call| {
+        let acknowledged = model.get_acknowledged_height(call);
+        let latest_height = match (&call.request, &call.result) {
+            (_, Ok(ChainReply::GetBalances(balances))) => balances.height,
+            (ChainRequest::GetCertificate(request), result) => match (request.height, result) {
+                (None, Ok(ChainReply::GetCertificate(certificate))) => certificate.header.height,
+                (Some(height), Err(error)) if error.code == ErrorCode::NotCertified => {
+                    ensure!(height > acknowledged, "certified height {height} was denied");
+                    return Ok(());
+                }
+                _ => return Ok(()),
+            },
+            _ => return Ok(()),
+        };
+        ensure!(
+            latest_height >= acknowledged,
+            "height {latest_height} was read after height {acknowledged}"
+        );
+        Ok(())
+    })
+}
+
+pub(super) fn check_quota(model: &Model) -> Verdict {
+    for epoch in model.outcome.epochs.iter().flatten() {
+        let (chain, height) = (epoch.certificate.header.chain, epoch.certificate.header.height);
+        ensure!(!epoch.certificate.inclusion.is_over_quota, "chain {chain} at height {height}");
+    }
+    Ok(())
+}

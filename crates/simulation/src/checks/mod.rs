@@ -1,0 +1,98 @@
+//! One check for each invariant, over the clients' record and the chains' exported epochs.
+
+mod answers;
+mod certificates;
+mod ledger;
+mod model;
+mod statuses;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+pub(crate) use model::{list_credits, list_exits};
+
+use self::model::Model;
+use crate::history::get_group;
+use crate::{Call, Outcome};
+
+type Verdict = Result<(), String>;
+
+/// Returns an error with the formatted message unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)*) => {
+        if !$condition {
+            return Err(format!($($message)*));
+        }
+    };
+}
+use ensure;
+
+const CHECKS: &[(&str, fn(&Model) -> Verdict)] = &[
+    ("one leader a term", check_elections),
+    ("no chain halts", check_halts),
+    ("one header a height", certificates::check_headers),
+    ("one checkpoint a sequence", certificates::check_checkpoints),
+    ("heights in order", certificates::check_read_heights),
+    ("never over quota", certificates::check_quota),
+    ("one credit a position", ledger::check_credits),
+    ("acknowledged claims stay claimed", statuses::check_claim_statuses),
+    ("operation statuses move forward", statuses::check_operation_statuses),
+    ("expired is final", statuses::check_expiry),
+    ("final errors are justified", answers::check_errors),
+    ("receipts and proofs verify", answers::check_proofs),
+    ("balances match the model", ledger::check_balances),
+    ("supply is conserved", ledger::check_supply),
+    ("every chain passes the audit", ledger::check_audits),
+];
+
+#[derive(Debug)]
+pub struct Violation {
+    pub invariant: &'static str,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "violated \"{}\": {}", self.invariant, self.detail)
+    }
+}
+
+/// Lists the first violation of each invariant.
+pub fn list_violations(outcome: &Outcome) -> Vec<Violation> {
+    let model = Model::new(outcome);
+    let run_check = |&(invariant, check): &(_, fn(&Model) -> Verdict)| {
+        check(&model).err().map(|detail| Violation { invariant, detail })
+    };
+    CHECKS.iter().filter_map(run_check).collect()
+}
+
+pub fn check_outcome(outcome: &Outcome) -> Result<(), Violation> {
+    list_violations(outcome).into_iter().next().map_or(Ok(()), Err)
+}
+
+/// Runs `check` on each call, and names the call in its error.
+fn check_calls<'a>(
+    model: &Model<'a>,
+    mut check: impl FnMut(usize, &'a Call) -> Verdict,
+) -> Verdict {
+    model.outcome.calls.iter().enumerate().try_for_each(|(index, call)| {
+        let Call { chain, answered_at_ms, .. } = call;
+        check(index, call).map_err(|detail| {
+            format!("call {index}, answered by chain {chain} at {answered_at_ms} ms: {detail}")
+        })
+    })
+}
+
+fn check_elections(model: &Model) -> Verdict {
+    let mut leaders = BTreeMap::new();
+    for &(node, incarnation, term) in &model.outcome.elections {
+        if let Some(other) = leaders.insert((get_group(node), term), (node, incarnation)) {
+            ensure!(other == (node, incarnation), "{} and {node} led in term {term}", other.0);
+        }
+    }
+    Ok(())
+}
+
+fn check_halts(model: &Model) -> Verdict {
+    model.outcome.halts.first().cloned().map_or(Ok(()), Err)
+}

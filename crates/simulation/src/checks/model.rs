@@ -1,0 +1,167 @@
+//! What the exported epochs say happened, derived without the nodes' ledger or exit-tree code.
+
+use std::collections::BTreeMap;
+
+use buttonwood_messages::chain::ChainReply;
+use buttonwood_protocol::{
+    Action, Address, CertifiedEpoch, ChainId, Exit, Height, Position, Registry, SignedOperation,
+    TokenId, TransferId,
+};
+
+use crate::{Call, Outcome};
+
+pub(super) type OperationKey = (ChainId, Address, TransferId);
+pub(super) type ExitKey = (ChainId, Position);
+
+pub(super) struct Model<'a> {
+    pub outcome: &'a Outcome,
+    pub registry: Registry,
+    pub operations: BTreeMap<OperationKey, (Height, &'a SignedOperation)>,
+    pub exits: BTreeMap<ExitKey, Exit>,
+    /// The first credit of each exit, with its height on the destination.
+    pub credits: BTreeMap<ExitKey, (Height, Exit)>,
+    /// Each balance after every change, in order. Signed, so that an overdraft shows.
+    pub balances: BTreeMap<(ChainId, Address, TokenId), Vec<(Height, i128)>>,
+    /// By chain id, then by a count of calls: the highest height that those calls saw certified.
+    acknowledged_heights: Vec<Vec<Height>>,
+}
+
+pub(super) fn get_operation_key(signed: &SignedOperation) -> OperationKey {
+    (signed.operation.chain, signed.compute_sender(), signed.operation.transfer_id)
+}
+
+/// Lists the exits of a chain's `epochs`, which start at height 1.
+pub(crate) fn list_exits(epochs: &[CertifiedEpoch]) -> Vec<Exit> {
+    let (mut exits, mut range_starts) = (Vec::new(), BTreeMap::new());
+    for CertifiedEpoch { certificate, record } in epochs {
+        let (source, first_position) =
+            (certificate.header.chain, certificate.header.first_position);
+        for (offset, withdrawal) in (0..).zip(&record.witness.input.withdrawals) {
+            let (destination, position) =
+                (withdrawal.destination, Position(first_position.0 + offset));
+            let range_start = range_starts.insert(destination, position.next()).unwrap_or_default();
+            exits.push(Exit {
+                source,
+                position,
+                range_start,
+                destination,
+                payment: withdrawal.payment,
+            });
+        }
+    }
+    exits
+}
+
+pub(crate) fn list_credits(epoch: &CertifiedEpoch) -> impl Iterator<Item = Exit> {
+    let sources = epoch.record.witness.input.claims.iter().flat_map(|claims| &claims.sources);
+    let destination = epoch.certificate.header.chain;
+    sources.flat_map(move |claims| {
+        claims.exits.iter().map(move |exit| exit.to_exit(claims.source.chain, destination))
+    })
+}
+
+/// Returns the highest height that the answer to `call` shows to be certified.
+fn find_certified_height(call: &Call) -> Option<Height> {
+    let heights = call.list_certificates().into_iter().map(|certificate| certificate.header.height);
+    heights.max().or(match &call.result {
+        Ok(ChainReply::GetBalances(balances)) => Some(balances.height),
+        Ok(ChainReply::GetClaimProof(proof)) => Some(proof.bundle.source.height),
+        _ => None,
+    })
+}
+
+impl<'a> Model<'a> {
+    pub fn new(outcome: &'a Outcome) -> Self {
+        let mut registry = Registry::from_genesis(&outcome.genesis).expect("the genesis is valid");
+        for entry in &outcome.registry_entries {
+            registry.apply_entry(entry.clone()).expect("the aggregator's registry is valid");
+        }
+        let exits = outcome.epochs.iter().flat_map(|epochs| list_exits(epochs));
+        let mut model = Self {
+            outcome,
+            registry,
+            operations: BTreeMap::new(),
+            exits: exits.map(|exit| ((exit.source, exit.position), exit)).collect(),
+            credits: BTreeMap::new(),
+            balances: BTreeMap::new(),
+            acknowledged_heights: vec![vec![Height(0)]; outcome.epochs.len()],
+        };
+        for genesis in &outcome.chain_geneses {
+            for allocation in &genesis.allocations {
+                let key = (genesis.chain, allocation.wallet, allocation.token);
+                model.change_balance(key, Height(0), allocation.amount.0 as i128);
+            }
+        }
+        outcome.epochs.iter().flatten().for_each(|epoch| model.apply_epoch(epoch));
+        for call in &outcome.calls {
+            for (chain, heights) in (0..).map(ChainId).zip(&mut model.acknowledged_heights) {
+                let height = (chain == call.chain).then(|| find_certified_height(call)).flatten();
+                heights.push(heights[heights.len() - 1].max(height.unwrap_or_default()));
+            }
+        }
+        model
+    }
+
+    /// Applies the credits last, because a sequencer may refuse an operation before a credit joins
+    /// the same epoch. A balance can therefore be negative within an epoch.
+    fn apply_epoch(&mut self, epoch: &'a CertifiedEpoch) {
+        let (chain, height) = (epoch.certificate.header.chain, epoch.certificate.header.height);
+        for signed in &epoch.record.operations {
+            self.operations.entry(get_operation_key(signed)).or_insert((height, signed));
+            for (token, amount) in list_debits(signed) {
+                self.change_balance((chain, signed.compute_sender(), token), height, -amount);
+            }
+            let (recipient, token, amount) = match signed.operation.action {
+                Action::Withdraw { .. } => continue,
+                Action::Transfer { recipient, token, amount } => (recipient, token, amount),
+                Action::Issue { recipient, operation } => {
+                    let (index, amount) = operation.get_issuance();
+                    (recipient, TokenId { issuer: chain, index }, amount)
+                }
+            };
+            self.change_balance((chain, recipient, token), height, amount.0 as i128);
+        }
+        for exit in list_credits(epoch) {
+            self.credits.entry((exit.source, exit.position)).or_insert((height, exit));
+            let key = (chain, exit.payment.recipient, exit.payment.token);
+            self.change_balance(key, height, exit.payment.amount.0 as i128);
+        }
+    }
+
+    fn change_balance(&mut self, key: (ChainId, Address, TokenId), height: Height, change: i128) {
+        let balances = self.balances.entry(key).or_default();
+        balances.push((height, balances.last().map_or(0, |last| last.1).saturating_add(change)));
+    }
+
+    /// Lists a balance at the end of `height`, and then after each later change.
+    pub fn list_balances_from(
+        &self,
+        key: (ChainId, Address, TokenId),
+        height: Height,
+    ) -> &[(Height, i128)] {
+        let balances = &self.balances[&key];
+        &balances[balances.partition_point(|(changed_at, _)| *changed_at <= height) - 1..]
+    }
+
+    pub fn get_epoch(&self, chain: ChainId, height: Height) -> Option<&'a CertifiedEpoch> {
+        self.outcome.epochs[chain.0 as usize].get(usize::try_from(height.0).ok()?.checked_sub(1)?)
+    }
+
+    /// Returns the highest height of its chain that any client saw certified before `call` began.
+    pub fn get_acknowledged_height(&self, call: &Call) -> Height {
+        self.acknowledged_heights[call.chain.0 as usize][call.preceding_count]
+    }
+}
+
+/// Returns what `signed` takes from its sender, by token.
+pub(super) fn list_debits(signed: &SignedOperation) -> BTreeMap<TokenId, i128> {
+    let mut debits = BTreeMap::<_, i128>::new();
+    if let Action::Transfer { token, amount, .. } = signed.operation.action {
+        debits.insert(token, amount.0 as i128);
+    }
+    for output in signed.operation.get_outputs() {
+        let debit = debits.entry(output.token).or_default();
+        *debit = debit.saturating_add(output.amount.0 as i128);
+    }
+    debits
+}

@@ -1,0 +1,105 @@
+//! The size and settings of one simulated network.
+
+use buttonwood_aggregator::AggregatorSettings;
+use buttonwood_chain::{ChainSettings, EpochCadence};
+use buttonwood_protocol::{Position, Quota};
+use buttonwood_replication::ReplicationSettings;
+use buttonwood_runtime::simulation::SimulationSettings;
+use rand::{RngExt, SeedableRng};
+
+use crate::Random;
+
+#[derive(Clone, Debug)]
+pub struct Configuration {
+    pub seed: u64,
+    pub simulation: SimulationSettings,
+    /// By chain id.
+    pub chains: Vec<ChainSettings>,
+    pub aggregator: AggregatorSettings,
+    pub checker_count: u16,
+    pub attestation_threshold: u8,
+    pub relayer_count: u16,
+    pub quota: Quota,
+    pub first_position: Position,
+    /// Whether the workload sends withdrawals that fill whole epochs.
+    pub has_bursts: bool,
+    /// Prints faults and the nodes' log events up to this level.
+    pub log_level: Option<tracing::Level>,
+}
+
+pub(crate) fn choose<T: Clone>(random: &mut Random, options: &[T]) -> T {
+    options[random.random_range(0..options.len())].clone()
+}
+
+impl Configuration {
+    /// Returns two chains with the default settings.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            seed,
+            simulation: SimulationSettings { tick_ms: 4, ..SimulationSettings::default() },
+            chains: vec![ChainSettings::default(); 2],
+            aggregator: AggregatorSettings::default(),
+            checker_count: 2,
+            attestation_threshold: 1,
+            relayer_count: 2,
+            quota: Quota::default(),
+            first_position: Position(0),
+            has_bursts: false,
+            log_level: None,
+        }
+    }
+
+    /// Draws every setting from `seed`.
+    pub fn draw(seed: u64) -> Self {
+        let random = &mut Random::seed_from_u64(!seed);
+        let has_bursts = random.random_ratio(1, 25);
+        let small_quota = Quota { exits_per_second: 8, burst_seconds: 2 };
+        let has_small_quota = !has_bursts && random.random_ratio(1, 4);
+        let attestation_threshold = choose(random, &[1, 1, 1, 2]);
+        Self {
+            seed,
+            simulation: SimulationSettings {
+                tick_ms: choose(random, &[2, 4, 5, 5, 8]),
+                network_delay_ms: 1..=choose(random, &[2, 5, 15, 40]),
+                blocking_delay_ms: 0..=choose(random, &[0, 2, 10]),
+                sync_ms: 0..=choose(random, &[1, 5, 30]),
+                ..SimulationSettings::default()
+            },
+            chains: (0..choose(random, &[2, 2, 3])).map(|_| draw_chain_settings(random)).collect(),
+            aggregator: AggregatorSettings {
+                checkpoint_interval_ms: choose(random, &[20, 20, 100]),
+                headers_per_second: choose(random, &[250, 250, 250, 10]),
+                header_burst: choose(random, &[256, 256, 256, 4]),
+                replication: draw_replication_settings(random),
+                ..AggregatorSettings::default()
+            },
+            checker_count: u16::from(attestation_threshold) + random.random_range(0..=1),
+            attestation_threshold,
+            relayer_count: random.random_range(1..=2),
+            quota: if has_small_quota { small_quota } else { Quota::default() },
+            first_position: Position(choose(random, &[0, 0, u64::from(u32::MAX) - 20])),
+            has_bursts,
+            log_level: None,
+        }
+    }
+}
+
+fn draw_chain_settings(random: &mut Random) -> ChainSettings {
+    let is_fixed = random.random_ratio(1, 10);
+    ChainSettings {
+        epoch_cadence: if is_fixed { EpochCadence::Fixed } else { EpochCadence::Adaptive },
+        min_epoch_interval_ms: choose(random, &[10, 100, 100, 400]),
+        max_epoch_bytes: 1 << 20,
+        replication: draw_replication_settings(random),
+        ..ChainSettings::default()
+    }
+}
+
+/// Small intervals make flushes, purges and snapshots happen within seconds.
+fn draw_replication_settings(random: &mut Random) -> ReplicationSettings {
+    ReplicationSettings {
+        flush_interval_bytes: choose(random, &[2 << 10, 8 << 10, 32 << 10, 2 << 20]),
+        retained_log_bytes: choose(random, &[0, 4 << 10, 64 << 20]),
+        ..ReplicationSettings::default()
+    }
+}

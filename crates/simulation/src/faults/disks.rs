@@ -1,0 +1,216 @@
+//! Faults of disks. A group loses data on one disk at a time: the next only after that replica has
+//! caught up.
+
+use std::path::Path;
+use std::time::Duration;
+
+use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_replication::{Role, get_replica_status};
+use buttonwood_runtime::FileSystem;
+use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
+use buttonwood_transport::testing::list_replicas;
+use futures::future::join_all;
+use rand::RngExt;
+use tokio::time::sleep;
+
+use super::FaultInjector;
+use super::partitions::list_both_directions;
+use crate::configuration::choose;
+use crate::history::get_group;
+use crate::node::DATA_DIRECTORY;
+use crate::observer::ObservedRole;
+use crate::{Client, Task};
+
+/// How `io::ErrorKind::StorageFull` is displayed.
+const FULL_DISK_MESSAGE: &str = "no storage space";
+const STATUS_INTERVAL: Duration = Duration::from_millis(400);
+/// The longest wait for an election or a gate in the middle of a compound fault.
+const STEP_TIMEOUT_MS: u64 = 4_000;
+
+impl FaultInjector<'_> {
+    /// Copies the disk of one running replica of each group.
+    pub(super) fn take_backup(&mut self) {
+        for group in self.cluster.list_groups() {
+            let node = choose(&mut self.random, &list_replicas(group));
+            let backup = self.copy_disk(node);
+            self.backups.entry(node).or_default().push(backup);
+        }
+    }
+
+    fn copy_disk(&self, node: NodeId) -> SimulatedDisk {
+        let disk = self.cluster.simulation.get_disk(self.cluster.get_machine(node)).copy();
+        disk.set_full(false);
+        disk
+    }
+
+    pub(super) fn fill_disk(&mut self) {
+        let machine = self.draw_server();
+        self.cluster.simulation.get_disk(machine).set_full(true);
+        self.cluster.simulation.allow_panics(machine, Some(FULL_DISK_MESSAGE));
+        self.schedule_undo(move |injector| {
+            injector.cluster.simulation.get_disk(machine).set_full(false);
+            // A write may have failed already, on a blocking thread that has yet to return.
+            injector.restart_machine(machine);
+        });
+    }
+
+    pub(super) fn lose_any_disk(&mut self) {
+        let Some(group) = self.draw_intact_group() else { return };
+        let node = self.draw_replica(group);
+        if let Some(leader) = self.cluster.find_leader(group).filter(|leader| *leader != node)
+            && self.random.random_ratio(1, 3)
+        {
+            let (leader, peers) = (self.cluster.get_machine(leader), list_replicas(group));
+            let peers = self.cluster.list_machines(&peers);
+            self.block_temporarily(list_both_directions(vec![leader], peers));
+        }
+        self.lose_disk(node, None);
+    }
+
+    /// The leader and one follower commit entries that the other follower lacks. The first follower
+    /// then forgets them, and the leader is cut off before or just after it answers the gate.
+    pub(super) fn lose_acknowledged_entries(&mut self) {
+        let Some([leader, forgetful, lagging]) = self.draw_roles() else { return };
+        let backup = self.copy_disk(forgetful);
+        let lag = self.separate_nodes(leader, lagging);
+        self.run_up_to(3_000);
+        self.lose_disk(forgetful, Some(backup));
+        if self.random.random_ratio(2, 3) {
+            self.wait_for_gate(forgetful);
+        }
+        let isolation = self.separate_nodes(leader, forgetful);
+        self.run_up_to(STEP_TIMEOUT_MS);
+        self.unblock_links(lag);
+        self.unblock_links(isolation);
+    }
+
+    /// The followers replace a leader that is cut off. The voter then forgets the new term, and
+    /// after its gate it reaches only the stale leader.
+    pub(super) fn lose_vote(&mut self) {
+        let Some([stale, first, second]) = self.draw_roles() else { return };
+        let group = get_group(stale).expect("the node is a replica");
+        let mut peers = [first, second]
+            .map(|node| (node, self.copy_disk(node), self.separate_nodes(stale, node)));
+        let has_successor = self.run_until(STEP_TIMEOUT_MS, |cluster| {
+            cluster.find_leader(group).is_some_and(|leader| leader != stale)
+        });
+        if self.cluster.find_leader(group) == Some(first) {
+            peers.reverse();
+        }
+        let [(voter, backup, voter_partition), (successor, _, successor_partition)] = peers;
+        self.run_up_to(1_000);
+        self.unblock_links(voter_partition);
+        if has_successor {
+            self.lose_disk(voter, Some(backup));
+            self.wait_for_gate(voter);
+            let partition = self.separate_nodes(voter, successor);
+            self.run_up_to(STEP_TIMEOUT_MS);
+            self.unblock_links(partition);
+        }
+        self.unblock_links(successor_partition);
+    }
+
+    fn draw_intact_group(&mut self) -> Option<GroupId> {
+        let group = self.draw_group();
+        self.recoveries.get(&group).is_none_or(Task::is_finished).then_some(group)
+    }
+
+    /// Returns the leader and the two followers of an intact group.
+    fn draw_roles(&mut self) -> Option<[NodeId; 3]> {
+        let group = self.draw_intact_group()?;
+        let leader = self.cluster.find_leader(group)?;
+        let mut followers = list_replicas(group);
+        followers.retain(|node| *node != leader);
+        followers.rotate_left(self.random.random_range(0..2));
+        Some([leader, followers[0], followers[1]])
+    }
+
+    fn separate_nodes(&mut self, left: NodeId, right: NodeId) -> u64 {
+        let [left_side, right_side] = [left, right].map(|node| self.cluster.list_machines(&[node]));
+        let id = self.block_links(list_both_directions(left_side, right_side));
+        self.cluster.log_action(format_args!("partition {id} between {left} and {right}"));
+        id
+    }
+
+    fn wait_for_gate(&mut self, node: NodeId) {
+        self.run_until(STEP_TIMEOUT_MS, |cluster| {
+            cluster.get_role(node).is_some_and(|role| role != ObservedRole::Gated)
+        });
+    }
+
+    /// Makes `node` lose data in one of four ways, and starts it. A rollback goes to `backup`, or
+    /// else to an earlier one.
+    fn lose_disk(&mut self, node: NodeId, backup: Option<SimulatedDisk>) {
+        let machine = self.cluster.get_machine(node);
+        let backup = backup.or_else(|| Some(choose(&mut self.random, self.backups.get(&node)?)));
+        let (name, disk) = match (self.random.random_range(0..6), backup) {
+            (0..=2, Some(backup)) => ("rollback", Some(backup)),
+            (3, _) => ("corrupt log record", Some(self.corrupt_log(node))),
+            (4, _) => ("replacement", None),
+            _ => ("empty disk", Some(SimulatedDisk::default())),
+        };
+        self.record_fault(&format!("disk loss: {name}"));
+        self.cluster.log_action(format_args!("  on {node}"));
+        match disk {
+            Some(disk) => {
+                self.cluster.simulation.replace_disk(machine, &disk);
+                self.restart_machine(machine);
+            }
+            None => self.replace_replica(node, machine),
+        }
+        let recovery = self
+            .cluster
+            .spawn_task(NodeId::Operator, move |client| wait_for_catch_up(client, node));
+        self.recoveries.insert(get_group(node).expect("the node is a replica"), recovery);
+    }
+
+    /// The old incarnation keeps running, cut off for a while or not at all.
+    fn replace_replica(&mut self, node: NodeId, old_machine: MachineId) {
+        if self.random.random_bool(0.5) {
+            let peers = list_replicas(get_group(node).expect("the node is a replica"));
+            let peers = self.cluster.list_machines(&peers);
+            self.block_temporarily(list_both_directions(vec![old_machine], peers));
+        }
+        self.cluster.add_machine(node);
+        self.schedule_undo(|injector| injector.cluster.publish_records());
+    }
+
+    /// Returns a copy of the disk of `node`, with one byte of a log segment's records inverted.
+    fn corrupt_log(&mut self, node: NodeId) -> SimulatedDisk {
+        let disk = self.copy_disk(node);
+        let segments = disk.list_files(&Path::new(DATA_DIRECTORY).join("log")).unwrap_or_default();
+        if !segments.is_empty() {
+            let (path, _) = choose(&mut self.random, &segments);
+            let bytes = disk.read_file(&path).ok().flatten().expect("the segment exists");
+            let last_offset = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) as u64;
+            let offset = self.random.random_range(0..=last_offset);
+            disk.corrupt_byte(&path, offset).expect("the segment exists");
+        }
+        disk
+    }
+}
+
+/// Returns once `node` has applied all that a leader's log held after the loss, and still has after
+/// the time that a sync takes.
+async fn wait_for_catch_up(client: Client, node: NodeId) {
+    let get_status = async |node| get_replica_status(&client.endpoint, node).await.ok();
+    let replicas = list_replicas(get_group(node).expect("the node is a replica"));
+    let target_index = loop {
+        sleep(STATUS_INTERVAL).await;
+        let statuses = join_all(replicas.iter().copied().map(get_status)).await;
+        let Some(statuses) = statuses.into_iter().collect::<Option<Vec<_>>>() else { continue };
+        let latest = statuses
+            .iter()
+            .max_by_key(|status| (status.term, matches!(status.role, Role::Leader { .. })));
+        if let Some(leader) = latest.filter(|status| matches!(status.role, Role::Leader { .. })) {
+            break leader.last_log_index;
+        }
+    };
+    let mut confirmation_count = 0;
+    while confirmation_count < 2 {
+        sleep(STATUS_INTERVAL).await;
+        let status = get_status(node).await;
+        let has_caught_up = status.is_some_and(|status| status.applied_index >= target_index);
+        confirmation_count = if has_caught_up { confirmation_count + 1 } else { 0 };
+    }
+}

@@ -1,0 +1,202 @@
+//! Draws faults from the seed, within the fault model, and undoes each after a random time.
+
+mod disks;
+mod partitions;
+mod processes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::UpdateRegistry;
+use buttonwood_protocol::testing::derive_key;
+use buttonwood_protocol::{GroupId, NodeId, RegistryChange, RegistryUpdate, RegistryVersion};
+use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
+use buttonwood_transport::testing::list_replicas;
+use rand::{RngExt, SeedableRng};
+
+use self::partitions::Links;
+use crate::configuration::choose;
+use crate::{Cluster, Random, Task, lock};
+
+type Inject = fn(&mut FaultInjector);
+
+/// Each fault's name, the weight with which it is drawn, and its function.
+const FAULTS: &[(&str, usize, Inject)] = &[
+    ("crash", 3, |injector| injector.crash_server()),
+    ("crash between disk operations", 3, |injector| injector.schedule_crash()),
+    ("planned stop", 1, |injector| injector.stop_server()),
+    ("power loss of a group", 1, |injector| injector.cut_group_power()),
+    ("power loss of the network", 1, |injector| injector.cut_network_power()),
+    ("crash of every leader", 1, |injector| injector.crash_leaders()),
+    ("pause", 3, |injector| injector.pause_server()),
+    ("wrong clock", 1, |injector| injector.skew_clock()),
+    ("isolation", 3, |injector| injector.isolate_server()),
+    ("stale leader with a client", 2, |injector| injector.isolate_leader_from_peers()),
+    ("random partition", 2, |injector| injector.partition_randomly()),
+    ("blocked pipeline step", 2, |injector| injector.block_pipeline_step()),
+    ("connection reset", 1, |injector| injector.reset_connections()),
+    ("full disk", 2, |injector| injector.fill_disk()),
+    ("disk loss", 3, |injector| injector.lose_any_disk()),
+    ("disk loss beside a lagging peer", 2, |injector| injector.lose_acknowledged_entries()),
+    ("disk loss beside a stale leader", 2, |injector| injector.lose_vote()),
+    ("chain paused in the registry", 1, |injector| injector.pause_chain()),
+];
+
+type Undo = Box<dyn FnOnce(&mut FaultInjector)>;
+
+pub(crate) struct FaultInjector<'a> {
+    cluster: &'a mut Cluster,
+    random: Random,
+    /// By due time, then by id.
+    undos: BTreeMap<(Duration, u64), Undo>,
+    next_id: u64,
+    partitions: BTreeMap<u64, Links>,
+    /// The stopped machines whose restart is scheduled.
+    restarting: BTreeSet<MachineId>,
+    backups: BTreeMap<NodeId, Vec<SimulatedDisk>>,
+    /// For each group that has lost a disk, the task that ends when that replica has caught up.
+    recoveries: BTreeMap<GroupId, Task<()>>,
+    registry_version: RegistryVersion,
+    registry_task: Option<Task<()>>,
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(cluster: &'a mut Cluster) -> Self {
+        Self {
+            random: Random::seed_from_u64(cluster.simulation.draw_random(0..=u64::MAX)),
+            cluster,
+            undos: BTreeMap::new(),
+            next_id: 0,
+            partitions: BTreeMap::new(),
+            restarting: BTreeSet::new(),
+            backups: BTreeMap::new(),
+            recoveries: BTreeMap::new(),
+            registry_version: RegistryVersion(0),
+            registry_task: None,
+        }
+    }
+
+    /// Each seed uses about half of the kinds of fault, so that some seeds repeat rare ones.
+    pub fn inject_faults(&mut self, duration: Duration) {
+        let enabled = FAULTS.iter().filter(|_| self.random.random_bool(0.5)).chain(&FAULTS[..1]);
+        let faults = Vec::from_iter(enabled.flat_map(|fault| std::iter::repeat_n(fault, fault.1)));
+        let max_gap_ms = choose(&mut self.random, &[600, 1_500, 3_000]);
+        let deadline = self.get_elapsed() + duration;
+        loop {
+            self.run_up_to(max_gap_ms);
+            if self.get_elapsed() >= deadline {
+                return;
+            }
+            self.take_backup();
+            let (name, _, inject) = choose(&mut self.random, &faults);
+            self.record_fault(name);
+            inject(self);
+        }
+    }
+
+    /// Undoes every fault. Replaced incarnations that are still running are left running.
+    pub fn heal_cluster(mut self) {
+        self.cluster.log_action(format_args!("healing"));
+        // A restart also cancels a scheduled crash, and completes a planned stop.
+        while let Some((_, undo)) = self.undos.pop_first() {
+            undo(&mut self);
+            self.schedule_restarts();
+        }
+        if let Some(task) = self.registry_task {
+            self.cluster.wait_for_task("updating the registry", task);
+        }
+        for (group, task) in self.recoveries {
+            self.cluster.wait_for_task(&format!("recovering a lost disk of {group}"), task);
+        }
+    }
+
+    /// Runs until `condition` holds, at most for `timeout_ms`, and undoes the faults that are due.
+    fn run_until(&mut self, timeout_ms: u64, mut condition: impl FnMut(&Cluster) -> bool) -> bool {
+        let deadline = self.get_elapsed() + Duration::from_millis(timeout_ms);
+        while !condition(self.cluster) {
+            if self.get_elapsed() >= deadline {
+                return false;
+            }
+            self.cluster.run_tick();
+            self.schedule_restarts();
+            let now = self.get_elapsed();
+            while let Some(entry) = self.undos.first_entry().filter(|entry| entry.key().0 <= now) {
+                entry.remove()(self);
+            }
+        }
+        true
+    }
+
+    fn run_up_to(&mut self, max_ms: u64) {
+        let duration_ms = self.random.random_range(0..=max_ms);
+        self.run_until(duration_ms, |_| false);
+    }
+
+    /// Draws a duration that is below, near or well above the election timeout.
+    fn draw_duration_ms(&mut self) -> u64 {
+        let max_ms = choose(&mut self.random, &[100, 1_000, 3_000, 3_000, 6_000]);
+        self.random.random_range(0..=max_ms)
+    }
+
+    fn schedule_undo(&mut self, undo: impl FnOnce(&mut FaultInjector) + 'static) {
+        let due_at = self.get_elapsed() + Duration::from_millis(self.draw_duration_ms());
+        let id = self.allocate_id();
+        self.undos.insert((due_at, id), Box::new(undo));
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    fn get_elapsed(&self) -> Duration {
+        self.cluster.simulation.get_elapsed()
+    }
+
+    fn record_fault(&self, name: &str) {
+        lock(&self.cluster.observations).counters.add_count(format!("fault: {name}"), 1);
+        self.cluster.log_action(format_args!("{name}"));
+    }
+
+    fn draw_group(&mut self) -> GroupId {
+        choose(&mut self.random, &self.cluster.list_groups())
+    }
+
+    /// Draws a replica of `group`: its leader half of the time.
+    fn draw_replica(&mut self, group: GroupId) -> NodeId {
+        let leader = self.cluster.find_leader(group).filter(|_| self.random.random_ratio(1, 4));
+        leader.unwrap_or_else(|| choose(&mut self.random, &list_replicas(group)))
+    }
+
+    fn draw_server(&mut self) -> MachineId {
+        let group = self.draw_group();
+        let node = match self.random.random_bool(0.5) {
+            true => self.draw_replica(group),
+            false => choose(&mut self.random, &self.cluster.list_servers()),
+        };
+        self.cluster.log_action(format_args!("  on {node}"));
+        self.cluster.get_machine(node)
+    }
+
+    fn pause_chain(&mut self) {
+        let GroupId::Chain(chain) = self.draw_group() else { return };
+        if self.registry_task.as_ref().is_some_and(|task| !task.is_finished()) {
+            return;
+        }
+        let [pause, resume] = [false, true].map(|is_active| {
+            self.registry_version.0 += 1;
+            let change = RegistryChange::SetChainActive { chain, is_active };
+            let (network, key) = (self.cluster.network.id, derive_key("operator", 0));
+            UpdateRegistry {
+                update: RegistryUpdate::sign(self.registry_version, change, network, &key),
+            }
+        });
+        let duration = Duration::from_millis(self.draw_duration_ms());
+        self.registry_task =
+            Some(self.cluster.spawn_task(NodeId::Operator, move |client| async move {
+                client.call_aggregator(pause).await;
+                tokio::time::sleep(duration).await;
+                client.call_aggregator(resume).await;
+            }));
+    }
+}

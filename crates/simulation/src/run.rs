@@ -1,0 +1,57 @@
+//! One seed from start to verdict.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use buttonwood_protocol::encode;
+
+use crate::checks::check_outcome;
+use crate::faults::FaultInjector;
+use crate::{Cluster, Configuration, Counters, Outcome, Workload, settle_transfers};
+
+const FAULT_DURATION: Duration = Duration::from_secs(15);
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Covers the time and size of every network segment, and every answer to a client.
+    pub trace_hash: u64,
+    pub counters: Counters,
+}
+
+/// Runs the workload under random faults, heals, settles and checks.
+///
+/// # Panics
+/// If a node panics, the healed network does not settle, or a check fails.
+pub fn run_seed(configuration: Configuration) -> Report {
+    let mut cluster = Cluster::start(configuration);
+    let workload = Workload::start(&cluster);
+    let mut injector = FaultInjector::new(&mut cluster);
+    injector.inject_faults(FAULT_DURATION);
+    workload.stop();
+    injector.heal_cluster();
+    workload.finish(&mut cluster);
+    let outcome = settle_transfers(&mut cluster);
+    if let Err(violation) = check_outcome(&outcome) {
+        panic!("{violation}");
+    }
+
+    let mut hasher = DefaultHasher::new();
+    cluster.simulation.get_trace_hash().hash(&mut hasher);
+    outcome.calls.iter().for_each(|call| encode(&call.result).hash(&mut hasher));
+    let mut counters = cluster.get_counters();
+    counters.add_count("run: simulated seconds", cluster.simulation.get_elapsed().as_secs());
+    count_outcome(&outcome, &mut counters);
+    Report { trace_hash: hasher.finish(), counters }
+}
+
+fn count_outcome(outcome: &Outcome, counters: &mut Counters) {
+    counters.add_count("run: answered calls", outcome.calls.len() as u64);
+    for error in outcome.calls.iter().flat_map(|call| call.list_errors()) {
+        counters.add_count(format!("error: {}", error.code), 1);
+    }
+    for epoch in outcome.epochs.iter().flatten() {
+        counters.add_count("run: epochs", 1);
+        counters.add_count("run: operations", epoch.record.operations.len() as u64);
+        counters.add_count("run: credits", epoch.certificate.header.claim_count.into());
+    }
+}

@@ -1,0 +1,136 @@
+//! The end of a run: requires that every exit is credited and that the replicas agree, and exports
+//! the final state.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::GetRegistry;
+use buttonwood_messages::chain::{
+    GetBalances, GetCertificate, GetClaimProof, GetReplicaStatus, ReadEpochs,
+};
+use buttonwood_protocol::{
+    CertifiedEpoch, ChainId, ClaimMode, Exit, GroupId, Height, REPLICA_COUNT, RegistryVersion,
+};
+use buttonwood_replication::get_replica_status;
+use buttonwood_transport::testing::list_replicas;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::checks::{list_credits, list_exits};
+use crate::{Client, Cluster, Outcome, Target, lock};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
+
+/// By chain id.
+type Epochs = Vec<Vec<CertifiedEpoch>>;
+
+/// Claims the manual exits that are still open, waits for the automatic ones and for the replicas
+/// of each group to become identical, and returns the outcome. The cluster must be healthy.
+pub fn settle_transfers(cluster: &mut Cluster) -> Outcome {
+    let epochs = cluster.run_as_operator("crediting every exit", credit_exits);
+    for group in cluster.list_groups() {
+        let description = format!("making the replicas of {group} identical");
+        cluster.run_as_operator(&description, move |client| async move {
+            while !are_replicas_identical(&client, group).await {
+                sleep(POLL_INTERVAL).await;
+            }
+        });
+    }
+    export_from(cluster, epochs)
+}
+
+/// Reads every balance and epoch as they are. Every chain must be answering.
+pub fn export_outcome(cluster: &mut Cluster) -> Outcome {
+    export_from(cluster, vec![Vec::new(); cluster.network.chain_geneses.len()])
+}
+
+fn export_from(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
+    let (epochs, registry_entries, calls, checkpoints) = {
+        let history = cluster.history.clone();
+        cluster.run_as_operator("exporting the chains", |client| async move {
+            for chain in client.network.list_chains() {
+                let call = GetBalances { wallets: client.network.wallets.clone(), token: None };
+                client.retry_call(chain, call).await.expect("the balances can be read");
+            }
+            // Taken first, so that the export covers every height in these answers.
+            let (calls, checkpoints) = {
+                let history = lock(&history);
+                (history.calls.clone(), history.checkpoints.clone())
+            };
+            extend_epochs(&client, &mut epochs).await;
+            let entries = client.call_aggregator(GetRegistry { after: RegistryVersion(0) }).await;
+            (epochs, entries, calls, checkpoints)
+        })
+    };
+    let elections = lock(&cluster.observations).elections.clone();
+    let elections = elections.into_iter().map(|(machine, term)| {
+        let record = &cluster.get_record(machine).record;
+        (record.node, record.incarnation, term)
+    });
+    Outcome {
+        genesis: cluster.network.genesis.clone(),
+        chain_geneses: cluster.network.chain_geneses.clone(),
+        registry_entries,
+        calls,
+        checkpoints,
+        epochs,
+        elections: elections.collect(),
+        halts: cluster.list_halts(),
+    }
+}
+
+async fn credit_exits(client: Client) -> Epochs {
+    let mut epochs = vec![Vec::new(); client.network.chain_geneses.len()];
+    loop {
+        extend_epochs(&client, &mut epochs).await;
+        let exits = epochs.iter().flat_map(|epochs| list_exits(epochs));
+        let mut open = BTreeMap::from_iter(exits.map(|exit| ((exit.source, exit.position), exit)));
+        for credit in epochs.iter().flatten().flat_map(list_credits) {
+            open.remove(&(credit.source, credit.position));
+        }
+        if open.is_empty() {
+            return epochs;
+        }
+        let manual = open.into_values().filter(|exit| exit.payment.claim_mode == ClaimMode::Manual);
+        join_all(manual.map(|exit| claim_exit(&client, exit))).await;
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn claim_exit(client: &Client, Exit { source, position, .. }: Exit) {
+    let call = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+    let proof = client.retry_call(source, call).await.expect("a certified exit has a proof");
+    client.submit_claim(proof.bundle).await;
+}
+
+/// Appends each chain's epochs up to its latest certified one.
+async fn extend_epochs(client: &Client, epochs: &mut Epochs) {
+    for (chain, epochs) in (0..).map(ChainId).zip(epochs) {
+        let latest = client.retry_call(chain, GetCertificate { height: None }).await;
+        let height = latest.expect("the latest certificate can be read").header.height;
+        while (epochs.len() as u64) < height.0 {
+            let from_height = Height(epochs.len() as u64 + 1);
+            let page = client.retry_call(chain, ReadEpochs { from_height, max_count: u32::MAX });
+            epochs.extend(page.await.expect("certified epochs can be read"));
+        }
+    }
+}
+
+/// Compares a chain's header hashes, or the aggregator's terms and applied indexes.
+async fn are_replicas_identical(client: &Client, group: GroupId) -> bool {
+    fn are_equal<T: PartialEq>(values: Vec<Option<T>>) -> bool {
+        values.iter().all(|value| value.is_some() && *value == values[0])
+    }
+    let GroupId::Chain(chain) = group else {
+        let positions = list_replicas(group).into_iter().map(async |node| {
+            let status = get_replica_status(&client.endpoint, node).await.ok()?;
+            Some((status.term, status.applied_index))
+        });
+        return are_equal(join_all(positions).await);
+    };
+    let hashes = (0..REPLICA_COUNT).map(async |index| {
+        let status = client.call_chain(chain, Target::Replica(index), GetReplicaStatus).await;
+        status.ok().map(|status| status.header_hash)
+    });
+    are_equal(join_all(hashes).await)
+}

@@ -1,0 +1,106 @@
+//! The open-loop load of the random runs. Every request is well formed, so the checks can tell from
+//! the final state which answers were right.
+
+mod reads;
+mod writes;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use buttonwood_protocol::{ChainId, Exit, Height, REPLICA_COUNT, SignedOperation};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::cluster::GATEWAYS;
+use crate::{Client, Cluster, Target, Task};
+
+/// For each gateway.
+const MEAN_REQUEST_INTERVAL_MS: u64 = 50;
+const REQUESTS_PER_WRITE: u64 = 5;
+
+/// What all clients know, so that each can ask about what another was told.
+#[derive(Default)]
+struct Knowledge {
+    operations: Vec<SignedOperation>,
+    /// Certified exits, with their heights.
+    exits: Vec<(Exit, Height)>,
+    acknowledged_claims: Vec<Exit>,
+    has_sent_burst: bool,
+}
+
+#[derive(Clone)]
+struct Generator {
+    client: Client,
+    knowledge: Arc<Mutex<Knowledge>>,
+}
+
+pub struct Workload {
+    is_stopped: Arc<AtomicBool>,
+    tasks: Vec<Task<()>>,
+}
+
+impl Workload {
+    pub fn start(cluster: &Cluster) -> Self {
+        let (is_stopped, knowledge) = (Arc::<AtomicBool>::default(), Arc::default());
+        let tasks = GATEWAYS.map(|gateway| {
+            let (is_stopped, knowledge) = (is_stopped.clone(), Arc::clone(&knowledge));
+            cluster.spawn_task(gateway, |client| Generator { client, knowledge }.run(is_stopped))
+        });
+        Self { is_stopped, tasks: tasks.into() }
+    }
+
+    /// Starts no more requests. Those that have started are still retried.
+    pub fn stop(&self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+    }
+
+    /// Stops, and requires that every operation and claim gets a final answer.
+    pub fn finish(self, cluster: &mut Cluster) {
+        self.stop();
+        for task in self.tasks {
+            cluster.wait_for_task("answering every request", task);
+        }
+    }
+}
+
+impl Generator {
+    async fn run(self, is_stopped: Arc<AtomicBool>) {
+        let mut writes = JoinSet::new();
+        while !is_stopped.load(Ordering::Relaxed) {
+            if self.draw_one_in(REQUESTS_PER_WRITE) {
+                writes.spawn(self.clone().run_write());
+            } else {
+                tokio::spawn(self.clone().run_read());
+            }
+            self.sleep_up_to(2 * MEAN_REQUEST_INTERVAL_MS).await;
+        }
+        writes.join_all().await;
+    }
+
+    async fn sleep_up_to(&self, max_ms: u64) {
+        sleep(Duration::from_millis(self.client.draw_below(max_ms))).await;
+    }
+
+    fn draw_one_in(&self, count: u64) -> bool {
+        self.client.draw_below(count) == 0
+    }
+
+    fn draw_index(&self, count: usize) -> usize {
+        self.client.draw_below(count as u64) as usize
+    }
+
+    fn draw_chain(&self) -> ChainId {
+        ChainId(self.draw_index(self.client.network.chain_geneses.len()) as u32)
+    }
+
+    fn draw_replica(&self) -> Target {
+        Target::Replica(self.draw_index(REPLICA_COUNT.into()) as u8)
+    }
+
+    /// Prefers the latest `items`, whose state is still changing.
+    fn draw_item<T: Clone>(&self, items: &[T]) -> Option<T> {
+        let count = if self.draw_one_in(4) { items.len() } else { items.len().min(4) };
+        items.iter().nth_back(self.draw_index(count.max(1))).cloned()
+    }
+}

@@ -1,0 +1,70 @@
+//! Reads of every kind, each sent once, to the leader or to a replica that may be a stale one.
+
+use buttonwood_messages::chain::{
+    ChainRequest, GetBalances, GetCertificate, GetClaim, GetClaimProof, GetExitStatus,
+    GetOperation, ReadEpochs, ReadTransfers,
+};
+use buttonwood_protocol::{ChainId, Height, TransferKind};
+
+use super::Generator;
+use crate::{Target, get_token, lock};
+
+impl Generator {
+    pub(super) async fn run_read(self) {
+        let Some((chain, request)) = self.draw_read() else {
+            return self.client.read_checkpoint().await;
+        };
+        let target = if self.draw_one_in(2) { Target::Leader } else { self.draw_replica() };
+        drop(self.client.send_request(chain, target, request).await);
+    }
+
+    /// Returns `None` for a read of the aggregator.
+    fn draw_read(&self) -> Option<(ChainId, ChainRequest)> {
+        let knowledge = lock(&self.knowledge);
+        let draw_exit = || self.draw_item(&knowledge.exits);
+        let draw_claim = || match self.draw_one_in(2) {
+            true => self.draw_item(&knowledge.acknowledged_claims),
+            false => draw_exit().map(|(exit, _)| exit),
+        };
+        Some(match self.client.draw_below(16) {
+            0..=2 => {
+                let exit = draw_claim()?;
+                (exit.destination, GetClaim { source: exit.source, position: exit.position }.into())
+            }
+            3..=4 => draw_claim().map(|exit| (exit.destination, GetExitStatus { exit }.into()))?,
+            5..=7 => {
+                let signed = self.draw_item(&knowledge.operations)?;
+                let (sender, transfer_id) = (signed.compute_sender(), signed.operation.transfer_id);
+                (signed.operation.chain, GetOperation { sender, transfer_id }.into())
+            }
+            8..=9 => {
+                let token = self.draw_one_in(2).then(|| get_token(self.draw_chain()));
+                let wallets = self.client.network.wallets.clone();
+                (self.draw_chain(), GetBalances { wallets, token }.into())
+            }
+            10 => (self.draw_chain(), GetCertificate { height: None }.into()),
+            11 => {
+                let (exit, height) = draw_exit()?;
+                let height = Height(1 + self.client.draw_below(height.0 + 2));
+                (exit.source, GetCertificate { height: Some(height) }.into())
+            }
+            12..=13 => {
+                let (exit, height) = draw_exit()?;
+                let root_height = Height(height.0 + self.client.draw_below(12));
+                let exit_root_height = self.draw_one_in(2).then_some(root_height);
+                let call =
+                    GetClaimProof { position: exit.position, max_exit_count: 4, exit_root_height };
+                (exit.source, call.into())
+            }
+            14 => {
+                let (exit, from_height) = draw_exit()?;
+                let kind = [TransferKind::Exits, TransferKind::Credits][self.draw_index(2)];
+                match self.draw_one_in(4) {
+                    true => (exit.source, ReadTransfers { kind, from_height }.into()),
+                    false => (exit.source, ReadEpochs { from_height, max_count: 2 }.into()),
+                }
+            }
+            _ => return None,
+        })
+    }
+}

@@ -1,0 +1,164 @@
+//! Operations of every kind, their duplicates and conflicts, and the claims of their exits.
+
+use buttonwood_messages::chain::{GetClaimProof, SubmitClaim, SubmitOperations};
+use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
+use buttonwood_protocol::{
+    Action, Address, Amount, ChainId, ClaimMode, Operation, OperationReceipt, Output,
+    SignedOperation, TokenOperation,
+};
+use futures::future::join_all;
+
+use super::Generator;
+use crate::network::{MAX_PAYMENT_AMOUNT, WALLET_COUNT};
+use crate::{get_token, lock};
+
+/// Enough of the largest withdrawals to overflow the smallest epoch.
+const BURST_OPERATION_COUNT: usize = 8;
+const MAX_BATCH_OUTPUTS: usize = 8;
+const MAX_SHORT_EXPIRY_MS: u64 = 3_000;
+const MAX_REPEAT_DELAY_MS: u64 = 4_000;
+
+impl Generator {
+    pub(super) async fn run_write(self) {
+        let chain = self.draw_chain();
+        if self.client.network.configuration.has_bursts
+            && self.draw_one_in(30)
+            && !std::mem::replace(&mut lock(&self.knowledge).has_sent_burst, true)
+        {
+            return self.send_burst(chain).await;
+        }
+        let count = if self.draw_one_in(5) { 3 } else { 1 };
+        let mut operations = Vec::from_iter((0..count).map(|_| self.draw_operation(chain)));
+        if self.draw_one_in(10) {
+            operations.push(operations[0].clone());
+        }
+        lock(&self.knowledge).operations.extend(operations.iter().cloned());
+        tokio::join!(biased; self.transfer(operations.clone()), self.repeat_operations(operations));
+    }
+
+    async fn send_burst(&self, chain: ChainId) {
+        let operations = (0..BURST_OPERATION_COUNT).map(|_| {
+            let draw_output =
+                |_| Output { claim_mode: ClaimMode::Automatic, ..self.draw_output(chain) };
+            let outputs = (0..MAX_WITHDRAWAL_OUTPUTS).map(draw_output).collect();
+            self.client.sign_action(chain, 0, u64::MAX, Action::Withdraw { outputs })
+        });
+        self.client.submit_operations(operations.collect()).await;
+    }
+
+    /// Sometimes sends `operations` again, at once or later: to a replica that may be a stale
+    /// leader, to the leader, or with other contents under the same transfer id.
+    async fn repeat_operations(&self, operations: Vec<SignedOperation>) {
+        let (first, network) = (operations[0].clone(), &self.client.network);
+        let chain = first.operation.chain;
+        if self.draw_one_in(2) {
+            self.sleep_up_to(MAX_REPEAT_DELAY_MS).await;
+        }
+        match self.client.draw_below(8) {
+            0 | 1 => {
+                let call = SubmitOperations { operations };
+                drop(self.client.call_chain(chain, self.draw_replica(), call).await);
+            }
+            2 => drop(self.client.submit_operations(operations).await),
+            3 => {
+                let sender = first.compute_sender();
+                let index = network.wallets.iter().position(|wallet| *wallet == sender);
+                let key = &network.wallet_keys[index.expect("the sender is a known wallet")];
+                let action = Action::Withdraw { outputs: vec![self.draw_output(chain)] };
+                let conflict = Operation { action, ..first.operation }.sign(network.id, key);
+                self.transfer(vec![conflict]).await;
+            }
+            _ => {}
+        }
+    }
+
+    async fn transfer(&self, operations: Vec<SignedOperation>) {
+        let receipts = self.client.submit_operations(operations).await;
+        let claims = receipts.iter().flat_map(|receipt| {
+            (0..receipt.get_exits().len()).map(move |index| self.claim_exit(receipt, index))
+        });
+        join_all(claims).await;
+    }
+
+    /// Claims most manual exits, and races the relayer for some automatic ones. The other manual
+    /// exits stay open gaps until the end of the run.
+    async fn claim_exit(&self, receipt: &OperationReceipt, index: usize) {
+        let exit = receipt.get_exits()[index];
+        lock(&self.knowledge).exits.push((exit, receipt.certificate.header.height));
+        if self.draw_one_in(4) == (exit.payment.claim_mode == ClaimMode::Manual) {
+            return;
+        }
+        if self.draw_one_in(3) {
+            self.sleep_up_to(MAX_REPEAT_DELAY_MS).await;
+        }
+        let bundle = if self.draw_one_in(2) {
+            receipt.build_claim_bundle(index).expect("the receipt is well formed")
+        } else {
+            let (position, max_exit_count) = (exit.position, 1 + self.draw_index(3) as u32);
+            let call = GetClaimProof { position, max_exit_count, exit_root_height: None };
+            let Ok(proof) = self.client.retry_call(exit.source, call).await else { return };
+            proof.bundle
+        };
+        let claim = async {
+            let receipts = self.client.submit_claim(bundle.clone()).await;
+            let exits = receipts.iter().map(|receipt| receipt.exit);
+            lock(&self.knowledge).acknowledged_claims.extend(exits);
+        };
+        let duplicate = async {
+            if self.draw_one_in(2) {
+                self.sleep_up_to(if self.draw_one_in(2) { 10 } else { MAX_REPEAT_DELAY_MS }).await;
+                let call = SubmitClaim { bundle: bundle.clone() };
+                drop(self.client.call_chain(exit.destination, self.draw_replica(), call).await);
+            }
+        };
+        tokio::join!(biased; claim, duplicate);
+    }
+
+    fn draw_operation(&self, chain: ChainId) -> SignedOperation {
+        let (recipient, amount) = (self.draw_wallet(), self.draw_amount());
+        let mut wallet_index = self.draw_index(WALLET_COUNT);
+        let action = match self.client.draw_below(12) {
+            0 | 1 => Action::Transfer { recipient, token: get_token(self.draw_chain()), amount },
+            2 => {
+                wallet_index = 0;
+                Action::Issue { recipient, operation: TokenOperation::Mint { index: 0, amount } }
+            }
+            3 => {
+                let overdraft = Output { amount: Amount(u128::MAX / 2), ..self.draw_output(chain) };
+                Action::Withdraw { outputs: vec![self.draw_output(chain), overdraft] }
+            }
+            4 | 5 => {
+                let count = 1 + self.draw_index(MAX_BATCH_OUTPUTS);
+                Action::Withdraw { outputs: (0..count).map(|_| self.draw_output(chain)).collect() }
+            }
+            _ => Action::Withdraw { outputs: vec![self.draw_output(chain)] },
+        };
+        // Checkpoint time lags the true time by the aggregator's outages.
+        let now_ms = self.client.endpoint.get_host().get_unix_time_ms();
+        let valid_until_ms = match self.draw_one_in(5) {
+            true => now_ms + MAX_SHORT_EXPIRY_MS / 4 - self.client.draw_below(MAX_SHORT_EXPIRY_MS),
+            false => u64::MAX,
+        };
+        self.client.sign_action(chain, wallet_index, valid_until_ms, action)
+    }
+
+    fn draw_output(&self, source: ChainId) -> Output {
+        let chain_count = self.client.network.chain_geneses.len();
+        let offset = 1 + self.draw_index(chain_count - 1) as u32;
+        Output {
+            destination: ChainId((source.0 + offset) % chain_count as u32),
+            recipient: self.draw_wallet(),
+            token: get_token(self.draw_chain()),
+            amount: self.draw_amount(),
+            claim_mode: if self.draw_one_in(3) { ClaimMode::Manual } else { ClaimMode::Automatic },
+        }
+    }
+
+    fn draw_wallet(&self) -> Address {
+        self.client.get_wallet(self.draw_index(WALLET_COUNT))
+    }
+
+    fn draw_amount(&self) -> Amount {
+        Amount(1 + u128::from(self.client.draw_below(MAX_PAYMENT_AMOUNT)))
+    }
+}
