@@ -1,0 +1,194 @@
+//! Each call's result when nothing fails.
+
+use std::time::Duration;
+
+use buttonwood_client::messages::chain::*;
+use buttonwood_client::protocol::testing::{TOKEN, derive_key};
+use buttonwood_client::protocol::*;
+use buttonwood_client::*;
+
+use crate::mock_chains::{BALANCE, OVERDRAFT};
+use crate::mock_server::*;
+
+#[tokio::test]
+async fn transfer_status_moves_forward_for_each_output() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let signed = sign_withdrawal(&client, 0, &[build_output(2, 5), build_output(1, 6)]).await;
+    let query = TransferQuery::from(&signed);
+    assert_eq!(client.get_transfer_status(query).await, Ok(TransferStatus::Unknown));
+
+    let height = Height(1);
+    let committed = ChainReply::GetOperation(OperationStatus::Committed { height });
+    server.rewrite_next_reply(|_| Ok(committed));
+    assert_eq!(client.get_transfer_status(query).await, Ok(TransferStatus::Committed { height }));
+
+    let receipt = client.submit(signed).await.unwrap();
+    let first = client.claim_output(&receipt, 0).await.unwrap();
+    let waiting = OutputStatus::ExitCertified(ClaimWait::ManualClaim);
+    let outputs = vec![OutputStatus::Settled(first.clone()), waiting];
+    let expected = TransferStatus::Certified { receipt: receipt.clone(), outputs };
+    assert_eq!(client.get_transfer_status(query).await.as_ref(), Ok(&expected));
+    assert_eq!(expected.get_stage(), Stage::ExitCertified);
+
+    server.rewrite_replies(move |chain, reply| match chain {
+        ChainId(1) => Ok(ChainReply::GetExitStatus(ExitStatus::Committed { height })),
+        _ => reply,
+    });
+    assert_eq!(client.get_transfer_status(query).await.unwrap().get_stage(), Stage::ClaimCommitted);
+    server.lock_state().rewrite = None;
+
+    let (credits, second) =
+        tokio::join!(client.wait_for_settlement(&receipt), client.claim_output(&receipt, 1));
+    assert_eq!(credits, Ok(vec![first, second.unwrap()]));
+    assert_eq!(client.get_transfer_status(query).await.unwrap().get_stage(), Stage::Settled);
+}
+
+#[tokio::test]
+async fn transfer_expires_only_after_a_certified_timestamp_passes_valid_until() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let query = TransferQuery::from(&sign_withdrawal(&client, 0, &[build_output(1, 5)]).await);
+    let time_ms = client.get_genesis().time_ms;
+    let cases = [
+        (None, Stage::Unknown),
+        (Some(time_ms), Stage::Unknown),
+        (Some(time_ms - 1), Stage::Expired),
+    ];
+    for (valid_until_ms, expected) in cases {
+        let status = client.get_transfer_status(TransferQuery { valid_until_ms, ..query }).await;
+        assert_eq!(status.unwrap().get_stage(), expected);
+    }
+}
+
+#[tokio::test]
+async fn valid_until_follows_checkpoint_time_and_not_the_local_clock() {
+    let server = MockServer::start().await;
+    let time_ms = 1_000;
+    server.lock_chains().network.checkpoints[0].time_ms = time_ms;
+    let lifetime = Duration::from_secs(1_000);
+    let valid_until_ms = server.connect().await.compute_valid_until_ms(lifetime).await.unwrap();
+    assert!((time_ms + 1_000_000..2_000_000).contains(&valid_until_ms), "{valid_until_ms}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_operations_are_batched_within_limits_and_fail_alone() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let mut operations = Vec::new();
+    for index in 0..2_400 {
+        let outputs = vec![build_output(2, 1 + index); if index % 100 == 0 { 1_000 } else { 1 }];
+        operations.push(sign_withdrawal(&client, (index % 2) as u32, &outputs).await);
+    }
+    let refused = [
+        (0, vec![build_output(1, OVERDRAFT.0)], ErrorCode::InsufficientBalance),
+        (0, vec![build_output(1, 0)], ErrorCode::InvalidAmount),
+        (0, vec![build_output(0, 1)], ErrorCode::InvalidDestination),
+        (3, vec![build_output(0, 1)], ErrorCode::UnknownChain),
+        (0, vec![build_output(1, 1); 100_000], ErrorCode::RequestTooLarge),
+    ];
+    for (source, outputs, _) in &refused {
+        operations.push(sign_withdrawal(&client, *source, outputs).await);
+    }
+    let results = client.submit_batch(operations).await;
+    assert!(results[..2_400].iter().all(Result::is_ok));
+    let codes = results[2_400..].iter().map(|result| result.as_ref().unwrap_err().code);
+    assert!(codes.eq(refused.map(|case| case.2)));
+    let requests = &server.lock_state().requests;
+    assert!(requests.len() < 2_400);
+    for request in requests {
+        let ChainRequest::SubmitOperations(call) = request else { panic!("{request:?}") };
+        let outputs = call.operations.iter().flat_map(|signed| signed.operation.get_outputs());
+        assert!(call.operations.len() <= MAX_BATCH_OPERATIONS);
+        assert!(outputs.count() <= MAX_BATCH_OUTPUTS);
+    }
+}
+
+#[tokio::test]
+async fn position_zero_of_chain_zero_is_claimed_once_with_a_fetched_proof() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let (source, destination, position) = (ChainId(0), ChainId(1), Position(0));
+    client.withdraw(&get_wallet(), source, vec![build_output(1, 5)]).await.unwrap();
+    assert_eq!(client.get_claim(destination, source, position).await, Ok(None));
+
+    let request = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+    let bundle = client.get_claim_proof(source, request).await.unwrap().bundle;
+    let mut wrong = bundle.clone();
+    wrong.exits[0].payment.amount = Amount(6);
+    let results = client.claim_batch(&[wrong, bundle.clone(), bundle]).await;
+    assert_eq!(results[0].as_ref().unwrap_err().code, ErrorCode::InvalidProof);
+    let receipt = client.get_claim(destination, source, position).await.unwrap().unwrap();
+    assert_eq!(results[1..], vec![Ok(vec![Ok(receipt)]); 2]);
+}
+
+#[tokio::test]
+async fn reads_return_verified_chain_and_network_state() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let (chain, wallet) = (ChainId(0), get_wallet());
+    let receipt =
+        client.transfer(&wallet, chain, Address([2; 20]), TOKEN, Amount(1)).await.unwrap();
+    client.withdraw(&wallet, chain, vec![build_output(1, 5)]).await.unwrap();
+
+    assert_eq!(client.get_balance(chain, wallet.get_address(), TOKEN).await, Ok(BALANCE));
+    assert_eq!(client.get_certificate(chain, Some(Height(1))).await, Ok(receipt.certificate));
+    let epochs = client.read_epochs(chain, Height(1), 10).await.unwrap();
+    let latest = (epochs[1].certificate.clone(), epochs[1].record.witness.clone());
+    assert_eq!(*client.get_certificate(chain, None).await.unwrap(), latest.0);
+    assert_eq!(client.get_network_status().await.unwrap().chains[0].header, latest.0.header);
+    assert_eq!(client.get_witness(chain, Height(2)).await, Ok(latest));
+    let genesis = server.lock_chains().network.chain_geneses[0].clone();
+    assert_eq!(client.get_chain_genesis(chain).await, Ok(genesis));
+    let status = client.get_replica_status(chain, None).await.unwrap();
+    assert_eq!((status.certified_height, status.header_hash), (Height(2), [9; 32]));
+}
+
+#[tokio::test]
+async fn receipt_under_a_rotated_aggregator_key_is_verified_after_a_registry_fetch() {
+    let server = MockServer::start().await;
+    let (client, codes) = observe_codes(&server.connect().await);
+    server.lock_chains().network.rotate_aggregator_key();
+    client.withdraw(&get_wallet(), ChainId(0), vec![build_output(1, 5)]).await.unwrap();
+    assert_eq!(client.get_registry().get_version(), RegistryVersion(1));
+    assert_eq!(*codes.lock().unwrap(), []);
+}
+
+#[tokio::test]
+async fn chain_is_unknown_only_under_the_latest_registry() {
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    server.lock_state().stale_registry = Some(client.get_registry());
+    {
+        let network = &mut server.lock_chains().network;
+        let (key, quota) = (derive_key("chain", 3).get_public_key(), Quota::default());
+        let change = RegistryChange::AdmitChain { key, quota, ledger_hash: [0; 32] };
+        let update = network.sign_update(change);
+        network.registry.apply_entry(RegistryEntry { update, retirement: None }).unwrap();
+    }
+    let get_claim = |source| client.get_claim(ChainId(0), ChainId(source), Position(0));
+    server.lock_state().is_aggregator_down = true;
+    assert_eq!(get_claim(3).await.unwrap_err().code, ErrorCode::Unavailable);
+    server.lock_state().is_aggregator_down = false;
+    assert_eq!(get_claim(3).await, Ok(None));
+    assert_eq!(get_claim(4).await.unwrap_err().code, ErrorCode::UnknownChain);
+}
+
+#[tokio::test]
+async fn subscribers_at_one_height_share_a_poll() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let subscribe = || client.subscribe_transfers(ChainId(0), TransferKind::Credits, Height(1));
+    let (mut first, mut second) = (subscribe(), subscribe());
+    let certify_epoch = async {
+        server.wait_for_requests(1).await;
+        // This call follows both subscriptions on the connection.
+        client.get_replica_status(ChainId(0), None).await.unwrap();
+        server.lock_chains().certify_epoch(ChainId(0), Vec::new(), Vec::new());
+    };
+    let (first, second, ()) =
+        tokio::join!(first.receive_epoch(), second.receive_epoch(), certify_epoch);
+    assert_eq!(first.unwrap(), second.unwrap());
+    let is_first_poll = |request: &&ChainRequest| matches!(request, ChainRequest::ReadTransfers(poll) if poll.from_height == Height(1));
+    assert_eq!(server.lock_state().requests.iter().filter(is_first_poll).count(), 1);
+}

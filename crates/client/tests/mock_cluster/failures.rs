@@ -1,0 +1,304 @@
+//! Retries, failover, isolation and the refusal of forged responses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_client::ErrorCode::*;
+use buttonwood_client::messages::chain::*;
+use buttonwood_client::protocol::*;
+use buttonwood_client::*;
+use buttonwood_gateway::GatewaySettings;
+use futures::FutureExt;
+
+use crate::mock_server::*;
+
+fn refuse_call(code: ErrorCode) -> Reply {
+    Err(ApiError::new(code, "injected"))
+}
+
+async fn withdraw_once(client: &Client, source: u32) -> Result<OperationReceipt, ApiError> {
+    client.withdraw(&get_wallet(), ChainId(source), vec![build_output(2, 5)]).await
+}
+
+/// Makes `follower` answer as a replica of chain 0 whose sequencer is `sequencer`.
+fn redirect_calls(follower: &MockServer, sequencer: &MockServer) {
+    let node = NodeId::Replica { group: GroupId::Chain(ChainId(0)), index: 1 };
+    follower.lock_state().public_addresses.insert(node, sequencer.address.clone());
+    let error = ApiError { sequencer: Some(1), ..ApiError::new(NotSequencer, "follower") };
+    follower.rewrite_replies(move |_, _| Err(error.clone()));
+}
+
+#[tokio::test]
+async fn lost_reply_is_retried_with_the_same_bytes() {
+    let server = MockServer::start().await;
+    let (client, codes) = observe_codes(&server.connect().await);
+    server.rewrite_next_reply(|_| refuse_call(Unavailable));
+    let receipt = withdraw_once(&client, 0).await.unwrap();
+    assert_eq!(receipt.get_exits()[0].position, Position(0));
+    assert_eq!(*codes.lock().unwrap(), [Unavailable]);
+    let requests = Vec::from_iter(server.lock_state().requests.iter().map(encode));
+    assert_eq!(requests, vec![requests[0].clone(); 2]);
+}
+
+#[tokio::test]
+async fn final_error_and_single_attempt_client_do_not_retry() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let single = client.with_retry_policy(RetryPolicy::none());
+    for (client, code) in [(client, InsufficientBalance), (single, Overloaded)] {
+        server.rewrite_next_reply(move |_| refuse_call(code));
+        assert_eq!(withdraw_once(&client, 0).await, Err(ApiError::new(code, "injected")));
+    }
+}
+
+#[tokio::test]
+async fn deadline_says_that_the_outcome_is_unknown() {
+    let server = MockServer::start().await;
+    let policy = RetryPolicy::from_deadline(Duration::from_millis(50));
+    let client = server.connect().await.with_retry_policy(policy);
+    server.rewrite_replies(|_, _| refuse_call(QuotaExceeded));
+    server.lock_state().stalled_chains.insert(ChainId(1));
+    for source in [0, 1] {
+        let error = withdraw_once(&client, source).await.unwrap_err();
+        assert!(error.is_retriable() && error.message.contains("outcome is unknown"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn follower_redirects_to_the_sequencer_unless_the_client_makes_single_attempts() {
+    let follower = MockServer::start().await;
+    let sequencer = follower.start_peer(GatewaySettings::default()).await;
+    redirect_calls(&follower, &sequencer);
+    let (client, codes) = observe_codes(&follower.connect().await);
+    withdraw_once(&client, 0).await.unwrap();
+    client.get_certificate(ChainId(0), None).await.unwrap();
+    assert_eq!(*codes.lock().unwrap(), [NotSequencer]);
+    let error = withdraw_once(&client.with_retry_policy(RetryPolicy::none()), 0).await.unwrap_err();
+    assert_eq!((error.code, error.sequencer), (NotSequencer, Some(1)));
+}
+
+#[tokio::test]
+async fn wrong_chain_is_final_only_when_no_url_serves_the_chain() {
+    let gateway = MockServer::start().await;
+    let follower = gateway.start_peer(GatewaySettings::default()).await;
+    let sequencer = gateway.start_peer(GatewaySettings::default()).await;
+    redirect_calls(&follower, &sequencer);
+    sequencer.rewrite_replies(|_, _| refuse_call(WrongChain));
+    let client = follower.connect().await;
+    assert_eq!(withdraw_once(&client, 0).await.unwrap_err().code, WrongChain);
+    let urls = [&follower.address, &sequencer.address, &gateway.address];
+    withdraw_once(&client.with_urls(&urls).unwrap(), 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn operation_in_flight_fails_over_when_its_server_stops() {
+    let first = MockServer::start().await;
+    let second = first.start_peer(GatewaySettings::default()).await;
+    let client = first.connect().await.with_urls(&[&first.address, &second.address]).unwrap();
+    let (client, codes) = observe_codes(&client);
+    first.lock_state().stalled_chains.insert(ChainId(0));
+    let stop_server = async move { first.wait_for_requests(1).await };
+    tokio::join!(withdraw_once(&client, 0), stop_server).0.unwrap();
+    withdraw_once(&client, 1).await.unwrap();
+    assert_eq!(*codes.lock().unwrap(), [Unavailable]);
+}
+
+#[tokio::test]
+async fn silent_server_is_left_without_an_attempt_timeout() {
+    let server = MockServer::start().await;
+    // Like a paused process, it has a listen queue and never answers.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let urls = [silent.local_addr().unwrap().to_string(), server.address.clone()];
+    let policy = RetryPolicy { attempt_timeout: Duration::MAX, ..RetryPolicy::default() };
+    let client = server.connect().await.with_urls(&urls).unwrap().with_retry_policy(policy);
+    withdraw_once(&client, 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn client_of_another_network_does_not_connect() {
+    let server = MockServer::start().await;
+    let network = server.connect().await.get_network_id();
+    for (expected, is_accepted) in [(network, true), (NetworkId([0; 32]), false)] {
+        let settings = ClientSettings { expected_network: Some(expected), ..Default::default() };
+        assert_eq!(Client::connect(&[&server.address], settings).await.is_ok(), is_accepted);
+    }
+}
+
+#[tokio::test]
+async fn client_connects_but_does_not_sign_while_the_aggregator_is_down() {
+    let server = MockServer::start().await;
+    server.lock_state().is_aggregator_down = true;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    assert_eq!(withdraw_once(&client, 0).await.unwrap_err().code, Unavailable);
+    server.lock_state().is_aggregator_down = false;
+    withdraw_once(&client, 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn forged_operation_receipts_are_refused() {
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    let other = withdraw_once(&client, 0).await.unwrap();
+    let forgeries: [fn(&mut OperationReceipt, OperationReceipt); 3] = [
+        |receipt, other| *receipt = other,
+        |receipt, other| receipt.certificate = other.certificate,
+        |receipt, _| {
+            Arc::make_mut(&mut receipt.certificate).inclusion.checkpoint.signature.0[0] ^= 1
+        },
+    ];
+    for forge in forgeries {
+        let other = other.clone();
+        server.rewrite_next_reply(move |mut reply| {
+            let Ok(ChainReply::SubmitOperations(results)) = &mut reply else { unreachable!() };
+            forge(results[0].as_mut().unwrap(), other);
+            reply
+        });
+        assert_eq!(withdraw_once(&client, 0).await.unwrap_err().code, InvalidResponse);
+    }
+}
+
+#[tokio::test]
+async fn valid_proofs_of_something_else_are_refused() {
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    let (source, destination) = (ChainId(0), ChainId(2));
+    let first = withdraw_once(&client, 0).await.unwrap();
+    let signed = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
+    let second = client.submit(signed.clone()).await.unwrap();
+    let credit = client.claim_output(&first, 0).await.unwrap();
+    let bundle = first.build_claim_bundle(0).unwrap();
+    let other_genesis = encode(&server.lock_chains().network.chain_geneses[1]).into();
+    server.rewrite_replies(move |_, reply| {
+        Ok(match reply? {
+            ChainReply::SubmitClaim(_) => ChainReply::SubmitClaim(vec![Ok(credit.clone())]),
+            ChainReply::GetClaim(_) => ChainReply::GetClaim(Some(credit.clone())),
+            ChainReply::GetExitStatus(_) => {
+                ChainReply::GetExitStatus(ExitStatus::Claimed(credit.clone()))
+            }
+            ChainReply::GetCertificate(_) => ChainReply::GetCertificate(credit.certificate.clone()),
+            ChainReply::GetClaimProof(proof) => {
+                ChainReply::GetClaimProof(ClaimProof { bundle: bundle.clone(), ..proof })
+            }
+            ChainReply::GetGenesisChunk(_) => ChainReply::GetGenesisChunk(GenesisChunk {
+                chunk_count: 1,
+                bytes: Clone::clone(&other_genesis),
+            }),
+            reply => reply,
+        })
+    });
+    let position = Position(1);
+    let request = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+    // The headers no longer match the latest checkpoint.
+    server.lock_chains().network.checkpoints.truncate(1);
+    let errors = [
+        client.get_network_status().await.err(),
+        client.claim_output(&second, 0).await.err(),
+        client.get_claim(destination, source, position).await.err(),
+        client.get_transfer_status((&signed).into()).await.err(),
+        client.get_certificate(source, None).await.err(),
+        client.get_claim_proof(source, request).await.err(),
+        client.get_chain_genesis(source).await.err(),
+    ];
+    assert_eq!(errors.map(|error| error.map(|error| error.code)), [Some(InvalidResponse); 7]);
+}
+
+#[tokio::test]
+async fn claim_retries_one_exit_and_keeps_the_results_of_the_others() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    client.withdraw(&get_wallet(), ChainId(0), vec![build_output(1, 5); 3]).await.unwrap();
+    let request =
+        GetClaimProof { position: Position(0), max_exit_count: 3, exit_root_height: None };
+    let bundle = client.get_claim_proof(ChainId(0), request).await.unwrap().bundle;
+    let mut refusals = vec![[(0, Overloaded), (2, RefusedByPolicy)], [(1, Overloaded); 2]];
+    server.rewrite_replies(move |_, mut reply| {
+        let Ok(ChainReply::SubmitClaim(results)) = &mut reply else { unreachable!() };
+        for (index, code) in refusals.remove(0) {
+            results[index] = Err(ApiError::new(code, "injected"));
+        }
+        reply
+    });
+    let results = client.claim(&bundle).await.unwrap();
+    let codes = Vec::from_iter(results.into_iter().map(|result| Some(result.err()?.code)));
+    assert_eq!(codes, [None, None, Some(RefusedByPolicy)]);
+}
+
+#[tokio::test]
+async fn unreachable_destination_fails_the_status_instead_of_moving_it_back() {
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    let signed = sign_withdrawal(&client, 0, &[build_output(1, 5)]).await;
+    client.submit(signed.clone()).await.unwrap();
+    server.rewrite_replies(
+        |chain, reply| if chain.0 == 1 { refuse_call(Unavailable) } else { reply },
+    );
+    assert_eq!(client.get_transfer_status((&signed).into()).await.unwrap_err().code, Unavailable);
+}
+
+#[tokio::test]
+async fn stalled_chain_is_refused_and_does_not_block_its_stream() {
+    let settings = GatewaySettings { max_items_per_connection: 10_000, ..Default::default() };
+    let server = MockServer::start().await.start_peer(settings).await;
+    server.lock_state().stalled_chains.insert(ChainId(0));
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    let withdraw = |source| {
+        let client = client.clone();
+        let outputs = vec![build_output(2, 1); 1_000];
+        tokio::spawn(async move { client.withdraw(&get_wallet(), ChainId(source), outputs).await })
+    };
+    let mut stalled = Vec::new();
+    for request_count in 1..=5 {
+        stalled.push(withdraw(0));
+        server.wait_for_requests(request_count).await;
+    }
+    assert_eq!(withdraw(0).await.unwrap().unwrap_err().code, Overloaded);
+    withdraw(1).await.unwrap().unwrap();
+    assert!(stalled.iter().all(|task| !task.is_finished()));
+}
+
+#[tokio::test]
+async fn stream_resumes_without_gap_or_repeat_after_faults_and_cancellation() {
+    let first = MockServer::start().await;
+    let second = first.start_peer(GatewaySettings::default()).await;
+    let client = first.connect().await.with_urls(&[&first.address, &second.address]).unwrap();
+    let (client, codes) = observe_codes(&client);
+    let chain = ChainId(0);
+    let mut stream = client.subscribe_transfers(chain, TransferKind::Exits, Height(1));
+    let mut first = Some(first);
+    for height in 1..=8 {
+        assert!(stream.receive_epoch().now_or_never().is_none());
+        match height {
+            3 => drop(first.take()),
+            5 => second.rewrite_next_reply(|_| refuse_call(Unavailable)),
+            7 => second.rewrite_next_reply(|mut reply| {
+                let Ok(ChainReply::ReadTransfers(epochs)) = &mut reply else { unreachable!() };
+                epochs[0].transfers.clear();
+                reply
+            }),
+            _ => {}
+        }
+        let mut operations = vec![sign_withdrawal(&client, 0, &[build_output(1, 5)]).await];
+        operations.truncate(height as usize % 2);
+        second.lock_chains().certify_epoch(chain, Vec::new(), operations);
+        let epoch = stream.receive_epoch().await.unwrap();
+        assert_eq!(epoch.certificate.header.height, Height(height));
+        assert_eq!(epoch.transfers.len() as u64, height % 2);
+        assert_eq!(stream.get_next_height(), Height(height + 1));
+    }
+    assert!(codes.lock().unwrap().contains(&InvalidResponse));
+}
+
+#[tokio::test]
+async fn stream_refuses_a_skipped_epoch() {
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    (0..2).for_each(|_| server.lock_chains().certify_epoch(ChainId(0), Vec::new(), Vec::new()));
+    server.rewrite_next_reply(|mut reply| {
+        let Ok(ChainReply::ReadTransfers(epochs)) = &mut reply else { unreachable!() };
+        epochs.remove(0);
+        reply
+    });
+    let mut stream = client.subscribe_transfers(ChainId(0), TransferKind::Exits, Height(1));
+    assert_eq!(stream.receive_epoch().await.unwrap_err().code, InvalidResponse);
+    assert_eq!(stream.receive_epoch().await.unwrap().certificate.header.height, Height(1));
+}

@@ -1,0 +1,203 @@
+//! Chains in memory that certify a real epoch for each call. They check no wallet's signature.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use buttonwood_client::messages::chain::*;
+use buttonwood_client::protocol::testing::{TOKEN, TestNetwork};
+use buttonwood_client::protocol::*;
+use buttonwood_client::{ApiError, ErrorCode};
+
+pub const BALANCE: Amount = Amount(1 << 100);
+/// A withdrawal whose first output has this amount is refused.
+pub const OVERDRAFT: Amount = Amount(u128::MAX);
+
+struct Epoch {
+    executed: ExecutedEpoch,
+    certificate: Arc<Certificate>,
+    record: EpochRecord,
+}
+
+pub struct MockChains {
+    pub network: TestNetwork,
+    epochs: BTreeMap<ChainId, Vec<Epoch>>,
+    receipts: BTreeMap<(ChainId, TransferId), OperationReceipt>,
+    credits: BTreeMap<(ChainId, Position), ClaimReceipt>,
+}
+
+impl MockChains {
+    pub fn new(chain_count: u32) -> Self {
+        let mut network = TestNetwork::new(chain_count, BALANCE, Position(0));
+        network.certify_headers(&[]);
+        let epochs = (0..chain_count).map(|chain| (ChainId(chain), Vec::new())).collect();
+        Self { network, epochs, receipts: BTreeMap::new(), credits: BTreeMap::new() }
+    }
+
+    pub fn get_height(&self, chain: ChainId) -> Height {
+        Height(self.epochs[&chain].len() as u64)
+    }
+
+    pub fn certify_epoch(
+        &mut self,
+        chain: ChainId,
+        claims: Vec<ClaimBundle>,
+        operations: Vec<SignedOperation>,
+    ) {
+        let batch = LedgerBatch::new(&operations);
+        let mut input = self.network.build_input(chain.0, claims, batch.withdrawals.clone());
+        input.ledger_hash = batch.compute_ledger_hash();
+        let (executed, witness) = self.network.execute_epoch(chain.0, input).unwrap();
+        let inclusion = self.network.certify_headers(&[&executed.header]).remove(0);
+        let certificate = Arc::new(Certificate { header: executed.header.clone(), inclusion });
+        let mut exit_indexes = batch.exit_indexes.iter().map(|index| u64::from(*index));
+        for (index, signed) in operations.iter().enumerate() {
+            let output_count = signed.operation.get_outputs().len();
+            let mut indexes = Vec::from_iter(exit_indexes.by_ref().take(output_count));
+            let exits = indexes.iter().map(|index| executed.exits[*index as usize]).collect();
+            indexes.sort_unstable();
+            let inclusion = if output_count > 0 {
+                OperationInclusion::Exits {
+                    exits,
+                    proof: executed.exit_log.prove(&indexes).unwrap(),
+                }
+            } else {
+                OperationInclusion::Ledger {
+                    content_hash: batch.content_hashes[index],
+                    index: index as u32,
+                    count: operations.len() as u32,
+                    authorizations_hash: batch.authorizations_hash,
+                    proof: batch.operation_log.prove(&[index as u64]).unwrap(),
+                }
+            };
+            let receipt = OperationReceipt { certificate: certificate.clone(), inclusion };
+            self.receipts.insert((chain, signed.operation.transfer_id), receipt);
+        }
+        for (claim_index, &exit) in (0..).zip(&executed.credits) {
+            let proof = executed.claim_log.prove(&[u64::from(claim_index)]).unwrap();
+            let receipt =
+                ClaimReceipt { certificate: certificate.clone(), exit, claim_index, proof };
+            self.credits.insert((exit.source, exit.position), receipt);
+        }
+        let record = EpochRecord { witness, operations };
+        self.epochs.get_mut(&chain).unwrap().push(Epoch { executed, certificate, record });
+    }
+
+    fn submit_operations(
+        &mut self,
+        chain: ChainId,
+        operations: Vec<SignedOperation>,
+    ) -> ChainReply {
+        let get_key = |signed: &SignedOperation| (chain, signed.operation.transfer_id);
+        let accepted = operations.iter().filter(|signed| {
+            let outputs = signed.operation.get_outputs();
+            !self.receipts.contains_key(&get_key(signed))
+                && outputs.first().is_none_or(|output| output.amount != OVERDRAFT)
+        });
+        let accepted = Vec::from_iter(accepted.cloned());
+        if !accepted.is_empty() {
+            self.certify_epoch(chain, Vec::new(), accepted);
+        }
+        let refuse = || ApiError::new(ErrorCode::InsufficientBalance, "overdraft");
+        let receipts = operations.iter().map(|signed| self.receipts.get(&get_key(signed)).cloned());
+        ChainReply::SubmitOperations(receipts.map(|receipt| receipt.ok_or_else(refuse)).collect())
+    }
+
+    fn submit_claim(
+        &mut self,
+        chain: ChainId,
+        bundle: ClaimBundle,
+    ) -> Result<ChainReply, ApiError> {
+        let verified =
+            bundle.clone().verify(&self.network.registry, &CheckpointCache::default())?;
+        let source = bundle.source.chain;
+        let is_unclaimed =
+            |exit: &ClaimedExit| !self.credits.contains_key(&(source, exit.position));
+        if let Some(unclaimed) = verified.retain_exits(is_unclaimed) {
+            self.certify_epoch(chain, vec![unclaimed.into_bundle()], Vec::new());
+        }
+        let credits = bundle.exits.iter().map(|exit| &self.credits[&(source, exit.position)]);
+        Ok(ChainReply::SubmitClaim(credits.cloned().map(Ok).collect()))
+    }
+
+    pub fn answer_call(
+        &mut self,
+        chain: ChainId,
+        request: ChainRequest,
+    ) -> Result<ChainReply, ApiError> {
+        let epochs = &self.epochs[&chain];
+        let get_epochs_from = |height: Height| epochs.iter().skip(height.0 as usize - 1);
+        let refuse = || ApiError::new(ErrorCode::NotCertified, "no such epoch");
+        Ok(match request {
+            ChainRequest::SubmitOperations(call) => self.submit_operations(chain, call.operations),
+            ChainRequest::SubmitClaim(call) => self.submit_claim(chain, call.bundle)?,
+            ChainRequest::GetOperation(call) => {
+                let receipt = self.receipts.get(&(chain, call.transfer_id)).cloned();
+                let certified_timestamp_ms = self.network.genesis.time_ms;
+                let unknown = OperationStatus::Unknown { certified_timestamp_ms };
+                ChainReply::GetOperation(receipt.map_or(unknown, OperationStatus::Certified))
+            }
+            ChainRequest::GetExitStatus(GetExitStatus { exit }) => {
+                let credit = self.credits.get(&(exit.source, exit.position)).cloned();
+                let unclaimed = ExitStatus::Unclaimed { hold: None };
+                ChainReply::GetExitStatus(credit.map_or(unclaimed, ExitStatus::Claimed))
+            }
+            ChainRequest::GetClaim(call) => {
+                ChainReply::GetClaim(self.credits.get(&(call.source, call.position)).cloned())
+            }
+            ChainRequest::GetBalances(call) => ChainReply::GetBalances(Balances {
+                height: self.get_height(chain),
+                wallets: vec![vec![(TOKEN, BALANCE)]; call.wallets.len()],
+            }),
+            ChainRequest::GetClaimProof(call) => {
+                let bundle = epochs.iter().find_map(|Epoch { executed, certificate, .. }| {
+                    let first = executed.header.compute_summary().get_exit_index(call.position)?;
+                    let indexes = Vec::from_iter(first..first + u64::from(call.max_exit_count));
+                    Some(ClaimBundle::from_epoch(executed, &certificate.inclusion, &indexes))
+                });
+                let bundle = bundle.ok_or_else(refuse)?;
+                ChainReply::GetClaimProof(ClaimProof { bundle, exit_tree_proof: None })
+            }
+            ChainRequest::GetCertificate(call) => {
+                let epoch =
+                    call.height.map_or(epochs.last(), |height| get_epochs_from(height).next());
+                ChainReply::GetCertificate(epoch.ok_or_else(refuse)?.certificate.clone())
+            }
+            ChainRequest::ReadEpochs(call) => {
+                let epochs = get_epochs_from(call.from_height).take(call.max_count as usize);
+                ChainReply::ReadEpochs(Vec::from_iter(epochs.map(|epoch| CertifiedEpoch {
+                    certificate: Certificate::clone(&epoch.certificate),
+                    record: epoch.record.clone(),
+                })))
+            }
+            ChainRequest::ReadTransfers(call) => {
+                let epochs = get_epochs_from(call.from_height).take(2);
+                ChainReply::ReadTransfers(Vec::from_iter(epochs.map(|epoch| EpochTransfers {
+                    certificate: epoch.certificate.clone(),
+                    transfers: match call.kind {
+                        TransferKind::Exits => epoch.executed.exits.clone(),
+                        TransferKind::Credits => epoch.executed.credits.clone(),
+                    },
+                    witness_bytes: 0,
+                })))
+            }
+            ChainRequest::GetGenesisChunk(call) => {
+                let bytes = encode(&self.network.chain_geneses[chain.0 as usize]);
+                let chunks = Vec::from_iter(bytes.chunks(40));
+                let bytes = chunks[call.index as usize].to_vec().into();
+                ChainReply::GetGenesisChunk(GenesisChunk {
+                    chunk_count: chunks.len() as u32,
+                    bytes,
+                })
+            }
+            ChainRequest::GetReplicaStatus(_) => ChainReply::GetReplicaStatus(ReplicaStatus {
+                node: NodeId::Replica { group: GroupId::Chain(chain), index: 0 },
+                is_sequencer: true,
+                role: "leader".into(),
+                problem: None,
+                committed_height: self.get_height(chain),
+                header_hash: [9; 32],
+                certified_height: self.get_height(chain),
+            }),
+        })
+    }
+}

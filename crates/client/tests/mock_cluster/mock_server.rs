@@ -1,0 +1,204 @@
+//! Gateways on loopback ports over shared mock chains, with faults that a test sets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use buttonwood_client::messages::aggregator::ChainStanding;
+use buttonwood_client::messages::chain::{ChainReply, ChainRequest, ClientRequest};
+use buttonwood_client::protocol::testing::{TOKEN, derive_key};
+use buttonwood_client::protocol::*;
+use buttonwood_client::*;
+use buttonwood_gateway::{Backend, GatewaySettings};
+use buttonwood_runtime::Host;
+use futures::future::BoxFuture;
+use tokio::task::JoinHandle;
+
+use crate::mock_chains::MockChains;
+
+pub type Reply = Result<ChainReply, ApiError>;
+type Rewrite = Box<dyn FnMut(ChainId, Reply) -> Reply + Send>;
+
+#[derive(Default)]
+pub struct ServerState {
+    /// Changes a reply after its call has taken effect.
+    pub rewrite: Option<Rewrite>,
+    /// Calls to these chains never return.
+    pub stalled_chains: BTreeSet<ChainId>,
+    /// Until the next fetch, the server knows this registry instead of the latest.
+    pub stale_registry: Option<Arc<Registry>>,
+    pub is_aggregator_down: bool,
+    pub public_addresses: BTreeMap<NodeId, String>,
+    pub requests: Vec<ChainRequest>,
+}
+
+struct MockBackend {
+    genesis: Genesis,
+    chains: Arc<Mutex<MockChains>>,
+    state: Mutex<ServerState>,
+}
+
+impl Backend for MockBackend {
+    fn call_chain(
+        &self,
+        chain: ChainId,
+        _: Option<u8>,
+        call: ClientRequest,
+    ) -> BoxFuture<'_, Reply> {
+        Box::pin(async move {
+            self.state.lock().unwrap().requests.push(call.request.clone());
+            if self.state.lock().unwrap().stalled_chains.contains(&chain) {
+                std::future::pending::<()>().await;
+            }
+            while let ChainRequest::ReadTransfers(poll) = &call.request
+                && poll.from_height > self.chains.lock().unwrap().get_height(chain)
+            {
+                tokio::time::sleep(Duration::from_millis(2)).await;
+            }
+            let reply = self.chains.lock().unwrap().answer_call(chain, call.request);
+            match &mut self.state.lock().unwrap().rewrite {
+                Some(rewrite) => rewrite(chain, reply),
+                None => reply,
+            }
+        })
+    }
+
+    fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    fn get_registry(&self) -> Arc<Registry> {
+        let stale = self.state.lock().unwrap().stale_registry.clone();
+        stale.unwrap_or_else(|| Arc::new(self.chains.lock().unwrap().network.registry.clone()))
+    }
+
+    fn fetch_registry(&self) -> BoxFuture<'_, Option<Arc<Registry>>> {
+        Box::pin(async {
+            let is_reachable = !self.state.lock().unwrap().is_aggregator_down;
+            is_reachable.then(|| {
+                self.state.lock().unwrap().stale_registry = None;
+                self.get_registry()
+            })
+        })
+    }
+
+    fn fetch_network_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>> {
+        Box::pin(async {
+            if self.state.lock().unwrap().is_aggregator_down {
+                return Err(ApiError::new(ErrorCode::Unavailable, "the aggregator is down"));
+            }
+            let network = &self.chains.lock().unwrap().network;
+            let checkpoint = *network.checkpoints.last().unwrap();
+            let chains = network.states.iter().map(|state| ChainStanding {
+                header: state.get_header().clone(),
+                certified_at_ms: checkpoint.time_ms,
+                is_active: true,
+                is_over_quota: false,
+                available_exits: 0,
+                refusal: None,
+                equivocation: None,
+            });
+            let checkpoint =
+                checkpoint.sign(network.registry.get_network(), &network.aggregator_key);
+            Ok(NetworkStatus { checkpoint, chains: chains.collect() })
+        })
+    }
+
+    fn list_nodes(&self) -> Vec<NodeId> {
+        self.state.lock().unwrap().public_addresses.keys().copied().collect()
+    }
+
+    fn get_public_address(&self, node: NodeId) -> Option<String> {
+        self.state.lock().unwrap().public_addresses.get(&node).cloned()
+    }
+}
+
+/// Stops, and closes its connections, when it is dropped.
+pub struct MockServer {
+    pub address: String,
+    backend: Arc<MockBackend>,
+    task: JoinHandle<()>,
+}
+
+impl MockServer {
+    /// Starts a server for a new network of three chains.
+    pub async fn start() -> Self {
+        Self::start_with(Arc::new(Mutex::new(MockChains::new(3))), GatewaySettings::default()).await
+    }
+
+    /// Starts another server for the same network.
+    pub async fn start_peer(&self, settings: GatewaySettings) -> Self {
+        Self::start_with(self.backend.chains.clone(), settings).await
+    }
+
+    async fn start_with(chains: Arc<Mutex<MockChains>>, settings: GatewaySettings) -> Self {
+        let genesis = chains.lock().unwrap().network.genesis.clone();
+        let backend = Arc::new(MockBackend { genesis, chains, state: Mutex::default() });
+        let listener = Host::real().listen("127.0.0.1:0").await.unwrap();
+        let address = listener.get_local_address().to_string();
+        let task = tokio::spawn(buttonwood_gateway::serve(listener, backend.clone(), settings));
+        Self { address, backend, task }
+    }
+
+    pub async fn connect(&self) -> Client {
+        Client::connect(&[&self.address], ClientSettings::default()).await.unwrap()
+    }
+
+    pub fn lock_chains(&self) -> MutexGuard<'_, MockChains> {
+        self.backend.chains.lock().unwrap()
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, ServerState> {
+        self.backend.state.lock().unwrap()
+    }
+
+    pub fn rewrite_replies(&self, rewrite: impl FnMut(ChainId, Reply) -> Reply + Send + 'static) {
+        self.lock_state().rewrite = Some(Box::new(rewrite));
+    }
+
+    pub fn rewrite_next_reply(&self, rewrite: impl FnOnce(Reply) -> Reply + Send + 'static) {
+        let mut rewrite = Some(rewrite);
+        self.rewrite_replies(move |_, reply| match rewrite.take() {
+            Some(rewrite) => rewrite(reply),
+            None => reply,
+        });
+    }
+
+    pub async fn wait_for_requests(&self, count: usize) {
+        while self.lock_state().requests.len() < count {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+}
+
+impl Drop for MockServer {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub fn get_wallet() -> Wallet {
+    Wallet::new(derive_key("wallet", 0))
+}
+
+pub fn build_output(destination: u32, amount: u128) -> Output {
+    Output {
+        destination: ChainId(destination),
+        recipient: Address([2; 20]),
+        token: TOKEN,
+        amount: Amount(amount),
+        claim_mode: ClaimMode::Manual,
+    }
+}
+
+pub async fn sign_withdrawal(client: &Client, source: u32, outputs: &[Output]) -> SignedOperation {
+    let action = Action::Withdraw { outputs: outputs.to_vec() };
+    get_wallet().sign_action(client, ChainId(source), action).await.unwrap()
+}
+
+/// Returns a client whose failed attempts' codes are appended to the list.
+pub fn observe_codes(client: &Client) -> (Client, Arc<Mutex<Vec<ErrorCode>>>) {
+    let codes = Arc::new(Mutex::new(Vec::new()));
+    let observed = codes.clone();
+    (client.with_observer(move |attempt| observed.lock().unwrap().push(attempt.error.code)), codes)
+}

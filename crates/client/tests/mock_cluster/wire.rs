@@ -1,0 +1,188 @@
+//! The API without the SDK: JSON over HTTP/1, gRPC and gRPC-Web.
+
+use buttonwood_api::limits::MAX_REQUEST_BYTES;
+use buttonwood_api::{proto, read_connect_error};
+use connectrpc::Protocol;
+use connectrpc::client::{ClientConfig, HttpClient};
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::mock_chains::OVERDRAFT;
+use crate::mock_server::*;
+
+/// Returns the HTTP status and the JSON body. HTTP/1.0 keeps the response free of chunking.
+async fn send_request(
+    server: &MockServer,
+    method: &str,
+    headers: &str,
+    body: &str,
+) -> (u16, Value) {
+    let mut socket = tokio::net::TcpStream::connect(&server.address).await.unwrap();
+    let request =
+        format!("POST /buttonwood.v1.Buttonwood/{method} HTTP/1.0\r\n{headers}\r\n\r\n{body}");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap())
+}
+
+async fn post_json(server: &MockServer, method: &str, body: impl ToString) -> (u16, Value) {
+    let body = body.to_string();
+    let headers = format!("content-type: application/json\r\ncontent-length: {}", body.len());
+    send_request(server, method, &headers, &body).await
+}
+
+#[track_caller]
+fn assert_final_error(response: &(u16, Value), status: u16, code: &str, cause: &str) {
+    let error = &response.1["details"][0]["debug"];
+    let found = (response.0, &error["code"], &error["retriable"]);
+    assert_eq!(found, (status, &json!(code), &json!(false)), "{response:?}");
+    assert!(error["message"].as_str().unwrap().contains(cause), "{response:?}");
+}
+
+async fn describe_withdrawal(server: &MockServer, source: u32, amount: u128) -> proto::Operation {
+    (&sign_withdrawal(&server.connect().await, source, &[build_output(2, amount)]).await).into()
+}
+
+#[tokio::test]
+async fn json_alone_settles_a_transfer() {
+    let server = MockServer::start().await;
+    let withdrawal = &json!(describe_withdrawal(&server, 0, 1 << 70).await)["withdraw"];
+    let (_, response) = post_json(&server, "Withdraw", withdrawal).await;
+    let exit = &response["receipt"]["exits"][0];
+    assert_eq!((&exit["source"], &exit["position"]), (&json!(0), &json!("0")));
+    assert_eq!(exit["amount"], (1u128 << 70).to_string());
+
+    let query = json!({"source": 0, "sender": exit["sender"], "transfer_id": exit["transferId"]});
+    let (_, status) = post_json(&server, "GetTransferStatus", query).await;
+    assert_eq!(status["stage"], "STAGE_EXIT_CERTIFIED");
+    assert_eq!(status["waitingFor"], "WAITING_FOR_MANUAL_CLAIM");
+    let position = json!({"destination": 2, "source": 0, "position": 0});
+    assert_eq!(post_json(&server, "IsClaimed", &position).await.1, json!({"claimed": false}));
+
+    let (_, response) = post_json(&server, "GetClaimProof", r#"{"source":0,"position":0}"#).await;
+    let proof = &response["proof"];
+    let claims = json!([{"proof": "AAAA"}, {"proof": proof, "chain": 1}, {"proof": proof}]);
+    let (_, response) = post_json(&server, "ClaimBatch", json!({"claims": claims})).await;
+    assert_eq!(response["claims"][0]["error"]["code"], "INVALID_ARGUMENT");
+    assert_eq!(response["claims"][1]["error"]["code"], "WRONG_CHAIN");
+    let receipt = &response["claims"][2]["results"][0]["receipt"];
+    assert_eq!(receipt["exit"], *exit);
+    let expected = json!({"claimed": true, "receipt": receipt});
+    assert_eq!(post_json(&server, "IsClaimed", &position).await.1, expected);
+}
+
+#[tokio::test]
+async fn batch_results_are_independent_and_in_request_order() {
+    let server = MockServer::start().await;
+    let operations = [
+        describe_withdrawal(&server, 1, 5).await,
+        proto::Operation::default(),
+        describe_withdrawal(&server, 0, OVERDRAFT.0).await,
+        describe_withdrawal(&server, 0, 5).await,
+    ];
+    let (_, response) = post_json(&server, "SubmitBatch", json!({"operations": operations})).await;
+    let results = response["results"].as_array().unwrap().iter();
+    let summary = results.map(|result| json!([result["id"], result["error"]["code"]]));
+    let expected =
+        json!([["0", null], ["1", "INVALID_ARGUMENT"], ["2", "INSUFFICIENT_BALANCE"], ["3", null]]);
+    assert_eq!(Value::from_iter(summary), expected);
+}
+
+#[tokio::test]
+async fn bad_json_requests_get_a_stable_code_and_reach_no_chain() {
+    let server = MockServer::start().await;
+    let cases = [
+        ("Withdraw", "{", "JSON"),
+        ("Withdraw", r#"{"chian":0}"#, "chian"),
+        ("Withdraw", r#"{"chain":0,"chain":1}"#, "duplicate"),
+        ("Withdraw", r#"{"chain":-1}"#, "-1"),
+        ("Transfer", "{}", "chain"),
+        ("SubmitBatch", r#"{"firstId":"18446744073709551615","operations":[{}]}"#, "first_id"),
+        ("Claim", "{}", "proof"),
+        ("GetClaimProof", r#"{"source":0}"#, "position"),
+        ("GetClaimProof", r#"{"source":0,"position":0,"maxExitCount":0}"#, "max_exit_count"),
+        ("IsClaimed", r#"{"destination":1,"position":0}"#, "source"),
+        ("GetTransferStatus", r#"{"source":0}"#, "sender"),
+        ("GetBalances", r#"{"chain":0}"#, "wallets"),
+        ("GetCertificate", r#"{"chain":0,"height":0}"#, "height"),
+        ("GetWitness", r#"{"chain":0}"#, "height"),
+        ("ReadEpochs", r#"{"chain":0,"fromHeight":1,"maxCount":0}"#, "max_count"),
+        ("GetChainGenesis", "{}", "chain"),
+        ("GetReplicaStatus", r#"{"chain":0,"replicaIndex":256}"#, "replica_index"),
+    ];
+    for (method, body, cause) in cases {
+        assert_final_error(&post_json(&server, method, body).await, 400, "INVALID_ARGUMENT", cause);
+    }
+    let response = post_json(&server, "GetBalances", r#"{"chain":0,"wallets":["bw1"]}"#).await;
+    assert_final_error(&response, 400, "INVALID_ADDRESS", "bw1");
+    assert_final_error(&post_json(&server, "Pay", "{}").await, 404, "INVALID_ARGUMENT", "Pay");
+    let headers = "content-type: text/plain\r\ncontent-length: 2";
+    let response = send_request(&server, "Withdraw", headers, "{}").await;
+    assert_final_error(&response, 415, "INVALID_ARGUMENT", "");
+    assert!(server.lock_state().requests.is_empty());
+}
+
+#[tokio::test]
+async fn oversized_requests_are_refused_and_a_declared_length_needs_no_body() {
+    let server = MockServer::start().await;
+    let length = MAX_REQUEST_BYTES + 1;
+    let headers = format!("content-type: application/json\r\ncontent-length: {length}");
+    let response = send_request(&server, "Withdraw", &headers, "").await;
+    assert_final_error(&response, 400, "REQUEST_TOO_LARGE", &length.to_string());
+    let lists = [
+        ("SubmitBatch", json!({"operations": vec![json!({}); 10_001]})),
+        ("ClaimBatch", json!({"claims": vec![json!({}); 1_001]})),
+        ("GetBalances", json!({"chain": 0, "wallets": vec![""; 10_001]})),
+    ];
+    for (method, body) in lists {
+        assert_final_error(
+            &post_json(&server, method, body).await,
+            400,
+            "REQUEST_TOO_LARGE",
+            "001",
+        );
+    }
+}
+
+#[tokio::test]
+async fn grpc_and_grpc_web_carry_receipts_and_stable_codes() {
+    let server = MockServer::start().await;
+    let transports = [
+        (Protocol::Grpc, HttpClient::plaintext_http2_only()),
+        (Protocol::GrpcWeb, HttpClient::plaintext()),
+    ];
+    for (protocol, transport) in transports {
+        let uri = format!("http://{}", server.address).parse().unwrap();
+        let config = ClientConfig::new(uri).with_protocol(protocol);
+        let stub = proto::ButtonwoodClient::new(transport, config);
+        let response = stub.submit(describe_withdrawal(&server, 0, 5).await).await.unwrap();
+        assert_eq!(response.into_owned().receipt.exits[0].amount, "5");
+        let error =
+            stub.submit(describe_withdrawal(&server, 0, OVERDRAFT.0).await).await.unwrap_err();
+        assert_eq!(read_connect_error(&error).unwrap().code, "INSUFFICIENT_BALANCE");
+    }
+}
+
+#[tokio::test]
+async fn submit_stream_answers_everything_before_it_ends() {
+    let server = MockServer::start().await;
+    let uri = format!("http://{}", server.address).parse().unwrap();
+    let config = ClientConfig::new(uri).with_protocol(Protocol::Grpc);
+    let stub = proto::ButtonwoodClient::new(HttpClient::plaintext_http2_only(), config);
+    let mut stream = stub.submit_stream().await.unwrap();
+    for (source, first_id) in [(0, 70), (1, 7)] {
+        let operations = vec![describe_withdrawal(&server, source, 5).await];
+        let request = proto::SubmitBatchRequest { operations, first_id, encoded_only: false };
+        stream.send(request).await.unwrap();
+    }
+    stream.close_send();
+    let mut sources = Vec::new();
+    while let Some(response) = stream.message().await.unwrap() {
+        let results = response.to_owned_message().results.into_iter();
+        sources.extend(results.map(|result| (result.id, result.receipt.exits[0].source)));
+    }
+    sources.sort_unstable();
+    assert_eq!(sources, [(Some(7), Some(1)), (Some(70), Some(0))]);
+}
