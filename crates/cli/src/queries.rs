@@ -12,14 +12,14 @@ use serde_json::{Value, json};
 use crate::arguments::{StreamArguments, StreamKind, TransferStatusArguments};
 use crate::failure::Failure;
 use crate::output::{Printer, render_pairs, write_file};
-use crate::views::{describe_certificate, describe_exit, describe_output};
+use crate::views::{describe_certificate, describe_exit, describe_output, describe_stage};
 
 pub fn describe_transfer(query: &TransferQuery, status: &TransferStatus) -> Value {
     let mut report = json!({
         "transfer_id": query.transfer_id.to_string(),
         "chain": query.source.0,
         "sender": query.sender.to_string(),
-        "stage": status.get_stage().to_string(),
+        "stage": describe_stage(status.get_stage()),
     });
     match status {
         TransferStatus::Unknown | TransferStatus::Expired => {}

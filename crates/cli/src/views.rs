@@ -1,8 +1,19 @@
 //! The JSON form of protocol values. Amounts and positions are strings, since they may pass 2^53.
 
-use buttonwood_client::OutputStatus;
+use buttonwood_client::{OutputStatus, Stage};
 use buttonwood_protocol::{Certificate, ClaimMode, ClaimReceipt, Exit};
 use serde_json::{Value, json};
+
+pub fn describe_stage(stage: Stage) -> &'static str {
+    match stage {
+        Stage::Unknown => "unknown",
+        Stage::Expired => "expired",
+        Stage::Committed => "committed",
+        Stage::ExitCertified => "exit_certified",
+        Stage::ClaimCommitted => "claim_committed",
+        Stage::Settled => "settled",
+    }
+}
 
 pub fn describe_exit(exit: &Exit) -> Value {
     let payment = &exit.payment;
@@ -43,7 +54,7 @@ pub fn describe_output(exit: &Exit, status: &OutputStatus) -> Value {
         "recipient": exit.payment.recipient.to_string(),
         "token": exit.payment.token.to_string(),
         "amount": exit.payment.amount.to_string(),
-        "stage": status.get_stage().to_string(),
+        "stage": describe_stage(status.get_stage()),
         "destination_height": height.map(|height| height.0),
         "waiting_for": waiting_for,
     })

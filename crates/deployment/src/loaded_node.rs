@@ -1,6 +1,7 @@
 //! [`LoadedNode`]: a node's configuration, with the files that it names read and checked.
 
 use std::fmt;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use buttonwood_node::NodeContext;
@@ -189,21 +190,16 @@ impl LoadedNode {
         for (peer, address) in &self.config.address_overrides {
             endpoint.get_directory().set_address_override(*peer, address);
         }
-        let address = &self.config.listen_address;
-        let listening = endpoint.listen(address).await;
-        listening.map_err(|error| self.build_listen_error("listen_address", address, error))?;
+        let listening = endpoint.listen(&self.config.listen_address).await;
+        listening
+            .map_err(|error| self.file.build_error(ResourceUnavailable, "listen_address", error))?;
         NodeContext::new(endpoint, self.genesis.clone())
             .map_err(|error| self.file.build_error(Malformed, "genesis_file", error))
     }
 
-    pub(crate) fn build_listen_error(
-        &self,
-        key: &str,
-        address: &str,
-        error: impl fmt::Display,
-    ) -> ConfigError {
+    pub(crate) fn build_public_listen_error(&self, address: &str, error: io::Error) -> ConfigError {
         let cause = format!("cannot listen on {address}: {error}");
-        self.file.build_error(ResourceUnavailable, key, cause)
+        self.file.build_error(ResourceUnavailable, "public_listen_address", cause)
     }
 
     /// # Panics

@@ -155,9 +155,7 @@ async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, Deploym
             let (address, settings) = (get_public_address(config), config.gateway.clone());
             buttonwood_gateway::start(context, address, settings.unwrap_or_default())
                 .await
-                .map_err(|error| {
-                    node.build_listen_error("public_listen_address", address, error)
-                })?;
+                .map_err(|error| node.build_public_listen_error(address, error))?;
         }
         NodeId::Operator => unreachable!("a validated configuration does not name the operator"),
     }
@@ -186,7 +184,7 @@ async fn start_chain(
     let address = get_public_address(&node.config);
     buttonwood_gateway::start_for_replica(context, address, chain, call)
         .await
-        .map_err(|error| node.build_listen_error("public_listen_address", address, error))?;
+        .map_err(|error| node.build_public_listen_error(address, error))?;
     Ok(handle)
 }
 
