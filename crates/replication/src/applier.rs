@@ -84,7 +84,7 @@ pub(crate) struct Applier {
     unflushed_log_bytes: u64,
     unflushed_store_bytes: u64,
     /// At most one task.
-    running_flush: JoinSet<()>,
+    running_flush: JoinSet<io::Result<()>>,
 }
 
 impl Applier {
@@ -123,26 +123,24 @@ impl Applier {
         Some(output)
     }
 
-    async fn wait_for_flush(&mut self) {
-        if let Some(result) = self.running_flush.join_next().await {
-            result.expect("the flush succeeds");
-        }
+    async fn wait_for_flush(&mut self) -> io::Result<()> {
+        self.running_flush.join_next().await.unwrap_or(Ok(Ok(())))?
     }
 
-    async fn flush_if_due(&mut self, applied_id: LogId) {
+    async fn flush_if_due(&mut self, applied_id: LogId) -> io::Result<()> {
         let unflushed_bytes = self.unflushed_log_bytes.max(self.unflushed_store_bytes);
         if unflushed_bytes < self.flush_threshold_bytes {
-            return;
+            return Ok(());
         }
         if let Some(result) = self.running_flush.try_join_next() {
-            result.expect("the flush succeeds");
+            result??;
         }
         if !self.running_flush.is_empty()
             && unflushed_bytes / MAX_FLUSH_BACKLOG < self.flush_threshold_bytes
         {
-            return;
+            return Ok(());
         }
-        self.wait_for_flush().await;
+        self.wait_for_flush().await?;
 
         let mut state = self.state.lock_state().await;
         let freeze = move || {
@@ -157,13 +155,12 @@ impl Applier {
         let (host, log, flushed) = (self.host.clone(), self.log.clone(), self.flushed.clone());
         self.running_flush.spawn(async move {
             // The other two replicas can commit an entry before this one has synced it.
-            if log.wait_until_synced().await.is_err() {
-                // The replica is stopping, and drops this task.
-                return std::future::pending().await;
-            }
+            log.wait_until_synced().await?;
             let snapshot = host.run_blocking(move || job.run()).await;
             flushed.send_replace(FlushedState { id: Some(applied_id), snapshot });
+            Ok(())
         });
+        Ok(())
     }
 }
 
@@ -192,7 +189,7 @@ impl RaftStateMachine<Types> for Applier {
             if let Some(responder) = responder {
                 responder.send(output);
             }
-            self.flush_if_due(id).await;
+            self.flush_if_due(id).await?;
         }
         Ok(())
     }
@@ -209,7 +206,7 @@ impl RaftStateMachine<Types> for Applier {
         let SnapshotData::Imported(imported) = snapshot else {
             return Err(io::Error::other("only an imported snapshot can be installed"));
         };
-        self.wait_for_flush().await;
+        self.wait_for_flush().await?;
         let mut state = self.state.lock_state().await;
         // A crash after the commit leaves a log that ends before the state or conflicts with it.
         // Recovery restarts such a log after the state.
