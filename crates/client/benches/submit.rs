@@ -12,6 +12,10 @@ use buttonwood_gateway::{Backend, GatewaySettings};
 use buttonwood_runtime::Host;
 use futures::future::BoxFuture;
 
+/// The allocator of the load generator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const CHAIN_COUNT: u32 = 300;
 const EPOCH_EXITS: u8 = 64;
 const CERTIFICATION_DELAY: Duration = Duration::from_millis(100);
@@ -114,7 +118,7 @@ async fn drive_load(address: String, operations: Vec<SignedOperation>) -> Vec<Du
             let client = clients[tasks.len() % CLIENT_COUNT].clone();
             let signed = operations[rand::random_range(0..operations.len())].clone();
             tasks.push(tokio::spawn(async move {
-                Box::pin(client.submit(signed)).await.unwrap();
+                client.submit(signed).await.unwrap();
                 scheduled_at.elapsed()
             }));
         }
