@@ -16,7 +16,7 @@ pub enum EpochCadence {
     /// Seals an epoch as soon as there is work and `min_epoch_interval_ms` has passed.
     #[default]
     Adaptive,
-    /// Seals one epoch every 10 s, and earlier only when it is full.
+    /// Seals one epoch every 10 s, and earlier only when it is full or has used up the quota.
     Fixed,
 }
 

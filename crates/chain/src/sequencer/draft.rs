@@ -55,6 +55,8 @@ pub struct Draft {
     max_bytes: usize,
     /// Whether the draft has something to commit or an answer that waits for its commit.
     pub has_work: bool,
+    /// Set when a withdrawal was refused for lack of quota.
+    pub is_quota_exhausted: bool,
     /// Set when an item did not fit.
     pub is_full: bool,
     pub(super) byte_count: usize,
@@ -100,6 +102,7 @@ impl Draft {
             timestamp_ms: parent.timestamp_ms.max(checkpoint_time_ms),
             max_bytes,
             has_work: false,
+            is_quota_exhausted: false,
             is_full: false,
             byte_count: 0,
             tokens: HashSet::default(),
@@ -228,7 +231,7 @@ impl Draft {
         }
         if output_count > available_exits.saturating_sub(self.exit_count) {
             // The next certificate brings the bucket's new level.
-            self.has_work = true;
+            (self.has_work, self.is_quota_exhausted) = (true, true);
             let message = "the chain has used up its exit quota, which refills every second";
             return Err(ApiError::new(ErrorCode::QuotaExceeded, message));
         }

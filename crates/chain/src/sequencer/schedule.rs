@@ -10,6 +10,7 @@ use crate::{ChainSettings, EpochCadence};
 /// An idle chain seals an empty epoch this often, which leaves most of the 10 s deadline for a
 /// failover.
 const IDLE_EPOCH_INTERVAL: Duration = Duration::from_secs(3);
+const QUOTA_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const SLOT_MS: u64 = 10_000;
 /// The offset between the slots of consecutive chains. It is near the golden ratio of a slot, which
 /// spreads any number of chains evenly.
@@ -47,6 +48,13 @@ impl Schedule {
             EpochCadence::Adaptive => sealed_at + IDLE_EPOCH_INTERVAL,
             EpochCadence::Fixed => self.slot_start,
         })
+    }
+
+    /// Returns when to seal a draft that has used up the known quota. Only a certificate reports
+    /// the refill, so waiting for the slot would limit the chain to one burst in two slots.
+    pub fn get_quota_refresh_time(&self, now: Instant) -> Instant {
+        let refresh_at = self.last_sealed_at.map_or(now, |time| time + QUOTA_REFRESH_INTERVAL);
+        refresh_at.min(self.get_seal_time(true, now))
     }
 
     pub fn record_seal(&mut self, now: Instant) {

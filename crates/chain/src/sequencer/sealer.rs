@@ -45,11 +45,13 @@ pub async fn run_sealer(
     let mut budget_retry_at = Instant::now();
     loop {
         let now = Instant::now();
-        let (has_work, is_full) = workspace
-            .draft
-            .as_ref()
-            .map_or((false, false), |draft| (draft.has_work, draft.is_full));
-        let seal_at = if is_full { now } else { schedule.get_seal_time(has_work, now) };
+        let seal_at = match &workspace.draft {
+            Some(draft) if draft.is_full => now,
+            Some(draft) if draft.is_quota_exhausted => schedule.get_quota_refresh_time(now),
+            draft => {
+                schedule.get_seal_time(draft.as_ref().is_some_and(|draft| draft.has_work), now)
+            }
+        };
         if seal_at <= now {
             let _ = certification.wait_for(|certification| !certification.is_pipeline_full()).await;
             schedule.record_seal(Instant::now());
