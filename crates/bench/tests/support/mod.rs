@@ -12,7 +12,10 @@ fn build_node_binary() {
     let profile_directory = Path::new(BENCH_BINARY).parent().unwrap();
     let profile = profile_directory.file_name().unwrap();
     let mut command = Command::new(env!("CARGO"));
-    command.args(["build", "--quiet", "--package", "buttonwood", "--profile"]);
+    // `--workspace` and a test target select the features of `cargo test --workspace`, so that
+    // nothing is compiled twice.
+    command.args(["build", "--quiet", "--workspace", "--bin", "buttonwood"]);
+    command.args(["--test", env!("CARGO_CRATE_NAME"), "--profile"]);
     command.arg(if profile == "debug" { "dev".as_ref() } else { profile });
     command.arg("--target-dir").arg(profile_directory.parent().unwrap());
     // Build scripts that watch these variables would run again, and so would all that depends on them.
