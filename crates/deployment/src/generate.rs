@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use buttonwood_node::FIRST_INCARNATION;
 use buttonwood_protocol::limits::MAX_CHAINS;
 use buttonwood_protocol::{
     ChainGenesis, ChainId, Genesis, GenesisChain, GroupId, NetworkId, NodeId, NodeRecord, Registry,
@@ -87,7 +88,7 @@ pub fn generate_network(
 
     let sign_record = |node, address, public_address, credential: &SecretKey| {
         let credential = credential.get_public_key();
-        NodeRecord { node, incarnation: 1, address, public_address, credential }
+        NodeRecord { node, incarnation: FIRST_INCARNATION, address, public_address, credential }
             .sign(network, &keys.operator)
     };
     // The operator only opens connections, so its record has no address.

@@ -4,7 +4,7 @@ use std::fmt;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use buttonwood_node::NodeContext;
+use buttonwood_node::{NodeContext, start_announcements};
 use buttonwood_protocol::{
     ChainGenesis, ChainId, Genesis, GroupId, NetworkId, NodeId, SecretKey, SignedNodeRecord,
 };
@@ -190,6 +190,7 @@ impl LoadedNode {
         for (peer, address) in &self.config.address_overrides {
             endpoint.get_directory().set_address_override(*peer, address);
         }
+        start_announcements(&endpoint);
         let listening = endpoint.listen(&self.config.listen_address).await;
         listening
             .map_err(|error| self.file.build_error(ResourceUnavailable, "listen_address", error))?;

@@ -1,11 +1,13 @@
 //! What every role starts from: its endpoint, the genesis, the registry and a way to the aggregator.
 
 mod aggregator_client;
+mod announcement;
 mod registry_cache;
 
 use std::sync::Arc;
 
 pub use aggregator_client::{AggregatorClient, HubError};
+pub use announcement::{FIRST_INCARNATION, start_announcements};
 use buttonwood_protocol::{Genesis, Registry, RegistryError};
 use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
