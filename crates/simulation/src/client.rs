@@ -3,16 +3,19 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::{AggregatorReply, AggregatorRequest, GetNetworkStatus};
+use buttonwood_messages::aggregator::{
+    AggregatorReply, AggregatorRequest, GetNetworkStatus, UpdateRegistry,
+};
 use buttonwood_messages::chain::{
     CALL_TIMEOUT, ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, SubmitClaim,
     SubmitOperations,
 };
 use buttonwood_messages::{ApiError, Call as ServiceCall, ErrorCode};
 use buttonwood_node::AggregatorClient;
+use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     Action, Address, ChainId, ClaimBundle, ClaimReceipt, GroupId, Operation, OperationReceipt,
-    SignedOperation, TransferId,
+    RegistryChange, RegistryUpdate, RegistryVersion, SignedOperation, TransferId,
 };
 use buttonwood_runtime::simulation::get_running_process;
 use buttonwood_transport::testing::list_replicas;
@@ -178,6 +181,13 @@ impl Client {
             }
             sleep(Duration::from_millis(MIN_RETRY_DELAY_MS)).await;
         }
+    }
+
+    /// Signs `change` as the operator, and retries until the aggregator has applied it.
+    pub async fn update_registry(&self, version: RegistryVersion, change: RegistryChange) {
+        let update =
+            RegistryUpdate::sign(version, change, self.network.id, &derive_key("operator", 0));
+        self.call_aggregator(UpdateRegistry { update }).await;
     }
 
     /// Records the aggregator's latest checkpoint, if it answers.

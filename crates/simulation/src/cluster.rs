@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use buttonwood_node::FIRST_INCARNATION;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{GroupId, NodeId, REPLICA_COUNT, SignedNodeRecord};
 use buttonwood_replication::initialize_group;
 use buttonwood_runtime::BoxFuture;
 use buttonwood_runtime::simulation::{MachineId, ProcessStatus, Simulation};
 use buttonwood_transport::testing::{TestNetwork, list_replicas};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, mpsc};
 use tracing::subscriber::DefaultGuard;
 
-use crate::history::History;
+use crate::history::{History, get_group};
 use crate::network::Network;
 use crate::node::NodeProgram;
 use crate::observer::{Observations, ObservedRole, Observer};
@@ -45,7 +46,6 @@ pub struct Cluster {
     /// The machine of each node's latest incarnation.
     machines: BTreeMap<NodeId, MachineId>,
     issued: TestNetwork,
-    published: watch::Sender<TestNetwork>,
     clients: BTreeMap<NodeId, mpsc::UnboundedSender<Job>>,
     _observer: DefaultGuard,
 }
@@ -66,7 +66,6 @@ impl Cluster {
             observations,
             programs: BTreeMap::new(),
             machines: BTreeMap::new(),
-            published: watch::Sender::new(issued.clone()),
             issued,
             clients: BTreeMap::new(),
             _observer: tracing::subscriber::set_default(observer),
@@ -95,15 +94,16 @@ impl Cluster {
     }
 
     /// Starts the next incarnation of `node` on a new machine with an empty disk. The earlier one
-    /// keeps running. Until [`Self::publish_records`], only the nodes that it dials know of it.
-    pub fn add_machine(&mut self, node: NodeId) -> MachineId {
+    /// keeps running. The files of its peers lack the new record until [`Self::publish_records`].
+    pub(crate) fn add_machine(&mut self, node: NodeId) -> MachineId {
         let previous = self.issued.records.get(&node);
-        let incarnation = previous.map_or(0, |signed| signed.record.incarnation + 1);
+        let incarnation =
+            previous.map_or(FIRST_INCARNATION, |signed| signed.record.incarnation + 1);
         let name = format!("{node}.{incarnation}");
         let program = NodeProgram {
             network: self.network.clone(),
             record: self.issued.add_node(node, incarnation, &format!("{name}:7000")),
-            published: self.published.subscribe(),
+            records: Arc::default(),
             stop: Arc::new(Notify::new()),
         };
         let machine = match (node, program.clone()) {
@@ -114,6 +114,11 @@ impl Cluster {
         };
         self.programs.insert(machine, program);
         self.machines.insert(node, machine);
+        for (other, program) in &self.programs {
+            if *other == machine || get_group(program.record.record.node) != get_group(node) {
+                *lock(&program.records) = self.issued.clone();
+            }
+        }
         machine
     }
 
@@ -124,7 +129,8 @@ impl Cluster {
         self.simulation.add_machine(name, move |host| {
             let (program, mut jobs, history) = lock(&state).take().expect("no client restarts");
             async move {
-                let client = Client::new(program.build_endpoint(host), program.network, history);
+                let endpoint = program.create_context(host).await.endpoint;
+                let client = Client::new(endpoint, program.network, history);
                 while let Some(job) = jobs.recv().await {
                     tokio::spawn(job(client.clone()));
                 }
@@ -132,9 +138,11 @@ impl Cluster {
         })
     }
 
-    /// Distributes the latest records to every node.
-    pub fn publish_records(&mut self) {
-        self.published.send_replace(self.issued.clone());
+    /// Writes the latest records to the file of every machine.
+    pub(crate) fn publish_records(&mut self) {
+        for program in self.programs.values() {
+            *lock(&program.records) = self.issued.clone();
+        }
     }
 
     /// Starts `run` on `node`, which is the operator or a gateway.

@@ -22,10 +22,10 @@ pub use client::{Client, Target};
 pub use cluster::{Cluster, Task};
 pub use configuration::Configuration;
 pub use history::{Call, Outcome};
-pub use network::{RICH_WALLET_COUNT, get_token};
+pub use network::get_token;
 pub use observer::Counters;
 pub use run::{Report, run_seed};
-pub use settlement::{export_outcome, settle_transfers};
+pub use settlement::settle_transfers;
 pub use workload::Workload;
 
 /// The same sequence on every platform and in every release of `rand`.

@@ -9,7 +9,7 @@ use buttonwood_protocol::{
 use crate::Configuration;
 
 /// The wallets below this index never run out. Wallet 0 is every chain's token authority.
-pub const RICH_WALLET_COUNT: usize = 3;
+const RICH_WALLET_COUNT: usize = 3;
 /// The other wallets start with about one payment's amount, so that their balances decide.
 pub(crate) const WALLET_COUNT: usize = 5;
 pub(crate) const MAX_PAYMENT_AMOUNT: u64 = 100;

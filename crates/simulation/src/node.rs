@@ -1,19 +1,19 @@
 //! The program of a simulated machine: starts one node's real role.
 
 use std::error::Error;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use buttonwood_chain::ChainConfig;
 use buttonwood_checker::CheckerSettings;
-use buttonwood_node::NodeContext;
+use buttonwood_node::{NodeContext, start_announcements};
 use buttonwood_protocol::testing::derive_key;
-use buttonwood_protocol::{GroupId, NodeId, SignedNodeRecord};
+use buttonwood_protocol::{GroupId, NodeId, NodeRecord, SignedNodeRecord};
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity};
-use buttonwood_transport::Endpoint;
 use buttonwood_transport::testing::TestNetwork;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
+use crate::lock;
 use crate::network::Network;
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
@@ -22,30 +22,22 @@ pub(crate) const DATA_DIRECTORY: &str = "/data";
 pub(crate) struct NodeProgram {
     pub network: Arc<Network>,
     pub record: SignedNodeRecord,
-    /// The records that the operator has distributed to all nodes.
-    pub published: watch::Receiver<TestNetwork>,
+    /// The machine's file of node records, which a process reads only when it starts.
+    pub records: Arc<Mutex<TestNetwork>>,
     /// Asks a replica for a planned stop.
     pub stop: Arc<Notify>,
 }
 
 impl NodeProgram {
-    /// Returns the node's endpoint, which learns the records that are published later.
-    pub fn build_endpoint(&self, host: Host) -> Endpoint {
-        let (node, mut published) = (self.record.record.node, self.published.clone());
-        let mut known = published.borrow_and_update().clone();
-        known.records.insert(node, self.record.clone());
-        let endpoint = known.build_endpoint(host, node);
-        let directory = endpoint.get_directory().clone();
-        tokio::spawn(async move {
-            while published.changed().await.is_ok() {
-                let records = published.borrow_and_update().records.clone();
-                // A replaced node is not told, so it keeps trying to take part.
-                for record in records.into_values().filter(|signed| signed.record.node != node) {
-                    directory.insert_record(record);
-                }
-            }
-        });
-        endpoint
+    pub async fn create_context(&self, host: Host) -> NodeContext {
+        let NodeRecord { node, address, .. } = &self.record.record;
+        let mut known = lock(&self.records).clone();
+        known.records.insert(*node, self.record.clone());
+        let endpoint = known.build_endpoint(host, *node);
+        start_announcements(&endpoint);
+        endpoint.listen(address).await.expect("each machine has its own address");
+        let context = NodeContext::new(endpoint, self.network.genesis.clone());
+        context.expect("the genesis is valid")
     }
 
     pub async fn run(self, host: Host) {
@@ -56,9 +48,7 @@ impl NodeProgram {
 
     async fn run_role(&self, host: Host) -> Result<(), Box<dyn Error + Send + Sync>> {
         let (network, node) = (self.network.clone(), self.record.record.node);
-        let endpoint = self.build_endpoint(host.clone());
-        endpoint.listen(&self.record.record.address).await?;
-        let context = NodeContext::new(endpoint, network.genesis.clone())?;
+        let context = self.create_context(host.clone()).await;
         let identity = DirectoryIdentity { network: network.id, node };
         let open_directory = || DataDirectory::open(&host, DATA_DIRECTORY, identity);
         match node {

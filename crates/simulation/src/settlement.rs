@@ -36,15 +36,11 @@ pub fn settle_transfers(cluster: &mut Cluster) -> Outcome {
             }
         });
     }
-    export_from(cluster, epochs)
+    export_outcome(cluster, epochs)
 }
 
-/// Reads every balance and epoch as they are. Every chain must be answering.
-pub fn export_outcome(cluster: &mut Cluster) -> Outcome {
-    export_from(cluster, vec![Vec::new(); cluster.network.chain_geneses.len()])
-}
-
-fn export_from(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
+/// Reads every balance, and then the epochs that `epochs` lacks.
+fn export_outcome(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
     let (epochs, registry_entries, calls, checkpoints) = {
         let history = cluster.history.clone();
         cluster.run_as_operator("exporting the chains", |client| async move {

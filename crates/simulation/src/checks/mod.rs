@@ -16,6 +16,7 @@ use crate::history::get_group;
 use crate::{Call, Outcome};
 
 type Verdict = Result<(), String>;
+type Check = fn(&Model) -> Verdict;
 
 /// Returns an error with the formatted message unless the condition holds.
 macro_rules! ensure {
@@ -27,7 +28,7 @@ macro_rules! ensure {
 }
 use ensure;
 
-const CHECKS: &[(&str, fn(&Model) -> Verdict)] = &[
+const CHECKS: &[(&str, Check)] = &[
     ("one leader a term", check_elections),
     ("no chain halts", check_halts),
     ("one header a height", certificates::check_headers),
@@ -57,10 +58,14 @@ impl fmt::Display for Violation {
     }
 }
 
+pub fn list_invariants() -> impl Iterator<Item = &'static str> {
+    CHECKS.iter().map(|(invariant, _)| *invariant)
+}
+
 /// Lists the first violation of each invariant.
 pub fn list_violations(outcome: &Outcome) -> Vec<Violation> {
     let model = Model::new(outcome);
-    let run_check = |&(invariant, check): &(_, fn(&Model) -> Verdict)| {
+    let run_check = |&(invariant, check): &(_, Check)| {
         check(&model).err().map(|detail| Violation { invariant, detail })
     };
     CHECKS.iter().filter_map(run_check).collect()

@@ -171,7 +171,11 @@ impl FaultInjector<'_> {
             let peers = self.cluster.list_machines(&peers);
             self.block_temporarily(list_both_directions(vec![old_machine], peers));
         }
-        self.cluster.add_machine(node);
+        let machine = self.cluster.add_machine(node);
+        let record = self.cluster.get_record(machine).clone();
+        self.cluster.spawn_task(NodeId::Operator, |client| async move {
+            client.endpoint.get_directory().insert_record(record);
+        });
         self.schedule_undo(|injector| injector.cluster.publish_records());
     }
 

@@ -7,9 +7,7 @@ mod processes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::UpdateRegistry;
-use buttonwood_protocol::testing::derive_key;
-use buttonwood_protocol::{GroupId, NodeId, RegistryChange, RegistryUpdate, RegistryVersion};
+use buttonwood_protocol::{GroupId, NodeId, RegistryChange, RegistryVersion};
 use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
 use buttonwood_transport::testing::list_replicas;
 use rand::{RngExt, SeedableRng};
@@ -162,7 +160,7 @@ impl<'a> FaultInjector<'a> {
         choose(&mut self.random, &self.cluster.list_groups())
     }
 
-    /// Draws a replica of `group`: its leader half of the time.
+    /// Draws a replica of `group`: its leader in about half of the draws.
     fn draw_replica(&mut self, group: GroupId) -> NodeId {
         let leader = self.cluster.find_leader(group).filter(|_| self.random.random_ratio(1, 4));
         leader.unwrap_or_else(|| choose(&mut self.random, &list_replicas(group)))
@@ -183,20 +181,15 @@ impl<'a> FaultInjector<'a> {
         if self.registry_task.as_ref().is_some_and(|task| !task.is_finished()) {
             return;
         }
-        let [pause, resume] = [false, true].map(|is_active| {
-            self.registry_version.0 += 1;
-            let change = RegistryChange::SetChainActive { chain, is_active };
-            let (network, key) = (self.cluster.network.id, derive_key("operator", 0));
-            UpdateRegistry {
-                update: RegistryUpdate::sign(self.registry_version, change, network, &key),
-            }
-        });
+        let RegistryVersion(version) = self.registry_version;
+        self.registry_version.0 += 2;
         let duration = Duration::from_millis(self.draw_duration_ms());
-        self.registry_task =
-            Some(self.cluster.spawn_task(NodeId::Operator, move |client| async move {
-                client.call_aggregator(pause).await;
-                tokio::time::sleep(duration).await;
-                client.call_aggregator(resume).await;
-            }));
+        let build_change = move |is_active| RegistryChange::SetChainActive { chain, is_active };
+        let task = self.cluster.spawn_task(NodeId::Operator, move |client| async move {
+            client.update_registry(RegistryVersion(version + 1), build_change(false)).await;
+            tokio::time::sleep(duration).await;
+            client.update_registry(RegistryVersion(version + 2), build_change(true)).await;
+        });
+        self.registry_task = Some(task);
     }
 }

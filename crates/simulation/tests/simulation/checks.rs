@@ -1,0 +1,131 @@
+//! Each check fails on an outcome that was altered to break its invariant.
+
+use std::sync::Arc;
+
+use buttonwood_messages::chain::{
+    ChainReply, ChainRequest, GetClaim, GetOperation, OperationStatus,
+};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{CertifiedEpoch, Height, NodeId, SignedOperation};
+use buttonwood_simulation::checks::{list_invariants, list_violations};
+use buttonwood_simulation::{Call, Cluster, Configuration, Outcome, Workload};
+
+use crate::support::*;
+
+fn append_call(outcome: &mut Outcome, template: &Call, request: ChainRequest, reply: ChainReply) {
+    let preceding_count = outcome.calls.len();
+    outcome.calls.push(Call { preceding_count, request, result: Ok(reply), ..template.clone() });
+}
+
+fn find_epoch(outcome: &mut Outcome, is_match: fn(&CertifiedEpoch) -> bool) -> &mut CertifiedEpoch {
+    outcome.epochs.iter_mut().flatten().find(|epoch| is_match(epoch)).unwrap()
+}
+
+fn find_acknowledged_operation(outcome: &Outcome) -> (Call, SignedOperation) {
+    let find_operation = |call: &Call| {
+        let (signed, _) =
+            call.list_operation_results().into_iter().find(|(_, result)| result.is_ok())?;
+        Some((call.clone(), signed.clone()))
+    };
+    outcome.calls.iter().find_map(find_operation).unwrap()
+}
+
+fn get_last_balances(outcome: &mut Outcome) -> &mut buttonwood_messages::chain::Balances {
+    let mut replies = outcome.calls.iter_mut().rev().flat_map(|call| &mut call.result);
+    let balances = replies.find_map(|reply| match reply {
+        ChainReply::GetBalances(balances) => Some(balances),
+        _ => None,
+    });
+    balances.unwrap()
+}
+
+fn break_invariant(invariant: &str, outcome: &mut Outcome) {
+    let (call, signed) = find_acknowledged_operation(outcome);
+    let refuse = |code| ChainReply::SubmitOperations(vec![Err(ApiError::new(code, "altered"))]);
+    let resubmission =
+        buttonwood_messages::chain::SubmitOperations { operations: vec![signed.clone()] };
+    match invariant {
+        "one leader a term" => {
+            let (NodeId::Replica { group, index }, incarnation, term) = outcome.elections[0] else {
+                unreachable!("only replicas lead");
+            };
+            outcome.elections.push((
+                NodeId::Replica { group, index: index ^ 1 },
+                incarnation,
+                term,
+            ));
+        }
+        "no chain halts" => outcome.halts.push("altered".to_owned()),
+        "one header a height" => {
+            let mut certificate = call.list_certificates()[0].clone();
+            certificate.header.timestamp_ms += 1;
+            let reply = ChainReply::GetCertificate(Arc::new(certificate));
+            append_call(outcome, &call, call.request.clone(), reply);
+        }
+        "one checkpoint a sequence" => {
+            let mut signed = call.list_certificates()[0].inclusion.checkpoint;
+            signed.checkpoint.header_count += 1;
+            outcome.checkpoints.push(signed);
+        }
+        "heights in order" => get_last_balances(outcome).height = Height(1),
+        "never over quota" => outcome.epochs[0][0].certificate.inclusion.is_over_quota = true,
+        "one credit a position" => {
+            let epoch = find_epoch(outcome, |epoch| epoch.certificate.header.claim_count > 0);
+            epoch.record.witness.input.claims.extend_from_within(..1);
+        }
+        "acknowledged claims stay claimed" => {
+            let find_claim =
+                |call: &Call| Some((call.clone(), call.list_claim_receipts().first()?.exit));
+            let (call, exit) = outcome.calls.iter().find_map(find_claim).unwrap();
+            let request = GetClaim { source: exit.source, position: exit.position };
+            append_call(outcome, &call, request.into(), ChainReply::GetClaim(None));
+        }
+        "operation statuses move forward" => {
+            let request = GetOperation {
+                sender: signed.compute_sender(),
+                transfer_id: signed.operation.transfer_id,
+            };
+            let status = OperationStatus::Unknown { certified_timestamp_ms: 0 };
+            append_call(outcome, &call, request.into(), ChainReply::GetOperation(status));
+        }
+        "expired is final" => {
+            append_call(outcome, &call, resubmission.into(), refuse(ErrorCode::Expired))
+        }
+        "final errors are justified" => {
+            append_call(outcome, &call, resubmission.into(), refuse(ErrorCode::TransferIdConflict));
+        }
+        "receipts and proofs verify" => {
+            let mut receipt = call.list_operation_receipts()[0].clone();
+            Arc::make_mut(&mut receipt.certificate).inclusion.leaf_index += 1;
+            append_call(
+                outcome,
+                &call,
+                resubmission.into(),
+                ChainReply::SubmitOperations(vec![Ok(receipt)]),
+            );
+        }
+        "balances match the model" => get_last_balances(outcome).wallets.swap(0, 1),
+        "supply is conserved" => get_last_balances(outcome).wallets[0][0].1.0 += 1,
+        "every chain passes the audit" => {
+            let epoch = find_epoch(outcome, |epoch| !epoch.record.operations.is_empty());
+            epoch.record.operations[0].operation.valid_until_ms -= 1;
+        }
+        _ => panic!("no alteration breaks {invariant:?}"),
+    }
+}
+
+#[test]
+fn every_check_catches_a_violation_of_its_invariant() {
+    let mut cluster = Cluster::start(Configuration::new(1));
+    let workload = Workload::start(&cluster);
+    cluster.simulation.run_for(4 * SECOND);
+    workload.finish(&mut cluster);
+    let outcome = settle_and_check(&mut cluster);
+    for invariant in list_invariants() {
+        let mut altered = outcome.clone();
+        break_invariant(invariant, &mut altered);
+        let violations = list_violations(&altered);
+        let is_caught = violations.iter().any(|violation| violation.invariant == invariant);
+        assert!(is_caught, "{invariant:?} is not among {violations:#?}");
+    }
+}

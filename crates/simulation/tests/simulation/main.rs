@@ -1,0 +1,8 @@
+//! Tests of the whole system in the simulation. They share one binary, which links once.
+
+mod checks;
+mod pipeline;
+mod refusals;
+mod restores;
+mod seeds;
+mod support;

@@ -1,0 +1,117 @@
+//! Beyond the fault model: all three replicas of a group are restored from an old backup.
+
+use buttonwood_messages::ErrorCode;
+use buttonwood_messages::chain::SubmitOperations;
+use buttonwood_protocol::{ChainId, ClaimMode, GroupId};
+use buttonwood_replication::initialize_group;
+use buttonwood_runtime::simulation::SimulatedDisk;
+use buttonwood_simulation::checks::list_violations;
+use buttonwood_simulation::{Cluster, Configuration, Target, Workload, settle_transfers};
+use buttonwood_transport::testing::list_replicas;
+
+use crate::support::*;
+
+fn copy_disks(cluster: &Cluster, group: GroupId) -> Vec<SimulatedDisk> {
+    let machines = cluster.list_machines(&list_replicas(group));
+    machines.into_iter().map(|machine| cluster.simulation.get_disk(machine).copy()).collect()
+}
+
+/// Restarts `group` on `disks`, and returns the disks that it had.
+fn swap_disks(
+    cluster: &mut Cluster,
+    group: GroupId,
+    disks: &[SimulatedDisk],
+) -> Vec<SimulatedDisk> {
+    let previous = copy_disks(cluster, group);
+    for (machine, disk) in cluster.list_machines(&list_replicas(group)).into_iter().zip(disks) {
+        cluster.simulation.replace_disk(machine, disk);
+        cluster.restart_machine(machine);
+    }
+    previous
+}
+
+/// Restores `group` under load, and returns its latest disks.
+fn restore_under_load(seed: u64, group: GroupId) -> (Cluster, Workload, Vec<SimulatedDisk>) {
+    let mut cluster = Cluster::start(Configuration::new(seed));
+    let workload = Workload::start(&cluster);
+    cluster.simulation.run_for(2 * SECOND);
+    let backups = copy_disks(&cluster, group);
+    cluster.simulation.run_for(3 * SECOND);
+    let latest = swap_disks(&mut cluster, group, &backups);
+    cluster.simulation.run_for(5 * SECOND);
+    workload.stop();
+    (cluster, workload, latest)
+}
+
+/// Requires that `chain` names `cause` in its status, and does not advance.
+fn assert_halted(cluster: &mut Cluster, chain: ChainId, cause: &str) {
+    let leader = cluster.wait_for_leader(GroupId::Chain(chain));
+    cluster.simulation.run_for(2 * SECOND);
+    let (status, height) = (read_status(cluster, leader), read_certified_height(cluster, chain));
+    let problem = status.problem.unwrap();
+    assert!(problem.contains("halted to prevent a fork") && problem.contains(cause), "{problem}");
+    assert!(!status.is_sequencer);
+    cluster.simulation.run_for(12 * SECOND);
+    assert_eq!(read_status(cluster, leader).header_hash, status.header_hash);
+    assert_eq!(read_certified_height(cluster, chain), height);
+}
+
+fn assert_source_refuses_withdrawals(cluster: &mut Cluster) {
+    let error = cluster.run_as_operator("withdrawing", |client| async move {
+        let operations = vec![sign_withdrawal(&client, 1, ClaimMode::Automatic)];
+        client
+            .call_chain(SOURCE, Target::Leader, SubmitOperations { operations })
+            .await
+            .unwrap_err()
+    });
+    assert_eq!(error.code, ErrorCode::ChainStopped);
+    assert!(error.message.contains("halted to prevent a fork"), "{error}");
+}
+
+/// Requires that everything settles once the lost data is back, and lists the violated invariants.
+fn list_violations_after_resuming(mut cluster: Cluster, workload: Workload) -> Vec<&'static str> {
+    workload.finish(&mut cluster);
+    let violations = list_violations(&settle_transfers(&mut cluster));
+    println!("{violations:#?}");
+    violations.iter().map(|violation| violation.invariant).collect()
+}
+
+#[test]
+fn chains_halt_when_the_whole_aggregator_is_restored() {
+    let (mut cluster, workload, latest) = restore_under_load(1, GroupId::Aggregator);
+    for chain in [SOURCE, DESTINATION] {
+        assert_halted(&mut cluster, chain, "the aggregator is at height");
+    }
+    // A restart clears the certified height that the sequencer held in memory.
+    let disks = copy_disks(&cluster, GroupId::Chain(SOURCE));
+    swap_disks(&mut cluster, GroupId::Chain(SOURCE), &disks);
+    assert_halted(&mut cluster, SOURCE, "the aggregator is at height");
+    assert_source_refuses_withdrawals(&mut cluster);
+    swap_disks(&mut cluster, GroupId::Aggregator, &latest);
+    // The restored aggregator cannot tell that it lost data, so it signed checkpoints under used
+    // sequence numbers. No chain has two headers or two certificates at one height.
+    let violations = list_violations_after_resuming(cluster, workload);
+    assert_eq!(violations, ["no chain halts", "one checkpoint a sequence"]);
+}
+
+#[test]
+fn a_wholly_restored_chain_halts_and_delays_no_other() {
+    let (mut cluster, workload, latest) = restore_under_load(2, GroupId::Chain(SOURCE));
+    let other_height = read_certified_height(&mut cluster, DESTINATION);
+    assert_halted(&mut cluster, SOURCE, "the chain has lost data");
+    assert_source_refuses_withdrawals(&mut cluster);
+    assert!(read_certified_height(&mut cluster, DESTINATION) > other_height);
+    swap_disks(&mut cluster, GroupId::Chain(SOURCE), &latest);
+    assert_eq!(list_violations_after_resuming(cluster, workload), ["no chain halts"]);
+}
+
+#[test]
+fn a_certified_chain_cannot_be_initialized_again_on_empty_disks() {
+    let (mut cluster, group) = (Cluster::start(Configuration::new(3)), GroupId::Chain(SOURCE));
+    cluster.simulation.run_for(SECOND);
+    swap_disks(&mut cluster, group, &<[SimulatedDisk; 3]>::default());
+    let error = cluster.run_as_operator("initializing", move |client| async move {
+        initialize_group(&client.endpoint, group, 0).await.unwrap_err().to_string()
+    });
+    assert!(error.contains("the aggregator has certified chain 0 up to height"), "{error}");
+}

@@ -1,0 +1,50 @@
+//! A fixed set of random runs.
+
+use std::ops::Range;
+
+use buttonwood_simulation::{Configuration, Counters, Report, run_seed};
+
+fn run_drawn_seed(seed: u64) -> Report {
+    println!("seed {seed}");
+    run_seed(Configuration::draw(seed))
+}
+
+/// Also requires that the faults reach the code that they are meant for.
+fn run_seeds(seeds: Range<u64>) {
+    let mut totals = Counters::default();
+    for (name, count) in seeds.flat_map(|seed| run_drawn_seed(seed).counters.0) {
+        totals.add_count(name, count);
+    }
+    for name in [
+        "raft: elections won",
+        "raft: gate waits",
+        "log: sending a snapshot",
+        "fault: disk loss: rollback",
+        "error: EXPIRED",
+        "error: NOT_SEQUENCER",
+        "error: TRANSFER_ID_CONFLICT",
+        "run: credits",
+    ] {
+        assert!(totals.get_count(name) > 0, "counter {name:?} is 0 in {totals:#?}");
+    }
+}
+
+#[test]
+fn seeds_0_to_11_keep_every_invariant() {
+    run_seeds(0..12);
+}
+
+#[test]
+fn seeds_12_to_23_keep_every_invariant() {
+    run_seeds(12..24);
+}
+
+#[test]
+fn a_seed_replays_exactly_on_another_thread() {
+    let reports = Vec::from_iter((24..26).map(|seed| {
+        let replay = std::thread::spawn(move || run_drawn_seed(seed)).join().unwrap();
+        assert_eq!(run_drawn_seed(seed), replay);
+        replay
+    }));
+    assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
+}

@@ -1,0 +1,68 @@
+//! What the directed tests share.
+
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::GetChain;
+use buttonwood_messages::chain::{GetReplicaStatus, ReplicaStatus};
+use buttonwood_protocol::{
+    Action, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, Output, SignedOperation,
+};
+use buttonwood_simulation::checks::check_outcome;
+use buttonwood_simulation::{Client, Cluster, Outcome, Target, get_token, settle_transfers};
+
+pub const SOURCE: ChainId = ChainId(0);
+pub const DESTINATION: ChainId = ChainId(1);
+pub const GATEWAY: NodeId = NodeId::Gateway(0);
+pub const SECOND: Duration = Duration::from_secs(1);
+
+/// Signs a withdrawal of `output_count` exits from `SOURCE` to `DESTINATION`.
+pub fn sign_withdrawal(
+    client: &Client,
+    output_count: usize,
+    claim_mode: ClaimMode,
+) -> SignedOperation {
+    let (recipient, token) = (client.get_wallet(1), get_token(SOURCE));
+    let output =
+        Output { destination: DESTINATION, recipient, token, amount: Amount(1), claim_mode };
+    client.sign_action(
+        SOURCE,
+        0,
+        u64::MAX,
+        Action::Withdraw { outputs: vec![output; output_count] },
+    )
+}
+
+pub fn read_status(cluster: &mut Cluster, node: NodeId) -> ReplicaStatus {
+    let NodeId::Replica { group: GroupId::Chain(chain), index } = node else {
+        panic!("{node} is not a chain replica");
+    };
+    cluster.run_as_operator("reading a status", move |client| async move {
+        loop {
+            if let Ok(status) =
+                client.call_chain(chain, Target::Replica(index), GetReplicaStatus).await
+            {
+                return status;
+            }
+            tokio::time::sleep(SECOND / 10).await;
+        }
+    })
+}
+
+/// Returns the height up to which the aggregator has certified `chain`.
+pub fn read_certified_height(cluster: &mut Cluster, chain: ChainId) -> Height {
+    cluster.run_as_operator("reading the aggregator", move |client| async move {
+        client.call_aggregator(GetChain { chain }).await.header.height
+    })
+}
+
+/// Requires that every transfer settles and every invariant holds.
+pub fn settle_and_check(cluster: &mut Cluster) -> Outcome {
+    let outcome = settle_transfers(cluster);
+    check_outcome(&outcome).unwrap_or_else(|violation| panic!("{violation}"));
+    outcome
+}
+
+pub fn count_credits(outcome: &Outcome, chain: ChainId) -> usize {
+    let epochs = outcome.epochs[chain.0 as usize].iter();
+    epochs.map(|epoch| epoch.certificate.header.claim_count as usize).sum()
+}
