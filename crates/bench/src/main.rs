@@ -4,9 +4,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use buttonwood_bench::check::check_history;
+use buttonwood_bench::faults::{SkewedNodeOptions, run_skewed_node};
 use buttonwood_bench::run::{RunOptions, run_benchmark};
 use buttonwood_bench::scenario::{GenerateOptions, generate_trace};
 use clap::Parser;
+
+/// Each row allocates on one thread and frees on another, which is slow with glibc's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Generates traces, replays them against a real cluster, and checks the promises.
 ///
@@ -27,6 +32,17 @@ enum Command {
     CheckHistory {
         /// The run's output directory.
         result: PathBuf,
+    },
+    /// Runs a node with a wrong clock. Only `run` starts it.
+    #[command(hide = true)]
+    SkewedNode(SkewedNodeOptions),
+    /// Runs as a rogue chain or a lying relayer in place of a node. Only `run` starts it.
+    #[command(hide = true)]
+    RogueNode {
+        #[arg(long)]
+        config: PathBuf,
+        #[arg(long, required = true)]
+        exit_with_parent: bool,
     },
 }
 
@@ -51,6 +67,8 @@ fn execute_command(command: Command) -> anyhow::Result<bool> {
             println!("{report}");
             Ok(report.is_success)
         }
+        Command::SkewedNode(options) => Ok(run_skewed_node(&options).map(|()| true)?),
+        Command::RogueNode { config, .. } => match buttonwood_rogue::run_rogue_node(&config)? {},
         Command::CheckHistory { result } => {
             let verdict = check_history(&result)?;
             for violation in verdict.violations.list_descriptions() {

@@ -171,6 +171,11 @@ impl LocalCluster {
         killed.iter_mut().try_for_each(|child| child.wait().map(drop)).with_action("reap a node")
     }
 
+    /// Hands the running process of `node` to the caller, so that a replacement can start beside it.
+    pub fn detach_node(&self, node: NodeId) -> Option<Child> {
+        self.lock_state().children.remove(&node)
+    }
+
     pub fn kill_node(&self, node: NodeId) -> Result<(), DeploymentError> {
         self.get_process_id(node).ok_or(DeploymentError::NotRunning(node))?;
         self.kill_nodes(&[node])

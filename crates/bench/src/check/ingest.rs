@@ -68,8 +68,14 @@ impl Ingest {
                 }
                 self.facts.faults.push(fault);
             }
+            Event::RecoveryFailed { description } => {
+                add_violation!(self.violations, Recovery, "{description}");
+            }
             Event::NodeExited { description } => {
                 add_violation!(self.violations, NodeExit, "{description}");
+            }
+            Event::IsolationViolation { description } => {
+                add_violation!(self.violations, Isolation, "{description}");
             }
             Event::Audit { chain, error } => {
                 self.get_chain(chain)?.is_audited = true;

@@ -1,4 +1,4 @@
-//! Checks that healthy chains meet their 10 s deadline, and that rows between them finish.
+//! Checks that healthy chains meet their 10 s deadline, and that rows between honest chains finish.
 
 use std::ops::Range;
 
@@ -10,11 +10,18 @@ const DEADLINE_US: u64 = 10_000_000;
 const PHASE_STEP_US: usize = 20_000;
 
 pub(super) fn check_completion(facts: &Facts, violations: &mut Violations) {
+    let endless_faults = facts.faults.iter().filter(|fault| fault.ended_us >= facts.load_ended_us);
+    let impacts = Vec::from_iter(endless_faults.map(|fault| fault.impact));
+    let is_available = |chain| {
+        facts.is_honest(chain)
+            && !impacts.contains(&FaultImpact::Chain(chain))
+            && !impacts.contains(&FaultImpact::Network)
+    };
     for (index, row, progress) in facts.iterate_rows() {
         let (source, destination) = (row.source, row.destination);
         if facts.get_outcome(row, progress) == Outcome::Unfinished
-            && facts.get_chain(source).is_healthy()
-            && facts.get_chain(destination).is_healthy()
+            && is_available(source)
+            && is_available(destination)
         {
             let step = if progress.execution.is_some() { "credit" } else { "receipt" };
             add_violation!(

@@ -36,6 +36,8 @@ pub enum Check {
     Deadline,
     Completion,
     NodeExit,
+    Recovery,
+    Isolation,
 }
 
 #[derive(Debug, Default)]

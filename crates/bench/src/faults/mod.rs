@@ -1,15 +1,86 @@
 //! Schedules a trace's faults, dispatches each to its action, and records it in the history.
 
-use std::sync::Arc;
+mod claim_flood;
+mod commands;
+mod disk_budget;
+mod disks;
+mod duplicates;
+mod filler;
+mod injection;
+mod log_damage;
+mod nodes;
+mod partition;
+mod pipeline;
+mod power_loss;
+mod processes;
+mod proxy;
+mod recovery;
+mod replacement;
+mod rogue;
+mod selection;
 
-use buttonwood_deployment::LocalCluster;
-use buttonwood_protocol::ChainId;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use buttonwood_deployment::{ClusterOptions, Deployment, LocalCluster};
+use buttonwood_protocol::{ChainId, NodeId};
 use futures::future::join_all;
-use tokio::time::sleep_until;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
-use crate::history::{Event, FaultImpact, FaultRecord};
+use crate::history::{Event, FaultImpact, Recorder};
 use crate::load::Load;
-use crate::trace::{Fault, FaultAction, FaultTarget, Trace};
+use crate::trace::{Fault, FaultAction, FaultTarget, ReplicaRole, Trace};
+pub use commands::{SkewedNodeOptions, run_skewed_node};
+use injection::{FaultState, Injection};
+use nodes::{Condition, NodeControl};
+pub use power_loss::{ClusterDisk, UNSYNCED_WRITES_DROPPED};
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
+}
+
+/// What the faults of one run share.
+pub struct Harness {
+    nodes: NodeControl,
+    /// `None` if no fault cuts a connection.
+    proxies: Option<proxy::Proxies>,
+    replaced_processes: replacement::ReplacedProcesses,
+    disk: Arc<ClusterDisk>,
+    /// Held while the nodes' files are changed, copied or unmounted.
+    disk_lock: tokio::sync::Mutex<()>,
+    disk_budget: disk_budget::DiskBudget,
+    /// By fault index.
+    states: Vec<FaultState>,
+    /// The claims of fault actions that must get an answer.
+    pending_claims: TaskTracker,
+    endless_faults: TaskTracker,
+    load_ended: CancellationToken,
+}
+
+impl Harness {
+    /// Edits the configuration and the commands of a cluster that has not started.
+    pub fn prepare(
+        trace: &Trace,
+        deployment: &Deployment,
+        options: &mut ClusterOptions,
+        disk: Arc<ClusterDisk>,
+        recorder: Arc<Recorder>,
+    ) -> anyhow::Result<Self> {
+        commands::override_commands(options, &deployment.list_nodes(), &trace.faults)?;
+        Ok(Self {
+            nodes: NodeControl::new(recorder, list_dishonest_chains(trace)),
+            proxies: partition::start_proxies(deployment, &trace.faults)?,
+            replaced_processes: Default::default(),
+            disk,
+            disk_lock: Default::default(),
+            disk_budget: Default::default(),
+            states: trace.faults.iter().map(|_| FaultState::default()).collect(),
+            pending_claims: TaskTracker::new(),
+            endless_faults: TaskTracker::new(),
+            load_ended: CancellationToken::new(),
+        })
+    }
+}
 
 /// What an action works with.
 ///
@@ -19,13 +90,114 @@ use crate::trace::{Fault, FaultAction, FaultTarget, Trace};
 pub struct FaultContext {
     pub cluster: Arc<LocalCluster>,
     pub load: Arc<Load>,
+    pub harness: Arc<Harness>,
+    pub rogue_chains: rogue::RogueChains,
 }
 
-/// Performs `fault`, and returns once it is undone. An error makes it a skipped fault.
-///
-/// Work that never ends (`Fault::get_end_time_ms` is `None`) belongs in `Load::spawn_task`.
-async fn perform_fault(_context: &FaultContext, fault: &Fault) -> anyhow::Result<()> {
-    anyhow::bail!("action {} is not implemented", fault.action.get_name())
+impl Injection<'_> {
+    /// Does what the fault needs before the clock starts.
+    async fn prepare_fault(&self) -> anyhow::Result<()> {
+        use FaultAction::*;
+        match self.fault.action {
+            KillSequencer { claims_in_flight: Some(count @ 1..), .. }
+            | PauseSequencer { claims_in_flight: Some(count @ 1..), .. } => {
+                self.prepare_claims_in_flight(count).await?
+            }
+            DuplicateClaims { percent, maximum_delay_ms } => {
+                self.prepare_claim_duplicates(percent, maximum_delay_ms)
+            }
+            ReplayAcknowledgedClaims { claim_count } => self.prepare_claim_replay(claim_count),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Performs the fault at its time, and returns once it is undone. An error makes it a skipped fault.
+    async fn perform_fault(&self) -> anyhow::Result<()> {
+        use Condition::{Killed, Paused};
+        use FaultAction::*;
+        let Self { context, fault, .. } = *self;
+        if !fault.action.is_prefill() && !matches!(fault.action, RestoreOldDisk { .. }) {
+            self.wait_for_start().await;
+        }
+        match fault.action {
+            KillSequencer { claims_in_flight, step } => {
+                self.stop_sequencers(Killed, claims_in_flight, step).await
+            }
+            PauseSequencer { claims_in_flight, step } => {
+                self.stop_sequencers(Paused, claims_in_flight, step).await
+            }
+            KillFollower => {
+                self.stop_nodes(&self.select_replicas(ReplicaRole::Follower).await, Killed).await
+            }
+            KillChain => self.stop_nodes(&self.list_replicas(), Killed).await,
+            PauseChain => self.stop_nodes(&self.list_replicas(), Paused).await,
+            KillAggregatorLeader => self.kill_aggregator_leader().await,
+            KillChecker => self.kill_busiest(|node| matches!(node, NodeId::Checker(_))).await,
+            KillRelayer => self.kill_busiest(|node| matches!(node, NodeId::Relayer(_))).await,
+            KillGateway => self.kill_busiest(|node| matches!(node, NodeId::Gateway(_))).await,
+            WipeReplicaDisk { role } => self.wipe_disks(role).await,
+            RestoreOldDisk { role } => self.restore_old_disks(role).await,
+            DamageLog { role, damage } => self.damage_logs(role, damage).await,
+            FillDisk { role } => self.fill_disks(role).await,
+            ReplaceReplica { role } => self.replace_replicas(role).await,
+            PowerLoss => self.cut_power().await,
+            PartitionChain { mode, direction } => {
+                self.partition_target(mode, direction).await;
+                Ok(())
+            }
+            DuplicateWithdrawals { percent, maximum_delay_ms } => {
+                self.duplicate_withdrawals(percent, maximum_delay_ms).await;
+                Ok(())
+            }
+            DuplicateClaims { .. } => {
+                self.wait_for_duration().await;
+                Ok(())
+            }
+            ReplayAcknowledgedClaims { claim_count } => {
+                self.replay_acknowledged_claims(claim_count).await
+            }
+            PrefillClaimHistory { claim_count } => self.prefill_claim_history(claim_count).await,
+            PrefillExitTree { exit_count } => {
+                anyhow::ensure!(
+                    fault.target != FaultTarget::Aggregator,
+                    "the aggregator has no exit tree"
+                );
+                self.add_note(format!("genesis offset: the first position is {exit_count}"));
+                Ok(())
+            }
+            // The nodes have started with these clocks.
+            SkewClocks { .. } => Ok(()),
+            StartSpam { exits_per_minute, destination } => {
+                rogue::start_spam(self, exits_per_minute, destination).await
+            }
+            StartLying { mode } => rogue::start_lying(context, fault, mode).await,
+            StartLyingRelayer { mode } => rogue::start_lying_relayer(context, fault, mode).await,
+            FloodClaims { source_chain, claim_type, claims_per_second } => {
+                claim_flood::flood_claims(self,
+                    source_chain,
+                    claim_type,
+                    claims_per_second,
+                )
+                .await
+            }
+        }
+    }
+
+    fn record_failure(&self, result: anyhow::Result<()>) {
+        if let Err(error) = result {
+            self.edit_record(|record| record.skip_reason = Some(format!("{error:#}")));
+        }
+    }
+
+    async fn run_fault(&self) {
+        if lock_mutex(&self.state.record).skip_reason.is_none() {
+            self.record_failure(self.perform_fault().await);
+        }
+        let mut record = lock_mutex(&self.state.record).clone();
+        record.ended_us = self.get_time_us();
+        self.load.get_client().get_recorder().record_event(&Event::Fault(record));
+    }
 }
 
 /// Returns the targets of `start_lying` and `start_spam`, in ascending order.
@@ -47,9 +219,12 @@ fn get_impact(fault: &Fault) -> FaultImpact {
             KillChecker
             | KillRelayer
             | KillGateway
+            | StartLyingRelayer { .. }
+            | FloodClaims { .. }
             | DuplicateWithdrawals { .. }
             | DuplicateClaims { .. }
             | ReplayAcknowledgedClaims { .. }
+            | SkewClocks { .. }
             | PrefillExitTree { .. }
             | PrefillClaimHistory { .. },
             _,
@@ -59,43 +234,55 @@ fn get_impact(fault: &Fault) -> FaultImpact {
     }
 }
 
+/// Returns whether the fault is undone only after the load. Spam, lies and floods end with the trace.
+fn is_endless(fault: &Fault) -> bool {
+    use FaultAction::*;
+    let ends_with_trace = matches!(
+        fault.action,
+        StartSpam { .. } | StartLying { .. } | StartLyingRelayer { .. } | FloodClaims { .. }
+    );
+    fault.get_end_time_ms().is_none() && !ends_with_trace
+}
+
 impl FaultContext {
-    fn iterate_faults(&self) -> impl Iterator<Item = &Fault> {
-        self.load.get_client().get_table().get_trace().faults.iter()
+    fn iterate_injections(&self) -> impl Iterator<Item = Injection<'_>> {
+        (0..self.harness.states.len()).map(|index| Injection::new(self, index))
     }
 
-    /// Performs the prefill actions in order. The trace's clock has not started.
-    pub async fn run_prefill_faults(&self) {
-        for fault in self.iterate_faults().filter(|fault| fault.action.is_prefill()) {
-            self.run_fault(*fault).await;
-        }
-    }
-
-    /// Performs every other fault at its time, in its own task, and returns once all are undone.
-    pub async fn run_timed_faults(&self) {
-        let faults = self.iterate_faults().filter(|fault| !fault.action.is_prefill());
-        let tasks = faults.map(|&fault| {
-            let context = self.clone();
-            tokio::spawn(async move {
-                sleep_until(context.load.convert_to_instant(fault.time_ms.into())).await;
-                context.run_fault(fault).await;
-            })
+    /// Prepares every fault, and performs the prefill actions. The trace's clock has not started.
+    pub async fn prepare_faults(&self) {
+        let preparations = self.iterate_injections().map(|injection| async move {
+            let (fault, time_us) = (injection.fault, injection.get_time_us());
+            injection.edit_record(|record| {
+                (record.row, record.impact) = (fault.to_string(), get_impact(fault));
+                (record.started_us, record.injected_us) = (time_us, time_us);
+                if let FaultTarget::Chain(chain) = fault.target {
+                    record.target_chain = Some(chain);
+                }
+            });
+            injection.record_failure(injection.prepare_fault().await);
+            if fault.action.is_prefill() {
+                injection.run_fault().await;
+            }
         });
+        join_all(preparations).await;
+    }
+
+    /// Performs every other fault at its time, in its own task, and returns once all that have an end
+    /// are undone.
+    pub async fn run_timed_faults(&self) {
+        let mut tasks = Vec::new();
+        for (index, Injection { fault, .. }) in self.iterate_injections().enumerate() {
+            let context = self.clone();
+            let task = async move { Injection::new(&context, index).run_fault().await };
+            match (fault.action.is_prefill(), is_endless(fault)) {
+                (true, _) => {}
+                (false, true) => drop(self.harness.endless_faults.spawn(task)),
+                (false, false) => tasks.push(tokio::spawn(task)),
+            }
+        }
         for result in join_all(tasks).await {
             result.expect("a fault action does not panic");
         }
-    }
-
-    async fn run_fault(&self, fault: Fault) {
-        let recorder = self.load.get_client().get_recorder();
-        let started_us = recorder.get_time_us();
-        let skip_reason = perform_fault(self, &fault).await.err().map(|error| format!("{error:#}"));
-        recorder.record_event(&Event::Fault(FaultRecord {
-            row: fault.to_string(),
-            started_us,
-            ended_us: recorder.get_time_us(),
-            impact: if skip_reason.is_some() { FaultImpact::None } else { get_impact(&fault) },
-            skip_reason,
-        }));
     }
 }

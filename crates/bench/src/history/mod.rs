@@ -5,6 +5,8 @@
 
 mod file;
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_client::{ErrorCode, Stage};
 use buttonwood_protocol::{Amount, ChainId, EpochHeader, Exit, Hash, Height, Position, TokenId};
@@ -38,8 +40,16 @@ pub enum Event {
         chain: ChainId,
         error: Option<String>,
     },
+    /// After the faults were undone, the cluster did not return to a consistent state.
+    RecoveryFailed {
+        description: String,
+    },
     /// An honest node has exited, although no fault killed it.
     NodeExited {
+        description: String,
+    },
+    /// A lie or a flooding claim got another answer than the protocol prescribes.
+    IsolationViolation {
         description: String,
     },
 }
@@ -224,22 +234,29 @@ pub enum ObservedExit {
     Unmatched { exit: Box<Exit>, recipient: Option<AccountIndex> },
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct FaultRecord {
     /// The fault's row in `faults.csv`.
     pub row: String,
+    pub target_chain: Option<ChainId>,
     pub started_us: u64,
+    /// When it took effect, after finding its node and putting its claims in flight.
+    pub injected_us: u64,
     pub ended_us: u64,
+    pub counts: BTreeMap<String, u64>,
+    pub notes: Vec<String>,
     pub impact: FaultImpact,
     /// Why the fault was not performed.
     pub skip_reason: Option<String>,
 }
 
-/// Which liveness promises a fault suspends. None suspends a safety promise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Which liveness promises a fault suspends. None suspends a safety promise. The rows that it affects
+/// need not finish if it outlasts the load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Default, BorshSerialize, BorshDeserialize)]
 pub enum FaultImpact {
+    #[default]
     None,
-    /// This chain's deadlines and transfers, for the whole run.
+    /// This chain's deadlines, for the whole run.
     Chain(ChainId),
     /// Every chain's deadline, while the fault lasts.
     Network,

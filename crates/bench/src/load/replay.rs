@@ -1,13 +1,14 @@
 //! [`Load`]: sends each row at its time, makes its claim if it needs one, and follows every chain's
 //! credit stream.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, RwLock};
 use std::time::Duration;
 
 use anyhow::Context;
-use buttonwood_protocol::{ChainId, Height};
+use buttonwood_protocol::{ChainId, Height, OperationReceipt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio_util::future::FutureExt;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -16,6 +17,8 @@ use super::prober::{ProbeTargets, run_prober};
 use crate::history::{Call, Epoch, Event, Failure, Request, Route};
 use crate::trace::TransferIndex;
 
+/// Tasks that take the rows in turn, so that no single core has to start every row's task.
+const DISPATCHER_COUNT: usize = 4;
 const STREAM_START_TIMEOUT: Duration = Duration::from_secs(60);
 /// The pause after a credit stream's final error.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,7 +34,8 @@ struct TaskGroup {
 
 impl TaskGroup {
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.tracker.spawn(self.cancellation.clone().run_until_cancelled_owned(task));
+        // `run_until_cancelled_owned` would hold `task` twice, and there is one task for each row.
+        self.tracker.spawn(task.with_cancellation_token_owned(self.cancellation.clone()));
     }
 
     /// Returns when every task has ended, so that its calls are in the history.
@@ -44,12 +48,15 @@ impl TaskGroup {
     }
 }
 
+type ReceiptObserver = Box<dyn Fn(&Arc<Load>, TransferIndex, &OperationReceipt) + Send + Sync>;
+
 pub struct Load {
     client: RecordingClient,
     started_at: OnceLock<Instant>,
     /// By chain: the height of the last epoch that its credit stream delivered.
     streamed_heights: Vec<watch::Sender<Height>>,
     pub(super) probe_targets: ProbeTargets,
+    receipt_observers: RwLock<Vec<ReceiptObserver>>,
     requests: TaskGroup,
     streams: TaskGroup,
 }
@@ -63,6 +70,7 @@ impl Load {
             started_at: OnceLock::new(),
             streamed_heights: chains.clone().map(|_| watch::Sender::new(Height(0))).collect(),
             probe_targets: ProbeTargets::default(),
+            receipt_observers: RwLock::default(),
             requests: TaskGroup::default(),
             streams: TaskGroup::default(),
         });
@@ -87,6 +95,14 @@ impl Load {
         self.requests.spawn_task(task);
     }
 
+    /// Calls `observer` with the receipt of each row from now on.
+    pub fn observe_receipts(
+        &self,
+        observer: impl Fn(&Arc<Self>, TransferIndex, &OperationReceipt) + Send + Sync + 'static,
+    ) {
+        self.receipt_observers.write().expect("no observer panics").push(Box::new(observer));
+    }
+
     /// Converts a time of the trace's clock, which must have started.
     pub fn convert_to_instant(&self, time_ms: u64) -> Instant {
         *self.started_at.get().expect("the clock has started") + Duration::from_millis(time_ms)
@@ -98,7 +114,9 @@ impl Load {
         let time_us = recorder.get_time_us();
         self.started_at.set(recorder.convert_to_instant(time_us).into()).expect("it starts once");
         recorder.record_event(&Event::LoadStarted { time_us });
-        self.spawn_task(self.clone().dispatch_rows());
+        for first_index in 0..DISPATCHER_COUNT {
+            self.spawn_task(self.clone().dispatch_rows(first_index));
+        }
     }
 
     /// Probes until every row has finished, or for `wait` past the trace's last row, due claim and
@@ -126,9 +144,10 @@ impl Load {
         self.requests.cancel_after(DRAIN_TIMEOUT).await;
     }
 
-    async fn dispatch_rows(self: Arc<Self>) {
+    async fn dispatch_rows(self: Arc<Self>, first_index: usize) {
         let mut previous_time_ms = 0;
-        for (index, row) in (0..).zip(&self.client.get_table().get_trace().transfers) {
+        let rows = (0..).zip(&self.client.get_table().get_trace().transfers);
+        for (index, row) in rows.skip(first_index).step_by(DISPATCHER_COUNT) {
             if row.time_ms > previous_time_ms {
                 sleep_until(self.convert_to_instant(row.time_ms.into())).await;
                 previous_time_ms = row.time_ms;
@@ -142,6 +161,9 @@ impl Load {
         let Ok(receipt) = self.client.withdraw(Route::Gateways, index).await else { return };
         let row = self.client.get_table().get_transfer(index);
         self.probe_targets.set_withdrawn_row(index, receipt.get_exits()[0].position);
+        for observer in self.receipt_observers.read().expect("no observer panics").iter() {
+            observer(&self, index, &receipt);
+        }
         let needs_claim =
             row.claim_delay_ms.is_some() || receipt.certificate.inclusion.is_over_quota;
         let Some(due_time_ms) = row.get_due_time_ms().filter(|_| needs_claim) else { return };

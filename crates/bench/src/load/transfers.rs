@@ -24,6 +24,7 @@ const NO_PANIC: &str = "no holder of the lock panics";
 const ANSWERED: u8 = 1;
 /// The exit is credited, or no credit is expected.
 const RESOLVED: u8 = 2;
+const CREDITED: u8 = 4;
 
 pub fn build_transfer_id(index: TransferIndex) -> TransferId {
     TransferId(u128::from(index).to_be_bytes())
@@ -180,8 +181,9 @@ impl TransferTable {
     fn set_flags(&self, index: TransferIndex, added: u8) {
         const FINISHED: u8 = ANSWERED | RESOLVED;
         let previous = self.visit_entry(index, |_, flags| flags.fetch_or(added, Ordering::Relaxed));
-        let is_finishing =
-            previous.is_some_and(|flags| flags != FINISHED && flags | added == FINISHED);
+        let is_finishing = previous.is_some_and(|flags| {
+            flags & FINISHED != FINISHED && (flags | added) & FINISHED == FINISHED
+        });
         if is_finishing
             && (index as usize) < self.flags.len()
             && self.unfinished_row_count.fetch_sub(1, Ordering::AcqRel) == 1
@@ -196,8 +198,14 @@ impl TransferTable {
 
     pub(super) fn mark_credited(&self, exit: &ObservedExit) {
         if let ObservedExit::Matched { transfer, .. } = exit {
-            self.set_flags(*transfer, RESOLVED);
+            self.set_flags(*transfer, RESOLVED | CREDITED);
         }
+    }
+
+    /// Returns whether the destination's credit stream has delivered the transfer.
+    pub fn is_credited(&self, index: TransferIndex) -> bool {
+        self.visit_entry(index, |_, flags| flags.load(Ordering::Relaxed) & CREDITED != 0)
+            == Some(true)
     }
 
     pub(super) async fn wait_until_rows_finish(&self) {
@@ -214,5 +222,86 @@ impl TransferTable {
             .zip(all_flags)
             .filter_map(|(index, flags)| is_unanswered(flags).then_some(index))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::{Address, ChainId, ClaimMode, Position, PublicKey};
+
+    use super::*;
+    use crate::scenario::{GenerateOptions, generate_trace};
+
+    /// Returns the table and the index of its last transfer, which is not a row.
+    fn build_table() -> (TransferTable, TransferIndex) {
+        let scenario = "peak".into();
+        let options = GenerateOptions {
+            scenario,
+            scale: 1e-5,
+            seed: 1,
+            duration_s: Some(1),
+            rate: Some(50.0),
+        };
+        let trace = Arc::new(generate_trace(&options).unwrap());
+        let genesis = Genesis {
+            time_ms: 0,
+            operator_key: PublicKey([1; 32]),
+            aggregator_key: PublicKey([2; 32]),
+            attestation_threshold: 1,
+            checker_keys: Vec::new(),
+            chains: Vec::new(),
+            listed_tokens: Vec::new(),
+        };
+        let recorder = Recorder::create(tempfile::NamedTempFile::new().unwrap().path()).unwrap();
+        let wallets = Wallets::derive(&trace.accounts);
+        let table = TransferTable::new(trace.clone(), wallets, &genesis, recorder.into());
+        let index = table.add_transfer(Transfer { claim_delay_ms: None, ..trace.transfers[0] });
+        assert_eq!(index as usize, trace.transfers.len());
+        (table, index)
+    }
+
+    #[test]
+    fn rows_and_added_transfers_have_valid_signatures() {
+        let (table, last_index) = build_table();
+        for index in 0..=last_index {
+            assert!(table.build_signed_operation(index).build_check(table.network).is_valid());
+        }
+    }
+
+    #[test]
+    fn an_exit_matches_its_transfer_only_if_every_field_is_equal() {
+        let (table, transfer) = build_table();
+        let signed = table.build_signed_operation(transfer);
+        let Operation { chain: source, transfer_id, .. } = signed.operation;
+        let withdrawal =
+            signed.operation.get_outputs()[0].to_withdrawal(signed.compute_sender(), transfer_id);
+        let (position, range_start) = (Position(9), Position(4));
+        let exit = Exit {
+            source,
+            position,
+            range_start,
+            destination: withdrawal.destination,
+            payment: withdrawal.payment,
+        };
+        assert_eq!(
+            table.match_exit(&exit),
+            ObservedExit::Matched { transfer, position, range_start }
+        );
+        let changes: [fn(&mut Exit); 8] = [
+            |exit| exit.source = ChainId(7),
+            |exit| exit.destination = ChainId(7),
+            |exit| exit.payment.sender = Address([0; 20]),
+            |exit| exit.payment.recipient = Address([0; 20]),
+            |exit| exit.payment.token.issuer = ChainId(7),
+            |exit| exit.payment.amount.0 += 1,
+            |exit| exit.payment.transfer_id.0[0] = 1,
+            |exit| exit.payment.claim_mode = ClaimMode::Manual,
+        ];
+        for change in changes {
+            let mut changed = exit;
+            change(&mut changed);
+            let observed = table.match_exit(&changed);
+            assert!(matches!(observed, ObservedExit::Unmatched { exit, .. } if *exit == changed));
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! A run's outputs. All but the measurements from `/proc` are derived from its history.
 
 mod chart;
+mod faults;
 mod html;
 mod latency;
 mod tables;
@@ -13,7 +14,9 @@ use anyhow::Context;
 use serde::Serialize;
 
 use crate::check::{Facts, Verdict};
+use crate::faults::UNSYNCED_WRITES_DROPPED;
 use crate::run::{LOAD_GENERATOR_ROLE, RunMeasurements};
+use faults::{FaultSummary, summarize_faults};
 use latency::{Latency, Percentiles};
 
 /// `report.json`. `docs/benchmark.md` describes each field.
@@ -23,6 +26,9 @@ pub struct Report {
     violations: Vec<String>,
     violation_count: u64,
     skipped_faults: Vec<String>,
+    faults: Vec<FaultSummary>,
+    /// `None` without a power loss.
+    unsynced_writes_dropped: Option<bool>,
     certified_spam_exit_count: u64,
     chain_count: u32,
     row_count: u32,
@@ -113,7 +119,12 @@ impl Report {
                 facts.convert_to_trace_ms(progress.first_sent_us.unwrap_or(facts.load_ended_us));
             max_send_delay_ms = max_send_delay_ms.max(sent_ms - i64::from(row.time_ms));
         }
+        let faults = summarize_faults(facts);
+        let drop_counts =
+            faults.iter().filter_map(|fault| fault.counts.get(UNSYNCED_WRITES_DROPPED));
         Self {
+            unsynced_writes_dropped: drop_counts.map(|count| *count > 0).min(),
+            faults,
             is_success: verdict.is_success(),
             violations: verdict.violations.list_descriptions(),
             violation_count: verdict.violations.get_count(),
@@ -146,6 +157,9 @@ fn format_pairs<T>(pairs: &BTreeMap<&str, T>, format_value: impl Fn(&T) -> Strin
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Self { row_count, chain_count, timed_seconds, latency, .. } = self;
+        for fault in &self.faults {
+            writeln!(formatter, "fault {fault}")?;
+        }
         for violation in &self.violations {
             writeln!(formatter, "violation: {violation}")?;
         }

@@ -4,7 +4,7 @@ mod network;
 mod resources;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,10 +12,10 @@ use anyhow::{Context, bail, ensure};
 use buttonwood_deployment::{ClusterOptions, LocalCluster, LoopbackPorts, PortRange};
 use buttonwood_protocol::ChainId;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 
 use crate::check::check_history;
-use crate::faults::{FaultContext, list_dishonest_chains};
+use crate::faults::{ClusterDisk, FaultContext, Harness, list_dishonest_chains};
 use crate::history::{Cadence, Event, HISTORY_FILE_NAME, Recorder, Setup};
 use crate::load::{Load, RecordingClient, TransferTable, Wallets, read_final_state};
 use crate::report::{Report, write_outputs};
@@ -49,7 +49,7 @@ pub struct RunOptions {
     #[arg(long)]
     pub keep_data: bool,
     /// The threads that send the load and verify the replies.
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
     pub load_threads: u16,
 }
 
@@ -99,15 +99,17 @@ pub fn run_benchmark(options: &RunOptions) -> anyhow::Result<Report> {
         .disable_cleanup(options.keep_data)
         .tempdir_in(data_parent)
         .with_context(|| format!("cannot create a directory in {}", data_parent.display()))?;
+    let disk = Arc::new(ClusterDisk::prepare(&trace, data_directory.path())?);
     let recorder = Arc::new(Recorder::create(&output_directory.join(HISTORY_FILE_NAME))?);
     let run = Run { options, trace, node_binary, recorder: recorder.clone(), progress };
     let result = runtime.block_on(async {
         tokio::select! {
-            result = run.replay_trace(data_directory.path()) => result,
+            result = run.replay_trace(disk.clone()) => result,
             () = interruption => bail!("interrupted by a signal"),
         }
     });
     runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    drop(disk);
     drop(data_directory);
     let measurements = result?;
     recorder.finish()?;
@@ -165,7 +167,7 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    async fn replay_trace(self, data_directory: &Path) -> anyhow::Result<RunMeasurements> {
+    async fn replay_trace(self, disk: Arc<ClusterDisk>) -> anyhow::Result<RunMeasurements> {
         let Self { options, trace, node_binary, recorder, progress } = self;
         let (cadence, row_count) = (options.epoch_cadence, trace.transfers.len());
         let dishonest_chains = list_dishonest_chains(&trace);
@@ -183,7 +185,7 @@ impl Run<'_> {
 
         progress
             .print_step(format_args!("generating a network with {} wallets", trace.accounts.len()));
-        let (shared_trace, directory) = (trace.clone(), data_directory.to_owned());
+        let (shared_trace, directory) = (trace.clone(), disk.get_root().to_owned());
         let (wallets, ports, generated) = spawn_blocking(move || {
             let wallets = Wallets::derive(&shared_trace.accounts);
             let mut ports = LoopbackPorts::new(PortRange::Temporary);
@@ -198,7 +200,7 @@ impl Run<'_> {
         })
         .await?;
         let (deployment, mut changed_settings) = generated?;
-        if rustix::fs::statfs(data_directory)
+        if rustix::fs::statfs(disk.get_parent())
             .is_ok_and(|info| i128::from(info.f_type) == TMPFS_MAGIC)
         {
             eprintln!(
@@ -206,6 +208,11 @@ impl Run<'_> {
             );
             changed_settings.push("data_directory=tmpfs".into());
         }
+
+        let mut cluster_options = ClusterOptions::new(node_binary);
+        let harness = block_in_place(|| {
+            Harness::prepare(&trace, &deployment, &mut cluster_options, disk, recorder.clone())
+        })?;
 
         progress.print_step(format_args!("signing {row_count} rows"));
         let (genesis, shared_recorder) = (deployment.get_genesis().clone(), recorder.clone());
@@ -216,35 +223,35 @@ impl Run<'_> {
         progress.print_step(format_args!("starting {} nodes", deployment.list_nodes().len()));
         let (gateway_urls, network) = (deployment.list_gateway_urls(), deployment.get_network_id());
         let started_at = Instant::now();
-        let cluster = Arc::new(
-            LocalCluster::start(deployment, ports, ClusterOptions::new(node_binary)).await?,
-        );
+        let cluster = Arc::new(LocalCluster::start(deployment, ports, cluster_options).await?);
         let _guard = ClusterGuard(cluster.clone());
         let cluster_start_seconds = started_at.elapsed().as_millis() as f64 / 1000.0;
         let client =
             RecordingClient::connect(&gateway_urls, network, table, recorder.clone()).await?;
         let load = Load::prepare(client).await?;
-        let faults = FaultContext { cluster: cluster.clone(), load: load.clone() };
-        faults.run_prefill_faults().await;
+        let faults = FaultContext {
+            cluster: cluster.clone(),
+            load: load.clone(),
+            harness: Arc::new(harness),
+            rogue_chains: Default::default(),
+        };
+        faults.prepare_faults().await;
 
         progress.print_step("replaying the trace");
-        let monitor = ResourceMonitor::start(cluster.clone());
+        let monitor = ResourceMonitor::start(cluster.clone(), honest_chains.clone());
         load.start_clock();
         let wait =
             if cadence == Cadence::Fixed { FIXED_CADENCE_WAIT } else { ADAPTIVE_CADENCE_WAIT };
         load.wait_until_finished(faults.run_timed_faults(), wait).await;
         let resources = monitor.stop();
+        faults.check_recovery(&honest_chains).await;
 
         progress.print_step(format_args!(
             "reading balances and auditing {} chains",
             honest_chains.len()
         ));
         read_final_state(&load, &honest_chains).await;
-        for (node, error) in cluster.collect_exited_nodes() {
-            if node.get_chain().is_none_or(|chain| honest_chains.contains(&chain)) {
-                recorder.record_event(&Event::NodeExited { description: error.to_string() });
-            }
-        }
+        faults.record_exits();
         Ok(RunMeasurements { changed_settings, cluster_start_seconds, resources })
     }
 }

@@ -7,11 +7,11 @@ use buttonwood_deployment::{
     ChainSpec, Deployment, DeploymentError, EpochCadence, LoopbackPorts, NetworkSpec,
     generate_network,
 };
-use buttonwood_protocol::{Address, Allocation, Amount};
+use buttonwood_protocol::{Address, Allocation, Amount, ChainId, Position};
 
 use crate::history::Cadence;
 use crate::load::Wallets;
-use crate::trace::Trace;
+use crate::trace::{FaultAction, FaultTarget, Trace};
 
 /// No key has this address, so nobody can create or mint a token.
 const NO_TOKEN_AUTHORITY: Address = Address([0; 20]);
@@ -43,6 +43,14 @@ pub(super) fn generate_deployment(
     if let Some(exit_quota) = trace.exit_quota {
         spec.chains.iter_mut().for_each(|chain| chain.quota.exits_per_second = exit_quota);
         changed_settings.push(format!("exit_quota={exit_quota}"));
+    }
+    for fault in &trace.faults {
+        let FaultAction::PrefillExitTree { exit_count } = fault.action else { continue };
+        for (id, chain) in (0..).map(ChainId).zip(&mut spec.chains) {
+            if [FaultTarget::All, FaultTarget::Chain(id)].contains(&fault.target) {
+                chain.first_position = Position(exit_count);
+            }
+        }
     }
     if cadence == Cadence::Fixed {
         spec.settings.chain.epoch_cadence = EpochCadence::Fixed;

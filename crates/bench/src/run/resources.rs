@@ -10,7 +10,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use buttonwood_deployment::LocalCluster;
-use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use procfs_core::FromRead;
 use procfs_core::process::{Io, SmapsRollup, Stat};
 use serde::Serialize;
@@ -44,11 +44,15 @@ struct Sampler {
     /// By process id and start time.
     previous_counters: BTreeMap<(u32, u64), Counters>,
     sample_count: u64,
+    /// In ascending order.
+    honest_chains: Vec<ChainId>,
 }
 
-fn get_role(node: NodeId) -> &'static str {
+fn get_role(node: NodeId, honest_chains: &[ChainId]) -> &'static str {
     match node {
-        NodeId::Replica { group: GroupId::Chain(_), .. } => "chain",
+        NodeId::Replica { group: GroupId::Chain(chain), .. } => {
+            honest_chains.binary_search(&chain).map_or("dishonest_chain", |_| "chain")
+        }
         NodeId::Replica { group: GroupId::Aggregator, .. } => "aggregator",
         NodeId::Checker(_) => "checker",
         NodeId::Relayer(_) => "relayer",
@@ -71,7 +75,10 @@ fn raise_peaks(peaks: &mut ByRole<u64>, sums: ByRole<u64>) {
 
 impl Sampler {
     fn take_sample(&mut self, cluster: &LocalCluster, reads_pss: bool) {
-        let nodes = cluster.list_process_ids().into_iter().map(|(node, id)| (get_role(node), id));
+        let nodes = cluster
+            .list_process_ids()
+            .into_iter()
+            .map(|(node, id)| (get_role(node, &self.honest_chains), id));
         let (mut rss_bytes, mut pss_bytes) = (ByRole::default(), ByRole::default());
         for (role, process_id) in nodes.chain([(LOAD_GENERATOR_ROLE, std::process::id())]) {
             let Ok(stat) = Stat::from_file(format!("/proc/{process_id}/stat")) else { continue };
@@ -109,13 +116,16 @@ pub(super) struct ResourceMonitor {
 }
 
 impl ResourceMonitor {
-    pub fn start(cluster: Arc<LocalCluster>) -> Self {
-        let mut sampler = Sampler::default();
+    pub fn start(cluster: Arc<LocalCluster>, honest_chains: Vec<ChainId>) -> Self {
+        let mut sampler = Sampler { honest_chains, ..Sampler::default() };
         sampler.take_sample(&cluster, false);
         let (running, receiver) = channel();
         let thread = std::thread::spawn(move || {
             while receiver.recv_timeout(SAMPLE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                sampler.take_sample(&cluster, sampler.sample_count % SAMPLES_PER_PSS_SAMPLE == 0);
+                sampler.take_sample(
+                    &cluster,
+                    sampler.sample_count.is_multiple_of(SAMPLES_PER_PSS_SAMPLE),
+                );
             }
             sampler.take_sample(&cluster, true);
             for seconds in sampler.usage.cpu_seconds.values_mut() {

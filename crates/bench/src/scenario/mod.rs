@@ -1,5 +1,7 @@
 //! The named scenarios of `generate`. A new scenario is one more entry of [`SCENARIOS`].
 
+mod faults;
+mod random_faults;
 mod workload;
 
 use anyhow::{Context, ensure};
@@ -12,12 +14,14 @@ pub struct Scenario {
     pub description: &'static str,
     /// The workload at scale 1.
     pub workload: Workload,
-    /// Adds faults or further rows to the trace that was generated from the scaled workload.
-    pub extend_trace: Option<fn(&mut Trace, &Workload)>,
+    /// Adds faults or further rows to the trace that was generated from the scaled workload and
+    /// the seed.
+    pub extend_trace: Option<fn(&mut Trace, &Workload, u64)>,
 }
 
 const PEAK: Workload = Workload {
     chain_count: 300,
+    min_chain_count: 2,
     wallet_count: 2_000_000,
     token_count: 100,
     transfers_per_second: 15_000.0,
@@ -29,12 +33,19 @@ const PEAK: Workload = Workload {
     max_claim_delay_ms: 5_000,
 };
 
-pub const SCENARIOS: &[Scenario] = &[Scenario {
-    name: "peak",
-    description: "300 chains, 2 million wallets and 15,000 skewed transfers/s for 60 s",
-    workload: PEAK,
-    extend_trace: None,
-}];
+pub const SCENARIOS: &[Scenario] = &[
+    Scenario {
+        name: "peak",
+        description: "300 chains, 2 million wallets and 15,000 skewed transfers/s for 60 s",
+        workload: PEAK,
+        extend_trace: None,
+    },
+    faults::SEQUENCER_FAILOVER,
+    faults::DISK_LOSS,
+    faults::PROCESS_FAILURES,
+    faults::PARTITIONS,
+    random_faults::RANDOM_FAULTS,
+];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct GenerateOptions {
@@ -72,7 +83,7 @@ pub fn generate_trace(options: &GenerateOptions) -> anyhow::Result<Trace> {
     workload.transfers_per_second = rate.unwrap_or(workload.transfers_per_second);
     let mut trace = workload.generate_trace(*seed)?;
     if let Some(extend_trace) = scenario.extend_trace {
-        extend_trace(&mut trace, &workload);
+        extend_trace(&mut trace, &workload, *seed);
     }
     Ok(trace)
 }
@@ -127,6 +138,17 @@ mod tests {
         let [first, same, other] =
             [3, 3, 4].map(|seed| generate_trace(&build_options(seed)).unwrap());
         assert!(first == same && first != other);
+    }
+
+    #[test]
+    fn every_scenario_scales_down_and_has_its_faults_in_order() {
+        for Scenario { name, .. } in SCENARIOS {
+            let options =
+                GenerateOptions { scenario: (*name).into(), scale: 1e-4, ..build_options(1) };
+            assert!(
+                generate_trace(&options).unwrap().faults.is_sorted_by_key(|fault| fault.time_ms)
+            );
+        }
     }
 
     #[test]

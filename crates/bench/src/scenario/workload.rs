@@ -27,6 +27,8 @@ const MAX_ROW_COUNT: f64 = 1e9;
 #[derive(Clone, Copy, Debug)]
 pub struct Workload {
     pub chain_count: u32,
+    /// No scale gives fewer chains.
+    pub min_chain_count: u32,
     pub wallet_count: u32,
     pub token_count: u32,
     /// The average over the whole duration, bursts included.
@@ -65,7 +67,7 @@ impl Workload {
     pub fn apply_scale(self, scale: f64) -> Self {
         let multiply = |count: u32| (f64::from(count) * scale).round() as u32;
         Self {
-            chain_count: multiply(self.chain_count).max(2),
+            chain_count: multiply(self.chain_count).max(self.min_chain_count),
             wallet_count: multiply(self.wallet_count),
             transfers_per_second: self.transfers_per_second * scale,
             ..self

@@ -4,10 +4,11 @@ use std::fmt::{self, Display};
 use std::str::FromStr;
 
 use buttonwood_protocol::ChainId;
+use buttonwood_rogue::Distortion;
 use strum::{EnumString, IntoStaticStr, VariantNames};
 
 use super::NEVER_MS;
-use super::files::parse_chain;
+use super::files::{FAULT_COLUMNS, parse_chain};
 use super::table::Field;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,8 +29,8 @@ pub enum FaultTarget {
 #[derive(Clone, Copy, Debug, PartialEq, IntoStaticStr, VariantNames)]
 #[strum(serialize_all = "snake_case")]
 pub enum FaultAction {
-    KillSequencer { claims_in_flight: Option<u32> },
-    PauseSequencer { claims_in_flight: Option<u32> },
+    KillSequencer { claims_in_flight: Option<u32>, step: Option<PipelineStep> },
+    PauseSequencer { claims_in_flight: Option<u32>, step: Option<PipelineStep> },
     KillChain,
     PauseChain,
     KillAggregatorLeader,
@@ -39,15 +40,21 @@ pub enum FaultAction {
     WipeReplicaDisk { role: ReplicaRole },
     RestoreOldDisk { role: ReplicaRole },
     PowerLoss,
-    PartitionChain { mode: PartitionMode },
+    PartitionChain { mode: PartitionMode, direction: Direction },
     DuplicateWithdrawals { percent: f64, maximum_delay_ms: u32 },
     DuplicateClaims { percent: f64, maximum_delay_ms: u32 },
     ReplayAcknowledgedClaims { claim_count: u32 },
-    StartSpam { exits_per_minute: u64 },
+    StartSpam { exits_per_minute: u64, destination: Option<ChainId> },
     FloodClaims { source_chain: ChainId, claim_type: ClaimType, claims_per_second: u32 },
     StartLying { mode: LyingMode },
+    StartLyingRelayer { mode: Distortion },
     PrefillExitTree { exit_count: u64 },
     PrefillClaimHistory { claim_count: u32 },
+    KillFollower,
+    ReplaceReplica { role: ReplicaRole },
+    DamageLog { role: ReplicaRole, damage: LogDamage },
+    FillDisk { role: ReplicaRole },
+    SkewClocks { offset_ms: i64 },
 }
 
 macro_rules! define_choices {
@@ -61,8 +68,16 @@ macro_rules! define_choices {
 define_choices! {
     ReplicaRole { Sequencer, Follower }
     PartitionMode { WholeChain, SequencerOnly, AggregatorReplies }
+    Direction { Both, Inbound, Outbound }
+    PipelineStep { BeforeCommit, AfterCommit, AfterAttestation, AfterCertification }
+    LogDamage { TornTail, CorruptRecord }
     ClaimType { InvalidProof, ValidSpamExit }
-    LyingMode { Overdraw, DoubleClaim, ClaimUncertifiedRoot, Equivocate, WithholdExitData }
+    LyingMode {
+        Overdraw, OverdrawOwnToken, MintPastCap, DoubleClaim, ClaimUncertifiedRoot,
+        ClaimForgedCheckpoint, ClaimForeignExit, RewriteExitTree, WrongRangeStart, FutureTimestamp,
+        PastTimestamp, UnknownRegistryVersion, Equivocate, Flood, ReadSlowly, ReadNever,
+        WithholdExitData
+    }
 }
 
 fn build_choice_error<T: VariantNames>(field: Field) -> String {
@@ -96,8 +111,22 @@ impl<'a> Arguments<'a> {
         field.text.parse().map_err(|_| build_choice_error::<T>(field))
     }
 
-    fn take_claims_in_flight(&mut self) -> Result<Option<u32>, String> {
-        self.take_optional("claims_in_flight").map(|field| field.parse()).transpose()
+    fn take_optional_choice<T: FromStr + VariantNames>(
+        &mut self,
+        name: &str,
+    ) -> Result<Option<T>, String> {
+        self.0.iter().any(|field| field.name == name).then(|| self.take_choice(name)).transpose()
+    }
+
+    fn take_claims_in_flight(&mut self) -> Result<(Option<u32>, Option<PipelineStep>), String> {
+        let count =
+            self.take_optional("claims_in_flight").map(|field| field.parse()).transpose()?;
+        match self.take_optional_choice("step")? {
+            Some(step) if count.unwrap_or(0) == 0 => {
+                Err(format!("step {step} needs claims_in_flight of at least 1"))
+            }
+            step => Ok((count, step)),
+        }
     }
 
     fn take_percent(&mut self) -> Result<f64, String> {
@@ -112,10 +141,12 @@ impl FaultAction {
         let mut arguments = Arguments::parse(argument)?;
         let parsed = match action.text {
             "kill_sequencer" => {
-                Self::KillSequencer { claims_in_flight: arguments.take_claims_in_flight()? }
+                let (claims_in_flight, step) = arguments.take_claims_in_flight()?;
+                Self::KillSequencer { claims_in_flight, step }
             }
             "pause_sequencer" => {
-                Self::PauseSequencer { claims_in_flight: arguments.take_claims_in_flight()? }
+                let (claims_in_flight, step) = arguments.take_claims_in_flight()?;
+                Self::PauseSequencer { claims_in_flight, step }
             }
             "kill_chain" => Self::KillChain,
             "pause_chain" => Self::PauseChain,
@@ -126,7 +157,10 @@ impl FaultAction {
             "wipe_replica_disk" => Self::WipeReplicaDisk { role: arguments.take_choice("role")? },
             "restore_old_disk" => Self::RestoreOldDisk { role: arguments.take_choice("role")? },
             "power_loss" => Self::PowerLoss,
-            "partition_chain" => Self::PartitionChain { mode: arguments.take_choice("mode")? },
+            "partition_chain" => Self::PartitionChain {
+                mode: arguments.take_choice("mode")?,
+                direction: arguments.take_optional_choice("direction")?.unwrap_or(Direction::Both),
+            },
             "duplicate_withdrawals" => Self::DuplicateWithdrawals {
                 percent: arguments.take_percent()?,
                 maximum_delay_ms: arguments.take("maximum_delay_ms")?.parse()?,
@@ -138,21 +172,35 @@ impl FaultAction {
             "replay_acknowledged_claims" => Self::ReplayAcknowledgedClaims {
                 claim_count: arguments.take("claim_count")?.parse()?,
             },
-            "start_spam" => {
-                Self::StartSpam { exits_per_minute: arguments.take("exits_per_minute")?.parse()? }
-            }
+            "start_spam" => Self::StartSpam {
+                exits_per_minute: arguments.take("exits_per_minute")?.parse()?,
+                destination: (arguments.take_optional("destination"))
+                    .map(|field| parse_chain(field, chain_count))
+                    .transpose()?,
+            },
             "flood_claims" => Self::FloodClaims {
                 source_chain: parse_chain(arguments.take("source_chain")?, chain_count)?,
                 claim_type: arguments.take_choice("claim_type")?,
                 claims_per_second: arguments.take("claims_per_second")?.parse()?,
             },
             "start_lying" => Self::StartLying { mode: arguments.take_choice("mode")? },
+            "start_lying_relayer" => {
+                Self::StartLyingRelayer { mode: arguments.take_choice("mode")? }
+            }
             "prefill_exit_tree" => {
                 Self::PrefillExitTree { exit_count: arguments.take("exit_count")?.parse()? }
             }
             "prefill_claim_history" => {
                 Self::PrefillClaimHistory { claim_count: arguments.take("claim_count")?.parse()? }
             }
+            "kill_follower" => Self::KillFollower,
+            "replace_replica" => Self::ReplaceReplica { role: arguments.take_choice("role")? },
+            "damage_log" => Self::DamageLog {
+                role: arguments.take_choice("role")?,
+                damage: arguments.take_choice("damage")?,
+            },
+            "fill_disk" => Self::FillDisk { role: arguments.take_choice("role")? },
+            "skew_clocks" => Self::SkewClocks { offset_ms: arguments.take("offset_ms")?.parse()? },
             _ => return Err(build_choice_error::<Self>(action)),
         };
         match arguments.0.first() {
@@ -171,29 +219,43 @@ impl FaultAction {
     /// Returns the `argument` column.
     pub fn format_arguments(&self) -> String {
         match self {
-            Self::KillSequencer { claims_in_flight: Some(count) }
-            | Self::PauseSequencer { claims_in_flight: Some(count) } => {
-                format!("claims_in_flight={count}")
+            Self::KillSequencer { claims_in_flight: Some(count), step }
+            | Self::PauseSequencer { claims_in_flight: Some(count), step } => {
+                let step = step.map(|step| format!(";step={step}"));
+                format!("claims_in_flight={count}{}", step.unwrap_or_default())
             }
-            Self::WipeReplicaDisk { role } | Self::RestoreOldDisk { role } => {
+            Self::WipeReplicaDisk { role }
+            | Self::RestoreOldDisk { role }
+            | Self::ReplaceReplica { role }
+            | Self::FillDisk { role } => {
                 format!("role={role}")
             }
-            Self::PartitionChain { mode } => format!("mode={mode}"),
+            Self::DamageLog { role, damage } => format!("role={role};damage={damage}"),
+            Self::SkewClocks { offset_ms } => format!("offset_ms={offset_ms}"),
+            Self::PartitionChain { mode, direction: Direction::Both } => format!("mode={mode}"),
+            Self::PartitionChain { mode, direction } => {
+                format!("mode={mode};direction={direction}")
+            }
             Self::StartLying { mode } => format!("mode={mode}"),
+            Self::StartLyingRelayer { mode } => format!("mode={mode}"),
             Self::DuplicateWithdrawals { percent, maximum_delay_ms }
             | Self::DuplicateClaims { percent, maximum_delay_ms } => {
                 format!("percent={percent};maximum_delay_ms={maximum_delay_ms}")
             }
             Self::ReplayAcknowledgedClaims { claim_count }
             | Self::PrefillClaimHistory { claim_count } => format!("claim_count={claim_count}"),
-            Self::StartSpam { exits_per_minute } => format!("exits_per_minute={exits_per_minute}"),
+            Self::StartSpam { exits_per_minute, destination } => {
+                let destination = destination.map(|chain| format!(";destination={chain}"));
+                format!("exits_per_minute={exits_per_minute}{}", destination.unwrap_or_default())
+            }
             Self::FloodClaims { source_chain, claim_type, claims_per_second } => format!(
                 "source_chain={source_chain};claim_type={claim_type};\
                  claims_per_second={claims_per_second}"
             ),
             Self::PrefillExitTree { exit_count } => format!("exit_count={exit_count}"),
-            Self::KillSequencer { claims_in_flight: None }
-            | Self::PauseSequencer { claims_in_flight: None }
+            Self::KillSequencer { claims_in_flight: None, .. }
+            | Self::PauseSequencer { claims_in_flight: None, .. }
+            | Self::KillFollower
             | Self::KillChain
             | Self::PauseChain
             | Self::KillAggregatorLeader
@@ -211,11 +273,22 @@ impl FaultAction {
 
     /// Returns whether the action happens before the clock starts, whatever its `time_ms` is.
     pub fn is_prefill(&self) -> bool {
-        matches!(self, Self::PrefillExitTree { .. } | Self::PrefillClaimHistory { .. })
+        matches!(
+            self,
+            Self::PrefillExitTree { .. }
+                | Self::PrefillClaimHistory { .. }
+                | Self::SkewClocks { .. }
+        )
     }
 }
 
 impl Fault {
+    /// Parses the columns of a row of `faults.csv`.
+    pub fn from_fields(fields: [&str; 5], chain_count: u32) -> Result<Self, String> {
+        let build_field = |index| Field { name: FAULT_COLUMNS[index], text: fields[index] };
+        Self::parse(std::array::from_fn(build_field), chain_count)
+    }
+
     pub(super) fn parse(fields: [Field; 5], chain_count: u32) -> Result<Self, String> {
         let [time_ms, action, target_field, duration_ms, argument] = fields;
         let action = FaultAction::parse(action, argument, chain_count)?;

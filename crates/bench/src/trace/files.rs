@@ -25,7 +25,8 @@ const TRANSFER_COLUMNS: [&str; 8] = [
     "amount",
     "claim_delay_ms",
 ];
-const FAULT_COLUMNS: [&str; 5] = ["time_ms", "action", "target", "duration_ms", "argument"];
+pub(super) const FAULT_COLUMNS: [&str; 5] =
+    ["time_ms", "action", "target", "duration_ms", "argument"];
 
 /// `trace.json`. Other keys describe where the trace came from, and are ignored.
 #[derive(Serialize, Deserialize)]

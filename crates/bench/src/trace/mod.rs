@@ -13,7 +13,8 @@ use buttonwood_protocol::{ChainId, ClaimMode, TokenId};
 use foldhash::HashMap;
 
 pub use fault::{
-    ClaimType, Fault, FaultAction, FaultTarget, LyingMode, PartitionMode, ReplicaRole,
+    ClaimType, Direction, Fault, FaultAction, FaultTarget, LogDamage, LyingMode, PartitionMode,
+    PipelineStep, ReplicaRole,
 };
 pub use table::TraceError;
 

@@ -15,7 +15,7 @@ const TRANSFER_HEADER: &str =
 const TRANSFER_ROWS: &str = "5,0,18446744073709551615,1,8,4,10,\n6,1,8,1,9,4,3,86400000\n";
 const FAULT_HEADER: &str = "time_ms,action,target,duration_ms,argument\n";
 const FAULT_ROWS: &str = "\
-1,kill_sequencer,0,10,claims_in_flight=5000
+1,kill_sequencer,0,10,claims_in_flight=5000;step=after_commit
 2,pause_sequencer,1,10,
 3,kill_chain,2,10,
 4,pause_chain,2,10,
@@ -35,6 +35,11 @@ const FAULT_ROWS: &str = "\
 18,start_lying,1,10,mode=claim_uncertified_root
 19,prefill_exit_tree,0,0,exit_count=5000000000
 20,prefill_claim_history,0,0,claim_count=1000
+30,kill_follower,0,10,
+31,replace_replica,aggregator,10,role=sequencer
+32,damage_log,0,10,role=follower;damage=torn_tail
+33,fill_disk,all,10,role=follower
+34,skew_clocks,all,0,offset_ms=-7200000
 ";
 
 /// Reads the clean trace after replacing some of its files.
@@ -94,6 +99,7 @@ fn errors_name_the_file_line_and_value() {
         ("faults.csv", "1,kill_chain,every,1,\n", "line 2: target \"every\""),
         ("faults.csv", "1,kill_chain,0,1,mode=x\n", "line 2: argument \"mode\""),
         ("faults.csv", "1,partition_chain,0,1,\n", "line 2: argument \"mode\" is missing"),
+        ("faults.csv", "1,kill_sequencer,0,1,step=after_commit\n", "needs claims_in_flight"),
         ("faults.csv", "1,partition_chain,0,1,mode=half\n", "line 2: mode \"half\""),
         ("faults.csv", "1,duplicate_claims,0,1,percent=101\n", "line 2: percent \"101\""),
         ("faults.csv", "1,start_lying,all,1,mode=overdraw\n", "line 2: target \"all\""),

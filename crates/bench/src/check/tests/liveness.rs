@@ -40,14 +40,19 @@ fn a_fault_excuses_only_its_target_or_the_time_of_a_network_outage() {
 }
 
 #[test]
-fn an_unfinished_row_fails_only_between_healthy_chains() {
-    let cases =
-        [(FaultImpact::Chain(DESTINATION), &[][..]), (FaultImpact::Network, &[Check::Completion])];
-    for (impact, expected) in cases {
+fn an_unfinished_row_fails_unless_a_fault_on_its_chains_outlasts_the_load() {
+    let cases = [
+        (FaultImpact::Chain(DESTINATION), 2, &[Check::Completion][..]),
+        (FaultImpact::Chain(DESTINATION), 1_000, &[]),
+        (FaultImpact::Network, 2, &[Check::Completion]),
+        (FaultImpact::Network, 1_000, &[]),
+        (FaultImpact::None, 1_000, &[Check::Completion]),
+    ];
+    for (impact, ended_s, expected) in cases {
         assert_violations(expected, |history| {
             history.get_epoch(DESTINATION, 2).2.clear();
             history.set_final_balance(DESTINATION, 0);
-            history.add_fault(impact, 1, 2);
+            history.add_fault(impact, 1, ended_s);
         });
     }
 }
@@ -60,17 +65,17 @@ fn a_node_that_exits_by_itself_fails() {
 }
 
 #[test]
+fn replicas_that_end_different_fail() {
+    assert_violations(&[Check::Recovery], |history| {
+        history.0.push(Event::RecoveryFailed { description: "the headers differ".into() });
+    });
+}
+
+#[test]
 fn a_skipped_fault_fails_the_run() {
     let mut history = History::new();
     let (row, skip_reason) = ("1,kill_chain,0,1,".into(), Some("no process".into()));
-    let impact = FaultImpact::None;
-    history.0.push(Event::Fault(FaultRecord {
-        row,
-        started_us: 1,
-        ended_us: 1,
-        impact,
-        skip_reason,
-    }));
+    history.0.push(Event::Fault(FaultRecord { row, skip_reason, ..FaultRecord::default() }));
     let verdict = check_history(history.write_file().path()).unwrap();
     assert_eq!(verdict.list_skipped_faults(), ["1,kill_chain,0,1,: no process"]);
     assert!(!verdict.is_success());

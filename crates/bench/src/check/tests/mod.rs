@@ -164,13 +164,11 @@ impl History {
 
     fn add_fault(&mut self, impact: FaultImpact, started_s: u64, ended_s: u64) {
         let (started_us, ended_us) = (started_s * SECOND_US, ended_s * SECOND_US);
-        let row = String::new();
         self.0.push(Event::Fault(FaultRecord {
-            row,
             started_us,
             ended_us,
             impact,
-            skip_reason: None,
+            ..FaultRecord::default()
         }));
     }
 

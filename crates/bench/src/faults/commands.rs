@@ -1,0 +1,87 @@
+//! How the nodes start that have a wrong clock, or a disk that will fill up.
+
+use std::ffi::OsString;
+use std::io;
+use std::path::PathBuf;
+
+use buttonwood_deployment::{
+    ClusterOptions, DeploymentError, LoadedNode, NodeCommand, NodeLifetime, run_node,
+};
+use buttonwood_protocol::NodeId;
+use buttonwood_runtime::Host;
+
+use super::selection::is_targeted;
+use crate::trace::{Fault, FaultAction, FaultTarget};
+
+/// Consecutive nodes get these multiples of half the offset, so a group's clocks all disagree, and
+/// their median is wrong too.
+const HALF_OFFSET_MULTIPLES: [i64; 3] = [2, -2, 1];
+/// Ignoring SIGXFSZ makes a write past the file-size limit fail instead of ending the process.
+const IGNORE_SIGNAL_SCRIPT: &str = r#"trap "" XFSZ; exec "$0" "$@""#;
+
+/// The arguments of the hidden subcommand that runs a node with a wrong clock.
+#[derive(Clone, Debug, clap::Args)]
+pub struct SkewedNodeOptions {
+    #[arg(long, allow_negative_numbers = true)]
+    clock_offset_ms: i64,
+    #[arg(long)]
+    config: PathBuf,
+    #[arg(long, required = true)]
+    exit_with_parent: bool,
+}
+
+pub fn run_skewed_node(options: &SkewedNodeOptions) -> Result<(), DeploymentError> {
+    let host = Host::real().with_clock_offset_ms(options.clock_offset_ms);
+    run_node(LoadedNode::load(&options.config)?, host, NodeLifetime::BoundToParent)
+}
+
+pub(super) fn override_commands(
+    options: &mut ClusterOptions,
+    nodes: &[NodeId],
+    faults: &[Fault],
+) -> io::Result<()> {
+    let overrides = &mut options.command_overrides;
+    for fault in faults {
+        let FaultAction::SkewClocks { offset_ms } = fault.action else { continue };
+        let is_skewed =
+            |node: &&NodeId| fault.target == FaultTarget::All || is_targeted(fault.target, **node);
+        for (node, multiple) in
+            nodes.iter().filter(is_skewed).zip(HALF_OFFSET_MULTIPLES.iter().cycle())
+        {
+            let offset = format!("--clock-offset-ms={}", offset_ms / 2 * multiple);
+            let arguments = vec!["skewed-node".into(), offset.into()];
+            overrides.insert(
+                *node,
+                NodeCommand { arguments, ..NodeCommand::new(std::env::current_exe()?) },
+            );
+        }
+    }
+    for &node in nodes {
+        let fills_disk = |fault: &Fault| {
+            matches!(fault.action, FaultAction::FillDisk { .. }) && is_targeted(fault.target, node)
+        };
+        if faults.iter().any(fills_disk) {
+            let command = overrides.entry(node).or_insert_with(|| options.command.clone());
+            let program = std::mem::replace(&mut command.program, "sh".into());
+            let prefix: [OsString; 3] = ["-c".into(), IGNORE_SIGNAL_SCRIPT.into(), program.into()];
+            command.arguments.splice(0..0, prefix);
+        }
+    }
+    Ok(())
+}
+
+/// Makes the process's writes beyond the first block of any file fail, overwrites included, as on a
+/// full copy-on-write file system. A write that crosses the limit is cut short.
+#[cfg(target_os = "linux")]
+pub(super) fn limit_file_size(process_id: u32) -> io::Result<()> {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    const LIMIT_BYTES: Option<u64> = Some(buttonwood_runtime::DIRECT_IO_ALIGNMENT_BYTES as u64);
+    let process = Pid::from_raw(process_id as i32).ok_or(io::ErrorKind::InvalidInput)?;
+    prlimit(Some(process), Resource::Fsize, Rlimit { current: LIMIT_BYTES, maximum: LIMIT_BYTES })?;
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn limit_file_size(_: u32) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}

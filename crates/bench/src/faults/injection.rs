@@ -1,0 +1,93 @@
+//! [`Injection`]: one row of `faults.csv` while it is prepared and performed. The actions are its
+//! methods, in the other files of this module.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use buttonwood_deployment::LocalCluster;
+use buttonwood_protocol::{ChainId, ClaimBundle};
+use tokio::time::{Instant, sleep_until};
+
+use super::duplicates::KeptProofs;
+use super::{FaultContext, Harness, lock_mutex};
+use crate::history::FaultRecord;
+use crate::load::Load;
+use crate::trace::{Fault, Trace};
+
+/// Further notes are dropped: a fault on every chain would have hundreds.
+const MAX_NOTES: usize = 10;
+
+/// What a fault keeps from before the clock starts until it is undone.
+#[derive(Default)]
+pub(super) struct FaultState {
+    pub record: Mutex<FaultRecord>,
+    /// By destination: the proofs for `claims_in_flight`.
+    pub claims: Mutex<BTreeMap<ChainId, Vec<ClaimBundle>>>,
+    pub proofs: KeptProofs,
+}
+
+pub(super) struct Injection<'a> {
+    pub context: &'a FaultContext,
+    pub cluster: &'a LocalCluster,
+    pub load: &'a Arc<Load>,
+    pub harness: &'a Harness,
+    pub fault: &'a Fault,
+    pub state: &'a FaultState,
+}
+
+impl<'a> Injection<'a> {
+    pub fn new(context: &'a FaultContext, fault_index: usize) -> Self {
+        let FaultContext { cluster, load, harness, .. } = context;
+        let fault = &load.get_client().get_table().get_trace().faults[fault_index];
+        Self { context, cluster, load, harness, fault, state: &harness.states[fault_index] }
+    }
+
+    pub fn get_trace(&self) -> &'a Trace {
+        self.load.get_client().get_table().get_trace()
+    }
+
+    pub fn get_time_us(&self) -> u64 {
+        self.load.get_client().get_recorder().get_time_us()
+    }
+
+    pub fn edit_record(&self, edit: impl FnOnce(&mut FaultRecord)) {
+        edit(&mut lock_mutex(&self.state.record));
+    }
+
+    pub fn add_note(&self, note: String) {
+        self.edit_record(|record| {
+            if record.notes.len() < MAX_NOTES {
+                record.notes.push(note);
+            }
+        });
+    }
+
+    pub fn add_count(&self, name: &str, count: u64) {
+        self.edit_record(|record| *record.counts.entry(name.to_owned()).or_default() += count);
+    }
+
+    /// Records that the fault takes effect now. Its duration and its latency window start here.
+    pub fn mark_injected(&self) {
+        self.edit_record(|record| record.injected_us = self.get_time_us());
+    }
+
+    pub async fn wait_for_start(&self) {
+        sleep_until(self.load.convert_to_instant(self.fault.time_ms.into())).await;
+        let time_us = self.get_time_us();
+        self.edit_record(|record| (record.started_us, record.injected_us) = (time_us, time_us));
+    }
+
+    /// A fault without an end is undone when the load ends, so that the final state can be read.
+    pub async fn wait_for_duration(&self) {
+        if self.fault.get_end_time_ms().is_none() {
+            return self.harness.load_ended.cancelled().await;
+        }
+        let injected_us = lock_mutex(&self.state.record).injected_us;
+        let injected_at = self.load.get_client().get_recorder().convert_to_instant(injected_us);
+        sleep_until(
+            Instant::from(injected_at) + Duration::from_millis(self.fault.duration_ms.into()),
+        )
+        .await;
+    }
+}

@@ -1,0 +1,113 @@
+//! [`NodeControl`]: kills and pauses nodes for faults that may overlap. A node runs again when the
+//! last fault on it is undone.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use buttonwood_deployment::{DeploymentError, LocalCluster};
+use buttonwood_protocol::{ChainId, NodeId};
+use tokio::task::block_in_place;
+
+use super::lock_mutex;
+use crate::history::{Event, Recorder};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Condition {
+    Killed,
+    Paused,
+    /// The node runs, and may exit by itself.
+    Failing,
+}
+
+pub(super) struct NodeControl {
+    recorder: Arc<Recorder>,
+    dishonest_chains: Vec<ChainId>,
+    /// One entry for each fault that lasts. Locked while processes are signalled or started.
+    conditions: Mutex<BTreeMap<NodeId, Vec<Condition>>>,
+}
+
+/// A node that is not running has no process to pause or resume.
+fn ignore_missing_process(result: Result<(), DeploymentError>) -> Result<(), DeploymentError> {
+    match result {
+        Err(DeploymentError::NotRunning(_)) => Ok(()),
+        result => result,
+    }
+}
+
+impl NodeControl {
+    pub fn new(recorder: Arc<Recorder>, dishonest_chains: Vec<ChainId>) -> Self {
+        Self { recorder, dishonest_chains, conditions: Mutex::default() }
+    }
+
+    pub fn is_honest(&self, node: NodeId) -> bool {
+        node.get_chain().is_none_or(|chain| !self.dishonest_chains.contains(&chain))
+    }
+
+    /// Returns whether no fault acts on the node's process.
+    pub fn is_running(&self, node: NodeId) -> bool {
+        lock_mutex(&self.conditions).get(&node).is_none_or(Vec::is_empty)
+    }
+
+    /// Records each honest node that has exited although no fault allows that.
+    pub fn record_exits(&self, cluster: &LocalCluster) {
+        self.record_exits_under(cluster, &lock_mutex(&self.conditions));
+    }
+
+    fn record_exits_under(
+        &self,
+        cluster: &LocalCluster,
+        conditions: &BTreeMap<NodeId, Vec<Condition>>,
+    ) {
+        for (node, error) in cluster.collect_exited_nodes() {
+            let may_exit =
+                conditions.get(&node).is_some_and(|all| all.contains(&Condition::Failing));
+            if self.is_honest(node) && !may_exit {
+                self.recorder.record_event(&Event::NodeExited { description: error.to_string() });
+            }
+        }
+    }
+
+    pub fn add_condition(
+        &self,
+        cluster: &LocalCluster,
+        nodes: &[NodeId],
+        condition: Condition,
+    ) -> Result<(), DeploymentError> {
+        block_in_place(|| {
+            let mut conditions = lock_mutex(&self.conditions);
+            // Killing a node would hide that it had exited before.
+            self.record_exits_under(cluster, &conditions);
+            for node in nodes {
+                conditions.entry(*node).or_default().push(condition);
+            }
+            match condition {
+                Condition::Killed => cluster.kill_nodes(nodes),
+                Condition::Paused => nodes
+                    .iter()
+                    .try_for_each(|node| ignore_missing_process(cluster.pause_node(*node))),
+                Condition::Failing => Ok(()),
+            }
+        })
+    }
+
+    pub fn remove_condition(
+        &self,
+        cluster: &LocalCluster,
+        nodes: &[NodeId],
+        condition: Condition,
+    ) -> Result<(), DeploymentError> {
+        block_in_place(|| {
+            let mut conditions = lock_mutex(&self.conditions);
+            for &node in nodes {
+                let remaining = conditions.entry(node).or_default();
+                let index = remaining.iter().position(|added| *added == condition);
+                remaining.remove(index.expect("the condition was added"));
+                if remaining.iter().all(|added| *added == Condition::Failing) {
+                    ignore_missing_process(cluster.resume_node(node))?;
+                    cluster.start_node(node)?;
+                }
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,275 @@
+//! Kills or pauses a sequencer with claims in flight, optionally at one step of their pipeline.
+//!
+//! To reach a step, the flow that would complete it is held. Its chunks pass only after a check,
+//! made after they were read, has shown that the claims are not there yet. So ordinary traffic
+//! continues, and no timing can let the claims slip past.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use buttonwood_deployment::list_replicas;
+use buttonwood_messages::aggregator::GetChain;
+use buttonwood_messages::chain::{
+    ChainReply, ChainService, ClientId, ClientRequest, ExitStatus, GetExitStatus,
+};
+use buttonwood_node::AggregatorClient;
+use buttonwood_protocol::{ChainId, ClaimBundle, Exit, GroupId, Height, NodeId};
+use buttonwood_transport::RpcClient;
+use futures::future::join_all;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::nodes::Condition;
+use super::partition::Peers;
+use super::proxy::{Hold, Party};
+use super::{Injection, lock_mutex};
+use crate::history::Route;
+use crate::trace::{Direction, PipelineStep, ReplicaRole};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Covers several epochs at a fixed cadence.
+const STEP_TIMEOUT: Duration = Duration::from_secs(45);
+/// Once one sampled claim is committed, the others get this long to follow.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const SAMPLE_COUNT: usize = 32;
+/// Without a step, the claims get this long to leave the client's buffers.
+const TRANSIT_TIME: Duration = Duration::from_millis(20);
+/// A claim takes more than this in a log entry, whatever it shares with other claims.
+const MIN_CLAIM_BYTES: usize = 128;
+/// Far above a heartbeat, and below what one read of a large entry returns.
+const MAX_ENTRY_THRESHOLD_BYTES: usize = 8 << 10;
+
+/// Claims that are retried until they are answered.
+struct ClaimsInFlight {
+    claim_count: usize,
+    unanswered_count: Arc<AtomicU64>,
+    /// Gets a permit when a claim's call begins.
+    sent: Arc<Semaphore>,
+    samples: Vec<Exit>,
+}
+
+impl ClaimsInFlight {
+    async fn wait_until_sent(&self) {
+        drop(self.sent.acquire_many(self.claim_count as u32).await);
+    }
+}
+
+/// Watches one sequencer's progress with the claims.
+struct Observer<'a> {
+    injection: &'a Injection<'a>,
+    chain: ChainId,
+    leader: NodeId,
+    claims: &'a ClaimsInFlight,
+    sequencer: RpcClient<ChainService>,
+    aggregator: AggregatorClient,
+}
+
+impl Injection<'_> {
+    /// Certifies the exits before the clock starts, so that no source has to be up at the fault.
+    pub(super) async fn prepare_claims_in_flight(&self, claim_count: u32) -> anyhow::Result<()> {
+        let chains = self.list_groups().into_iter().map(|group| match group {
+            GroupId::Chain(chain) => Ok(chain),
+            GroupId::Aggregator => bail!("claims_in_flight needs a chain or all as the target"),
+        });
+        for chain in chains {
+            let chain = chain?;
+            let bundles = self.create_filler_exits(chain, claim_count).await?;
+            lock_mutex(&self.state.claims).insert(chain, bundles);
+        }
+        Ok(())
+    }
+
+    fn send_claims(&self, bundles: Vec<ClaimBundle>) -> ClaimsInFlight {
+        let sampled = bundles.iter().rev().step_by(bundles.len().div_ceil(SAMPLE_COUNT));
+        let claims = ClaimsInFlight {
+            claim_count: bundles.len(),
+            unanswered_count: Arc::new(AtomicU64::new(bundles.len() as u64)),
+            sent: Arc::new(Semaphore::new(0)),
+            samples: sampled.flat_map(ClaimBundle::iterate_exits).collect(),
+        };
+        for bundle in bundles {
+            let (load, sent, unanswered_count) =
+                (self.load.clone(), claims.sent.clone(), claims.unanswered_count.clone());
+            self.harness.pending_claims.spawn(async move {
+                sent.add_permits(1);
+                // The check of the history judges the answer.
+                let _ = load.get_client().claim(Route::Gateways, &bundle, true).await;
+                unanswered_count.fetch_sub(1, Ordering::Relaxed);
+            });
+        }
+        claims
+    }
+
+    pub(super) async fn stop_with_claims_in_flight(
+        &self,
+        group: GroupId,
+        condition: Condition,
+        step: Option<PipelineStep>,
+    ) -> anyhow::Result<()> {
+        let leader = self.select_replica(group, ReplicaRole::Sequencer).await;
+        let chain = leader.get_chain().expect("the claims were prepared for chains");
+        let bundles = lock_mutex(&self.state.claims).remove(&chain).expect("they are prepared");
+        let hold = step.map(|step| match step {
+            PipelineStep::BeforeCommit => {
+                self.cut_node(leader, Peers::SameGroup, Direction::Outbound)
+            }
+            PipelineStep::AfterCommit => {
+                self.cut_node(leader, Peers::Checkers, Direction::Outbound)
+            }
+            PipelineStep::AfterAttestation => {
+                self.cut_node(leader, Peers::Aggregator, Direction::Outbound)
+            }
+            PipelineStep::AfterCertification => {
+                self.cut_node(leader, Peers::Aggregator, Direction::Inbound)
+            }
+        });
+        let claims = self.send_claims(bundles);
+        if let Some((step, hold)) = step.zip(hold.as_ref()) {
+            let endpoint = self.cluster.get_operator().get_endpoint();
+            let (sequencer, aggregator) =
+                (RpcClient::new(endpoint, leader), AggregatorClient::new(endpoint));
+            let observer =
+                Observer { injection: self, chain, leader, claims: &claims, sequencer, aggregator };
+            timeout(STEP_TIMEOUT, observer.wait_for_step(step, hold)).await.with_context(|| {
+                format!("the claims did not reach step {step} on {leader} within {STEP_TIMEOUT:?}")
+            })?;
+            claims.wait_until_sent().await;
+        } else {
+            claims.wait_until_sent().await;
+            sleep(TRANSIT_TIME).await;
+        }
+        self.mark_injected();
+        let wait = async {
+            self.add_count(
+                "unanswered_claim_count",
+                claims.unanswered_count.load(Ordering::Relaxed),
+            );
+            // What a paused sequencer had sent arrives when it resumes.
+            if let Some(hold) = hold.as_ref().filter(|_| condition == Condition::Killed) {
+                hold.discard_chunks();
+            }
+            self.wait_for_duration().await;
+            drop(hold);
+            Ok(())
+        };
+        self.run_with_condition(&[leader], condition, wait).await
+    }
+}
+
+impl Observer<'_> {
+    async fn wait_for_step(&self, step: PipelineStep, hold: &Hold) {
+        let proxies = self.injection.get_proxies();
+        let mut passed_sequence = proxies.take_sequence();
+        loop {
+            let sequence = proxies.take_sequence();
+            let is_reached = match step {
+                PipelineStep::BeforeCommit => self.is_entry_held(hold),
+                PipelineStep::AfterCommit | PipelineStep::AfterAttestation => {
+                    !self.list_committed_heights().await.is_empty()
+                }
+                PipelineStep::AfterCertification => self.count_certified_samples().await > 0,
+            };
+            if is_reached {
+                break;
+            }
+            hold.pass_chunks_before(sequence);
+            passed_sequence = sequence;
+            sleep(POLL_INTERVAL).await;
+        }
+        let sample_count = self.claims.samples.len();
+        let count_at_step = match step {
+            PipelineStep::BeforeCommit => return self.record_uncommitted_entries().await,
+            PipelineStep::AfterCommit => self.wait_for_stragglers().await,
+            PipelineStep::AfterAttestation => {
+                let committed_count = self.wait_for_stragglers().await;
+                while !self.is_attested_since(passed_sequence) || hold.list_held_sizes().is_empty()
+                {
+                    sleep(POLL_INTERVAL).await;
+                }
+                committed_count
+            }
+            PipelineStep::AfterCertification => self.count_certified_samples().await,
+        };
+        self.injection.add_count("sampled_claim_count", sample_count as u64);
+        self.injection.add_count("sampled_claims_at_step", count_at_step as u64);
+    }
+
+    fn is_entry_held(&self, hold: &Hold) -> bool {
+        let threshold_bytes =
+            (self.claims.claim_count * MIN_CLAIM_BYTES).min(MAX_ENTRY_THRESHOLD_BYTES);
+        hold.list_held_sizes().into_iter().any(|size_bytes| size_bytes >= threshold_bytes)
+    }
+
+    async fn record_uncommitted_entries(&self) {
+        let fetch_last_index = |replica| async move {
+            self.injection
+                .fetch_status(replica)
+                .await
+                .and_then(|status| status.last_log_index)
+                .unwrap_or(0)
+        };
+        let followers =
+            list_replicas(GroupId::Chain(self.chain)).filter(|node| *node != self.leader);
+        let follower_index = join_all(followers.map(fetch_last_index)).await.into_iter().max();
+        let entry_count =
+            fetch_last_index(self.leader).await.saturating_sub(follower_index.unwrap_or(0));
+        self.injection.add_count("unreplicated_entry_count", entry_count);
+    }
+
+    /// Returns the heights of the samples that the sequencer has committed and does not know to be
+    /// certified.
+    async fn list_committed_heights(&self) -> Vec<Height> {
+        let fetch_height = |exit: &Exit| {
+            let request = ClientRequest {
+                client: ClientId(0),
+                request: GetExitStatus { exit: *exit }.into(),
+            };
+            async move {
+                match self.sequencer.call(&request, STATUS_TIMEOUT).await {
+                    Ok(Ok(ChainReply::GetExitStatus(ExitStatus::Committed { height }))) => {
+                        Some(height)
+                    }
+                    _ => None,
+                }
+            }
+        };
+        join_all(self.claims.samples.iter().map(fetch_height)).await.into_iter().flatten().collect()
+    }
+
+    /// Returns how many samples are committed.
+    async fn wait_for_stragglers(&self) -> usize {
+        let wait = async {
+            while self.list_committed_heights().await.len() < self.claims.samples.len() {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let _ = timeout(STRAGGLER_TIMEOUT, wait).await;
+        self.list_committed_heights().await.len()
+    }
+
+    /// Counts the samples that the aggregator has certified without the sequencer knowing.
+    async fn count_certified_samples(&self) -> usize {
+        let heights = self.list_committed_heights().await;
+        if heights.is_empty() {
+            return 0;
+        }
+        let Ok(view) = self.aggregator.call(GetChain { chain: self.chain }).await else { return 0 };
+        heights.into_iter().filter(|height| *height <= view.header.height).count()
+    }
+
+    /// Returns whether the sequencer has sent a witness after `sequence`, and has the answer to its
+    /// last one.
+    fn is_attested_since(&self, sequence: u64) -> bool {
+        let find_last_message = |direction| {
+            let is_leader = |party: Party| party.node == self.leader;
+            self.injection
+                .get_proxies()
+                .find_last_message(|flow| Peers::Checkers.matches_flow(is_leader, direction, flow))
+        };
+        let last_witness = find_last_message(Direction::Outbound);
+        last_witness > Some(sequence) && find_last_message(Direction::Inbound) > last_witness
+    }
+}

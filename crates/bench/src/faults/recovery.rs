@@ -1,0 +1,132 @@
+//! After the load: undoes the faults without an end, and checks that the cluster has recovered.
+
+use std::time::Duration;
+
+use buttonwood_deployment::list_replicas;
+use buttonwood_messages::chain::{
+    ChainReply, ChainService, ClientId, ClientRequest, GetReplicaStatus,
+};
+use buttonwood_protocol::{ChainId, GroupId};
+use buttonwood_replication::{Role, get_replica_status};
+use buttonwood_transport::{Endpoint, RpcClient};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::FaultContext;
+use crate::history::Event;
+
+/// For all checks together. It covers an empty replica's catch-up.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_CONCURRENT_CHAINS: usize = 64;
+
+enum Mismatch {
+    /// Waiting may resolve it.
+    Lagging(String),
+    Diverged(String),
+}
+
+async fn compare_chain_replicas(clients: &[RpcClient<ChainService>]) -> Result<(), Mismatch> {
+    let request = &ClientRequest { client: ClientId(0), request: GetReplicaStatus.into() };
+    let statuses = try_join_all(clients.iter().map(|client| async move {
+        match client.call(request, CALL_TIMEOUT).await {
+            Ok(Ok(ChainReply::GetReplicaStatus(status))) => Ok(status),
+            Ok(reply) => Err(Mismatch::Lagging(format!("unexpected reply {reply:?}"))),
+            Err(error) => Err(Mismatch::Lagging(error.to_string())),
+        }
+    }))
+    .await?;
+    let first = &statuses[0];
+    let is_level = statuses.iter().all(|status| status.committed_height == first.committed_height);
+    if is_level && statuses.iter().any(|status| status.header_hash != first.header_hash) {
+        return Err(Mismatch::Diverged(format!(
+            "the headers at height {} differ",
+            first.committed_height
+        )));
+    }
+    if is_level && statuses.iter().any(|status| status.is_sequencer) {
+        return Ok(());
+    }
+    let descriptions = statuses.iter().map(|status| {
+        let problem = status.problem.as_deref().unwrap_or("no known problem");
+        format!(
+            "{} is at height {} ({}; {problem})",
+            status.node, status.committed_height, status.role
+        )
+    });
+    Err(Mismatch::Lagging(Vec::from_iter(descriptions).join(", ")))
+}
+
+async fn compare_aggregator_replicas(endpoint: &Endpoint) -> Result<(), Mismatch> {
+    let calls = list_replicas(GroupId::Aggregator).map(|node| get_replica_status(endpoint, node));
+    let statuses =
+        try_join_all(calls).await.map_err(|error| Mismatch::Lagging(error.to_string()))?;
+    let is_level = statuses.iter().all(|status| {
+        (status.term, status.applied_index) == (statuses[0].term, statuses[0].applied_index)
+            && matches!(status.role, Role::Leader { .. } | Role::Follower { leader: Some(_) })
+    });
+    if is_level { Ok(()) } else { Err(Mismatch::Lagging(format!("{statuses:?}"))) }
+}
+
+impl FaultContext {
+    pub(super) fn record_recovery_failure(&self, description: String) {
+        self.load.get_client().get_recorder().record_event(&Event::RecoveryFailed { description });
+    }
+
+    async fn wait_until_identical<F>(
+        &self,
+        group: GroupId,
+        deadline: Instant,
+        compare: impl Fn() -> F,
+    ) where
+        F: Future<Output = Result<(), Mismatch>>,
+    {
+        let cause = loop {
+            match compare().await {
+                Ok(()) => return,
+                Err(Mismatch::Lagging(_)) if Instant::now() < deadline => {
+                    sleep(RETRY_INTERVAL).await
+                }
+                Err(Mismatch::Lagging(cause) | Mismatch::Diverged(cause)) => break cause,
+            }
+        };
+        self.record_recovery_failure(format!("the replicas of {group} are not identical: {cause}"));
+    }
+
+    /// Call it after the load has ended and before the final state is read.
+    pub async fn check_recovery(&self, honest_chains: &[ChainId]) {
+        let harness = &self.harness;
+        harness.load_ended.cancel();
+        harness.endless_faults.close();
+        harness.endless_faults.wait().await;
+
+        let (deadline, endpoint) =
+            (Instant::now() + RECOVERY_TIMEOUT, self.cluster.get_operator().get_endpoint());
+        self.wait_until_identical(GroupId::Aggregator, deadline, || {
+            compare_aggregator_replicas(endpoint)
+        })
+        .await;
+        let check_chain = |&chain: &ChainId| async move {
+            let group = GroupId::Chain(chain);
+            let clients =
+                Vec::from_iter(list_replicas(group).map(|node| RpcClient::new(endpoint, node)));
+            self.wait_until_identical(group, deadline, || compare_chain_replicas(&clients)).await;
+        };
+        stream::iter(honest_chains).for_each_concurrent(MAX_CONCURRENT_CHAINS, check_chain).await;
+
+        harness.pending_claims.close();
+        if timeout_at(deadline, harness.pending_claims.wait()).await.is_err() {
+            let claim_count = harness.pending_claims.len();
+            self.record_recovery_failure(format!(
+                "{claim_count} claims of fault actions were never answered"
+            ));
+        }
+    }
+
+    /// Records each honest node that has exited although no fault killed it.
+    pub fn record_exits(&self) {
+        self.harness.nodes.record_exits(&self.cluster);
+    }
+}

@@ -1,0 +1,248 @@
+//! The actions in which a chain or a relayer breaks the protocol: `start_spam`, `start_lying` and
+//! `start_lying_relayer`.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use buttonwood_client::GetClaimProof;
+use buttonwood_deployment::NodeCommand;
+use buttonwood_protocol::{ChainId, GroupId, NodeId, Position};
+use buttonwood_rogue::{Distortion, Liar, Lie, LyingRelayer, RogueChain, RogueError, SpamPlan};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::FaultContext;
+use super::injection::Injection;
+use crate::history::{Event, Route};
+use crate::trace::{AccountIndex, Fault, FaultTarget, LyingMode, Trace, Transfer};
+
+/// A lie is repeated at this interval for the fault's duration.
+const LIE_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time for which an action lasts.
+const MIN_DURATION: Duration = Duration::from_secs(1);
+const SPAM_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The spam may end this much, and a tenth of its duration, late.
+const SPAM_GRACE_PERIOD: Duration = Duration::from_secs(10);
+/// Covers a destination's backlog of spam that was within quota, and an epoch at a fixed cadence.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct Takeover {
+    chain: OnceCell<RogueChain>,
+    /// Held for the duration of a spam action, so that a chain's actions run one after another.
+    spam_lock: tokio::sync::Mutex<()>,
+}
+
+/// The chains that rogue processes have taken over. They keep them until the run ends.
+#[derive(Clone, Default)]
+pub struct RogueChains(Arc<Mutex<BTreeMap<ChainId, Arc<Takeover>>>>);
+
+impl RogueChains {
+    fn get_takeover(&self, chain: ChainId) -> Arc<Takeover> {
+        self.0.lock().expect("no holder of the lock panics").entry(chain).or_default().clone()
+    }
+
+    pub(super) fn find_chain(&self, chain: ChainId) -> Option<RogueChain> {
+        self.get_takeover(chain).chain.get().cloned()
+    }
+}
+
+fn build_rogue_command() -> anyhow::Result<NodeCommand> {
+    let command = NodeCommand::new(std::env::current_exe()?);
+    Ok(NodeCommand { arguments: vec!["rogue-node".into()], ..command })
+}
+
+pub(super) fn get_target_chain(fault: &Fault) -> anyhow::Result<ChainId> {
+    match fault.target {
+        FaultTarget::Chain(chain) => Ok(chain),
+        target => bail!("target is {target}; expected one chain"),
+    }
+}
+
+/// A fault without an end, or with a `duration_ms` of 0, lasts until the trace ends.
+pub(super) fn compute_duration(trace: &Trace, fault: &Fault) -> Duration {
+    let end_ms = fault.get_end_time_ms().filter(|_| fault.duration_ms > 0);
+    let end_ms = end_ms.unwrap_or_else(|| trace.get_end_time_ms());
+    Duration::from_millis(end_ms.saturating_sub(fault.time_ms.into())).max(MIN_DURATION)
+}
+
+fn find_reserved_account(trace: &Trace, chain: ChainId) -> Option<AccountIndex> {
+    trace.reserved_accounts.get(chain.0 as usize).copied().flatten()
+}
+
+pub(super) fn record_violation(context: &FaultContext, description: String) {
+    context
+        .load
+        .get_client()
+        .get_recorder()
+        .record_event(&Event::IsolationViolation { description });
+}
+
+async fn take_over_chain(context: &FaultContext, chain: ChainId) -> anyhow::Result<RogueChain> {
+    let (takeover, command) = (context.rogue_chains.get_takeover(chain), build_rogue_command()?);
+    let take_over = || RogueChain::take_over(&context.cluster, chain, command);
+    Ok(takeover.chain.get_or_try_init(take_over).await?.clone())
+}
+
+/// Fails unless all exits are certified in time. Then claims the first, middle and last by hand.
+pub(super) async fn start_spam(
+    injection: &Injection<'_>,
+    exits_per_minute: u64,
+    destination: Option<ChainId>,
+) -> anyhow::Result<()> {
+    let Injection { context, fault, .. } = *injection;
+    let (chain, table) = (get_target_chain(fault)?, context.load.get_client().get_table());
+    let trace = table.get_trace();
+    let find_wallet =
+        |chain| Some(table.get_wallets().get_address(find_reserved_account(trace, chain)?));
+    let sender = find_wallet(chain)
+        .with_context(|| format!("reserved_wallet_by_chain has no wallet of chain {chain}"))?;
+    let is_destination =
+        |other: &ChainId| *other != chain && destination.is_none_or(|only| only == *other);
+    let destinations = (0..trace.chain_count).map(ChainId).filter(is_destination);
+    let duration = compute_duration(trace, fault);
+    let exit_count = u64::try_from(duration.as_millis() * u128::from(exits_per_minute) / 60_000)?;
+    let plan = SpamPlan {
+        sender,
+        token: trace.get_token_id(trace.filler_token),
+        recipients: destinations
+            .map(|other| (other, find_wallet(other).unwrap_or(sender)))
+            .collect(),
+        exit_count,
+        exits_per_minute,
+    };
+
+    let (rogue, takeover) =
+        (take_over_chain(context, chain).await?, context.rogue_chains.get_takeover(chain));
+    let spam_guard = takeover.spam_lock.lock().await;
+    let mut status = rogue.start_spam(plan).await?;
+    injection.mark_injected();
+    let (earlier_count, started_at) = (status.certified_exit_count, Instant::now());
+    let time_limit = duration + duration / 10 + SPAM_GRACE_PERIOD;
+    while status.certified_exit_count - earlier_count < exit_count
+        && started_at.elapsed() < time_limit
+    {
+        sleep(SPAM_POLL_INTERVAL).await;
+        status = rogue.get_spam_status().await?;
+    }
+    let (certified_count, elapsed) =
+        (status.certified_exit_count - earlier_count, started_at.elapsed());
+    rogue.stop_spam().await?;
+    drop(spam_guard);
+    let summary = format!(
+        "chain {chain} got {certified_count} of {exit_count} spam exits certified in {elapsed:.1?} \
+         ({:.0} a second)",
+        certified_count as f64 / elapsed.as_secs_f64()
+    );
+    injection.add_note(summary.clone());
+    let claims =
+        status.sample_positions.iter().map(|position| claim_spam_exit(context, chain, *position));
+    futures::future::try_join_all(claims).await?;
+    ensure!(certified_count >= exit_count, summary);
+    Ok(())
+}
+
+/// The history records the claim, and its check reports a final error.
+async fn claim_spam_exit(
+    context: &FaultContext,
+    source: ChainId,
+    position: Position,
+) -> anyhow::Result<()> {
+    let client = context.load.get_client();
+    let claim = async {
+        let request = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+        let proof = client.get_unrecorded_client(source).get_claim_proof(source, request).await?;
+        client.claim(Route::Gateways, &proof.bundle, true).await?.remove(0)
+    };
+    let result = timeout(CLAIM_TIMEOUT, claim)
+        .await
+        .map_err(anyhow::Error::from)
+        .and_then(|result| Ok(result?));
+    result.map(drop).with_context(|| {
+        format!("cannot claim the spam exit at position {position} of chain {source}")
+    })
+}
+
+pub(super) async fn start_lying(
+    context: &FaultContext,
+    fault: &Fault,
+    mode: LyingMode,
+) -> anyhow::Result<()> {
+    let (chain, trace) =
+        (get_target_chain(fault)?, context.load.get_client().get_table().get_trace());
+    let duration = compute_duration(trace, fault);
+    let end = Instant::now() + duration;
+    if mode == LyingMode::WithholdExitData {
+        let rogue = take_over_chain(context, chain).await?;
+        rogue.set_withholding(true).await?;
+        if fault.duration_ms > 0 && fault.get_end_time_ms().is_some() {
+            sleep_until(end).await;
+            rogue.set_withholding(false).await?;
+        }
+        return Ok(());
+    }
+    let lie: Lie = mode.to_string().parse().expect("every other mode is a lie of that name");
+    if lie == Lie::DoubleClaim {
+        send_filler_transfer(context, chain, fault.time_ms);
+    }
+    let replica = NodeId::Replica { group: GroupId::Chain(chain), index: 0 };
+    let mut liar = Liar::connect(context.cluster.get_deployment().load_node(replica)?).await?;
+    loop {
+        match liar.send_lie(lie, duration).await {
+            Err(RogueError::Violation(description)) => {
+                break record_violation(context, description);
+            }
+            result => result?,
+        }
+        if Instant::now() + LIE_INTERVAL >= end {
+            break;
+        }
+        sleep(LIE_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Gives `destination` an exit to claim, if it and another chain have reserved wallets with funds.
+fn send_filler_transfer(context: &FaultContext, destination: ChainId, time_ms: u32) {
+    let table = context.load.get_client().get_table();
+    let trace = table.get_trace();
+    let token = trace.filler_token;
+    let funded = trace.allocations.iter().filter(|row| row.token == token && row.amount > 0);
+    let mut senders = funded.map(|row| (trace.accounts[row.account as usize].chain, row.account));
+    let sender = senders.find(|&(source, account)| {
+        source != destination && find_reserved_account(trace, source) == Some(account)
+    });
+    let Some(((source, sender), recipient)) = sender.zip(find_reserved_account(trace, destination))
+    else {
+        return;
+    };
+    let transfer = Transfer {
+        time_ms,
+        source,
+        sender,
+        destination,
+        recipient,
+        token,
+        amount: 1,
+        claim_delay_ms: None,
+    };
+    let (index, load) = (table.add_transfer(transfer), context.load.clone());
+    context
+        .load
+        .spawn_task(async move { drop(load.get_client().withdraw(Route::Gateways, index).await) });
+}
+
+pub(super) async fn start_lying_relayer(
+    context: &FaultContext,
+    fault: &Fault,
+    mode: Distortion,
+) -> anyhow::Result<()> {
+    let duration = compute_duration(context.load.get_client().get_table().get_trace(), fault);
+    let relayer = LyingRelayer::start(&context.cluster, 0, build_rogue_command()?, mode).await?;
+    sleep(duration).await;
+    let distorted_count = relayer.stop(&context.cluster).await?;
+    ensure!(distorted_count > 0, "no exit reached the lying relayer in {duration:?}");
+    Ok(())
+}

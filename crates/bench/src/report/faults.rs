@@ -1,0 +1,74 @@
+//! Each fault's times, and the latency of the rows that were due just after it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use super::iterate_latencies;
+use super::latency::{Latency, Percentiles};
+use crate::check::Facts;
+use crate::history::FaultRecord;
+
+const WINDOW_MS: i64 = 5_000;
+
+/// Times are on the trace's clock, so those of a prefill action are negative.
+#[derive(Serialize)]
+pub(super) struct FaultSummary {
+    row: String,
+    started_ms: i64,
+    injected_ms: i64,
+    ended_ms: i64,
+    /// Of the rows from or to the target, if that is one chain.
+    target_p99_ms: Option<Latency>,
+    others_p99_ms: Option<Latency>,
+    pub counts: BTreeMap<String, u64>,
+    notes: Vec<String>,
+}
+
+/// Returns the faults in the order in which they took effect.
+pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
+    if facts.faults.is_empty() {
+        return Vec::new();
+    }
+    let mut rows = Vec::from_iter(iterate_latencies(facts).map(|(row, latency)| {
+        (row.get_due_time_ms().unwrap_or(row.time_ms.into()) as i64, row, latency)
+    }));
+    rows.sort_by_key(|(due_ms, ..)| *due_ms);
+    let summarize_fault = |fault: &FaultRecord| {
+        let injected_ms = facts.convert_to_trace_ms(fault.injected_us);
+        let find_row = |time_ms| rows.partition_point(|(due_ms, ..)| *due_ms < time_ms);
+        let window = &rows[find_row(injected_ms)..find_row(injected_ms + WINDOW_MS)];
+        let compute_p99 = |is_of_target: bool| {
+            let rows = window.iter().filter(|(_, row, _)| {
+                is_of_target
+                    == [Some(row.source), Some(row.destination)].contains(&fault.target_chain)
+            });
+            Some(Percentiles::compute(rows.map(|(.., latency)| *latency).collect())?.p99_ms)
+        };
+        FaultSummary {
+            row: fault.row.clone(),
+            started_ms: facts.convert_to_trace_ms(fault.started_us),
+            injected_ms,
+            ended_ms: facts.convert_to_trace_ms(fault.ended_us),
+            target_p99_ms: compute_p99(true),
+            others_p99_ms: compute_p99(false),
+            counts: fault.counts.clone(),
+            notes: fault.notes.clone(),
+        }
+    };
+    let mut summaries = Vec::from_iter(facts.faults.iter().map(summarize_fault));
+    summaries.sort_by_key(|summary| summary.injected_ms);
+    summaries
+}
+
+impl fmt::Display for FaultSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}: {} to {} ms", self.row, self.injected_ms, self.ended_ms)?;
+        for (name, p99_ms) in [("target", self.target_p99_ms), ("others", self.others_p99_ms)] {
+            p99_ms.map_or(Ok(()), |p99_ms| write!(formatter, "; {name} p99 {p99_ms} ms"))?;
+        }
+        self.counts.iter().try_for_each(|(name, count)| write!(formatter, "; {name} {count}"))?;
+        self.notes.iter().try_for_each(|note| write!(formatter, "; {note}"))
+    }
+}

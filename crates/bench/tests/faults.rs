@@ -1,0 +1,138 @@
+//! A small version of each fault scenario, on real processes. A run fails if a fault is skipped or a
+//! promise is broken, so the assertions here only show that the faults really happened.
+
+#[allow(dead_code, reason = "other tests use the rest")]
+mod support;
+
+use std::sync::{Condvar, Mutex};
+
+use serde_json::Value;
+use support::Workspace;
+
+/// A cluster has up to 36 processes, and a starved one would miss its 10 s deadlines.
+const CORES_PER_CLUSTER: usize = 4;
+
+/// Limits how many clusters run at once.
+struct ClusterPermit;
+
+static RUNNING_COUNT: Mutex<usize> = Mutex::new(0);
+static CLUSTER_ENDED: Condvar = Condvar::new();
+
+impl ClusterPermit {
+    fn acquire() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let is_full = |count: &mut usize| *count >= core_count.div_ceil(CORES_PER_CLUSTER);
+        *CLUSTER_ENDED.wait_while(RUNNING_COUNT.lock().unwrap(), is_full).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for ClusterPermit {
+    fn drop(&mut self) {
+        *RUNNING_COUNT.lock().unwrap() -= 1;
+        CLUSTER_ENDED.notify_one();
+    }
+}
+
+fn generate_trace(scenario: &str, duration_s: u32) -> Workspace {
+    let workspace = Workspace::new();
+    let options = format!("--scale 0.001 --rate 200 --seed 1 --duration-s {duration_s}");
+    workspace.run_command(
+        &format!("generate --scenario {scenario} {options} --output-directory trace"),
+        0,
+    );
+    workspace
+}
+
+/// Returns the report of a run that passed.
+fn run_trace(workspace: &Workspace, cadence: &str) -> Value {
+    let _permit = ClusterPermit::acquire();
+    let run = format!("run --trace trace --output-directory result --epoch-cadence {cadence}");
+    println!("{}", workspace.run_command(&run, 0));
+    assert!(workspace.list_files("result").iter().all(|name| !name.starts_with("cluster")));
+    let report: Value = serde_json::from_str(&workspace.read_file("result/report.json")).unwrap();
+    let fault_count = workspace.read_file("trace/faults.csv").lines().count() - 1;
+    assert_eq!(report["faults"].as_array().unwrap().len(), fault_count);
+    report
+}
+
+/// Returns one count of each fault whose row contains `pattern`.
+fn list_counts(report: &Value, pattern: &str, name: &str) -> Vec<u64> {
+    let faults = report["faults"].as_array().unwrap().iter();
+    let matching = faults.filter(|fault| fault["row"].as_str().unwrap().contains(pattern));
+    matching.map(|fault| fault["counts"][name].as_u64().unwrap_or(0)).collect()
+}
+
+#[track_caller]
+fn assert_counts_positive(report: &Value, pattern: &str, name: &str, fault_count: usize) {
+    let counts = list_counts(report, pattern, name);
+    assert!(counts.len() == fault_count && !counts.contains(&0), "{name} of {pattern}: {counts:?}");
+}
+
+fn check_sequencer_failover(cadence: &str) {
+    let report = run_trace(&generate_trace("sequencer-failover", 20), cadence);
+    assert_counts_positive(&report, "claims_in_flight=5000", "unanswered_claim_count", 8);
+    assert_counts_positive(&report, "step=before_commit", "unreplicated_entry_count", 2);
+    assert_counts_positive(&report, "step=after_", "sampled_claims_at_step", 6);
+}
+
+#[test]
+fn claims_survive_a_failover_at_every_pipeline_step() {
+    check_sequencer_failover("adaptive");
+}
+
+#[test]
+fn claims_survive_a_failover_at_every_pipeline_step_at_the_fixed_cadence() {
+    check_sequencer_failover("fixed");
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "fill_disk needs Linux")]
+fn a_lost_or_damaged_disk_loses_nothing_acknowledged() {
+    let report = run_trace(&generate_trace("disk-loss", 50), "adaptive");
+    assert_counts_positive(&report, "fill_disk", "exit_count", 4);
+    assert_counts_positive(&report, "replace_replica", "refusing_peer_count", 4);
+}
+
+#[test]
+fn crashes_power_loss_and_wrong_clocks_lose_nothing_acknowledged() {
+    let report = run_trace(&generate_trace("process-failures", 20), "adaptive");
+    assert_counts_positive(&report, "duplicate_", "duplicate_count", 2);
+    let has_fallen_back = report["faults"].to_string().contains("only SIGKILL");
+    assert_eq!(report["unsynced_writes_dropped"], !has_fallen_back);
+}
+
+#[test]
+fn a_partition_or_stall_delays_only_its_own_chain() {
+    let report = run_trace(&generate_trace("partitions", 30), "adaptive");
+    // A row of a chain that stalls for 25 s cannot settle within the first 10 s.
+    let faults = report["faults"].as_array().unwrap().iter();
+    let stalls = faults.filter(|fault| fault["row"].as_str().unwrap().contains(",25000,"));
+    let p99s_ms = Vec::from_iter(stalls.map(|fault| fault["target_p99_ms"].as_f64().unwrap()));
+    assert!(p99s_ms.len() == 3 && p99s_ms.iter().all(|p99_ms| *p99_ms > 10_000.0), "{p99s_ms:?}");
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "fill_disk needs Linux")]
+fn random_overlapping_faults_break_no_promise() {
+    run_trace(&generate_trace("random-faults", 30), "adaptive");
+}
+
+#[test]
+fn faults_apply_to_all_chains_to_nodes_that_are_down_and_without_an_end() {
+    let workspace = generate_trace("peak", 8);
+    let faults = "time_ms,action,target,duration_ms,argument
+        500,kill_sequencer,all,500,claims_in_flight=50
+        2000,kill_chain,0,1500,
+        2200,pause_sequencer,0,2000,
+        2400,wipe_replica_disk,all,100,role=follower
+        2600,partition_chain,all,1000,mode=sequencer_only
+        3000,restore_old_disk,all,100,role=sequencer
+        4000,kill_checker,all,1000,
+        4100,kill_checker,all,1000,
+        6000,pause_sequencer,1,86400000,";
+    workspace.write_file("trace/faults.csv", faults);
+    let report = run_trace(&workspace, "adaptive");
+    assert_eq!(report["outcome_counts"]["unfinished"], 0);
+    assert!(report["faults"].to_string().contains("had no leader"));
+}
