@@ -125,6 +125,17 @@ impl ChainState {
         input: &EpochInput,
         nodes: &impl NodeSource,
     ) -> Result<(ExecutedEpoch, PrunedState), EpochError> {
+        self.execute_with(input, nodes, build_log)
+    }
+
+    /// [`Self::execute`] for a caller that hashes the exits itself, for example on several threads.
+    /// The header takes the root of the log that `build_exit_log` returns.
+    pub fn execute_with(
+        &mut self,
+        input: &EpochInput,
+        nodes: &impl NodeSource,
+        build_exit_log: impl FnOnce(&[Exit]) -> MerkleLog,
+    ) -> Result<(ExecutedEpoch, PrunedState), EpochError> {
         let height = check_input(&self.header, input)?;
         let (previous, frontier) = (self.header.clone(), self.get_frontier().to_vec());
         self.get_maps().into_iter().for_each(MerkleMap::start_recording);
@@ -133,9 +144,7 @@ impl ChainState {
         let exits = assign_positions(&previous, &input.withdrawals, &mut self.exit_cursors, nodes)?;
         self.update_balances(&credits, input, nodes)?;
 
-        let build_log =
-            |exits: &[Exit]| MerkleLog::new(exits.iter().map(Exit::compute_leaf_hash).collect());
-        let (exit_log, claim_log) = (build_log(&exits), build_log(&credits));
+        let (exit_log, claim_log) = (build_exit_log(&exits), build_log(&credits));
         let (first_position, exit_count) = (previous.get_next_position(), exits.len() as u32);
         let epoch_exit_root = exit_log.get_root();
         let completed_subtrees =
@@ -232,6 +241,10 @@ impl Flow {
         self.credit = self.credit.checked_add(amount).ok_or(EpochError::BalanceOverflow(token))?;
         Ok(())
     }
+}
+
+fn build_log(exits: &[Exit]) -> MerkleLog {
+    MerkleLog::new(exits.iter().map(Exit::compute_leaf_hash).collect())
 }
 
 fn count_claims(claims: &[CheckpointClaims]) -> usize {

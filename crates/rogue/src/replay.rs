@@ -2,10 +2,11 @@
 
 use buttonwood_client::{ApiError, Client, ClientSettings};
 use buttonwood_deployment::LoadedNode;
+use buttonwood_merkle::log::MerkleLog;
 use buttonwood_merkle::map::{MerkleMap, NodeSource, StoredNode};
 use buttonwood_protocol::{
     CertifiedEpoch, ChainGenesis, ChainId, ChainState, EpochError, EpochHeader, EpochInput,
-    ExecutedEpoch, Gap, Hash, Height, NodeId, Position, PrunedState, Witness,
+    ExecutedEpoch, Exit, Gap, Hash, Height, NodeId, Position, PrunedState, Witness,
 };
 use foldhash::HashMap;
 
@@ -76,6 +77,17 @@ impl ForkableState {
         let executed = self.state.execute(input, &self.nodes).expect("the input is valid");
         self.store_nodes();
         executed
+    }
+
+    /// [`Self::apply_input`], with the exits hashed by `build_exit_log`.
+    pub fn apply_input_with(
+        &mut self,
+        input: &EpochInput,
+        build_exit_log: impl FnOnce(&[Exit]) -> MerkleLog,
+    ) -> (ExecutedEpoch, PrunedState) {
+        let executed = self.state.execute_with(input, &self.nodes, build_exit_log);
+        self.store_nodes();
+        executed.expect("the input is valid")
     }
 
     pub fn find_gap(&mut self, source: ChainId, position: Position) -> Gap {

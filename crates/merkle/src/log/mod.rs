@@ -86,11 +86,6 @@ impl MerkleLog {
         &self.levels[0]
     }
 
-    /// Returns the root of each block of `2^level` leaves. The last block may be shorter.
-    pub fn get_level(&self, level: u32) -> &[Hash] {
-        &self.levels[(level as usize).min(self.levels.len() - 1)]
-    }
-
     pub fn get_root(&self) -> Hash {
         compute_root(&self.levels[self.levels.len() - 1])
     }

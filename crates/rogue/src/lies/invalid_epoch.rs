@@ -13,6 +13,7 @@ use crate::RogueError;
 use crate::forgery::{Forgery, build_payment, forge_claim};
 
 const DAY_MS: u64 = 86_400_000;
+const ALREADY_CLAIMED: &str = "are not all unclaimed";
 
 /// Who must refuse a lie, with a part of the refusal's text.
 #[derive(Clone, Copy, Debug)]
@@ -125,7 +126,7 @@ impl Liar {
             Lie::DoubleClaim if self.latest_claims.is_empty() => return Ok(None),
             Lie::DoubleClaim => {
                 input.claims.clone_from(&self.latest_claims);
-                Checker("are not all unclaimed")
+                Checker(ALREADY_CLAIMED)
             }
             Lie::ClaimUncertifiedRoot | Lie::ClaimForgedCheckpoint => {
                 let (forgery, cause) = match lie {
@@ -140,9 +141,11 @@ impl Liar {
                 Checker(cause)
             }
             Lie::ClaimForeignExit => {
-                let Some(bundle) = self.find_foreign_exit().await? else { return Ok(None) };
+                let Some((bundle, is_spent)) = self.find_foreign_exit().await? else {
+                    return Ok(None);
+                };
                 input.claims = convert_to_claims(bundle);
-                Checker("exits are not included in epoch")
+                Checker(if is_spent { ALREADY_CLAIMED } else { "exits are not included in epoch" })
             }
             Lie::RewriteExitTree => Aggregator("does not extend the chain's certified header"),
             Lie::WrongRangeStart => {
@@ -186,9 +189,10 @@ impl Liar {
         (1..count).map(move |offset| ChainId((chain + offset) % count))
     }
 
-    /// Returns another chain's latest exit, if it goes to a third chain and its range is not spent
-    /// here, so that only its destination is wrong.
-    async fn find_foreign_exit(&mut self) -> Result<Option<ClaimBundle>, RogueError> {
+    /// Returns another chain's latest exit, if it goes to a third chain, and whether its range is
+    /// spent here. It prefers an unspent one, of which only the destination is wrong.
+    async fn find_foreign_exit(&mut self) -> Result<Option<(ClaimBundle, bool)>, RogueError> {
+        let mut spent_exit = None;
         for source in self.iterate_other_chains() {
             let next_position = self.hub.get_chain_view(source).await.header.get_next_position();
             let genesis = &self.hub.context.genesis.chains[source.0 as usize];
@@ -198,13 +202,15 @@ impl Liar {
             let position = Position(next_position.0 - 1);
             let request = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
             let bundle = self.client.get_claim_proof(source, request).await?.bundle;
-            if bundle.destination != self.hub.chain
-                && self.state.find_gap(source, position).start <= bundle.exits[0].range_start
-            {
-                return Ok(Some(bundle));
+            if bundle.destination == self.hub.chain {
+                continue;
             }
+            if self.state.find_gap(source, position).start <= bundle.exits[0].range_start {
+                return Ok(Some((bundle, false)));
+            }
+            spent_exit = Some((bundle, true));
         }
-        Ok(None)
+        Ok(spent_exit)
     }
 }
 

@@ -10,6 +10,7 @@ use buttonwood_delivery::{
 use buttonwood_protocol::{ChainId, ClaimBundle, Gap, Position};
 
 use super::Chain;
+use super::history::{CertifiedEntry, SealedEpoch};
 use super::sealer::Job;
 use crate::{lock_mutex, run_blocking};
 
@@ -29,24 +30,31 @@ impl Chain {
             }
         }
     }
-}
 
-impl ExitHistory for Chain {
-    async fn find_epoch(&self, destination: ChainId, from: Position) -> Option<CertifiedExits> {
-        let entry = self.lock_history().find_delivery_epoch(destination, from)?;
+    pub(super) async fn load_exits(&self, entry: CertifiedEntry) -> CertifiedExits {
         let (certificate, height) = (entry.certificate.clone(), entry.certificate.header.height);
+        if let SealedEpoch::Ordinary(epoch) = &entry.epoch {
+            return CertifiedExits { certificate, epoch: epoch.executed.clone() };
+        }
         let cached = lock_mutex(&self.rebuilt_epochs)
             .iter()
             .find(|epoch| epoch.header.height == height)
             .cloned();
         if let Some(epoch) = cached {
-            return Some(CertifiedExits { certificate, epoch });
+            return CertifiedExits { certificate, epoch };
         }
         let epoch = run_blocking(move || entry.load_executed()).await;
         let mut cache = lock_mutex(&self.rebuilt_epochs);
         cache.truncate(MAX_REBUILT_EPOCHS - 1);
         cache.push_front(epoch.clone());
-        Some(CertifiedExits { certificate, epoch })
+        CertifiedExits { certificate, epoch }
+    }
+}
+
+impl ExitHistory for Chain {
+    async fn find_epoch(&self, destination: ChainId, from: Position) -> Option<CertifiedExits> {
+        let entry = self.lock_history().find_delivery_epoch(destination, from)?;
+        Some(self.load_exits(entry).await)
     }
 }
 

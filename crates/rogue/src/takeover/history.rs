@@ -89,9 +89,9 @@ impl History {
     }
 
     /// `certificate` is that of the first epoch without one.
-    pub fn add_certificate(&mut self, certificate: Arc<Certificate>) {
-        let header = &certificate.header;
-        let deliveries = match &self.epochs[self.certificates.len()] {
+    pub fn add_certificate(&mut self, certificate: Arc<Certificate>) -> CertifiedEntry {
+        let (header, epoch) = (&certificate.header, self.epochs[self.certificates.len()].clone());
+        let deliveries = match &epoch {
             SealedEpoch::Ordinary(epoch) => Vec::from_iter(epoch.list_deliveries()),
             SealedEpoch::Spam(epoch) => {
                 let count = self.get_spam_exit_count() + u64::from(header.exit_count);
@@ -102,7 +102,8 @@ impl History {
         if !certificate.inclusion.is_over_quota {
             self.deliveries.extend(deliveries.into_iter().map(|key| (key, header.height)));
         }
-        self.certificates.push(certificate);
+        self.certificates.push(certificate.clone());
+        CertifiedEntry { epoch, certificate }
     }
 
     pub fn get_certified(&self, height: Height) -> Option<CertifiedEntry> {

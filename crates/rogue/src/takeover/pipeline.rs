@@ -1,32 +1,28 @@
 //! Seals, checks and certifies a rogue chain's epochs, with all three steps running at once.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_delivery::CertifiedExits;
 use buttonwood_messages::aggregator::AttestedHeader;
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
-use buttonwood_protocol::{Certificate, EpochInput, ExecutedEpoch, encode};
+use buttonwood_protocol::{Certificate, EpochInput, encode};
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::Chain;
-use super::sealer::{Sealer, Uncertified};
+use super::sealer::{SealedWitness, Sealer};
 use crate::{RogueError, run_blocking};
 
 const EPOCH_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_EPOCH_INTERVAL: Duration = Duration::from_secs(2);
 /// How often the sealer looks for a full epoch of spam, or for work that is due.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_CHECKS_IN_FLIGHT: usize = 6;
+const MAX_CHECKS_IN_FLIGHT: usize = 8;
 const MAX_SUBMITTED_HEADERS: usize = 8;
 const _: () =
     assert!(MAX_CHECKS_IN_FLIGHT + 2 * MAX_SUBMITTED_HEADERS + 3 < MAX_UNSTORED_EPOCHS as usize);
-
-type Attested = (AttestedHeader, Arc<ExecutedEpoch>);
 
 impl Chain {
     /// Every epoch is valid, so a refusal is an error.
@@ -40,7 +36,7 @@ impl Chain {
         }
     }
 
-    async fn seal_epochs(&self, output: mpsc::Sender<Uncertified>) -> Infallible {
+    async fn seal_epochs(&self, output: mpsc::Sender<SealedWitness>) -> Infallible {
         let (mut jobs_sealed_at, mut spam_sealed_at) = (Instant::now(), Instant::now());
         loop {
             let permit = output.reserve().await.expect("the next step is running");
@@ -75,20 +71,15 @@ impl Chain {
 
     async fn attest_epochs(
         &self,
-        mut sealed: mpsc::Receiver<Uncertified>,
-        output: mpsc::Sender<Attested>,
+        mut sealed: mpsc::Receiver<SealedWitness>,
+        output: mpsc::Sender<AttestedHeader>,
     ) -> Result<Infallible, RogueError> {
-        let attest_epoch = |Uncertified { epoch, witness }| async move {
-            let (witness, height) =
-                (run_blocking(move || encode(&witness)).await, epoch.header.height);
-            match self.hub.attest_witness(witness.into(), height.0 as usize).await {
-                Ok(attestations) => {
-                    Ok((self.hub.sign_header(epoch.header.clone(), attestations), epoch))
-                }
-                Err(error) => Err(RogueError::Violation(format!(
-                    "a checker refused valid epoch {height}: {error}"
-                ))),
-            }
+        let attest_epoch = |(header, witness): SealedWitness| async move {
+            let (witness, height) = (run_blocking(move || encode(&witness)).await, header.height);
+            let result = self.hub.attest_witness(witness.into(), height.0 as usize).await;
+            result.map(|attestations| self.hub.sign_header(header, attestations)).map_err(|error| {
+                RogueError::Violation(format!("a checker refused valid epoch {height}: {error}"))
+            })
         };
         let epochs = stream::poll_fn(|context| sealed.poll_recv(context));
         let mut results = epochs.map(attest_epoch).buffered(MAX_CHECKS_IN_FLIGHT);
@@ -100,30 +91,31 @@ impl Chain {
 
     async fn certify_epochs(
         &self,
-        mut attested: mpsc::Receiver<Attested>,
+        mut attested: mpsc::Receiver<AttestedHeader>,
     ) -> Result<Infallible, RogueError> {
-        let mut pending = VecDeque::<Attested>::new();
+        let mut pending = Vec::new();
         loop {
             if pending.is_empty() {
                 pending.extend(attested.recv().await);
             }
             let free_count = MAX_SUBMITTED_HEADERS - pending.len();
             pending.extend(std::iter::from_fn(|| attested.try_recv().ok()).take(free_count));
-            let headers = pending.iter().map(|(header, _)| header.clone()).collect();
-            let reply = self.hub.submit_headers(headers).await.map_err(|error| {
+            let reply = self.hub.submit_headers(pending.clone()).await.map_err(|error| {
                 RogueError::Violation(format!("the aggregator refused a valid header: {error}"))
             })?;
             for inclusion in reply.inclusions {
-                let (_, epoch) =
-                    pending.pop_front().expect("each inclusion is of a submitted header");
-                let certificate = Arc::new(Certificate { header: epoch.header.clone(), inclusion });
-                self.lock_history().add_certificate(certificate.clone());
-                self.latest_certificate.send_replace(certificate.clone());
-                if !epoch.exits.is_empty() && !certificate.inclusion.is_over_quota {
-                    // Nobody receives it while the chain withholds its exits.
-                    drop(self.deliverable_epochs.send(CertifiedExits { certificate, epoch }));
-                }
+                let header = pending.remove(0).signed.header;
+                self.record_certificate(Arc::new(Certificate { header, inclusion })).await;
             }
+        }
+    }
+
+    async fn record_certificate(&self, certificate: Arc<Certificate>) {
+        let entry = self.lock_history().add_certificate(certificate.clone());
+        self.latest_certificate.send_replace(certificate.clone());
+        if certificate.header.exit_count > 0 && !certificate.inclusion.is_over_quota {
+            // Nobody receives it while the chain withholds its exits.
+            drop(self.deliverable_epochs.send(self.load_exits(entry).await));
         }
     }
 }

@@ -8,21 +8,23 @@ use buttonwood_delivery::wire::compute_encoded_bytes;
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::limits::{MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_TOKEN_OPERATIONS};
 use buttonwood_protocol::{
-    Address, Amount, ChainGenesis, EpochInput, EpochRecord, ExecutedEpoch, Ledger, LedgerBatch,
+    Address, Amount, ChainGenesis, EpochHeader, EpochInput, EpochRecord, Ledger, LedgerBatch,
     LedgerState, SignedOperation, TokenId, TokenSupply, VerifiedClaims, Witness, merge_claims,
 };
 use foldhash::{HashMap, HashSet};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::SpamPlan;
 use super::history::History;
-use super::spam::SpamEpoch;
+use super::spam::{SpamEpoch, build_block_log};
 use crate::lock_mutex;
 use crate::replay::ForkableState;
 
 /// A witness of 5.6 MB, so that several fit in one checker's queue for a chain.
 const MAX_SPAM_EPOCH_EXITS: u64 = 1 << 16;
+const HASHING_THREAD_COUNT: usize = 4;
 /// An epoch takes no further job once it has this many exits and credits. With the largest job, it
 /// stays within the protocol's limits.
 const MAX_ORDINARY_EPOCH_TRANSFERS: usize = 1 << 15;
@@ -70,10 +72,7 @@ struct RunningSpam {
 }
 
 /// A sealed epoch on its way to the hub.
-pub(super) struct Uncertified {
-    pub epoch: Arc<ExecutedEpoch>,
-    pub witness: Witness,
-}
+pub(super) type SealedWitness = (EpochHeader, Witness);
 
 pub(super) struct Sealer {
     pub state: ForkableState,
@@ -81,6 +80,7 @@ pub(super) struct Sealer {
     jobs: mpsc::Receiver<Job>,
     history: Arc<Mutex<History>>,
     spam: Option<RunningSpam>,
+    hashing_pool: ThreadPool,
 }
 
 impl Sealer {
@@ -90,7 +90,10 @@ impl Sealer {
         history: Arc<Mutex<History>>,
     ) -> Self {
         let ledger = Ledger::from_genesis(genesis, Wallets::default());
-        Self { state: ForkableState::from_genesis(genesis), ledger, jobs, history, spam: None }
+        let hashing_pool = ThreadPoolBuilder::new().num_threads(HASHING_THREAD_COUNT).build();
+        let hashing_pool = hashing_pool.expect("the process can start threads");
+        let state = ForkableState::from_genesis(genesis);
+        Self { state, ledger, jobs, history, spam: None, hashing_pool }
     }
 
     /// Applies a certified epoch that this sealer has not sealed.
@@ -165,23 +168,24 @@ impl Sealer {
     }
 
     /// Returns `None` if no spam is due. `input` has no transfers yet.
-    pub fn seal_spam(&mut self, mut input: EpochInput, now: Instant) -> Option<Uncertified> {
+    pub fn seal_spam(&mut self, mut input: EpochInput, now: Instant) -> Option<SealedWitness> {
         let count = self.count_due_spam(now);
         let spam = self.spam.as_mut().filter(|_| count > 0)?;
         let indexes = spam.sealed_count..spam.sealed_count + count;
         spam.sealed_count = indexes.end;
         input.withdrawals =
             spam.plan.build_withdrawals(indexes, self.state.get_header().get_next_position());
-        let (epoch, previous) = self.state.apply_input(&input);
+        let hash_exits = |exits: &[_]| self.hashing_pool.install(|| build_block_log(exits));
+        let (epoch, previous) = self.state.apply_input_with(&input, hash_exits);
         let witness = Witness::new(previous, input);
         let witness_bytes = compute_encoded_bytes(&witness) as u32;
         let stored = SpamEpoch::new(spam.plan.clone(), &epoch, witness_bytes);
         lock_mutex(&self.history).add_spam_epoch(stored);
-        Some(Uncertified { epoch: Arc::new(epoch), witness })
+        Some((epoch.header, witness))
     }
 
     /// Seals the queued jobs, or an empty epoch. `input` has no transfers yet.
-    pub fn seal_jobs(&mut self, input: EpochInput) -> Uncertified {
+    pub fn seal_jobs(&mut self, input: EpochInput) -> SealedWitness {
         let shared_history = self.history.clone();
         let mut history = lock_mutex(&shared_history);
         let (mut operations, mut bundles) = (Vec::new(), Vec::new());
@@ -238,6 +242,6 @@ impl Sealer {
         history.add_ordinary_epoch(epoch.clone(), &record.operations);
         drop(history);
         answers.into_iter().for_each(|answer| answer());
-        Uncertified { epoch: epoch.executed.clone(), witness: record.witness }
+        (epoch.get_header().clone(), record.witness)
     }
 }

@@ -8,12 +8,20 @@ use buttonwood_protocol::{
     Address, Amount, Certificate, ChainId, ClaimBundle, ClaimMode, EpochHeader, ExecutedEpoch,
     Exit, Hash, Payment, Position, TransferId, Withdrawal,
 };
+use rayon::prelude::*;
 
 use super::SpamPlan;
 
-/// An epoch keeps one hash for each block of 2^9 exits, and a proof hashes one block again.
-const BLOCK_LEVEL: u32 = 9;
-const BLOCK_EXITS: u64 = 1 << BLOCK_LEVEL;
+/// An epoch keeps one hash for each block of this many exits, and a proof hashes one block again.
+const BLOCK_EXITS: u64 = 1 << 9;
+
+/// Returns the log of the roots of the blocks of `exits`, hashed on the current thread pool. A
+/// block's size is a power of two, so its root equals that of the log of `exits`.
+pub(super) fn build_block_log(exits: &[Exit]) -> MerkleLog {
+    let hash_block =
+        |block: &[Exit]| compute_root(&Vec::from_iter(block.iter().map(Exit::compute_leaf_hash)));
+    MerkleLog::new(exits.par_chunks(BLOCK_EXITS as usize).map(hash_block).collect())
+}
 
 impl SpamPlan {
     fn build_payment(&self, recipient: Address, position: Position) -> Payment {
@@ -64,6 +72,7 @@ pub(super) struct SpamEpoch {
 }
 
 impl SpamEpoch {
+    /// The `exit_log` of `epoch` is that of [`build_block_log`].
     pub fn new(plan: Arc<SpamPlan>, epoch: &ExecutedEpoch, witness_bytes: u32) -> Self {
         let (mut runs, mut remaining) = (Vec::new(), &epoch.exits[..]);
         while let Some(&Exit { destination, position, range_start, payment, .. }) =
@@ -74,7 +83,7 @@ impl SpamEpoch {
             runs.push(Run { destination, recipient: payment.recipient, range_start, positions });
             remaining = &remaining[count..];
         }
-        let block_roots = epoch.exit_log.get_level(BLOCK_LEVEL).to_vec();
+        let block_roots = epoch.exit_log.get_leaves().to_vec();
         Self { plan, runs, block_roots, witness_bytes }
     }
 
@@ -174,7 +183,10 @@ mod tests {
             let (executed, _) = network.execute_epoch(0, input).unwrap();
             let inclusion = network.certify_headers(&[&executed.header]).remove(0);
             let certificate = Certificate { header: executed.header.clone(), inclusion };
-            let epoch = SpamEpoch::new(plan.clone(), &executed, 0);
+            let exit_log = build_block_log(&executed.exits);
+            assert_eq!(exit_log.get_root(), executed.header.epoch_exit_root);
+            let epoch =
+                SpamEpoch::new(plan.clone(), &ExecutedEpoch { exit_log, ..executed.clone() }, 0);
             assert_eq!(epoch.rebuild_epoch(&executed.header).exits, executed.exits);
             for (index, exit) in (0..).zip(&executed.exits) {
                 counts[exit.destination.0 as usize] += 1;
