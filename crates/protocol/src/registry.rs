@@ -8,7 +8,7 @@ use crate::encoding::{Domain, hash_value};
 use crate::keys::Statement;
 use crate::limits::{MAX_CHAINS, MAX_CHECKERS};
 use crate::{
-    ChainId, CheckerId, EpochHeader, Genesis, Hash, Height, NetworkId, PublicKey, RegistryVersion,
+    ChainId, CheckerId, EpochHeader, Genesis, Hash, NetworkId, PublicKey, RegistryVersion,
     SecretKey, Signature, TokenId,
 };
 
@@ -143,7 +143,10 @@ pub enum RegistryError {
     Full(&'static str),
     #[error("an aggregator key rotation, and no other update, needs a retirement by the new key")]
     InvalidRetirement,
-    #[error("the first header of chain {0} has another chain id or a height above 0")]
+    #[error(
+        "the first header of chain {0} differs from that chain's empty header in more than \
+         first_position, balance_root and ledger_hash"
+    )]
     InvalidFirstHeader(ChainId),
 }
 
@@ -247,6 +250,9 @@ impl Registry {
             let header = chain.first_header.clone();
             registry.add_chain(chain.key, chain.quota, header, RegistryVersion(0))?;
         }
+        for token in &genesis.listed_tokens {
+            registry.get_chain_mut(token.issuer)?;
+        }
         Ok(registry)
     }
 
@@ -324,7 +330,12 @@ impl Registry {
         if self.chains.len() >= MAX_CHAINS {
             return Err(RegistryError::Full("chains"));
         }
-        if first_header.chain != chain || first_header.height != Height(0) {
+        let expected_header = EpochHeader {
+            first_position: first_header.first_position,
+            balance_root: first_header.balance_root,
+            ..EpochHeader::new_empty(chain, first_header.ledger_hash)
+        };
+        if first_header != expected_header {
             return Err(RegistryError::InvalidFirstHeader(chain));
         }
         let (key, quota) = (check_key(key)?, check_quota(quota)?);
