@@ -1,9 +1,11 @@
 """The parts of the wallet ledger that an export needs: chain genesis and operation syntax."""
 
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Self
 
 from .borsh import Reader, check_uint
+from .errors import VerificationError
 from .exits import TokenId
 from .hashing import Tag, hash_value
 from .headers import EpochHeader, build_first_header
@@ -55,8 +57,12 @@ class ChainGenesis:
         )
 
     def derive_first_header(self) -> EpochHeader:
+        if any(first.index >= second.index for first, second in pairwise(self.tokens)):
+            raise VerificationError("token indexes are not strictly ascending")
         balances = MerkleMap()
         for token in self.tokens:
+            if token.issued > token.cap:
+                raise VerificationError(f"issued amount exceeds the cap in {token}")
             cap_key = build_key(KeyKind.SUPPLY_CAP, self.chain, token.index)
             balances.put_value(cap_key, token.cap)
             issued_key = build_key(KeyKind.ISSUED_AMOUNT, self.chain, token.index)

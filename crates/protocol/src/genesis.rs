@@ -46,7 +46,7 @@ pub struct ChainGenesis {
     pub token_authority: Address,
     /// The position of the chain's first exit.
     pub first_position: Position,
-    /// The tokens that this chain issues.
+    /// The tokens that this chain issues, in strictly ascending order of index.
     pub tokens: Vec<GenesisToken>,
     /// A wallet's balance is the sum of its allocations.
     pub allocations: Vec<Allocation>,
@@ -73,6 +73,8 @@ pub enum GenesisError {
     UnknownIssuer(TokenId),
     #[error("the allocations of token {token} add up to {issued}, above its supply cap {cap}")]
     CapExceeded { token: TokenId, issued: Amount, cap: Amount },
+    #[error("token {0} is repeated or out of order; the tokens must ascend by index")]
+    TokenOrder(TokenId),
 }
 
 fn sum_allocations<'a>(
@@ -120,9 +122,17 @@ impl ChainGenesis {
         for (token, amount) in sum_allocations(&self.allocations)? {
             balances.set_balance(token, amount, &NoSource).expect("the new map is in memory");
         }
-        for GenesisToken { index, supply } in &self.tokens {
-            let token = TokenId { issuer: self.chain, index: *index };
-            balances.set_supply(token, *supply, &NoSource).expect("the new map is in memory");
+        let mut previous_index = None;
+        for &GenesisToken { index, supply } in &self.tokens {
+            let (token, TokenSupply { issued, cap }) =
+                (TokenId { issuer: self.chain, index }, supply);
+            if previous_index.replace(index) >= Some(index) {
+                return Err(GenesisError::TokenOrder(token));
+            }
+            if issued > cap {
+                return Err(GenesisError::CapExceeded { token, issued, cap });
+            }
+            balances.set_supply(token, supply, &NoSource).expect("the new map is in memory");
         }
         let header = EpochHeader {
             first_position: self.first_position,
