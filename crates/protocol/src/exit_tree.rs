@@ -5,7 +5,7 @@ use buttonwood_merkle::log::compute_root_from_proof;
 use buttonwood_merkle::map::{MerkleMap, NodeSource};
 
 use crate::encoding::{Domain, hash_log_leaf};
-use crate::map_key::{KeyKind, build_map_key};
+use crate::map_key::{KeyKind, build_map_key, convert_position};
 use crate::{
     Amount, Certificate, EpochError, EpochHeader, Exit, ExitSummary, Hash, Position, Withdrawal,
 };
@@ -57,7 +57,7 @@ pub(crate) fn assign_positions(
             return Err(EpochError::WithdrawalToSelf);
         }
         let key = build_map_key(KeyKind::ExitCursor, destination, 0);
-        let mut range_start = Position(cursors.get(key, nodes)?.unwrap_or(0) as u64);
+        let mut range_start = convert_position(cursors.get(key, nodes)?.unwrap_or(0))?;
         for &Withdrawal { payment, .. } in group {
             if payment.amount == Amount::ZERO {
                 return Err(EpochError::ZeroWithdrawal);

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource};
 
-use crate::map_key::{KeyKind, build_map_key};
+use crate::map_key::{KeyKind, build_map_key, convert_position};
 use crate::{ChainId, EpochError, Position};
 
 /// The positions from `start` up to, but not including, `end`.
@@ -38,7 +38,7 @@ impl NullifierSet {
     ) -> Result<Gap, MapError> {
         Ok(match self.0.find_successor(build_gap_key(source, position.next()), nodes)? {
             Some((key, start)) if key <= build_gap_key(source, Gap::OPEN_END) => {
-                Gap { start: Position(start as u64), end: Position(key as u64) }
+                Gap { start: convert_position(start)?, end: Position(key as u64) }
             }
             _ => Gap { start: Position(0), end: Gap::OPEN_END },
         })
