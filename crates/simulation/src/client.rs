@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{
-    AggregatorReply, AggregatorRequest, GetNetworkStatus, UpdateRegistry,
+    AggregatorReply, AggregatorRequest, AggregatorService, GetNetworkStatus, UpdateRegistry,
 };
 use buttonwood_messages::chain::{
     CALL_TIMEOUT, ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, SubmitClaim,
@@ -19,10 +19,10 @@ use buttonwood_protocol::{
 };
 use buttonwood_runtime::simulation::get_running_process;
 use buttonwood_transport::testing::list_replicas;
-use buttonwood_transport::{Endpoint, GroupClient, RpcClient};
+use buttonwood_transport::{Endpoint, GroupClient, RpcClient, Service};
 use tokio::time::sleep;
 
-use crate::history::{Call, History};
+use crate::history::{Call, CheckpointRead, History};
 use crate::lock;
 use crate::network::Network;
 
@@ -40,7 +40,8 @@ pub enum Target {
 #[derive(Clone)]
 pub struct Client {
     pub endpoint: Endpoint,
-    pub aggregator: AggregatorClient,
+    aggregator: AggregatorClient,
+    aggregator_replicas: Arc<[RpcClient<AggregatorService>]>,
     pub(crate) network: Arc<Network>,
     history: Arc<Mutex<History>>,
     chains: Arc<[ChainConnections]>,
@@ -48,7 +49,7 @@ pub struct Client {
 
 struct ChainConnections {
     group: GroupClient<ChainService>,
-    replicas: Vec<RpcClient<ChainService>>,
+    replicas: Arc<[RpcClient<ChainService>]>,
 }
 
 impl Client {
@@ -59,12 +60,11 @@ impl Client {
     ) -> Self {
         let chains = network.list_chains().map(GroupId::Chain).map(|group| ChainConnections {
             group: GroupClient::new(&endpoint, group),
-            replicas: (list_replicas(group).into_iter())
-                .map(|node| RpcClient::new(&endpoint, node))
-                .collect(),
+            replicas: connect_replicas(&endpoint, group),
         });
         let (chains, aggregator) = (chains.collect(), AggregatorClient::new(&endpoint));
-        Self { endpoint, aggregator, network, history, chains }
+        let aggregator_replicas = connect_replicas(&endpoint, GroupId::Aggregator);
+        Self { endpoint, aggregator, aggregator_replicas, network, history, chains }
     }
 
     /// Returns a seeded number below `bound`.
@@ -190,12 +190,20 @@ impl Client {
         self.call_aggregator(UpdateRegistry { update }).await;
     }
 
-    /// Records the aggregator's latest checkpoint, if it answers.
-    pub(crate) async fn read_checkpoint(&self) {
-        if let Ok(status) = self.aggregator.call(GetNetworkStatus).await {
-            lock(&self.history).checkpoints.push(status.checkpoint);
+    /// Records the latest checkpoint of the aggregator replica at `index`, if it answers as leader.
+    pub(crate) async fn read_checkpoint(&self, index: usize) {
+        let preceding_count = lock(&self.history).calls.len();
+        let result =
+            self.aggregator_replicas[index].call(&GetNetworkStatus.into(), CALL_TIMEOUT).await;
+        if let Ok(Ok(AggregatorReply::GetNetworkStatus(status))) = result {
+            let checkpoint = status.checkpoint.checkpoint;
+            lock(&self.history).checkpoints.push(CheckpointRead { preceding_count, checkpoint });
         }
     }
+}
+
+fn connect_replicas<S: Service>(endpoint: &Endpoint, group: GroupId) -> Arc<[RpcClient<S>]> {
+    list_replicas(group).into_iter().map(|node| RpcClient::new(endpoint, node)).collect()
 }
 
 fn has_retriable_error<T>(results: &[Result<T, ApiError>]) -> bool {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_protocol::{
-    Certificate, CertifiedEpoch, ChainGenesis, ChainId, ClaimReceipt, Genesis, GroupId, NodeId,
-    OperationReceipt, RegistryEntry, SignedCheckpoint, SignedOperation,
+    Certificate, CertifiedEpoch, ChainGenesis, ChainId, Checkpoint, ClaimReceipt, Genesis, GroupId,
+    NodeId, OperationReceipt, RegistryEntry, SignedOperation,
 };
 
 /// One answered call.
@@ -21,12 +21,19 @@ pub struct Call {
     pub result: Result<ChainReply, ApiError>,
 }
 
+/// The latest checkpoint, as an aggregator replica reported it.
+#[derive(Clone, Debug)]
+pub struct CheckpointRead {
+    /// As in [`Call`].
+    pub preceding_count: usize,
+    pub checkpoint: Checkpoint,
+}
+
 #[derive(Default)]
 pub(crate) struct History {
     /// In the order of their answers.
     pub calls: Vec<Call>,
-    /// The checkpoints that the aggregator reported directly.
-    pub checkpoints: Vec<SignedCheckpoint>,
+    pub checkpoints: Vec<CheckpointRead>,
 }
 
 #[derive(Clone)]
@@ -36,7 +43,7 @@ pub struct Outcome {
     pub registry_entries: Vec<RegistryEntry>,
     /// In the order of their answers. The last ones read every wallet's balances.
     pub calls: Vec<Call>,
-    pub checkpoints: Vec<SignedCheckpoint>,
+    pub checkpoints: Vec<CheckpointRead>,
     /// By chain id: every epoch, as exported at the end.
     pub epochs: Vec<Vec<CertifiedEpoch>>,
     /// Each replica that became leader, with its incarnation and the term.

@@ -21,7 +21,7 @@ mod workload;
 pub use client::{Client, Target};
 pub use cluster::{Cluster, Task};
 pub use configuration::Configuration;
-pub use history::{Call, Outcome};
+pub use history::{Call, CheckpointRead, Outcome};
 pub use network::get_token;
 pub use observer::Counters;
 pub use run::{Report, run_seed};

@@ -218,6 +218,16 @@ impl Simulation {
         }
     }
 
+    /// Resumes a paused process whose monotonic clock stood still meanwhile, as that of a suspended
+    /// virtual machine does. Its timeouts and leases have not expired.
+    pub fn resume_from_suspension(&mut self, id: MachineId) {
+        let now_ms = lock_network(&self.network).now_ms;
+        if let Some(process) = &mut self.machines[id.0].process {
+            process.skip_time_until(now_ms);
+        }
+        self.set_paused(id, false);
+    }
+
     /// Makes a panic on `machine` whose message contains `text` a process crash, as a disk fault
     /// requires. Any other panic fails the simulation.
     pub fn allow_panics(&mut self, machine: MachineId, text: Option<&'static str>) {

@@ -54,6 +54,11 @@ impl Process {
         self.context.panic_message.get().map(String::as_str)
     }
 
+    /// Hides the simulated time since the last step from the monotonic clock.
+    pub fn skip_time_until(&mut self, now_ms: u64) {
+        self.clock.0 = now_ms;
+    }
+
     pub fn has_exited(&self) -> bool {
         self.main_task.is_finished()
     }

@@ -29,9 +29,9 @@ pub(super) fn check_checkpoints(model: &Model) -> Verdict {
     let exported = outcome.epochs.iter().flatten().map(|epoch| &epoch.certificate);
     let certificates =
         outcome.calls.iter().flat_map(|call| call.list_certificates()).chain(exported);
-    let included = certificates.map(|certificate| &certificate.inclusion.checkpoint);
+    let included = certificates.map(|certificate| *certificate.inclusion.get_checkpoint());
     let mut checkpoints = BTreeMap::<u64, Checkpoint>::new();
-    for checkpoint in included.chain(&outcome.checkpoints).map(|signed| signed.checkpoint) {
+    for checkpoint in included.chain(outcome.checkpoints.iter().map(|read| read.checkpoint)) {
         let sequence = checkpoint.sequence;
         let first = *checkpoints.entry(sequence).or_insert(checkpoint);
         ensure!(first == checkpoint, "two checkpoints have sequence {sequence}");
@@ -74,6 +74,23 @@ pub(super) fn check_read_heights(model: &Model) -> Verdict {
         );
         Ok(())
     })
+}
+
+/// The aggregator reports no checkpoint below one that any client had seen before it was asked.
+pub(super) fn check_read_sequences(model: &Model) -> Verdict {
+    // By a count of calls: the highest sequence in their certificates.
+    let mut seen_sequences = vec![0];
+    for call in &model.outcome.calls {
+        let certificates = call.list_certificates().into_iter();
+        let sequences =
+            certificates.map(|certificate| certificate.inclusion.get_checkpoint().sequence);
+        seen_sequences.push(sequences.fold(seen_sequences[seen_sequences.len() - 1], u64::max));
+    }
+    for read in &model.outcome.checkpoints {
+        let (sequence, seen) = (read.checkpoint.sequence, seen_sequences[read.preceding_count]);
+        ensure!(sequence >= seen, "checkpoint {sequence} was read after checkpoint {seen}");
+    }
+    Ok(())
 }
 
 pub(super) fn check_quota(model: &Model) -> Verdict {

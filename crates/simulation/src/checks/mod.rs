@@ -34,6 +34,7 @@ const CHECKS: &[(&str, Check)] = &[
     ("one header a height", certificates::check_headers),
     ("one checkpoint a sequence", certificates::check_checkpoints),
     ("heights in order", certificates::check_read_heights),
+    ("checkpoints in order", certificates::check_read_sequences),
     ("never over quota", certificates::check_quota),
     ("one credit a position", ledger::check_credits),
     ("acknowledged claims stay claimed", statuses::check_claim_statuses),

@@ -13,8 +13,8 @@ use futures::future::join_all;
 use rand::RngExt;
 use tokio::time::sleep;
 
-use super::FaultInjector;
 use super::partitions::list_both_directions;
+use super::{FaultInjector, STEP_TIMEOUT_MS};
 use crate::configuration::choose;
 use crate::history::get_group;
 use crate::node::DATA_DIRECTORY;
@@ -24,8 +24,6 @@ use crate::{Client, Task};
 /// How `io::ErrorKind::StorageFull` is displayed.
 const FULL_DISK_MESSAGE: &str = "no storage space";
 const STATUS_INTERVAL: Duration = Duration::from_millis(400);
-/// The longest wait for an election or a gate in the middle of a compound fault.
-const STEP_TIMEOUT_MS: u64 = 4_000;
 
 impl FaultInjector<'_> {
     /// Copies the disk of one running replica of each group.

@@ -16,6 +16,9 @@ use self::partitions::Links;
 use crate::configuration::choose;
 use crate::{Cluster, Random, Task, lock};
 
+/// The longest wait for an election or a gate in the middle of a compound fault.
+const STEP_TIMEOUT_MS: u64 = 4_000;
+
 type Inject = fn(&mut FaultInjector);
 
 /// Each fault's name, the weight with which it is drawn, and its function.
@@ -27,6 +30,7 @@ const FAULTS: &[(&str, usize, Inject)] = &[
     ("power loss of the network", 1, |injector| injector.cut_network_power()),
     ("crash of every leader", 1, |injector| injector.crash_leaders()),
     ("pause", 3, |injector| injector.pause_server()),
+    ("suspended leader", 3, |injector| injector.suspend_leader()),
     ("wrong clock", 1, |injector| injector.skew_clock()),
     ("isolation", 3, |injector| injector.isolate_server()),
     ("stale leader with a client", 2, |injector| injector.isolate_leader_from_peers()),

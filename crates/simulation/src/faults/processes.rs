@@ -5,7 +5,8 @@ use buttonwood_runtime::simulation::{Failure, MachineId, ProcessStatus};
 use buttonwood_transport::testing::list_replicas;
 use rand::RngExt;
 
-use super::FaultInjector;
+use super::partitions::list_both_directions;
+use super::{FaultInjector, STEP_TIMEOUT_MS};
 use crate::configuration::choose;
 
 const MAX_CLOCK_OFFSET_MS: i64 = 12 * 3_600_000;
@@ -101,6 +102,23 @@ impl FaultInjector<'_> {
     pub(super) fn pause_machine(&mut self, machine: MachineId) {
         self.cluster.simulation.set_paused(machine, true);
         self.schedule_undo(move |injector| injector.cluster.simulation.set_paused(machine, false));
+    }
+
+    /// The leader resumes after its successor has made progress, with its lease unexpired and its
+    /// peers unreachable. Only ReadIndex then keeps it from answering from its old state.
+    pub(super) fn suspend_leader(&mut self) {
+        let group = self.draw_group();
+        let Some(leader) = self.cluster.find_leader(group) else { return };
+        self.cluster.log_action(format_args!("  on {leader}"));
+        let machine = self.cluster.get_machine(leader);
+        let peers = self.cluster.list_machines(&list_replicas(group));
+        let partition = self.block_links(list_both_directions(vec![machine], peers));
+        self.cluster.simulation.set_paused(machine, true);
+        self.run_until(STEP_TIMEOUT_MS, |cluster| cluster.find_leader(group).is_some());
+        self.run_up_to(2_000);
+        self.cluster.log_action(format_args!("resuming {leader}"));
+        self.cluster.simulation.resume_from_suspension(machine);
+        self.schedule_undo(move |injector| injector.unblock_links(partition));
     }
 
     /// The clock stays wrong, because no promise depends on it.

@@ -4,7 +4,7 @@ use buttonwood_messages::chain::{
     ChainRequest, GetBalances, GetCertificate, GetClaim, GetClaimProof, GetExitStatus,
     GetOperation, ReadEpochs, ReadTransfers,
 };
-use buttonwood_protocol::{ChainId, Height, TransferKind};
+use buttonwood_protocol::{ChainId, Height, REPLICA_COUNT, TransferKind};
 
 use super::Generator;
 use crate::{Target, get_token, lock};
@@ -12,7 +12,7 @@ use crate::{Target, get_token, lock};
 impl Generator {
     pub(super) async fn run_read(self) {
         let Some((chain, request)) = self.draw_read() else {
-            return self.client.read_checkpoint().await;
+            return self.client.read_checkpoint(self.draw_index(REPLICA_COUNT.into())).await;
         };
         let target = if self.draw_one_in(2) { Target::Leader } else { self.draw_replica() };
         drop(self.client.send_request(chain, target, request).await);

@@ -8,7 +8,7 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{CertifiedEpoch, Height, NodeId, SignedOperation};
 use buttonwood_simulation::checks::{list_invariants, list_violations};
-use buttonwood_simulation::{Call, Cluster, Configuration, Outcome, Workload};
+use buttonwood_simulation::{Call, CheckpointRead, Cluster, Configuration, Outcome, Workload};
 
 use crate::support::*;
 
@@ -63,10 +63,11 @@ fn break_invariant(invariant: &str, outcome: &mut Outcome) {
             append_call(outcome, &call, call.request.clone(), reply);
         }
         "one checkpoint a sequence" => {
-            let mut signed = call.list_certificates()[0].inclusion.checkpoint;
-            signed.checkpoint.header_count += 1;
-            outcome.checkpoints.push(signed);
+            let mut checkpoint = *call.list_certificates()[0].inclusion.get_checkpoint();
+            checkpoint.header_count += 1;
+            outcome.checkpoints.push(CheckpointRead { preceding_count: 0, checkpoint });
         }
+        "checkpoints in order" => outcome.checkpoints[0].preceding_count = outcome.calls.len(),
         "heights in order" => get_last_balances(outcome).height = Height(1),
         "never over quota" => outcome.epochs[0][0].certificate.inclusion.is_over_quota = true,
         "one credit a position" => {

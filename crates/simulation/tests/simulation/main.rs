@@ -1,6 +1,7 @@
 //! Tests of the whole system in the simulation. They share one binary, which links once.
 
 mod checks;
+mod partitions;
 mod pipeline;
 mod refusals;
 mod restores;

@@ -91,7 +91,7 @@ fn chains_halt_when_the_whole_aggregator_is_restored() {
     // The restored aggregator cannot tell that it lost data, so it signed checkpoints under used
     // sequence numbers. No chain has two headers or two certificates at one height.
     let violations = list_violations_after_resuming(cluster, workload);
-    assert_eq!(violations, ["no chain halts", "one checkpoint a sequence"]);
+    assert_eq!(violations, ["no chain halts", "one checkpoint a sequence", "checkpoints in order"]);
 }
 
 #[test]
