@@ -1,4 +1,4 @@
-//! The wallet ledger's rules. The sequencer, every replica and the audit run this same code; the
+//! The wallet ledger's rules. The sequencer and the audit run this same code; the
 //! checker never does.
 
 use buttonwood_merkle::log::MerkleLog;

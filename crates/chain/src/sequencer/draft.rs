@@ -25,7 +25,8 @@ pub const MAX_EPOCH_BYTES: usize = 6 << 20;
 /// The most runs of claims, tokens and destinations together in one epoch.
 const MAX_MAP_UPDATES: usize = 3_300;
 
-// Upper bounds on what an item adds to the entry and to the witness, apart from pruned maps.
+// Upper bounds on what an item adds to an epoch's record, apart from pruned maps. With its ledger
+// changes, an entry is at most half as large again.
 const OPERATION_BYTES: usize = 200;
 const OUTPUT_BYTES: usize = 150;
 pub(super) const BUNDLE_BYTES: usize = 320;
@@ -252,6 +253,7 @@ impl Draft {
             delivery_cursors: self.delivery_cursors.into_iter().collect(),
             claims: merge_claims(self.bundles),
             operations: self.operations,
+            ledger_changes: self.ledger.into_changes(),
         };
         (entry, self.answers)
     }

@@ -6,6 +6,8 @@ use buttonwood_protocol::{
     SignedOperation,
 };
 
+use super::ledger::LedgerChanges;
+
 /// All that a replica needs to build the same header and witness as every other.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct EpochEntry {
@@ -20,4 +22,7 @@ pub struct EpochEntry {
     pub delivery_cursors: Vec<(ChainId, Position)>,
     pub claims: Vec<CheckpointClaims>,
     pub operations: Vec<SignedOperation>,
+    /// What `claims` and `operations` do to the ledger. Replicas trust their sequencer for this, as
+    /// they do for its signature checks.
+    pub ledger_changes: LedgerChanges,
 }

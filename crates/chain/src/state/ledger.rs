@@ -1,31 +1,31 @@
-//! The wallet ledger's state: in the store, and as changed by an epoch that is not yet committed.
+//! The wallet ledger's state: the changes of one epoch, first as a draft and then in its entry.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Address, Amount, LedgerState, TokenId, TokenSupply};
 use buttonwood_storage::Store;
 use foldhash::HashMap;
 
 use super::tables::{BALANCES, SUPPLIES};
 
-pub struct StoredLedger<'a>(pub &'a mut Store);
+/// The new value of each balance and supply that an epoch changes, in key order. With them a replica
+/// applies the epoch without reading its ledger.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LedgerChanges {
+    balances: Vec<((Address, TokenId), Amount)>,
+    supplies: Vec<(u32, TokenSupply)>,
+}
 
-impl LedgerState for StoredLedger<'_> {
-    fn get_balance(&mut self, wallet: Address, token: TokenId) -> Amount {
-        BALANCES.get(self.0, &(wallet, token)).unwrap_or_default()
-    }
-
-    fn set_balance(&mut self, wallet: Address, token: TokenId, amount: Amount) {
-        match amount {
-            Amount::ZERO => BALANCES.delete(self.0, &(wallet, token)),
-            _ => BALANCES.put(self.0, &(wallet, token), &amount),
+impl LedgerChanges {
+    pub fn write_to(&self, store: &mut Store) {
+        for (key, amount) in &self.balances {
+            match *amount {
+                Amount::ZERO => BALANCES.delete(store, key),
+                _ => BALANCES.put(store, key, amount),
+            }
         }
-    }
-
-    fn get_supply(&mut self, index: u32) -> Option<TokenSupply> {
-        SUPPLIES.get(self.0, &index)
-    }
-
-    fn set_supply(&mut self, index: u32, supply: TokenSupply) {
-        SUPPLIES.put(self.0, &index, &supply);
+        for (index, supply) in &self.supplies {
+            SUPPLIES.put(store, index, supply);
+        }
     }
 }
 
@@ -41,6 +41,16 @@ impl DraftLedger {
     pub fn overlay_store<'a>(&'a mut self, store: &'a Store) -> impl LedgerState {
         Overlay { changes: self, store }
     }
+
+    pub fn into_changes(self) -> LedgerChanges {
+        LedgerChanges { balances: sort_entries(self.balances), supplies: sort_entries(self.supplies) }
+    }
+}
+
+fn sort_entries<K: Ord, V>(map: HashMap<K, V>) -> Vec<(K, V)> {
+    let mut entries = Vec::from_iter(map);
+    entries.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    entries
 }
 
 struct Overlay<'a> {

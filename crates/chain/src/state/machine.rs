@@ -12,9 +12,8 @@ use buttonwood_protocol::{
 use buttonwood_replication::StateMachine;
 use buttonwood_storage::{RecordLocation, Store};
 
-use super::ledger::StoredLedger;
 use super::tables::{self, ClaimRun, EpochLocation, ItemLocation, StoredNodes, decode_value};
-use super::{Epoch, EpochEntry};
+use super::{DraftLedger, Epoch, EpochEntry};
 
 /// A Merkle map with more nodes than this in memory drops them at the next flush.
 const MAX_LOADED_MAP_NODES: usize = 1 << 16;
@@ -65,7 +64,9 @@ impl ChainMachine {
     /// Writes a valid `genesis` into an empty `store`.
     pub fn from_genesis(genesis: &ChainGenesis, store: &mut Store) -> Self {
         let state = genesis.build_state().expect("the genesis was validated");
-        Ledger::from_genesis(genesis, StoredLedger(store));
+        let mut ledger = DraftLedger::default();
+        Ledger::from_genesis(genesis, ledger.overlay_store(store));
+        ledger.into_changes().write_to(store);
         let bytes = encode(genesis);
         let mut machine = Self {
             header_hash: state.get_header().compute_hash(),
@@ -134,8 +135,9 @@ impl ChainMachine {
         let execution = self.state.execute(&input, &StoredNodes(store));
         let (executed, previous) = execution.expect("a sequencer commits only valid epochs");
         self.header_hash = executed.header.compute_hash();
-        self.apply_credits(store, &executed.credits);
-        self.apply_operations(store, &entry.operations);
+        entry.ledger_changes.write_to(store);
+        self.index_credits(store, &executed.credits);
+        self.index_operations(store, &entry.operations);
 
         let record =
             EpochRecord { witness: Witness::new(previous, input), operations: entry.operations };
@@ -158,11 +160,7 @@ impl ChainMachine {
         tables::CERTIFICATES.put(store, &height, &location);
     }
 
-    fn apply_credits(&self, store: &mut Store, credits: &[Exit]) {
-        let mut ledger = self.open_ledger(StoredLedger(store));
-        for credit in credits {
-            ledger.apply_credit(&credit.payment);
-        }
+    fn index_credits(&self, store: &mut Store, credits: &[Exit]) {
         let mut first_credit = ItemLocation { height: self.get_header().height, index: 0 };
         let runs = credits.chunk_by(|left, right| {
             left.source == right.source && left.position.next() == right.position
@@ -175,14 +173,10 @@ impl ChainMachine {
         }
     }
 
-    fn apply_operations(&self, store: &mut Store, operations: &[SignedOperation]) {
-        let EpochHeader { height, timestamp_ms, .. } = *self.get_header();
+    fn index_operations(&self, store: &mut Store, operations: &[SignedOperation]) {
+        let height = self.get_header().height;
         for (index, signed) in (0..).zip(operations) {
-            let sender = signed.compute_sender();
-            self.open_ledger(StoredLedger(store))
-                .apply_operation(sender, &signed.operation, timestamp_ms)
-                .expect("a sequencer commits only valid operations");
-            let key = (sender, signed.operation.transfer_id);
+            let key = (signed.compute_sender(), signed.operation.transfer_id);
             tables::OPERATIONS.put(store, &key, &ItemLocation { height, index });
         }
     }
