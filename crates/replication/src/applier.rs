@@ -14,6 +14,8 @@ use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipO
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::ReplicationSettings;
+use crate::flush_schedule::FlushSchedule;
 use crate::log::Log;
 use crate::raft_types::{Output, RaftLogId, Types, build_stored_membership};
 use crate::state::SharedState;
@@ -22,8 +24,6 @@ use crate::types::{Entry, LogId, Payload};
 /// Holds the id of the last entry that a flushed state contains.
 pub(crate) const APPLIED_ID_KEY: &[u8] = b"\0replication/applied";
 const APPLY_COST_NS_PER_BYTE: u64 = 5;
-/// Applying waits for a running flush once this many flush intervals have accumulated behind it.
-const MAX_FLUSH_BACKLOG: u64 = 8;
 
 pub(crate) fn decode_applied_id(value: Option<Value>) -> Option<LogId> {
     value.map(|value| decode(&value).expect("the store holds a valid applied log id"))
@@ -78,9 +78,8 @@ pub(crate) struct Applier {
     state: Arc<dyn SharedState>,
     flushed: watch::Sender<FlushedState>,
     applied_id: Option<LogId>,
-    flush_interval_bytes: u64,
-    /// Drawn again for each flush, so that replicas under the same load flush at different times.
-    flush_threshold_bytes: u64,
+    settings: ReplicationSettings,
+    flush_schedule: FlushSchedule,
     unflushed_log_bytes: u64,
     unflushed_store_bytes: u64,
     /// At most one task.
@@ -93,17 +92,17 @@ impl Applier {
         log: Log,
         state: Arc<dyn SharedState>,
         flushed: watch::Sender<FlushedState>,
-        flush_interval_bytes: u64,
+        settings: ReplicationSettings,
     ) -> Self {
         let applied_id = flushed.borrow().id;
         Self {
-            flush_threshold_bytes: draw_flush_threshold(&host, flush_interval_bytes),
+            flush_schedule: FlushSchedule::draw(&host, &settings),
             host,
             log,
             state,
             flushed,
             applied_id,
-            flush_interval_bytes,
+            settings,
             unflushed_log_bytes: 0,
             unflushed_store_bytes: 0,
             running_flush: JoinSet::new(),
@@ -129,14 +128,14 @@ impl Applier {
 
     async fn flush_if_due(&mut self, applied_id: LogId) -> io::Result<()> {
         let unflushed_bytes = self.unflushed_log_bytes.max(self.unflushed_store_bytes);
-        if unflushed_bytes < self.flush_threshold_bytes {
+        if !self.flush_schedule.is_due(unflushed_bytes) {
             return Ok(());
         }
         if let Some(result) = self.running_flush.try_join_next() {
             result??;
         }
         if !self.running_flush.is_empty()
-            && unflushed_bytes / MAX_FLUSH_BACKLOG < self.flush_threshold_bytes
+            && !self.flush_schedule.is_backlog_full(unflushed_bytes)
         {
             return Ok(());
         }
@@ -150,7 +149,7 @@ impl Applier {
         };
         let job = self.host.run_blocking(freeze).await;
         (self.unflushed_log_bytes, self.unflushed_store_bytes) = (0, 0);
-        self.flush_threshold_bytes = draw_flush_threshold(&self.host, self.flush_interval_bytes);
+        self.flush_schedule = FlushSchedule::draw(&self.host, &self.settings);
 
         let (host, log, flushed) = (self.host.clone(), self.log.clone(), self.flushed.clone());
         self.running_flush.spawn(async move {
@@ -162,11 +161,6 @@ impl Applier {
         });
         Ok(())
     }
-}
-
-/// Returns 0.5 to 1.5 times `interval_bytes`.
-fn draw_flush_threshold(host: &Host, interval_bytes: u64) -> u64 {
-    interval_bytes.div_ceil(2).saturating_add(host.get_random_u64() % interval_bytes)
 }
 
 impl RaftStateMachine<Types> for Applier {

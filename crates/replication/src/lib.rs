@@ -9,6 +9,7 @@ mod append_stream;
 mod applier;
 mod error;
 mod failover;
+mod flush_schedule;
 mod gate;
 mod log;
 mod log_adapter;

@@ -21,6 +21,9 @@ pub struct ReplicationSettings {
     pub election_timeout_ms: u64,
     /// The state is flushed after about this many bytes of log or of unflushed state.
     pub flush_interval_bytes: u64,
+    /// A busy replica flushes no more often than about this, unless 32 times `flush_interval_bytes`
+    /// have accumulated. Fewer, larger flushes need less compaction.
+    pub min_flush_interval_ms: u32,
     /// The most log that is kept behind the flushed state for a follower that is absent.
     pub retained_log_bytes: u64,
 }
@@ -31,6 +34,7 @@ impl Default for ReplicationSettings {
             heartbeat_interval_ms: 250,
             election_timeout_ms: 900,
             flush_interval_bytes: 2 << 20,
+            min_flush_interval_ms: 10_000,
             retained_log_bytes: 64 << 20,
         }
     }

@@ -108,7 +108,7 @@ async fn start_raft(member: &Member, term_floor: u64) -> Raft {
         log.clone(),
         member.state.clone(),
         member.flushed.clone(),
-        member.settings.flush_interval_bytes,
+        member.settings.clone(),
     );
     let config = Arc::new(member.settings.build_raft_config());
     let network = Network(member.peers.clone());

@@ -98,6 +98,7 @@ fn draw_chain_settings(random: &mut Random) -> ChainSettings {
 /// Small intervals make flushes, purges and snapshots happen within seconds.
 fn draw_replication_settings(random: &mut Random) -> ReplicationSettings {
     ReplicationSettings {
+        min_flush_interval_ms: 0,
         flush_interval_bytes: choose(random, &[2 << 10, 8 << 10, 32 << 10, 2 << 20]),
         retained_log_bytes: choose(random, &[0, 4 << 10, 64 << 20]),
         ..ReplicationSettings::default()
