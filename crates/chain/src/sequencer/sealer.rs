@@ -54,8 +54,10 @@ pub async fn run_sealer(
         };
         if seal_at <= now {
             let _ = certification.wait_for(|certification| !certification.is_pipeline_full()).await;
-            schedule.record_seal(Instant::now());
+            let sealed_at = Instant::now();
+            schedule.record_seal(sealed_at);
             workspace = commit_draft(sequencer, workspace).await?;
+            schedule.record_commit(sealed_at.elapsed());
         } else {
             tokio::select! {
                 biased;
