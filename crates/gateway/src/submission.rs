@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_api::field::{check_length, refuse_field};
 use buttonwood_api::limits::MAX_REQUEST_OPERATIONS;
@@ -13,12 +14,16 @@ use buttonwood_messages::chain::{
 use buttonwood_protocol::{ChainId, SignedOperation};
 use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
 
 use crate::admission::Permit;
 use crate::gateway::{CallResult, Gateway, refuse_reply};
 
-/// The most request messages that have already arrived and are grouped together.
-const MAX_MERGED_REQUESTS: usize = 32;
+/// A stream's operations are passed on at most this often. Each call wakes a sequencer, and
+/// signatures verify faster in larger batches.
+const DISPATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// A stream that has collected this many items passes them on at once.
+const MAX_COLLECTED_ITEMS: usize = 10_000;
 /// A response message takes no further group once it has this many results.
 const TARGET_RESPONSE_RESULTS: usize = 1_000;
 
@@ -68,6 +73,8 @@ fn check_request(request: &proto::SubmitBatchRequest) -> Result<(), ApiError> {
 struct Dispatch {
     groups: BTreeMap<(ChainId, Detail), Vec<Group>>,
     refusals: Vec<proto::OperationResult>,
+    /// In `groups` and `refusals`.
+    item_count: usize,
 }
 
 impl Dispatch {
@@ -77,7 +84,10 @@ impl Dispatch {
         for (operation, id) in request.operations.iter().zip(request.first_id..) {
             match parse_operation(operation) {
                 Ok(signed) => self.add_operation(id, signed, detail),
-                Err(error) => self.refusals.push(build_failure(id, error.into())),
+                Err(error) => {
+ self.refusals.push(build_failure(id, error.into()));
+ self.item_count += 1;
+ }
             }
         }
         Ok(())
@@ -96,6 +106,7 @@ impl Dispatch {
         group.ids.push(id);
         group.operations.push(signed);
         group.item_count += item_count;
+        self.item_count += item_count;
     }
 
     /// Returns the results of the operations that were refused. The others go to `sender`, whose
@@ -196,9 +207,9 @@ impl Gateway {
         S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin,
     {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let requests = requests.ready_chunks(MAX_MERGED_REQUESTS);
+        let (collected, dispatch_at) = (Dispatch::default(), Instant::now());
         let stream =
-            SubmitStream { gateway: self, client, requests, sender: Some(sender), receiver };
+            SubmitStream { gateway: self, client, requests, collected, dispatch_at, sender: Some(sender), receiver };
         futures::stream::try_unfold(stream, |mut stream| async move {
             let results = stream.receive_results().await?;
             Ok(results.map(|results| (proto::SubmitBatchResponse { results }, stream)))
@@ -210,32 +221,37 @@ struct SubmitStream<S> {
     gateway: Arc<Gateway>,
     client: ClientId,
     requests: S,
+    collected: Dispatch,
+    /// The earliest time at which `collected` is passed on.
+    dispatch_at: Instant,
     /// `None` after the last request.
     sender: Option<mpsc::UnboundedSender<GroupResults>>,
     receiver: mpsc::UnboundedReceiver<GroupResults>,
 }
 
-impl<S: Stream<Item = Vec<CallResult<proto::SubmitBatchRequest>>> + Unpin> SubmitStream<S> {
+impl<S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin> SubmitStream<S> {
     async fn receive_results(&mut self) -> CallResult<Option<Vec<proto::OperationResult>>> {
         loop {
+            let mut has_ended = false;
             tokio::select! {
                 group = self.receiver.recv() => {
                     return Ok(group.map(|group| self.append_ready_results(group.results)));
                 }
-                requests = self.requests.next(), if self.sender.is_some() => {
-                    let (Some(requests), Some(sender)) = (requests, &self.sender) else {
-                        self.sender = None;
-                        continue;
-                    };
-                    let mut dispatch = Dispatch::default();
-                    for request in requests {
-                        dispatch.add_request(&request?)?;
-                    }
-                    let refusals = dispatch.start_calls(&self.gateway, self.client, sender);
-                    if !refusals.is_empty() {
-                        return Ok(Some(refusals));
-                    }
-                }
+                request = self.requests.next(), if self.sender.is_some() => match request {
+                    Some(request) => self.collected.add_request(&request?)?,
+                    None => has_ended = true,
+                },
+                () = sleep_until(self.dispatch_at), if self.collected.item_count > 0 => {}
+            }
+            let now = Instant::now();
+            let is_due = now >= self.dispatch_at || self.collected.item_count >= MAX_COLLECTED_ITEMS;
+            let Some(sender) = self.sender.as_ref().filter(|_| is_due || has_ended) else { continue };
+            self.dispatch_at = now + DISPATCH_INTERVAL;
+            let collected = std::mem::take(&mut self.collected);
+            let refusals = collected.start_calls(&self.gateway, self.client, sender);
+            self.sender.take_if(|_| has_ended);
+            if !refusals.is_empty() {
+                return Ok(Some(refusals));
             }
         }
     }
