@@ -85,9 +85,9 @@ impl Dispatch {
             match parse_operation(operation) {
                 Ok(signed) => self.add_operation(id, signed, detail),
                 Err(error) => {
- self.refusals.push(build_failure(id, error.into()));
- self.item_count += 1;
- }
+                    self.refusals.push(build_failure(id, error.into()));
+                    self.item_count += 1;
+                }
             }
         }
         Ok(())
@@ -208,8 +208,15 @@ impl Gateway {
     {
         let (sender, receiver) = mpsc::unbounded_channel();
         let (collected, dispatch_at) = (Dispatch::default(), Instant::now());
-        let stream =
-            SubmitStream { gateway: self, client, requests, collected, dispatch_at, sender: Some(sender), receiver };
+        let stream = SubmitStream {
+            gateway: self,
+            client,
+            requests,
+            collected,
+            dispatch_at,
+            sender: Some(sender),
+            receiver,
+        };
         futures::stream::try_unfold(stream, |mut stream| async move {
             let results = stream.receive_results().await?;
             Ok(results.map(|results| (proto::SubmitBatchResponse { results }, stream)))
@@ -244,8 +251,11 @@ impl<S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin> SubmitStre
                 () = sleep_until(self.dispatch_at), if self.collected.item_count > 0 => {}
             }
             let now = Instant::now();
-            let is_due = now >= self.dispatch_at || self.collected.item_count >= MAX_COLLECTED_ITEMS;
-            let Some(sender) = self.sender.as_ref().filter(|_| is_due || has_ended) else { continue };
+            let is_due =
+                now >= self.dispatch_at || self.collected.item_count >= MAX_COLLECTED_ITEMS;
+            let Some(sender) = self.sender.as_ref().filter(|_| is_due || has_ended) else {
+                continue;
+            };
             self.dispatch_at = now + DISPATCH_INTERVAL;
             let collected = std::mem::take(&mut self.collected);
             let refusals = collected.start_calls(&self.gateway, self.client, sender);

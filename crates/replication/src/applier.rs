@@ -134,9 +134,7 @@ impl Applier {
         if let Some(result) = self.running_flush.try_join_next() {
             result??;
         }
-        if !self.running_flush.is_empty()
-            && !self.flush_schedule.is_backlog_full(unflushed_bytes)
-        {
+        if !self.running_flush.is_empty() && !self.flush_schedule.is_backlog_full(unflushed_bytes) {
             return Ok(());
         }
         self.wait_for_flush().await?;

@@ -43,7 +43,10 @@ impl DraftLedger {
     }
 
     pub fn into_changes(self) -> LedgerChanges {
-        LedgerChanges { balances: sort_entries(self.balances), supplies: sort_entries(self.supplies) }
+        LedgerChanges {
+            balances: sort_entries(self.balances),
+            supplies: sort_entries(self.supplies),
+        }
     }
 }
 

@@ -47,7 +47,12 @@ pub fn get_node_id(index: usize) -> NodeId {
 /// Settings under which a few commands cause flushes, purges and snapshots.
 pub fn build_small_settings() -> ReplicationSettings {
     let defaults = ReplicationSettings::default();
-    ReplicationSettings { flush_interval_bytes: 8000, min_flush_interval_ms: 0, retained_log_bytes: 4000, ..defaults }
+    ReplicationSettings {
+        flush_interval_bytes: 8000,
+        min_flush_interval_ms: 0,
+        retained_log_bytes: 4000,
+        ..defaults
+    }
 }
 
 impl Cluster {
