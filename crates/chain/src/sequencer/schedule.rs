@@ -16,21 +16,12 @@ const SLOT_MS: u64 = 10_000;
 /// spreads any number of chains evenly.
 const SLOT_STRIDE_MS: u64 = 6_181;
 
-/// On a congested machine the interval grows to this many times the delay that congestion adds to a
-/// commit, because each epoch has a fixed cost in messages and fsyncs.
-const CONGESTION_FACTOR: u32 = 8;
-const MAX_CONGESTED_INTERVAL: Duration = Duration::from_millis(400);
-
 pub struct Schedule {
     cadence: EpochCadence,
     min_interval: Duration,
     /// The start of one of this chain's slots. Checkpoint time fixes it, so a failover keeps it.
     slot_start: Instant,
     last_sealed_at: Option<Instant>,
-    /// What a commit takes without congestion: mostly the round trip to the nearest follower.
-    fastest_commit: Duration,
-    /// A moving average of how much longer commits take.
-    commit_delay: Duration,
 }
 
 impl Schedule {
@@ -46,8 +37,6 @@ impl Schedule {
             min_interval: Duration::from_millis(settings.min_epoch_interval_ms),
             slot_start: now + Duration::from_millis(SLOT_MS - slot_elapsed_ms),
             last_sealed_at: None,
-            fastest_commit: Duration::MAX,
-            commit_delay: Duration::ZERO,
         }
     }
 
@@ -55,7 +44,7 @@ impl Schedule {
     /// failover has used up part of the deadline.
     pub fn get_seal_time(&self, has_work: bool, now: Instant) -> Instant {
         self.last_sealed_at.map_or(now, |sealed_at| match self.cadence {
-            EpochCadence::Adaptive if has_work => sealed_at + self.get_interval(),
+            EpochCadence::Adaptive if has_work => sealed_at + self.min_interval,
             EpochCadence::Adaptive => sealed_at + IDLE_EPOCH_INTERVAL,
             EpochCadence::Fixed => self.slot_start,
         })
@@ -66,19 +55,6 @@ impl Schedule {
     pub fn get_quota_refresh_time(&self, now: Instant) -> Instant {
         let refresh_at = self.last_sealed_at.map_or(now, |time| time + QUOTA_REFRESH_INTERVAL);
         refresh_at.min(self.get_seal_time(true, now))
-    }
-
-    fn get_interval(&self) -> Duration {
-        (self.commit_delay * CONGESTION_FACTOR).min(MAX_CONGESTED_INTERVAL).max(self.min_interval)
-    }
-
-    pub fn record_commit(&mut self, latency: Duration) {
-        // The estimate creeps upwards, so that it follows a lasting change of the network.
-        let allowed = self.fastest_commit.saturating_add(Duration::from_micros(100));
-        self.fastest_commit = allowed.min(latency);
-        // One stalled fsync must not lengthen the following intervals.
-        let delay = (latency - self.fastest_commit).min(MAX_CONGESTED_INTERVAL / CONGESTION_FACTOR);
-        self.commit_delay = (self.commit_delay * 7 + delay) / 8;
     }
 
     pub fn record_seal(&mut self, now: Instant) {

@@ -54,10 +54,8 @@ pub async fn run_sealer(
         };
         if seal_at <= now {
             let _ = certification.wait_for(|certification| !certification.is_pipeline_full()).await;
-            let sealed_at = Instant::now();
-            schedule.record_seal(sealed_at);
+            schedule.record_seal(Instant::now());
             workspace = commit_draft(sequencer, workspace).await?;
-            schedule.record_commit(sealed_at.elapsed());
         } else {
             tokio::select! {
                 biased;
