@@ -108,7 +108,8 @@ impl Proposer {
         let mut term = Term { clock, pending: Vec::new(), idle_deadline: Instant::now() };
         loop {
             self.collect_requests(&mut term).await;
-            let next_round_at = Instant::now() + interval;
+            let next_round_at =
+                Instant::now() + self.aggregator.context.get_host().stretch_interval(interval);
             if let Err(error) = self.run_round(&mut term).await {
                 return error;
             }

@@ -36,6 +36,7 @@ const BASE_READ_UNITS: u64 = 4;
 
 /// What the service and the proposer share.
 pub struct Aggregator {
+    pub context: NodeContext,
     pub replica: Replica<Machine>,
     pub settings: AggregatorSettings,
     pub signer: Signer,
@@ -79,6 +80,7 @@ impl Aggregator {
         requests: mpsc::Sender<Request>,
     ) -> Self {
         Self {
+            context: context.clone(),
             role: replica.watch_role(),
             replica,
             settings,

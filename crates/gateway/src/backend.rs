@@ -1,6 +1,7 @@
 //! What the API needs from the network.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
@@ -18,6 +19,11 @@ pub trait Backend: Send + Sync + 'static {
         replica_index: Option<u8>,
         request: ClientRequest,
     ) -> BoxFuture<'_, Result<ChainReply, ApiError>>;
+
+    /// Returns a batching `interval`, lengthened while the machine is congested.
+    fn stretch_interval(&self, interval: Duration) -> Duration {
+        interval
+    }
 
     fn get_genesis(&self) -> &Genesis;
 

@@ -93,6 +93,10 @@ impl Backend for NodeBackend {
         Box::pin(std::future::ready(Err(ApiError::new(ErrorCode::WrongChain, message))))
     }
 
+    fn stretch_interval(&self, interval: Duration) -> Duration {
+        self.context.get_host().stretch_interval(interval)
+    }
+
     fn get_genesis(&self) -> &Genesis {
         &self.context.genesis
     }

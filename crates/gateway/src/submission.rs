@@ -256,7 +256,7 @@ impl<S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin> SubmitStre
             let Some(sender) = self.sender.as_ref().filter(|_| is_due || has_ended) else {
                 continue;
             };
-            self.dispatch_at = now + DISPATCH_INTERVAL;
+            self.dispatch_at = now + self.gateway.backend.stretch_interval(DISPATCH_INTERVAL);
             let collected = std::mem::take(&mut self.collected);
             let refusals = collected.start_calls(&self.gateway, self.client, sender);
             self.sender.take_if(|_| has_ended);

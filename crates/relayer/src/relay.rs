@@ -70,7 +70,7 @@ impl Relay {
         loop {
             self.linger_wakeup.notified().await;
             if !linger.is_zero() {
-                sleep(linger).await;
+                sleep(self.context.get_host().stretch_interval(linger)).await;
             }
             let wakeups = {
                 let mut state = self.lock_state();

@@ -51,6 +51,10 @@ impl Listener {
 /// The implementation of a [`Host`].
 pub trait Platform: Send + Sync {
     fn get_unix_time_ms(&self) -> u64;
+    /// Returns 1 while the machine has CPU to spare, and more while it has not.
+    fn get_congestion_factor(&self) -> f64 {
+        1.0
+    }
     fn fill_random(&self, bytes: &mut [u8]);
     /// Runs `work` without blocking the caller's thread, and propagates its panic.
     fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
@@ -72,7 +76,10 @@ impl Host {
 
     /// Returns the host of the machine that this process runs on.
     pub fn real() -> Self {
-        Self::new(Arc::new(NativePlatform), Arc::new(crate::native_file_system::NativeFileSystem))
+        Self::new(
+            Arc::new(NativePlatform::new()),
+            Arc::new(crate::native_file_system::NativeFileSystem),
+        )
     }
 
     /// Returns this host with its wall clock shifted by `clock_offset_ms`.
@@ -95,6 +102,12 @@ impl Host {
     /// Returns the wall clock, which may be wrong and may move backwards.
     pub fn get_unix_time_ms(&self) -> u64 {
         self.platform.get_unix_time_ms().saturating_add_signed(self.clock_offset_ms)
+    }
+
+    /// Returns a batching `interval`, lengthened up to fivefold while the machine's CPUs are nearly
+    /// saturated.
+    pub fn stretch_interval(&self, interval: Duration) -> Duration {
+        interval.mul_f64(self.platform.get_congestion_factor())
     }
 
     pub fn get_random_u64(&self) -> u64 {

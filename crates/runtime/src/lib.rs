@@ -4,6 +4,7 @@
 //! [`Host`], and monotonic time only from `tokio::time`. The same code therefore runs on a real
 //! machine and in the deterministic simulation (feature `simulation`).
 
+mod congestion;
 mod fair_queue;
 mod file_system;
 mod host;

@@ -1,16 +1,43 @@
 //! The operating system's sockets, clock, randomness and threads.
 
 use std::io;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::sync::Mutex;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
+use procfs_core::{ExplicitSystemInfo, FromReadSI, KernelStats};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::congestion::{CongestionController, CpuTime, SAMPLE_INTERVAL};
 use crate::{Acceptor, BoxFuture, Listener, Platform, Socket};
 
 /// Every replica of the network may connect to one aggregator replica at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
 
-pub(crate) struct NativePlatform;
+pub(crate) struct NativePlatform {
+    /// With the time of its last sample.
+    congestion: Mutex<(CongestionController, Instant)>,
+}
+
+impl NativePlatform {
+    pub fn new() -> Self {
+        Self { congestion: Mutex::new((CongestionController::new(), Instant::now())) }
+    }
+}
+
+/// Returns `None` on a system without Linux's `/proc/stat`, where intervals never grow.
+fn read_cpu_time() -> Option<CpuTime> {
+    // The counters are used only as a ratio, so their unit does not matter.
+    let units = ExplicitSystemInfo {
+        boot_time_secs: 0,
+        ticks_per_second: 1,
+        page_size: 1,
+        is_little_endian: true,
+    };
+    let time = KernelStats::from_file("/proc/stat", &units).ok()?.total;
+    let idle = time.idle + time.iowait.unwrap_or(0);
+    let other = [time.irq, time.softirq, time.steal].into_iter().flatten().sum::<u64>();
+    Some(CpuTime { idle, total: idle + time.user + time.nice + time.system + other })
+}
 
 fn configure_stream(stream: TcpStream) -> io::Result<Socket> {
     stream.set_nodelay(true)?;
@@ -26,6 +53,18 @@ impl Acceptor for TcpListener {
 impl Platform for NativePlatform {
     fn get_unix_time_ms(&self) -> u64 {
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
+    }
+
+    fn get_congestion_factor(&self) -> f64 {
+        let (controller, sampled_at) = &mut *self.congestion.lock().expect("no holder panics");
+        let elapsed = sampled_at.elapsed();
+        if elapsed >= SAMPLE_INTERVAL {
+            *sampled_at += elapsed;
+            if let Some(sample) = read_cpu_time() {
+                controller.add_sample(sample, elapsed);
+            }
+        }
+        controller.get_factor()
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {

@@ -174,12 +174,7 @@ impl Injection<'_> {
             StartLying { mode } => rogue::start_lying(context, fault, mode).await,
             StartLyingRelayer { mode } => rogue::start_lying_relayer(context, fault, mode).await,
             FloodClaims { source_chain, claim_type, claims_per_second } => {
-                claim_flood::flood_claims(self,
-                    source_chain,
-                    claim_type,
-                    claims_per_second,
-                )
-                .await
+                claim_flood::flood_claims(self, source_chain, claim_type, claims_per_second).await
             }
         }
     }

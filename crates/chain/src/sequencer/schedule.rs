@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use buttonwood_protocol::ChainId;
+use buttonwood_runtime::Host;
 use tokio::time::Instant;
 
 use crate::{ChainSettings, EpochCadence};
@@ -19,6 +20,8 @@ const SLOT_STRIDE_MS: u64 = 6_181;
 pub struct Schedule {
     cadence: EpochCadence,
     min_interval: Duration,
+    /// The least time from the last seal to the next: `min_interval`, stretched under congestion.
+    interval: Duration,
     /// The start of one of this chain's slots. Checkpoint time fixes it, so a failover keeps it.
     slot_start: Instant,
     last_sealed_at: Option<Instant>,
@@ -35,6 +38,7 @@ impl Schedule {
         Self {
             cadence: settings.epoch_cadence,
             min_interval: Duration::from_millis(settings.min_epoch_interval_ms),
+            interval: Duration::ZERO,
             slot_start: now + Duration::from_millis(SLOT_MS - slot_elapsed_ms),
             last_sealed_at: None,
         }
@@ -44,7 +48,7 @@ impl Schedule {
     /// failover has used up part of the deadline.
     pub fn get_seal_time(&self, has_work: bool, now: Instant) -> Instant {
         self.last_sealed_at.map_or(now, |sealed_at| match self.cadence {
-            EpochCadence::Adaptive if has_work => sealed_at + self.min_interval,
+            EpochCadence::Adaptive if has_work => sealed_at + self.interval,
             EpochCadence::Adaptive => sealed_at + IDLE_EPOCH_INTERVAL,
             EpochCadence::Fixed => self.slot_start,
         })
@@ -57,7 +61,8 @@ impl Schedule {
         refresh_at.min(self.get_seal_time(true, now))
     }
 
-    pub fn record_seal(&mut self, now: Instant) {
+    pub fn record_seal(&mut self, host: &Host, now: Instant) {
+        self.interval = host.stretch_interval(self.min_interval).min(IDLE_EPOCH_INTERVAL);
         self.last_sealed_at = Some(now);
         while self.slot_start <= now {
             self.slot_start += Duration::from_millis(SLOT_MS);

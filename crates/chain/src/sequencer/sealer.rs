@@ -54,7 +54,7 @@ pub async fn run_sealer(
         };
         if seal_at <= now {
             let _ = certification.wait_for(|certification| !certification.is_pipeline_full()).await;
-            schedule.record_seal(Instant::now());
+            schedule.record_seal(chain.context.get_host(), Instant::now());
             workspace = commit_draft(sequencer, workspace).await?;
         } else {
             tokio::select! {
