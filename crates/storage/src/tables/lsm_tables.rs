@@ -5,6 +5,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use buttonwood_protocol::decode;
 use buttonwood_runtime::FileSystem;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
@@ -12,6 +13,7 @@ use lsm_tree::table::filter::standard_bloom::Builder as BloomFilterBuilder;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Tree,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Batch, EntryIterator, KeyRange, TableView, Tables};
 use crate::error::{IoContext, Result, StorageError};
@@ -47,6 +49,22 @@ fn convert_error(path: &Path, error: lsm_tree::Error) -> StorageError {
     }
 }
 
+/// Checks the current version's file, which lists the tables, against the checksum in `current`.
+/// `lsm-tree` records that checksum but never verifies it, and deletes each table that is not listed.
+fn verify_version_file(file_system: &dyn FileSystem, path: &Path) -> Result<()> {
+    let read_file = |path: &Path| file_system.read_file(path).with_path("read", path);
+    let current_path = path.join("current");
+    let Some(current) = read_file(&current_path)? else { return Ok(()) };
+    let (version, checksum, _checksum_type): (u64, u128, u8) = decode(&current)
+        .map_err(|error| StorageError::corrupt(&current_path, error.to_string()))?;
+    let version_path = path.join(format!("v{version}"));
+    match read_file(&version_path)? {
+        Some(contents) if xxh3_128(&contents) == checksum => Ok(()),
+        Some(_) => Err(StorageError::corrupt(&version_path, "checksum mismatch")),
+        None => Err(StorageError::corrupt(&current_path, format!("version {version} is missing"))),
+    }
+}
+
 impl LsmTables {
     pub fn open(
         file_system: &dyn FileSystem,
@@ -59,6 +77,7 @@ impl LsmTables {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
             result => result.with_path("sync", path)?,
         }
+        verify_version_file(file_system, path)?;
         let sequence = SequenceNumberCounter::default();
         // Every look-up consults each table of level 0, whose size is bounded, so their filters stay
         // in memory. Other filters and all indexes live in the bounded block cache.

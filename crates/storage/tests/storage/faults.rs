@@ -1,5 +1,7 @@
 //! Corrupt records, damaged exports and the removal of replaced state.
 
+use std::fs;
+
 use buttonwood_storage::{MAX_RECORD_BYTES, RecordLocation};
 
 use super::*;
@@ -99,4 +101,36 @@ fn largest_record_survives_a_restart() {
     store.freeze().run();
     drop(store);
     assert!(open_native_store(root.path()).get_archive().read_record(location) == record);
+}
+
+#[test]
+fn corrupt_table_manifest_never_yields_an_older_value() {
+    let root = tempfile::tempdir().unwrap();
+    let mut store = open_native_store(root.path());
+    for value in [b"old", b"new"] {
+        store.put(b"key", value);
+        store.freeze().run();
+    }
+    drop(store);
+    let tables = root.path().join("state/generation-0/tables");
+    let version =
+        u64::from_le_bytes(*fs::read(tables.join("current")).unwrap().first_chunk().unwrap());
+    for path in [tables.join(format!("v{version}")), tables.join("current")] {
+        let original = fs::read(&path).unwrap();
+        for index in 0..original.len() {
+            let mut corrupt = original.clone();
+            corrupt[index] ^= 1;
+            fs::write(&path, corrupt).unwrap();
+            let directory = DataDirectory::open(&Host::real(), root.path(), IDENTITY).unwrap();
+            if let Ok(store) = Store::open(&directory) {
+                assert_eq!(
+                    store.get(b"key").as_deref(),
+                    Some(&b"new"[..]),
+                    "{path:?} byte {index}"
+                );
+            }
+        }
+        fs::write(&path, original).unwrap();
+    }
+    assert_eq!(open_native_store(root.path()).get(b"key").as_deref(), Some(&b"new"[..]));
 }
