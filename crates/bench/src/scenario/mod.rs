@@ -1,6 +1,7 @@
 //! The named scenarios of `generate`. A new scenario is one more entry of [`SCENARIOS`].
 
 mod faults;
+mod performance;
 mod random_faults;
 mod workload;
 
@@ -40,6 +41,14 @@ pub const SCENARIOS: &[Scenario] = &[
         workload: PEAK,
         extend_trace: None,
     },
+    performance::LONG_PEAK,
+    performance::SPAM,
+    performance::AIMED_SPAM,
+    performance::SPAM_RESTART,
+    performance::FLOODS,
+    performance::LEADER_DEATHS,
+    performance::HOT_WALLETS,
+    performance::HIGHEST_RATE,
     faults::SEQUENCER_FAILOVER,
     faults::DISK_LOSS,
     faults::PROCESS_FAILURES,
