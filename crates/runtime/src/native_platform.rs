@@ -34,9 +34,10 @@ fn read_cpu_time() -> Option<CpuTime> {
         is_little_endian: true,
     };
     let time = KernelStats::from_file("/proc/stat", &units).ok()?.total;
-    let idle = time.idle + time.iowait.unwrap_or(0);
+    // Work at a lowered priority gives way to the node.
+    let idle = time.idle + time.iowait.unwrap_or(0) + time.nice;
     let other = [time.irq, time.softirq, time.steal].into_iter().flatten().sum::<u64>();
-    Some(CpuTime { idle, total: idle + time.user + time.nice + time.system + other })
+    Some(CpuTime { idle, total: idle + time.user + time.system + other })
 }
 
 fn configure_stream(stream: TcpStream) -> io::Result<Socket> {
