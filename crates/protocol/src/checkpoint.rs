@@ -3,10 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::compute_root_from_proof;
 
+use crate::checkpoint_cache::Entry;
 use crate::encoding::{Domain, hash_log_leaf, hash_value};
 use crate::keys::Statement;
 use crate::{
     CheckpointCache, EpochHeader, Hash, NetworkId, Registry, RegistryVersion, SecretKey, Signature,
+    SignatureCheck,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -103,6 +105,14 @@ impl Checkpoint {
 }
 
 impl SignedCheckpoint {
+    /// Returns the signature's verification, with the cache entry that stands for it.
+    pub(crate) fn build_check(&self, registry: &Registry) -> (Entry, SignatureCheck) {
+        let hash = self.checkpoint.compute_hash();
+        let key = registry.get_key_period(self.checkpoint.sequence).key;
+        let statement = Statement::new(Domain::Checkpoint, registry.get_network(), &hash);
+        ((hash, key, self.signature), statement.to_check(key, self.signature))
+    }
+
     pub fn verify(
         &self,
         retirement_proof: &[Hash],
@@ -113,13 +123,9 @@ impl SignedCheckpoint {
         if registry_version > registry.get_version() {
             return Err(CertificateError::UnknownRegistryVersion(registry_version));
         }
-        let hash = self.checkpoint.compute_hash();
         let period = registry.get_key_period(sequence);
-        let statement = Statement::new(Domain::Checkpoint, registry.get_network(), &hash);
-        let check = statement.to_check(period.key, self.signature);
-        if sequence < period.first_sequence
-            || !cache.verify_once((hash, period.key, self.signature), || check.is_valid())
-        {
+        let check @ ((hash, ..), _) = self.build_check(registry);
+        if sequence < period.first_sequence || !cache.verify_once(check) {
             return Err(CertificateError::InvalidSignature { sequence });
         }
         let Some(retirement) = &period.retirement else {

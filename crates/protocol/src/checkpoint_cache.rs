@@ -1,17 +1,18 @@
 //! A bounded memory of checkpoint signatures that have been verified.
 
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 
 use foldhash::HashSet;
 
-use crate::{Hash, PublicKey, Signature};
+use crate::keys::verify_batch_deterministically;
+use crate::{Hash, PublicKey, Signature, SignatureCheck};
 
 /// The cache holds two generations of this many entries: about 25 s of checkpoints each.
 const GENERATION_SIZE: usize = 896;
 
 /// The key and the signature are part of an entry, so a hit never accepts what a verification would
 /// refuse.
-type Entry = (Hash, PublicKey, Signature);
+pub(crate) type Entry = (Hash, PublicKey, Signature);
 
 /// Serves one network. Can be shared between threads.
 #[derive(Debug, Default)]
@@ -20,20 +21,42 @@ pub struct CheckpointCache {
 }
 
 impl CheckpointCache {
-    pub(crate) fn verify_once(&self, entry: Entry, verify: impl FnOnce() -> bool) -> bool {
-        let lock_generations = || self.generations.lock().expect("no holder of the lock panics");
-        if lock_generations().iter().any(|generation| generation.contains(&entry)) {
+    /// Returns whether `check`, the verification that `entry` stands for, is valid.
+    pub(crate) fn verify_once(&self, (entry, check): (Entry, SignatureCheck)) -> bool {
+        if self.contains_entry(&entry) {
             return true;
         }
-        if !verify() {
-            return false;
+        let is_valid = check.is_valid();
+        if is_valid {
+            self.insert_entry(entry);
         }
-        let mut generations = lock_generations();
+        is_valid
+    }
+
+    /// Verifies the uncached `checks` as one batch, and caches them if all are valid. Otherwise it
+    /// caches none, and [`Self::verify_once`] finds the invalid one.
+    pub(crate) fn prefill_entries(&self, checks: impl Iterator<Item = (Entry, SignatureCheck)>) {
+        let (entries, checks): (Vec<_>, Vec<_>) =
+            checks.filter(|(entry, _)| !self.contains_entry(entry)).unzip();
+        if checks.len() > 1 && verify_batch_deterministically(&checks) {
+            entries.into_iter().for_each(|entry| self.insert_entry(entry));
+        }
+    }
+
+    fn lock_generations(&self) -> MutexGuard<'_, [HashSet<Entry>; 2]> {
+        self.generations.lock().expect("no holder of the lock panics")
+    }
+
+    fn contains_entry(&self, entry: &Entry) -> bool {
+        self.lock_generations().iter().any(|generation| generation.contains(entry))
+    }
+
+    fn insert_entry(&self, entry: Entry) {
+        let mut generations = self.lock_generations();
         if generations[0].len() >= GENERATION_SIZE {
             generations.swap(0, 1);
             generations[0].clear();
         }
         generations[0].insert(entry);
-        true
     }
 }

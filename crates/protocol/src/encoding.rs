@@ -44,6 +44,7 @@ pub(crate) enum Domain {
     LedgerOperation = 0x21,
     Authorization = 0x22,
     LedgerAuthorizations = 0x23,
+    SignatureBatch = 0x24,
 }
 
 struct HashWriter(Sha256);

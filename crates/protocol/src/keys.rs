@@ -7,7 +7,7 @@ use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::encoding::Domain;
+use crate::encoding::{Domain, hash_value};
 use crate::units::define_bytes;
 use crate::{Hash, NetworkId};
 
@@ -114,14 +114,26 @@ impl SignatureCheck {
 /// Returns for each check what [`SignatureCheck::is_valid`] returns, faster when all are valid.
 /// `random_seed` must be unpredictable to the signers.
 pub fn verify_signatures(checks: &[SignatureCheck], random_seed: [u8; 32]) -> Vec<bool> {
-    if checks.len() > 1 && !checks.iter().any(|check| check.key.has_small_order()) {
-        let mut verifier = batch::Verifier::new();
-        for check in checks {
-            verifier.queue(check.to_item());
-        }
-        if verifier.verify(StdRng::from_seed(random_seed)).is_ok() {
-            return vec![true; checks.len()];
-        }
+    if checks.len() > 1 && verify_batch(checks, random_seed) {
+        return vec![true; checks.len()];
     }
     checks.iter().map(SignatureCheck::is_valid).collect()
+}
+
+/// Returns whether all `checks` are valid, for a caller without a source of randomness. The batch's
+/// coefficients derive from a hash of every check, so no signer can choose a signature to suit them.
+pub(crate) fn verify_batch_deterministically(checks: &[SignatureCheck]) -> bool {
+    let inputs = checks.iter().map(|check| (check.key, check.signature, check.statement.0));
+    verify_batch(checks, hash_value(Domain::SignatureBatch, &Vec::from_iter(inputs)))
+}
+
+fn verify_batch(checks: &[SignatureCheck], random_seed: [u8; 32]) -> bool {
+    let mut verifier = batch::Verifier::new();
+    for check in checks {
+        if check.key.has_small_order() {
+            return false;
+        }
+        verifier.queue(check.to_item());
+    }
+    verifier.verify(StdRng::from_seed(random_seed)).is_ok()
 }

@@ -116,6 +116,8 @@ impl Witness {
         registry: &Registry,
         cache: &CheckpointCache,
     ) -> Result<(), WitnessError> {
+        let checks = self.input.claims.iter().map(|claims| claims.checkpoint.build_check(registry));
+        cache.prefill_entries(checks);
         let mut leaves = claim_leaves.iter().copied();
         let mut retirement_proofs = self.retirement_proofs.iter().map(Vec::as_slice);
         for claims in &self.input.claims {

@@ -242,3 +242,22 @@ fn a_narrowed_bundle_still_verifies() {
     let narrowed = verified.retain_exits(|exit| exit.payment.amount.0 % 3 == 0).unwrap();
     assert_eq!(narrowed.into_bundle(), ClaimBundle::from_epoch(&epoch, &inclusion, &[2, 8]));
 }
+
+#[test]
+fn one_forged_signature_among_batched_checkpoints_is_refused_by_sequence() {
+    let mut network = start_network();
+    let honest = build_busy_witness(&mut network);
+    assert!(honest.input.claims.len() > 1);
+    for index in 0..honest.input.claims.len() {
+        let mut witness = honest.clone();
+        let signed = &mut witness.input.claims[index].checkpoint;
+        *signed = signed.checkpoint.sign(network.registry.get_network(), &derive_key("chain", 0));
+        let error = CertificateError::InvalidSignature { sequence: signed.checkpoint.sequence };
+        let cache = CheckpointCache::default();
+        // The second attempt would pass if the failed batch had cached the forged signature.
+        for _ in 0..2 {
+            let result = verify_witness_cached(&network.registry, &witness, &cache);
+            assert_eq!(result.err(), Some(ClaimError::from(error.clone()).into()));
+        }
+    }
+}
