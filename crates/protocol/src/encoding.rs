@@ -1,6 +1,7 @@
 //! Canonical encoding (Borsh) and the domain tags of every hash and signature.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::ShortInput;
 use buttonwood_merkle::log::LEAF_TAG;
 use sha2::{Digest, Sha256};
 
@@ -61,8 +62,30 @@ impl borsh::io::Write for HashWriter {
     }
 }
 
+/// Fails when the encoding does not fit.
+struct ShortWriter(ShortInput);
+
+impl borsh::io::Write for ShortWriter {
+    fn write(&mut self, bytes: &[u8]) -> borsh::io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> borsh::io::Result<()> {
+        if self.0.try_append(bytes) { Ok(()) } else { Err(borsh::io::ErrorKind::WriteZero.into()) }
+    }
+
+    fn flush(&mut self) -> borsh::io::Result<()> {
+        Ok(())
+    }
+}
+
 #[inline]
 fn hash_encoding(value: &impl BorshSerialize) -> Hash {
+    let mut short_writer = ShortWriter(ShortInput::default());
+    if value.serialize(&mut short_writer).is_ok() {
+        return short_writer.0.compute_hash();
+    }
     let mut writer = HashWriter(Sha256::new());
     value.serialize(&mut writer).expect("a bounded value can be hashed");
     writer.0.finalize().into()
