@@ -5,12 +5,15 @@
 //! was given to a peer that had already stored the term or entry in question, so the reports of
 //! *all* peers, taken after this start, bound everything that was forgotten.
 
+#[cfg(test)]
+mod model;
+
 use buttonwood_protocol::REPLICA_COUNT;
 
 use crate::types::{LogId, PerReplica, list_peers};
 
 /// A peer's state at some moment after it received a probe, unsynced entries included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Report {
     pub term: u64,
     pub last_log_id: Option<LogId>,
@@ -19,13 +22,13 @@ pub(crate) struct Report {
 }
 
 /// Upper bounds on the term and the log that this replica had before it started.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Floor {
     term: u64,
     last_log_id: Option<LogId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Gate {
     index: u8,
     nonce: u64,

@@ -18,7 +18,9 @@ pub(crate) fn list_peers(index: u8) -> impl Iterator<Item = u8> + Clone {
 }
 
 /// Ordered as Raft compares logs: by term, then by index. `None` is the empty log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub(crate) struct LogId {
     pub term: u64,
     pub index: u64,

@@ -1,0 +1,201 @@
+//! An exhaustive model check of a bounded three-replica Raft behind the real gate.
+//!
+//! `journal/restart-gate.md` describes the abstractions and records the results.
+
+mod actions;
+mod group;
+mod process;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use group::{Action, Group};
+use process::Role;
+
+const ONE_LEADER: &str = "a term has at most one leader";
+const COMMITS_PRESERVED: &str = "a committed entry is never lost or overwritten";
+const RECOVERY: &str = "the replica of the last disk fault is elected and commits";
+const FLOOR_LOWERED: &str = "a later round lowers a log floor";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum DiskFault {
+    /// The disk returns to any earlier term and log, the empty ones included.
+    Rollback { process: usize },
+    /// Replica 0 is replaced on an empty disk, and its previous incarnation keeps running.
+    Replacement,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Weakening {
+    NoGate,
+    OnePeer,
+    NoTermFloor,
+    NoLogFloor,
+    NoNonce,
+    NoFence,
+    NoReportedIncarnations,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    max_term: u8,
+    max_log_length: u8,
+    /// The messages that are delayed at the same time. Others arrive at once or are lost.
+    max_delayed_count: usize,
+    /// Crashes of one process and power losses of all, besides the restart of each disk fault.
+    max_restart_count: u8,
+    /// In order. The initial state is symmetric, so fixing the replicas loses no behaviour.
+    disk_faults: &'static [DiskFault],
+    weakening: Option<Weakening>,
+}
+
+const ROLLBACK: Bounds = Bounds {
+    max_term: 2,
+    max_log_length: 1,
+    max_delayed_count: 0,
+    max_restart_count: 0,
+    disk_faults: &[DiskFault::Rollback { process: 0 }],
+    weakening: None,
+};
+const TWO_ROLLBACKS: Bounds = Bounds {
+    disk_faults: &[DiskFault::Rollback { process: 0 }, DiskFault::Rollback { process: 1 }],
+    ..ROLLBACK
+};
+const REPLACEMENT: Bounds = Bounds { disk_faults: &[DiskFault::Replacement], ..ROLLBACK };
+const REPLACEMENT_THEN_ROLLBACK: Bounds = Bounds {
+    disk_faults: &[DiskFault::Replacement, DiskFault::Rollback { process: 1 }],
+    ..ROLLBACK
+};
+
+impl Model for Bounds {
+    type State = Group;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<Group> {
+        vec![Group::new()]
+    }
+
+    fn actions(&self, group: &Group, actions: &mut Vec<Action>) {
+        actions::list_actions(group, self, actions);
+    }
+
+    fn next_state(&self, group: &Group, action: Action) -> Option<Group> {
+        group.clone().apply_action(action, self).filter(|next| next != group)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![
+            Property::always(ONE_LEADER, |_, group: &Group| !group.has_second_leader),
+            Property::always(COMMITS_PRESERVED, |_, group: &Group| group.preserves_commits()),
+            Property::sometimes(RECOVERY, has_commit_after_last_fault),
+        ];
+        if self.max_restart_count > 0 {
+            properties.push(Property::sometimes(FLOOR_LOWERED, can_lower_floor));
+        }
+        properties
+    }
+}
+
+/// The fault ended any earlier leadership of the process, so this election and commit followed it.
+fn has_commit_after_last_fault(bounds: &Bounds, group: &Group) -> bool {
+    group.disk_fault_count == bounds.disk_faults.len()
+        && group.get_faulted_process(bounds).is_some_and(|process| {
+            matches!(process.role, Role::Leader { .. })
+                && group.commit_terms.contains(&process.term)
+        })
+}
+
+fn can_lower_floor(bounds: &Bounds, group: &Group) -> bool {
+    bounds.next_states(group).iter().any(|next| {
+        group.processes.iter().zip(&next.processes).any(|(before, after)| {
+            before.gate.floor.zip(after.gate.floor).is_some_and(|(old_floor, new_floor)| {
+                new_floor.last_log_id < old_floor.last_log_id
+                    && after.log.get_last_id() < old_floor.last_log_id
+            })
+        })
+    })
+}
+
+fn explore_states(bounds: Bounds, thread_count: usize) -> impl Checker<Bounds> {
+    let builder = bounds.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+    let checker = builder.spawn_bfs().join();
+    println!("{bounds:?}: {} states, depth {}", checker.unique_state_count(), checker.max_depth());
+    checker
+}
+
+fn assert_safe(bounds: Bounds, thread_count: usize) {
+    let checker = explore_states(bounds, thread_count);
+    for property in [ONE_LEADER, COMMITS_PRESERVED] {
+        let counterexample = checker.discovery(property).map(|path| path.into_actions());
+        assert_eq!(counterexample, None, "violated: {property}");
+    }
+    checker.assert_properties();
+}
+
+/// `bounds` must also be checked without the weakening, to show that it causes the violation.
+fn assert_unsafe(bounds: Bounds, weakening: Weakening) {
+    let checker = explore_states(Bounds { weakening: Some(weakening), ..bounds }, 1);
+    let (property, path) = [ONE_LEADER, COMMITS_PRESERVED]
+        .into_iter()
+        .find_map(|property| Some((property, checker.discovery(property)?)))
+        .unwrap_or_else(|| panic!("no counterexample for {weakening:?}"));
+    println!("{weakening:?} violates \"{property}\": {:?}", path.into_actions());
+}
+
+#[test]
+fn a_rollback_with_a_crash_or_power_loss_is_safe() {
+    assert_safe(Bounds { max_restart_count: 1, ..ROLLBACK }, 1);
+}
+
+#[test]
+fn a_rollback_is_safe_only_with_all_peers_and_both_floors() {
+    let bounds = Bounds { max_log_length: 2, ..ROLLBACK };
+    assert_safe(bounds, 1);
+    for weakening in
+        [Weakening::NoGate, Weakening::OnePeer, Weakening::NoTermFloor, Weakening::NoLogFloor]
+    {
+        assert_unsafe(bounds, weakening);
+    }
+}
+
+#[test]
+fn a_rollback_with_a_delayed_message_is_safe() {
+    assert_safe(Bounds { max_delayed_count: 1, ..ROLLBACK }, 1);
+}
+
+#[test]
+fn a_report_from_before_the_restart_is_safe_only_with_the_nonce() {
+    let disk_faults = &[DiskFault::Rollback { process: 0 }; 2];
+    let bounds = Bounds { max_term: 1, max_delayed_count: 1, disk_faults, ..ROLLBACK };
+    assert_safe(bounds, 1);
+    assert_unsafe(bounds, Weakening::NoNonce);
+}
+
+#[test]
+fn a_replacement_is_safe_only_with_the_fence() {
+    assert_safe(REPLACEMENT, 1);
+    assert_unsafe(REPLACEMENT, Weakening::NoFence);
+}
+
+#[test]
+fn a_forgotten_fence_is_safe_only_with_reported_incarnations() {
+    assert_safe(REPLACEMENT_THEN_ROLLBACK, 1);
+    assert_unsafe(REPLACEMENT_THEN_ROLLBACK, Weakening::NoReportedIncarnations);
+}
+
+#[test]
+#[ignore = "needs several minutes and gigabytes of memory"]
+fn larger_bounds_are_safe() {
+    for bounds in [
+        Bounds { max_log_length: 2, ..TWO_ROLLBACKS },
+        Bounds { max_delayed_count: 1, ..REPLACEMENT },
+        Bounds { max_log_length: 2, ..REPLACEMENT_THEN_ROLLBACK },
+        Bounds { max_term: 3, ..ROLLBACK },
+        Bounds { max_term: 1, max_delayed_count: 2, max_restart_count: 1, ..ROLLBACK },
+        Bounds { max_restart_count: 1, ..REPLACEMENT },
+        Bounds { max_log_length: 2, max_delayed_count: 1, ..ROLLBACK },
+        Bounds { max_log_length: 2, max_restart_count: 1, ..ROLLBACK },
+        Bounds { max_term: 3, max_log_length: 2, ..ROLLBACK },
+    ] {
+        assert_safe(bounds, 4);
+    }
+}
