@@ -49,19 +49,20 @@ position 2^32 from a genesis offset, with its first, middle and last exit claime
 ## Effect on other chains
 
 The machine was too busy for these to be more than a first look. Where idle time was sampled, it was
-8% to 27% in the fast runs and 0% to 3% in the runs under quota.
+7% to 27% in the runs below 400 ms, and 0% to 3% in those above.
 
 | Fault for 10 to 20 s | Other chains' p99 in each run, ms |
 |---|---|
-| None | 241, 242 |
+| None | 241, 242, 241 |
 | 50 million exits a minute, spread | 374, 323 |
 | The same with 3,000 valid claims/s at one chain (12,048 of 29,963 credited, the rest retriable) | 293 |
 | 50 million a minute, aimed at one chain | 3,799 (and only 500,000/s certified), 248, 238 |
-| 1.19 million a minute, just under quota | 3,216, 1,717, 4,060, 839 |
+| 1.19 million a minute, just under quota | 3,216, 1,717, 4,060, 839, 241 |
 | Hub flood and 5,000 invalid claims/s (all that were answered were refused) | 303 |
 
-**Open:** every run just under quota was slow. The cluster used less CPU in them than without spam and
-the machine had none left, so starvation may explain it, but four out of four needs a quiet machine.
+**Open:** four of five runs just under quota were slow. The cluster used less CPU in them than without
+spam, and the fifth, with 7% of the machine idle, equalled the run without spam. That points to CPU
+starvation by other work, but it has to be confirmed on a quiet machine.
 
 ## Bugs found in the system
 
