@@ -90,17 +90,25 @@ pub(crate) fn sync_parent_directory(path: &Path) -> Result<(), DeploymentError> 
 pub(crate) struct FileKind {
     magic: [u8; 8],
     description: &'static str,
+    /// Whether a CRC-32 of all other bytes ends the file. The genesis files need none, because the
+    /// network id commits to them.
+    has_checksum: bool,
 }
 
-pub(crate) const GENESIS: FileKind = FileKind { magic: *b"BWGENESI", description: "genesis" };
+pub(crate) const GENESIS: FileKind =
+    FileKind { magic: *b"BWGENESI", description: "genesis", has_checksum: false };
 pub(crate) const NODE_RECORDS: FileKind =
-    FileKind { magic: *b"BWRECORD", description: "node records" };
+    FileKind { magic: *b"BWRECORD", description: "node records", has_checksum: true };
 pub(crate) const CHAIN_GENESIS: FileKind =
-    FileKind { magic: *b"BWCHAING", description: "chain genesis" };
+    FileKind { magic: *b"BWCHAING", description: "chain genesis", has_checksum: false };
 
 impl FileKind {
     pub fn encode(self, network: NetworkId, value: &impl BorshSerialize) -> Vec<u8> {
-        encode(&(self.magic, FORMAT_VERSION, network, value))
+        let mut bytes = encode(&(self.magic, FORMAT_VERSION, network, value));
+        if self.has_checksum {
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        }
+        bytes
     }
 
     pub fn read<T: BorshDeserialize>(
@@ -141,7 +149,15 @@ impl FileKind {
             let cause = format!("it belongs to network {network}, not to network {expected}");
             return Err(refuse(ForeignData, cause));
         }
-        let value = decode(&bytes[HEADER_BYTES..]);
+        let contents = match bytes.split_last_chunk() {
+            _ if !self.has_checksum => Some(bytes),
+            Some((rest, checksum)) if crc32fast::hash(rest).to_le_bytes() == *checksum => {
+                Some(rest)
+            }
+            _ => None,
+        };
+        let body = contents.and_then(|contents| contents.get(HEADER_BYTES..));
+        let value = decode(body.ok_or_else(|| refuse(Malformed, "checksum mismatch".to_owned()))?);
         Ok((network, value.map_err(|error| refuse(Malformed, error.to_string()))?))
     }
 }
