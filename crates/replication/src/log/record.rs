@@ -17,6 +17,16 @@ pub(super) enum Record {
     Entry { previous_id: Option<LogId>, entry: Entry },
 }
 
+impl Record {
+    /// Returns whether an entry's index follows `previous_id` and has a successor. A 32-bit checksum
+    /// alone lets one damaged record in 2^32 through.
+    fn is_well_formed(&self) -> bool {
+        let Self::Entry { previous_id, entry } = self else { return true };
+        let index = entry.id.index;
+        index < u64::MAX && previous_id.map(|id| id.index) == index.checked_sub(1)
+    }
+}
+
 fn compute_checksum(sequence: u64, payload: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&sequence.to_le_bytes());
@@ -48,7 +58,8 @@ pub(super) fn decode_record(sequence: u64, bytes: &[u8]) -> Option<(Record, usiz
     if compute_checksum(sequence, payload) != checksum {
         return None;
     }
-    Some((borsh::from_slice(payload).ok()?, HEADER_BYTES + payload.len()))
+    let record = borsh::from_slice(payload).ok().filter(Record::is_well_formed)?;
+    Some((record, HEADER_BYTES + payload.len()))
 }
 
 /// Returns whether a valid record follows the invalid one at the start of `bytes`.
@@ -79,5 +90,16 @@ mod tests {
         assert_eq!(hex::encode(&buffer), expected);
         assert_eq!(decode_record(5, &buffer), Some((record, buffer.len())));
         assert_eq!(decode_record(6, &buffer), None);
+    }
+
+    #[test]
+    fn an_entry_that_does_not_follow_its_previous_id_is_invalid_despite_its_checksum() {
+        for (previous_index, index) in [(None, 1), (Some(2), 2), (Some(u64::MAX - 1), u64::MAX)] {
+            let previous_id = previous_index.map(|index| LogId { term: 1, index });
+            let entry = Entry { id: LogId { term: 1, index }, payload: Payload::Blank };
+            let mut buffer = Vec::new();
+            encode_record(5, &Record::Entry { previous_id, entry }, &mut buffer);
+            assert_eq!(decode_record(5, &buffer), None);
+        }
     }
 }
