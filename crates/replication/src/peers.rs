@@ -68,9 +68,13 @@ impl Peers {
     }
 
     /// Fences the incarnations before `signed`, a record of a replica of this group, and makes
-    /// its address known. That is durable after the log's next sync.
+    /// its address known. That is durable after the log's next sync. Another node's record,
+    /// which a peer's message may hold, is ignored.
     pub fn register_record(&self, signed: SignedNodeRecord) {
-        let index = usize::from(get_peer_index(&signed.record));
+        let index = match signed.record.node {
+            NodeId::Replica { group, index } if group == self.group => usize::from(index),
+            _ => return,
+        };
         self.endpoint.get_directory().insert_record(signed.clone());
         self.log.update_hard_state(|state| {
             let Some(known) = state.records.get_mut(index) else { return };
@@ -120,5 +124,36 @@ impl Peers {
         let client = self.control_clients[usize::from(index)].as_ref();
         let client = client.expect("a replica does not call itself");
         self.accept_reply(index, client.call(request, self.call_timeout).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use buttonwood_protocol::ChainId;
+    use buttonwood_runtime::Host;
+    use buttonwood_runtime::simulation::SimulatedDisk;
+    use buttonwood_transport::testing::TestNetwork;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_record_of_the_own_group_fences_a_replica() {
+        let (mut network, group) = (TestNetwork::default(), GroupId::Aggregator);
+        let own_node = NodeId::Replica { group, index: 0 };
+        network.add_node(own_node, 1, "own.invalid:1");
+        let host = Host::real().with_file_system(Arc::new(SimulatedDisk::default()));
+        let (log, _writer) = Log::open(host.clone(), "/".into(), None).await.unwrap();
+        let endpoint = network.build_endpoint(host, own_node);
+        let peers = Peers::new(endpoint, log, group, 0, Duration::MAX);
+        for (node, expected_incarnation) in [
+            (NodeId::Gateway(1), 0),
+            (NodeId::Replica { group: GroupId::Chain(ChainId(0)), index: 1 }, 0),
+            (NodeId::Replica { group, index: 1 }, 5),
+        ] {
+            peers.register_record(network.add_node(node, 5, "peer.invalid:1"));
+            assert_eq!(peers.get_incarnation(1), expected_incarnation, "{node}");
+        }
     }
 }
