@@ -51,7 +51,7 @@ impl Service for AdminService {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum AdminRequest {
+pub(crate) enum AdminRequest {
     /// A retry has the same `request_id`, and so succeeds again.
     Initialize {
         request_id: u64,
@@ -60,7 +60,7 @@ enum AdminRequest {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum AdminResponse {
+pub(crate) enum AdminResponse {
     Initialized,
     HasData { index: u8 },
     Refused(String),

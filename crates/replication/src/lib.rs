@@ -10,6 +10,8 @@ mod applier;
 mod error;
 mod failover;
 mod flush_schedule;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod gate;
 mod log;
 mod log_adapter;

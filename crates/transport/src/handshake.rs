@@ -73,7 +73,7 @@ pub(crate) async fn read_hello<T: BorshDeserialize>(
     Ok(decode_hello(&bytes))
 }
 
-fn decode_hello<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Refusal> {
+pub(crate) fn decode_hello<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Refusal> {
     let (version, body) = bytes.split_first_chunk().ok_or(Refusal::MalformedHandshake)?;
     match u16::from_le_bytes(*version) {
         FORMAT_VERSION => decode(body).map_err(|_| Refusal::MalformedHandshake),

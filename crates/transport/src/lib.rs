@@ -11,6 +11,8 @@ mod directory;
 mod endpoint;
 mod error;
 mod frame;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod group_client;
 mod handshake;
 mod leader_search;

@@ -4,6 +4,8 @@
 //! durable with one write and one `fdatasync`. Truncations and purges change only memory; after
 //! a restart their entries may be back, which is a state that the replica has been in before.
 
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod index;
 mod record;
 mod recovery;

@@ -1,0 +1,39 @@
+//! The list of targets.
+
+mod api;
+mod files;
+mod messages;
+mod proofs;
+mod storage;
+
+use crate::Target;
+
+/// The export reader reserves up to 8 MiB for a frame before it has read the bytes.
+const EXPORT_FIXED_BYTES: u64 = 10 << 20;
+/// `lsm-tree` reserves up to 100,000 entries for a table of contents before it checks the checksum.
+const TABLE_FIXED_BYTES: u64 = 6 << 20;
+
+pub const TARGETS: &[Target] = &[
+    Target::new("witness", proofs::list_witnesses, proofs::run_witness),
+    Target::new("consistent-witness", proofs::list_witnesses, proofs::run_consistent_witness),
+    Target::new("receipts", proofs::list_receipts, proofs::run_receipt),
+    Target::new("registry", proofs::list_registries, proofs::run_registry),
+    Target::new("node-messages", messages::list_messages, messages::run_message),
+    Target::new("handshake", messages::list_hellos, messages::run_hello),
+    Target::new("frames", messages::list_frames, messages::run_frames),
+    Target::new("api-protobuf", api::list_protobuf_messages, api::run_protobuf),
+    Target::new("api-json", api::list_json_messages, api::run_json),
+    Target::new("raft-log", storage::list_log_images, storage::run_log_image),
+    Target::new("snapshot", storage::list_snapshots, storage::run_snapshot),
+    Target {
+        fixed_bytes: TABLE_FIXED_BYTES,
+        ..Target::new("data-directory", storage::list_data_files, storage::run_data_file)
+    },
+    Target::new("node-files", files::list_node_files, files::run_node_file),
+    Target::new("node-configuration", files::list_configurations, files::run_configuration),
+    Target::new("text", files::list_texts, files::run_text),
+    Target {
+        fixed_bytes: EXPORT_FIXED_BYTES,
+        ..Target::new("export", files::list_exports, files::run_export)
+    },
+];
