@@ -17,7 +17,7 @@ use crate::harness::{FIRST_POSITION, Network, SUPPLY, TIMEOUT, check_error};
 const SERVICE_PATH: &str = "/buttonwood.v1.Buttonwood";
 
 /// Returns the HTTP status and the body.
-fn post_json(url: &str, method: &str, request: &Value) -> (u16, Value) {
+pub fn post_json(url: &str, method: &str, request: &Value) -> (u16, Value) {
     let (address, body) = (url.strip_prefix("http://").unwrap(), request.to_string());
     let mut socket = TcpStream::connect(address).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();

@@ -2,7 +2,10 @@
 
 mod api;
 mod commands;
+mod differential;
 mod harness;
+mod input_cases;
 mod nodes;
 #[cfg(target_os = "linux")]
 mod processes;
+mod three_chains;

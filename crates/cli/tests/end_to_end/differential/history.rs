@@ -1,0 +1,100 @@
+//! The exported history of a real cluster, with the keys that are needed to mutate it.
+
+use buttonwood_audit::{ChainOrigin, ExportReader, export_chain};
+use buttonwood_fuzz::witness_mutation::CheckpointSigner;
+use buttonwood_merkle::log::MerkleLog;
+use buttonwood_protocol::ClaimMode::{Automatic, Manual};
+use buttonwood_protocol::*;
+use futures::future::join_all;
+
+use crate::three_chains::{LARGEST_TOKEN, ThreeChains, build_output};
+
+pub struct History {
+    /// By chain.
+    pub exports: Vec<Vec<u8>>,
+    /// That of chain 0.
+    pub origin: ChainOrigin,
+    /// Those of all chains.
+    pub epochs: Vec<CertifiedEpoch>,
+    pub operator_key: SecretKey,
+    pub signer: CheckpointSigner,
+}
+
+/// Issues a token, pays both other chains, and claims some exits out of order.
+async fn run_workload(chains: &ThreeChains, source: u32) {
+    let (client, alice, wallet) = (&chains.client, &chains.alice, chains.alice.get_address());
+    let (index, amount) = (2, Amount(5));
+    let mut receipts = Vec::new();
+    for operation in [
+        TokenOperation::Create { index, amount, cap: Amount(20) },
+        TokenOperation::Mint { index, amount },
+        TokenOperation::Mint { index, amount },
+    ] {
+        let outputs = [(1, Manual), (1, Manual), (1, Manual), (2, Automatic), (2, Automatic)]
+            .map(|(offset, mode)| build_output((source + offset) % 3, wallet, 1 << 62, mode));
+        let (issued, receipt) = tokio::join!(
+            client.issue_token(alice, ChainId(source), wallet, operation),
+            chains.withdraw(source, outputs.into())
+        );
+        issued.unwrap();
+        receipts.push(receipt);
+    }
+    for output_index in [2, 0, 1] {
+        let claims = receipts.iter().map(|receipt| client.claim_output(receipt, output_index));
+        assert!(join_all(claims).await.iter().all(Result::is_ok));
+    }
+    for receipt in &receipts {
+        client.wait_for_settlement(receipt).await.unwrap();
+    }
+}
+
+impl History {
+    pub async fn record() -> Self {
+        let chains = ThreeChains::start().await;
+        join_all((0..3).map(|source| run_workload(&chains, source))).await;
+        let output = build_output(0, chains.alice.get_address(), u128::MAX, Automatic);
+        chains.settle_output(1, Output { token: LARGEST_TOKEN, ..output }).await;
+
+        let (mut exports, mut origins, mut epochs) = (Vec::new(), Vec::new(), Vec::new());
+        for chain in (0..3).map(ChainId) {
+            let mut export = Vec::new();
+            export_chain(&chains.client, chain, &mut export).await.unwrap();
+            let (mut reader, origin) = ExportReader::open(&export[..]).unwrap();
+            epochs.extend(std::iter::from_fn(|| reader.read_epochs().unwrap()).flatten());
+            origins.push(origin);
+            exports.push(export);
+        }
+        let deployment = chains.cluster.get_deployment();
+        let aggregator = NodeId::Replica { group: GroupId::Aggregator, index: 0 };
+        let signer = CheckpointSigner {
+            network: deployment.get_network_id(),
+            current_key: deployment.load_node(aggregator).unwrap().signing_keys.remove(0),
+            retired: None,
+        };
+        let operator_key = deployment.read_operator_key().unwrap();
+        Self { exports, origin: origins.remove(0), epochs, operator_key, signer }
+    }
+
+    /// Returns the entry that retires the key after the median of the claimed checkpoints.
+    pub fn rotate_aggregator_key(&mut self) -> RegistryEntry {
+        let claims = self.epochs.iter().flat_map(|epoch| &epoch.record.witness.input.claims);
+        let mut checkpoints = Vec::from_iter(claims.map(|claims| claims.checkpoint.checkpoint));
+        checkpoints.sort_by_key(|checkpoint| checkpoint.sequence);
+        // No witness names the checkpoints whose leaves stay zero.
+        let mut leaves =
+            vec![Hash::default(); checkpoints[checkpoints.len() / 2].sequence as usize];
+        for checkpoint in checkpoints {
+            if let Some(leaf) = leaves.get_mut(checkpoint.sequence as usize - 1) {
+                *leaf = hash_retired_checkpoint_leaf(&checkpoint.compute_hash());
+            }
+        }
+        let (log, key) = (MerkleLog::new(leaves), SecretKey::from_seed([9; 32]));
+        let (version, network) = (RegistryVersion(1), self.signer.network);
+        let change = RegistryChange::RotateAggregatorKey { key: key.get_public_key() };
+        let update = RegistryUpdate::sign(version, change, network, &self.operator_key);
+        let retirement =
+            KeyRetirement::sign(version, log.get_size(), log.get_root(), network, &key);
+        self.signer.retired = Some((std::mem::replace(&mut self.signer.current_key, key), log));
+        RegistryEntry { update, retirement: Some(retirement) }
+    }
+}

@@ -1,0 +1,199 @@
+//! The independent Python checker and the Rust code give the same verdicts, on a real cluster's
+//! epochs and on mutations of them.
+
+mod cases;
+mod history;
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use buttonwood_audit::{ExportWriter, audit_export};
+use buttonwood_fuzz::mutation::mutate_bytes;
+use buttonwood_fuzz::witness_mutation::mutate_witness;
+use buttonwood_protocol::*;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use self::cases::Cases;
+use self::history::History;
+
+/// Each is for one registry; the second has a retired aggregator key.
+const BYTE_MUTATION_COUNT: usize = 1_000;
+const FIELD_MUTATION_COUNT: usize = 3_000;
+const REGISTRY_MUTATION_COUNT: usize = 300;
+/// Parts of the errors that the mutations must cause, so that they are known to reach each rule.
+const EXPECTED_CAUSES: [&str; 24] = [
+    "malformed encoding",
+    "is not known here yet",
+    "does not list chain",
+    "of its previous header",
+    "does not visit",
+    "reached a pruned node",
+    "is above 2^64 - 1",
+    "is below that of the previous header",
+    "below height",
+    "position would pass 2^64 - 1",
+    "order of checkpoint sequence",
+    "invalid range_start",
+    "not all unclaimed",
+    "not sorted",
+    "its own chain",
+    "amount 0",
+    "withdraws more",
+    "would pass 2^128 - 1",
+    "supply cap",
+    "not included in epoch",
+    "not included in checkpoint",
+    "not signed by this network's aggregator",
+    "no valid path to that key's pinned root",
+    "more retirement proofs",
+];
+
+fn run_python_checker(command: &str, path: &Path, contents: &[u8]) -> Output {
+    fs::write(path, contents).unwrap();
+    Command::new("python3")
+        .env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../python-checker"))
+        .args(["-B", "-m", "buttonwood_checker", command])
+        .arg(path)
+        .output()
+        .expect("python3 is installed")
+}
+
+/// Returns whether both accept `export`.
+fn compare_export(path: &Path, export: &[u8]) -> bool {
+    let (rust, python) =
+        (audit_export(export, None), run_python_checker("verify-export", path, export));
+    match &rust {
+        Ok(auditor) => {
+            let expected = hex::encode(auditor.get_header().compute_hash());
+            assert!(String::from_utf8_lossy(&python.stdout).contains(&expected), "{python:?}");
+        }
+        Err(error) => assert!(python.stderr.starts_with(b"error: "), "{error}, but {python:?}"),
+    }
+    rust.is_ok()
+}
+
+fn compare_exports(history: &History, path: &Path) {
+    for export in &history.exports {
+        assert!(compare_export(path, export));
+    }
+    // The network commits to each of these chain geneses, so only their own rules can refuse them.
+    let build_token = |index, issued| GenesisToken {
+        index,
+        supply: TokenSupply { issued: Amount(issued), cap: Amount(5) },
+    };
+    for (tokens, is_valid) in [
+        ([build_token(0, 5), build_token(1, 5)], true),
+        ([build_token(0, 5), build_token(0, 5)], false),
+        ([build_token(1, 5), build_token(0, 5)], false),
+        ([build_token(0, 5), build_token(1, 6)], false),
+    ] {
+        let mut origin = history.origin.clone();
+        origin.chain_genesis.tokens = tokens.into();
+        origin.genesis.chains[0].first_header = build_unchecked_header(&origin.chain_genesis);
+        let export = ExportWriter::new(Vec::new(), &origin).unwrap().finish().unwrap();
+        assert_eq!(compare_export(path, &export), is_valid, "{tokens:?}");
+    }
+}
+
+/// Returns the first header that `genesis` would have if nothing about it were checked.
+fn build_unchecked_header(genesis: &ChainGenesis) -> EpochHeader {
+    const CHAIN_GENESIS_TAG: u8 = 0x1d;
+    let mut state = ChainGenesis { tokens: Vec::new(), ..genesis.clone() }.build_state().unwrap();
+    for GenesisToken { index, supply } in &genesis.tokens {
+        let token = TokenId { issuer: genesis.chain, index: *index };
+        state.balances.set_supply(token, *supply, &buttonwood_merkle::map::NoSource).unwrap();
+    }
+    EpochHeader {
+        balance_root: state.balances.compute_root(),
+        ledger_hash: buttonwood_merkle::hash_parts(&[&[CHAIN_GENESIS_TAG], &encode(genesis)]),
+        ..state.get_header().clone()
+    }
+}
+
+fn add_witness_cases(cases: &mut Cases, history: &History, random: &mut StdRng) {
+    let mut witnesses = Vec::from_iter(history.epochs.iter().map(|epoch| {
+        let mut witness = epoch.record.witness.clone();
+        cases.add_witness(&encode(&witness));
+        history.signer.sign_checkpoints(&mut witness);
+        let header = cases.add_witness(&encode(&witness));
+        // Ed25519 is deterministic, so until the rotation this is the exported witness.
+        assert_eq!(header.as_ref(), Some(&epoch.certificate.header));
+        witness
+    }));
+    witnesses.retain(|Witness { input, .. }| input.claims.len() + input.withdrawals.len() > 0);
+    for witness in witnesses.iter().cycle().take(BYTE_MUTATION_COUNT) {
+        cases.add_witness(&mutate_bytes(&encode(witness), random));
+    }
+    for witness in witnesses.iter().cycle().take(FIELD_MUTATION_COUNT) {
+        cases.add_witness(&encode(&mutate_witness(witness, &history.signer, random)));
+    }
+}
+
+fn add_registry_cases(cases: &mut Cases, history: &History, random: &mut StdRng) {
+    let (genesis, operator_key) = (&history.origin.genesis, &history.operator_key);
+    for _ in 0..REGISTRY_MUTATION_COUNT {
+        cases.add_genesis(&mutate_bytes(&encode(genesis), random));
+    }
+    let mut foreign_issuer = genesis.clone();
+    foreign_issuer.listed_tokens[0].issuer = ChainId(3);
+    cases.add_genesis(&encode(&foreign_issuer));
+
+    cases.add_genesis(&encode(genesis));
+    for _ in 0..REGISTRY_MUTATION_COUNT {
+        let number = random.random_range(0..8);
+        // The key of all zeros has small order.
+        let key = match number {
+            0 => PublicKey([0; 32]),
+            _ => SecretKey::from_seed([number; 32]).get_public_key(),
+        };
+        let (chain, checker) = (ChainId(u32::from(number).pow(2)), CheckerId(number.into()));
+        let quota = Quota { exits_per_second: random.random_range(0..3), burst_seconds: 1 };
+        let change = match random.random_range(0..9) {
+            0 => RegistryChange::AdmitChain { key, quota, ledger_hash: [1; 32] },
+            1 => RegistryChange::SetChainActive { chain, is_active: random.random() },
+            2 => RegistryChange::SetChainQuota { chain, quota },
+            3 => RegistryChange::RotateChainKey { chain, key },
+            4 => RegistryChange::ListToken { token: TokenId { issuer: chain, index: 1 } },
+            5 => RegistryChange::AddChecker { key },
+            6 => RegistryChange::RemoveChecker { checker },
+            7 => RegistryChange::SetAttestationThreshold { threshold: number },
+            _ => RegistryChange::RotateAggregatorKey { key },
+        };
+        let update = RegistryUpdate::sign(
+            cases.get_next_version(),
+            change,
+            history.signer.network,
+            operator_key,
+        );
+        let entry = encode(&RegistryEntry { update, retirement: None });
+        cases.add_entry(&mutate_bytes(&entry, random));
+        cases.add_entry(&entry);
+    }
+}
+
+#[tokio::test]
+async fn the_python_checker_agrees_on_real_and_mutated_epochs() {
+    let mut history = History::record().await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("input");
+    compare_exports(&history, &path);
+
+    let (mut cases, mut random) = (Cases::default(), StdRng::seed_from_u64(0));
+    add_registry_cases(&mut cases, &history, &mut random);
+    cases.add_genesis(&encode(&history.origin.genesis));
+    add_witness_cases(&mut cases, &history, &mut random);
+    let rotation = encode(&history.rotate_aggregator_key());
+    for _ in 0..REGISTRY_MUTATION_COUNT {
+        cases.add_entry(&mutate_bytes(&rotation, &mut random));
+    }
+    cases.add_entry(&rotation);
+    add_witness_cases(&mut cases, &history, &mut random);
+
+    let python = run_python_checker("verify-witnesses", &path, cases.text.as_bytes());
+    cases.compare_verdicts(&python);
+    for cause in EXPECTED_CAUSES {
+        assert!(cases.count_refusals(cause) > 0, "no mutation was refused with {cause:?}");
+    }
+}
