@@ -122,6 +122,7 @@ async fn record_certifications(
         *lock(&sequencer.chain.progress) = Progress { certified_height, problem: None };
     });
     for (epoch, certificate) in epochs {
+        lock(&sequencer.recent_epochs).insert_epoch(epoch.clone());
         if !epoch.executed.exits.is_empty() {
             let _ = certified.send(CertifiedExits { certificate, epoch: epoch.executed.clone() });
         }

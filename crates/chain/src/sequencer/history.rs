@@ -13,7 +13,7 @@ use super::{Sequencer, lock};
 use crate::state::Epoch;
 use crate::state::tables::{self, decode_value};
 
-const MAX_CACHED_EPOCHS: usize = 32;
+const MAX_CACHED_EPOCHS: usize = 16;
 /// An epoch in memory takes about three times its witness.
 const MAX_CACHED_WITNESS_BYTES: usize = 16 << 20;
 const ARCHIVE_READ_COST: Duration = Duration::from_micros(20);
@@ -94,8 +94,9 @@ impl Sequencer {
     }
 
     async fn load_epoch(&self, client: ClientId, height: Height) -> Result<Arc<Epoch>, ApiError> {
-        let get_cached = || lock(&self.epoch_cache).get_epoch(height);
-        if let Some(epoch) = get_cached() {
+        let get_cached = || lock(&self.loaded_epochs).get_epoch(height);
+        let recent = lock(&self.recent_epochs).get_epoch(height);
+        if let Some(epoch) = recent.or_else(get_cached) {
             return Ok(epoch);
         }
         let record = self.locate_epoch(client, height).await?;
@@ -104,7 +105,7 @@ impl Sequencer {
             return Ok(epoch);
         }
         let epoch = Arc::new(self.decode_record(record, |bytes| Epoch::from_archive(&bytes)).await);
-        lock(&self.epoch_cache).insert_epoch(epoch.clone());
+        lock(&self.loaded_epochs).insert_epoch(epoch.clone());
         Ok(epoch)
     }
 

@@ -95,7 +95,10 @@ pub struct Sequencer {
     pub certification: watch::Sender<Certification>,
     pub waste_limiter: Mutex<WasteLimiter>,
     intake: Intake,
-    epoch_cache: Mutex<EpochCache>,
+    /// Kept apart from `loaded_epochs`, so that requests for old epochs cannot evict those that
+    /// fresh receipts are made from.
+    recent_epochs: Mutex<EpochCache>,
+    loaded_epochs: Mutex<EpochCache>,
     /// Lets one client's read at a time queue for the state, so that reads cannot starve epochs.
     state_readers: FairLock,
     /// Limits work on old epochs to one core.
@@ -137,7 +140,8 @@ impl Sequencer {
             certification: watch::Sender::new(certification),
             waste_limiter: Mutex::new(WasteLimiter::new(tokio::time::Instant::now())),
             intake: Intake::new(),
-            epoch_cache: Mutex::default(),
+            recent_epochs: Mutex::default(),
+            loaded_epochs: Mutex::default(),
             state_readers: FairLock::new(),
             archive_readers: FairLock::new(),
             chain,

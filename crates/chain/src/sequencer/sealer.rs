@@ -17,7 +17,7 @@ use super::claim_selection::ClaimAdmission;
 use super::draft::{Answer, Draft, ExitAllowance};
 use super::job::{Job, VerifiedJob};
 use super::schedule::Schedule;
-use super::{Interruption, Sequencer, lock};
+use super::{Interruption, Sequencer};
 
 /// How often deliveries that wait for their source's budget are tried again.
 const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -131,7 +131,6 @@ async fn commit_draft(
         })
         .await;
     let epoch = chain.replica.propose(command.into()).await?.ok_or_else(report_foreign_epoch)?;
-    lock(&sequencer.epoch_cache).insert_epoch(epoch.clone());
     sequencer.certification.send_modify(|certification| certification.add_committed(epoch));
     answers.into_iter().for_each(Answer::send);
     Ok(workspace)
