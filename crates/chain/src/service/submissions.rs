@@ -34,8 +34,9 @@ impl Call<'_> {
         check_count("outputs", output_count, MAX_BATCH_OUTPUTS)?;
         let registry = self.get_registry_for(&operations).await?;
         let (chain, chain_count) = (self.sequencer.chain.id, registry.get_chain_count());
-        let content_hashes =
-            Vec::from_iter(operations.iter().map(SignedOperation::compute_content_hash));
+        let identities = Vec::from_iter(operations.iter().map(|signed| {
+            (signed.signer, signed.operation.transfer_id, signed.compute_content_hash())
+        }));
         let validated = operations.into_iter().map(|signed| {
             signed.operation.validate(chain, chain_count)?;
             Ok(signed)
@@ -43,11 +44,13 @@ impl Call<'_> {
         let (job, decisions) = OperationJob::new(validated.collect());
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let decisions = decisions.await.map_err(report_dropped_job)?;
-        self.charge_waste(content_hashes.len(), decisions.executed_count);
+        self.charge_waste(identities.len(), decisions.executed_count);
 
         self.sequencer.wait_until_certified(decisions.required_height).await;
-        let (mut results, mut last_loaded) = (Vec::with_capacity(content_hashes.len()), None);
-        for (decision, content_hash) in decisions.results.into_iter().zip(content_hashes) {
+        let (mut results, mut last_loaded) = (Vec::with_capacity(identities.len()), None);
+        for (decision, (signer, transfer_id, content_hash)) in
+            decisions.results.into_iter().zip(identities)
+        {
             results.push(match decision {
                 Ok(location) => {
                     let (epoch, certificate) =
@@ -56,7 +59,8 @@ impl Call<'_> {
                         Ok(epoch.build_operation_receipt(location.index, certificate.clone()))
                     } else {
                         let message = format!(
-                            "the sender used this transfer id for other contents at height {}",
+                            "wallet {} used transfer id {transfer_id} for other contents at height {}",
+signer.compute_address(),
                             location.height
                         );
                         Err(ApiError::new(ErrorCode::TransferIdConflict, message))
