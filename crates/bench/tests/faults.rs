@@ -73,7 +73,7 @@ fn check_sequencer_failover(cadence: &str) {
     let report = run_trace(&generate_trace("sequencer-failover", 20), cadence);
     assert_counts_positive(&report, "claims_in_flight=5000", "unanswered_claim_count", 8);
     assert_counts_positive(&report, "step=before_commit", "unreplicated_entry_count", 2);
-    assert_counts_positive(&report, "step=after_", "sampled_claims_at_step", 6);
+    assert_counts_positive(&report, "step=after_", "percent_at_step", 6);
 }
 
 #[test]
@@ -89,7 +89,7 @@ fn claims_survive_a_failover_at_every_pipeline_step_at_the_fixed_cadence() {
 #[test]
 #[cfg_attr(not(target_os = "linux"), ignore = "fill_disk needs Linux")]
 fn a_lost_or_damaged_disk_loses_nothing_acknowledged() {
-    let report = run_trace(&generate_trace("disk-loss", 50), "adaptive");
+    let report = run_trace(&generate_trace("disk-loss", 54), "adaptive");
     assert_counts_positive(&report, "fill_disk", "exit_count", 4);
     assert_counts_positive(&report, "replace_replica", "refusing_peer_count", 4);
 }
@@ -115,7 +115,7 @@ fn a_partition_or_stall_delays_only_its_own_chain() {
 #[test]
 #[cfg_attr(not(target_os = "linux"), ignore = "fill_disk needs Linux")]
 fn random_overlapping_faults_break_no_promise() {
-    run_trace(&generate_trace("random-faults", 30), "adaptive");
+    run_trace(&generate_trace("random-faults", 36), "adaptive");
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn faults_apply_to_all_chains_to_nodes_that_are_down_and_without_an_end() {
         3000,restore_old_disk,all,100,role=sequencer
         4000,kill_checker,all,1000,
         4100,kill_checker,all,1000,
-        6000,pause_sequencer,1,86400000,";
+        6000,pause_sequencer,aggregator,86400000,";
     workspace.write_file("trace/faults.csv", faults);
     let report = run_trace(&workspace, "adaptive");
     assert_eq!(report["outcome_counts"]["unfinished"], 0);

@@ -12,54 +12,62 @@ use buttonwood_deployment::{Role, list_replicas};
 use buttonwood_protocol::{GroupId, NodeId};
 use futures::future::join_all;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout_at};
 
-use super::{Injection, lock_mutex};
+use super::{FaultContext, Injection, lock_mutex};
 use crate::trace::ReplicaRole;
 
-/// Covers other faults that keep a peer down, and with it the replica behind its gate.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(300);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// From the trace's end: until then, a fault on a peer may keep the replica behind its gate.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// By group: the replica that last lost data. Locked during a disk fault.
+/// A group's lock is held from a disk fault until its replica has caught up.
 #[derive(Default)]
-pub(super) struct DiskBudget(Mutex<BTreeMap<GroupId, Arc<AsyncMutex<Option<NodeId>>>>>);
-
-pub(super) type DiskPermit = OwnedMutexGuard<Option<NodeId>>;
+pub(super) struct DiskBudget(Mutex<BTreeMap<GroupId, Arc<AsyncMutex<()>>>>);
 
 impl Injection<'_> {
-    /// Returns the replica in `role` of each targeted group. Keep the permits until the fault is undone.
-    pub(super) async fn select_disks(
+    /// Runs `damage` on the replica in `role` of each targeted group.
+    pub(super) async fn run_disk_fault<F: Future<Output = anyhow::Result<()>>>(
         &self,
         role: ReplicaRole,
-    ) -> anyhow::Result<(Vec<NodeId>, Vec<DiskPermit>)> {
+        damage: impl FnOnce(Vec<NodeId>) -> F,
+    ) -> anyhow::Result<()> {
+        let deadline =
+            self.load.convert_to_instant(self.get_trace().get_end_time_ms()) + CATCH_UP_TIMEOUT;
         let mut permits = Vec::new();
         // In ascending order, so that two faults cannot wait for each other.
         for group in self.list_groups() {
             let lock = lock_mutex(&self.harness.disk_budget.0).entry(group).or_default().clone();
-            let permit = lock.lock_owned().await;
-            if let Some(replica) = *permit {
-                timeout(CATCH_UP_TIMEOUT, self.wait_until_caught_up(group, replica)).await.with_context(|| {
-                    format!("{replica} has not caught up after its disk fault within {CATCH_UP_TIMEOUT:?}")
-                })?;
-            }
-            permits.push(permit);
+            let permit = timeout_at(deadline, lock.lock_owned()).await.with_context(|| {
+                format!("{group} has not recovered from its previous disk fault")
+            })?;
+            permits.push((group, permit));
         }
         let replicas = self.select_replicas(role).await;
-        for (permit, replica) in permits.iter_mut().zip(&replicas) {
-            **permit = Some(*replica);
+        self.mark_injected();
+        let result = damage(replicas.clone()).await;
+        for ((group, permit), replica) in permits.into_iter().zip(replicas) {
+            tokio::spawn(self.context.clone().release_after_catch_up(group, replica, permit));
         }
-        Ok((replicas, permits))
+        result
     }
+}
 
+impl FaultContext {
     /// Waits until `replica` has applied all that a leader had in its log after the disk fault.
-    async fn wait_until_caught_up(&self, group: GroupId, replica: NodeId) {
-        let mut required_index = None;
+    async fn release_after_catch_up(
+        self,
+        group: GroupId,
+        replica: NodeId,
+        _permit: OwnedMutexGuard<()>,
+    ) {
+        let (context, mut required_index) = (&self, None);
         loop {
+            sleep(POLL_INTERVAL).await;
             let running = list_replicas(group).filter(|node| self.harness.nodes.is_running(*node));
-            let fetch_status = |node| async move { Some((node, self.fetch_status(node).await?)) };
-            let statuses =
-                Vec::from_iter(join_all(running.map(fetch_status)).await.into_iter().flatten());
+            let calls =
+                running.map(|node| async move { Some((node, context.fetch_status(node).await?)) });
+            let statuses = Vec::from_iter(join_all(calls).await.into_iter().flatten());
             let leader =
                 statuses.iter().find(|(_, status)| matches!(status.role, Role::Leader { .. }));
             required_index =
@@ -70,7 +78,6 @@ impl Injection<'_> {
             {
                 return;
             }
-            sleep(POLL_INTERVAL).await;
         }
     }
 }

@@ -11,8 +11,9 @@ use buttonwood_protocol::NodeId;
 use futures::future::join_all;
 use procfs_core::FromRead;
 use procfs_core::process::Stat;
+use tokio::sync::Notify;
 use tokio::task::block_in_place;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::Injection;
 use super::log_damage::damage_log;
@@ -23,6 +24,8 @@ use crate::trace::{LogDamage, ReplicaRole};
 const MAX_BACKUP_AGE_MS: u32 = 10_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica writes at least every few seconds, unless its group is stalled.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Without `/proc`, a write in progress at SIGSTOP gets this long to complete.
 const STOP_DELAY: Duration = Duration::from_millis(200);
 
@@ -102,16 +105,17 @@ impl Injection<'_> {
         role: ReplicaRole,
         edit: impl Fn(NodeId, &Path) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let (replicas, _permits) = self.select_disks(role).await?;
-        self.mark_injected();
-        let edit_disks = async {
-            for &replica in &replicas {
-                self.access_disk(replica, |directory| edit(replica, directory)).await?;
-            }
-            self.wait_for_duration().await;
-            Ok(())
+        let kill_and_edit = |replicas: Vec<NodeId>| async move {
+            let edit_disks = async {
+                for &replica in &replicas {
+                    self.access_disk(replica, |directory| edit(replica, directory)).await?;
+                }
+                self.wait_for_duration().await;
+                Ok(())
+            };
+            self.run_with_condition(&replicas, Condition::Killed, edit_disks).await
         };
-        self.run_with_condition(&replicas, Condition::Killed, edit_disks).await
+        self.run_disk_fault(role, kill_and_edit).await
     }
 
     pub(super) async fn wipe_disks(&self, role: ReplicaRole) -> anyhow::Result<()> {
@@ -164,40 +168,42 @@ impl Injection<'_> {
         self.kill_and_edit_disks(role, restore).await
     }
 
+    /// The disks stay full beyond the duration until each replica has tried to write.
     pub(super) async fn fill_disks(&self, role: ReplicaRole) -> anyhow::Result<()> {
         let replicas = self.select_replicas(role).await;
         let is_honest = replicas.iter().all(|replica| self.harness.nodes.is_honest(*replica));
         ensure!(is_honest, "a dishonest chain runs its own processes");
         ensure!(cfg!(target_os = "linux"), "only Linux can limit a running process");
         self.mark_injected();
-        let fail_writes = async {
-            let fills = join_all(replicas.iter().map(|replica| self.limit_file_size(*replica)));
+        let fills = replicas.iter().map(|&replica| async move {
+            let has_exited = Notify::new();
+            let wait = async {
+                self.wait_for_duration().await;
+                timeout(WRITE_TIMEOUT, has_exited.notified()).await
+            };
             tokio::select! {
-                _ = fills => {}
-                () = self.wait_for_duration() => {}
+                result = self.limit_file_size(replica, &has_exited) => result?,
+                _ = wait => {}
             }
-            // A process that the limit has not ended yet would keep it.
-            self.run_with_condition(&replicas, Condition::Killed, async { Ok(()) }).await
-        };
-        self.run_with_condition(&replicas, Condition::Failing, fail_writes).await
+            // A running process would keep its limit.
+            self.restart_node(replica).await
+        });
+        let fill_all = async { join_all(fills).await.into_iter().collect() };
+        self.run_with_condition(&replicas, Condition::Failing, fill_all).await
     }
 
-    /// Never returns. Restarts the replica on its full disk whenever it exits, as a supervisor would.
-    async fn limit_file_size(&self, replica: NodeId) {
-        let mut limited_process_id = None;
+    /// Returns only an error. Restarts the replica on its full disk whenever it exits, as a
+    /// supervisor would.
+    async fn limit_file_size(&self, replica: NodeId, has_exited: &Notify) -> anyhow::Result<()> {
         loop {
-            self.harness.nodes.record_exits(self.cluster);
-            if self.cluster.get_process_id(replica).is_none() && limited_process_id.take().is_some()
-            {
+            if self.harness.nodes.has_failed(self.cluster, replica) {
                 self.add_count("exit_count", 1);
-                let restart =
-                    self.run_with_condition(&[replica], Condition::Killed, async { Ok(()) }).await;
-                restart.unwrap_or_else(|error| self.add_note(format!("{error:#}")));
+                has_exited.notify_one();
+                self.restart_node(replica).await?;
             }
-            if let Some(process_id) = self.cluster.get_process_id(replica)
-                && super::commands::limit_file_size(process_id).is_ok()
-            {
-                limited_process_id = Some(process_id);
+            if let Some(process_id) = self.cluster.get_process_id(replica) {
+                // The process may have ended meanwhile.
+                let _ = super::commands::limit_file_size(process_id);
             }
             sleep(EXIT_POLL_INTERVAL).await;
         }

@@ -51,11 +51,12 @@ impl Injection<'_> {
         (0..).zip(&self.get_trace().transfers)
     }
 
-    /// Returns the due time of each claim on the target.
+    /// Returns the due time of each claim on the target. A dishonest chain need not answer any.
     fn iterate_claims(&self) -> impl Iterator<Item = (TransferIndex, u64)> {
-        let rows = self
-            .iterate_rows()
-            .filter(|(_, row)| includes_chain(self.fault.target, row.destination));
+        let rows = self.iterate_rows().filter(|(_, row)| {
+            includes_chain(self.fault.target, row.destination)
+                && self.harness.nodes.is_honest_chain(row.destination)
+        });
         rows.filter_map(|(index, row)| Some((index, row.get_due_time_ms()?)))
     }
 
@@ -123,7 +124,10 @@ impl Injection<'_> {
 
     /// With fewer acknowledged claims than `claim_count`, some are sent several times.
     pub(super) async fn replay_acknowledged_claims(&self, claim_count: u32) -> anyhow::Result<()> {
-        ensure!(self.iterate_claims().next().is_some(), "the trace has no claim on the target");
+        ensure!(
+            self.iterate_claims().next().is_some(),
+            "the trace has no claim on an honest target"
+        );
         let table = self.load.get_client().get_table();
         let wait_for_claims = async {
             loop {

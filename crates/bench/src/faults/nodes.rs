@@ -39,8 +39,12 @@ impl NodeControl {
         Self { recorder, dishonest_chains, conditions: Mutex::default() }
     }
 
+    pub fn is_honest_chain(&self, chain: ChainId) -> bool {
+        !self.dishonest_chains.contains(&chain)
+    }
+
     pub fn is_honest(&self, node: NodeId) -> bool {
-        node.get_chain().is_none_or(|chain| !self.dishonest_chains.contains(&chain))
+        node.get_chain().is_none_or(|chain| self.is_honest_chain(chain))
     }
 
     /// Returns whether no fault acts on the node's process.
@@ -51,6 +55,14 @@ impl NodeControl {
     /// Records each honest node that has exited although no fault allows that.
     pub fn record_exits(&self, cluster: &LocalCluster) {
         self.record_exits_under(cluster, &lock_mutex(&self.conditions));
+    }
+
+    /// Returns whether `node`, on which only `Failing` conditions act, has exited by itself.
+    pub fn has_failed(&self, cluster: &LocalCluster, node: NodeId) -> bool {
+        let conditions = lock_mutex(&self.conditions);
+        self.record_exits_under(cluster, &conditions);
+        conditions[&node].iter().all(|added| *added == Condition::Failing)
+            && cluster.get_process_id(node).is_none()
     }
 
     fn record_exits_under(

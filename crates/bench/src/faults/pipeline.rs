@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use buttonwood_deployment::list_replicas;
 use buttonwood_messages::aggregator::GetChain;
 use buttonwood_messages::chain::{
@@ -19,7 +19,7 @@ use buttonwood_protocol::{ChainId, ClaimBundle, Exit, GroupId, Height, NodeId};
 use buttonwood_transport::RpcClient;
 use futures::future::join_all;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::nodes::Condition;
 use super::partition::Peers;
@@ -30,10 +30,11 @@ use crate::trace::{Direction, PipelineStep, ReplicaRole};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Covers several epochs at a fixed cadence.
-const STEP_TIMEOUT: Duration = Duration::from_secs(45);
+const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Once one sampled claim is committed, the others get this long to follow.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_ATTEMPTS: u32 = 3;
 const SAMPLE_COUNT: usize = 32;
 /// Without a step, the claims get this long to leave the client's buffers.
 const TRANSIT_TIME: Duration = Duration::from_millis(20);
@@ -52,6 +53,10 @@ struct ClaimsInFlight {
 }
 
 impl ClaimsInFlight {
+    fn get_unanswered_count(&self) -> u64 {
+        self.unanswered_count.load(Ordering::Relaxed)
+    }
+
     async fn wait_until_sent(&self) {
         drop(self.sent.acquire_many(self.claim_count as u32).await);
     }
@@ -93,12 +98,17 @@ impl Injection<'_> {
         for bundle in bundles {
             let (load, sent, unanswered_count) =
                 (self.load.clone(), claims.sent.clone(), claims.unanswered_count.clone());
-            self.harness.pending_claims.spawn(async move {
+            let is_answer_required = self.harness.nodes.is_honest_chain(bundle.destination);
+            let claim = async move {
                 sent.add_permits(1);
                 // The check of the history judges the answer.
                 let _ = load.get_client().claim(Route::Gateways, &bundle, true).await;
                 unanswered_count.fetch_sub(1, Ordering::Relaxed);
-            });
+            };
+            match is_answer_required {
+                true => drop(self.harness.pending_claims.spawn(claim)),
+                false => self.load.spawn_task(claim),
+            }
         }
         claims
     }
@@ -109,44 +119,22 @@ impl Injection<'_> {
         condition: Condition,
         step: Option<PipelineStep>,
     ) -> anyhow::Result<()> {
-        let leader = self.select_replica(group, ReplicaRole::Sequencer).await;
-        let chain = leader.get_chain().expect("the claims were prepared for chains");
+        let GroupId::Chain(chain) = group else { unreachable!("the preparation refuses it") };
         let bundles = lock_mutex(&self.state.claims).remove(&chain).expect("they are prepared");
-        let hold = step.map(|step| match step {
-            PipelineStep::BeforeCommit => {
-                self.cut_node(leader, Peers::SameGroup, Direction::Outbound)
+        let (leader, claims, hold) = match step {
+            Some(step) => self.bring_claims_to_step(chain, bundles, step).await?,
+            None => {
+                let leader = self.select_replica(group, ReplicaRole::Sequencer).await;
+                (leader, self.send_claims(bundles), None)
             }
-            PipelineStep::AfterCommit => {
-                self.cut_node(leader, Peers::Checkers, Direction::Outbound)
-            }
-            PipelineStep::AfterAttestation => {
-                self.cut_node(leader, Peers::Aggregator, Direction::Outbound)
-            }
-            PipelineStep::AfterCertification => {
-                self.cut_node(leader, Peers::Aggregator, Direction::Inbound)
-            }
-        });
-        let claims = self.send_claims(bundles);
-        if let Some((step, hold)) = step.zip(hold.as_ref()) {
-            let endpoint = self.cluster.get_operator().get_endpoint();
-            let (sequencer, aggregator) =
-                (RpcClient::new(endpoint, leader), AggregatorClient::new(endpoint));
-            let observer =
-                Observer { injection: self, chain, leader, claims: &claims, sequencer, aggregator };
-            timeout(STEP_TIMEOUT, observer.wait_for_step(step, hold)).await.with_context(|| {
-                format!("the claims did not reach step {step} on {leader} within {STEP_TIMEOUT:?}")
-            })?;
-            claims.wait_until_sent().await;
-        } else {
-            claims.wait_until_sent().await;
+        };
+        claims.wait_until_sent().await;
+        if step.is_none() {
             sleep(TRANSIT_TIME).await;
         }
         self.mark_injected();
         let wait = async {
-            self.add_count(
-                "unanswered_claim_count",
-                claims.unanswered_count.load(Ordering::Relaxed),
-            );
+            self.add_count("unanswered_claim_count", claims.get_unanswered_count());
             // What a paused sequencer had sent arrives when it resumes.
             if let Some(hold) = hold.as_ref().filter(|_| condition == Condition::Killed) {
                 hold.discard_chunks();
@@ -157,44 +145,94 @@ impl Injection<'_> {
         };
         self.run_with_condition(&[leader], condition, wait).await
     }
+
+    /// If another replica takes over meanwhile, it tries again on that one, with new claims.
+    async fn bring_claims_to_step(
+        &self,
+        chain: ChainId,
+        mut bundles: Vec<ClaimBundle>,
+        step: PipelineStep,
+    ) -> anyhow::Result<(NodeId, ClaimsInFlight, Option<Hold>)> {
+        let (peers, direction) = match step {
+            PipelineStep::BeforeCommit => (Peers::SameGroup, Direction::Outbound),
+            PipelineStep::AfterCommit => (Peers::Checkers, Direction::Outbound),
+            PipelineStep::AfterAttestation => (Peers::Aggregator, Direction::Outbound),
+            PipelineStep::AfterCertification => (Peers::Aggregator, Direction::Inbound),
+        };
+        let claim_count = bundles.len() as u32;
+        for _ in 0..MAX_ATTEMPTS {
+            if bundles.is_empty() {
+                bundles = self.create_filler_exits(chain, claim_count).await?;
+            }
+            let leader = self.select_replica(GroupId::Chain(chain), ReplicaRole::Sequencer).await;
+            let hold = self.cut_node(leader, peers, direction);
+            let claims = self.send_claims(std::mem::take(&mut bundles));
+            let endpoint = self.cluster.get_operator().get_endpoint();
+            let (sequencer, aggregator) =
+                (RpcClient::new(endpoint, leader), AggregatorClient::new(endpoint));
+            let observer =
+                Observer { injection: self, chain, leader, claims: &claims, sequencer, aggregator };
+            if let Ok(Some((name, count @ 1..))) =
+                timeout(STEP_TIMEOUT, observer.wait_for_step(step, &hold)).await
+            {
+                self.add_count(name, count);
+                return Ok((leader, claims, Some(hold)));
+            }
+            self.add_note(format!("the claims did not stop at the step on {leader}"));
+        }
+        bail!("the claims did not stop at step {step} in {MAX_ATTEMPTS} attempts")
+    }
 }
 
 impl Observer<'_> {
-    async fn wait_for_step(&self, step: PipelineStep, hold: &Hold) {
+    /// Returns `None` once every claim is answered: they have taken another way.
+    async fn wait_for_next_poll(&self) -> Option<()> {
+        sleep(POLL_INTERVAL).await;
+        (self.claims.get_unanswered_count() > 0).then_some(())
+    }
+
+    /// Returns the name and the value of a count that shows that the step is reached.
+    async fn wait_for_step(&self, step: PipelineStep, hold: &Hold) -> Option<(&'static str, u64)> {
         let proxies = self.injection.get_proxies();
-        let mut passed_sequence = proxies.take_sequence();
+        let mut passed_sequence = 0;
         loop {
             let sequence = proxies.take_sequence();
-            let is_reached = match step {
-                PipelineStep::BeforeCommit => self.is_entry_held(hold),
+            let count = match step {
+                PipelineStep::BeforeCommit => Some(self.is_entry_held(hold).into()),
                 PipelineStep::AfterCommit | PipelineStep::AfterAttestation => {
-                    !self.list_committed_heights().await.is_empty()
+                    self.count_committed_samples().await
                 }
-                PipelineStep::AfterCertification => self.count_certified_samples().await > 0,
+                PipelineStep::AfterCertification => self.count_certified_samples().await,
             };
-            if is_reached {
-                break;
+            match count {
+                Some(0) => {
+                    hold.pass_chunks_before(sequence);
+                    passed_sequence = sequence;
+                }
+                Some(_) => break,
+                None => {}
             }
-            hold.pass_chunks_before(sequence);
-            passed_sequence = sequence;
-            sleep(POLL_INTERVAL).await;
+            self.wait_for_next_poll().await?;
         }
-        let sample_count = self.claims.samples.len();
-        let count_at_step = match step {
-            PipelineStep::BeforeCommit => return self.record_uncommitted_entries().await,
-            PipelineStep::AfterCommit => self.wait_for_stragglers().await,
+        let sample_count = match step {
+            PipelineStep::BeforeCommit => {
+                return Some((
+                    "unreplicated_entry_count",
+                    self.count_unreplicated_entries().await?,
+                ));
+            }
+            PipelineStep::AfterCommit => self.wait_for_stragglers().await?,
             PipelineStep::AfterAttestation => {
-                let committed_count = self.wait_for_stragglers().await;
+                let committed_count = self.wait_for_stragglers().await?;
                 while !self.is_attested_since(passed_sequence) || hold.list_held_sizes().is_empty()
                 {
-                    sleep(POLL_INTERVAL).await;
+                    self.wait_for_next_poll().await?;
                 }
                 committed_count
             }
-            PipelineStep::AfterCertification => self.count_certified_samples().await,
+            PipelineStep::AfterCertification => self.count_certified_samples().await?,
         };
-        self.injection.add_count("sampled_claim_count", sample_count as u64);
-        self.injection.add_count("sampled_claims_at_step", count_at_step as u64);
+        Some(("percent_at_step", (100 * sample_count / self.claims.samples.len()) as u64))
     }
 
     fn is_entry_held(&self, hold: &Hold) -> bool {
@@ -203,61 +241,57 @@ impl Observer<'_> {
         hold.list_held_sizes().into_iter().any(|size_bytes| size_bytes >= threshold_bytes)
     }
 
-    async fn record_uncommitted_entries(&self) {
-        let fetch_last_index = |replica| async move {
-            self.injection
-                .fetch_status(replica)
-                .await
-                .and_then(|status| status.last_log_index)
-                .unwrap_or(0)
-        };
+    async fn count_unreplicated_entries(&self) -> Option<u64> {
+        let context = self.injection.context;
+        let fetch_last_index =
+            |node| async move { context.fetch_status(node).await?.last_log_index };
         let followers =
             list_replicas(GroupId::Chain(self.chain)).filter(|node| *node != self.leader);
-        let follower_index = join_all(followers.map(fetch_last_index)).await.into_iter().max();
-        let entry_count =
-            fetch_last_index(self.leader).await.saturating_sub(follower_index.unwrap_or(0));
-        self.injection.add_count("unreplicated_entry_count", entry_count);
+        let follower_index =
+            join_all(followers.map(fetch_last_index)).await.into_iter().max()??;
+        fetch_last_index(self.leader).await?.checked_sub(follower_index)
     }
 
     /// Returns the heights of the samples that the sequencer has committed and does not know to be
-    /// certified.
-    async fn list_committed_heights(&self) -> Vec<Height> {
-        let fetch_height = |exit: &Exit| {
-            let request = ClientRequest {
-                client: ClientId(0),
-                request: GetExitStatus { exit: *exit }.into(),
-            };
-            async move {
-                match self.sequencer.call(&request, STATUS_TIMEOUT).await {
-                    Ok(Ok(ChainReply::GetExitStatus(ExitStatus::Committed { height }))) => {
-                        Some(height)
-                    }
-                    _ => None,
-                }
+    /// certified, or `None` if it does not answer.
+    async fn list_committed_heights(&self) -> Option<Vec<Height>> {
+        let fetch_height = |&exit: &Exit| async move {
+            let request =
+                ClientRequest { client: ClientId(0), request: GetExitStatus { exit }.into() };
+            match self.sequencer.call(&request, STATUS_TIMEOUT).await.ok()?.ok()? {
+                ChainReply::GetExitStatus(ExitStatus::Committed { height }) => Some(Some(height)),
+                _ => Some(None),
             }
         };
-        join_all(self.claims.samples.iter().map(fetch_height)).await.into_iter().flatten().collect()
+        let heights: Option<Vec<_>> =
+            join_all(self.claims.samples.iter().map(fetch_height)).await.into_iter().collect();
+        Some(heights?.into_iter().flatten().collect())
+    }
+
+    async fn count_committed_samples(&self) -> Option<usize> {
+        Some(self.list_committed_heights().await?.len())
     }
 
     /// Returns how many samples are committed.
-    async fn wait_for_stragglers(&self) -> usize {
-        let wait = async {
-            while self.list_committed_heights().await.len() < self.claims.samples.len() {
-                sleep(POLL_INTERVAL).await;
+    async fn wait_for_stragglers(&self) -> Option<usize> {
+        let deadline = Instant::now() + STRAGGLER_TIMEOUT;
+        loop {
+            let count = self.count_committed_samples().await;
+            if count == Some(self.claims.samples.len()) || Instant::now() >= deadline {
+                return count;
             }
-        };
-        let _ = timeout(STRAGGLER_TIMEOUT, wait).await;
-        self.list_committed_heights().await.len()
+            self.wait_for_next_poll().await?;
+        }
     }
 
     /// Counts the samples that the aggregator has certified without the sequencer knowing.
-    async fn count_certified_samples(&self) -> usize {
-        let heights = self.list_committed_heights().await;
+    async fn count_certified_samples(&self) -> Option<usize> {
+        let heights = self.list_committed_heights().await?;
         if heights.is_empty() {
-            return 0;
+            return Some(0);
         }
-        let Ok(view) = self.aggregator.call(GetChain { chain: self.chain }).await else { return 0 };
-        heights.into_iter().filter(|height| *height <= view.header.height).count()
+        let view = self.aggregator.call(GetChain { chain: self.chain }).await.ok()?;
+        Some(heights.into_iter().filter(|height| *height <= view.header.height).count())
     }
 
     /// Returns whether the sequencer has sent a witness after `sequence`, and has the answer to its

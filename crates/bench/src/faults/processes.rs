@@ -22,6 +22,11 @@ impl Injection<'_> {
         result
     }
 
+    /// Kills `node` if it runs, and starts it unless another fault keeps it down.
+    pub(super) async fn restart_node(&self, node: NodeId) -> anyhow::Result<()> {
+        self.run_with_condition(&[node], Condition::Killed, async { Ok(()) }).await
+    }
+
     /// Keeps `nodes` in `condition` for the fault's duration.
     pub(super) async fn stop_nodes(
         &self,

@@ -15,7 +15,6 @@ use futures::future::join_all;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::nodes::Condition;
 use super::partition::{Peers, resolve_node, route_through_proxies};
 use super::proxy::Party;
 use super::selection::get_group;
@@ -26,7 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// For the replacement to pass its gate, which needs both peers.
 const GATE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the old process runs with its connections back: several election timeouts.
-const REJOIN_PERIOD: Duration = Duration::from_secs(4);
+const REJOIN_PERIOD: Duration = Duration::from_secs(3);
 
 /// The old processes, which the cluster no longer supervises. Dropping it kills them.
 #[derive(Default)]
@@ -61,12 +60,13 @@ struct OldReplica {
 
 impl Injection<'_> {
     pub(super) async fn replace_replicas(&self, role: ReplicaRole) -> anyhow::Result<()> {
-        let (replicas, _permits) = self.select_disks(role).await?;
-        self.mark_injected();
-        join_all(replicas.into_iter().map(|node| self.replace_replica(node)))
-            .await
-            .into_iter()
-            .collect()
+        let replace_all = |replicas: Vec<NodeId>| async move {
+            join_all(replicas.into_iter().map(|node| self.replace_replica(node)))
+                .await
+                .into_iter()
+                .collect()
+        };
+        self.run_disk_fault(role, replace_all).await
     }
 
     async fn replace_replica(&self, node: NodeId) -> anyhow::Result<()> {
@@ -75,8 +75,7 @@ impl Injection<'_> {
             let _guard = self.harness.disk_lock.lock().await;
             block_in_place(|| self.issue_replacement(node))?
         };
-        // Starts the replacement, unless another fault keeps the node down.
-        self.run_with_condition(&[node], Condition::Killed, async { Ok(()) }).await?;
+        self.restart_node(node).await?;
         self.wait_for_duration().await;
         let passing = timeout(GATE_TIMEOUT, self.wait_until_past_gate(node)).await;
         drop(hold);
@@ -159,7 +158,8 @@ impl Injection<'_> {
     }
 
     async fn has_passed_gate(&self, node: NodeId) -> bool {
-        self.fetch_status(node)
+        self.context
+            .fetch_status(node)
             .await
             .is_some_and(|status| !matches!(status.role, Role::Gated { .. }))
     }

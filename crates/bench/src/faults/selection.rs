@@ -10,7 +10,7 @@ use procfs_core::FromRead;
 use procfs_core::process::Stat;
 use tokio::time::timeout;
 
-use super::Injection;
+use super::{FaultContext, Injection};
 use crate::trace::{FaultTarget, ReplicaRole};
 
 /// Covers an election.
@@ -41,6 +41,13 @@ pub(super) fn list_groups(target: FaultTarget, chain_count: u32) -> Vec<GroupId>
     }
 }
 
+impl FaultContext {
+    pub(super) async fn fetch_status(&self, replica: NodeId) -> Option<ReplicaStatus> {
+        let endpoint = self.cluster.get_operator().get_endpoint();
+        timeout(STATUS_TIMEOUT, get_replica_status(endpoint, replica)).await.ok()?.ok()
+    }
+}
+
 impl Injection<'_> {
     pub(super) fn list_groups(&self) -> Vec<GroupId> {
         list_groups(self.fault.target, self.get_trace().chain_count)
@@ -48,11 +55,6 @@ impl Injection<'_> {
 
     pub(super) fn list_replicas(&self) -> Vec<NodeId> {
         self.list_groups().into_iter().flat_map(list_replicas).collect()
-    }
-
-    pub(super) async fn fetch_status(&self, replica: NodeId) -> Option<ReplicaStatus> {
-        let endpoint = self.cluster.get_operator().get_endpoint();
-        timeout(STATUS_TIMEOUT, get_replica_status(endpoint, replica)).await.ok()?.ok()
     }
 
     /// Returns the replica in `role` of each targeted group.
@@ -90,7 +92,10 @@ impl Injection<'_> {
         self.add_note(format!("{group} had no leader with a quorum"));
         let logs = list_running().into_iter().map(|replica| async move {
             (
-                self.fetch_status(replica).await.map(|status| (status.term, status.last_log_index)),
+                self.context
+                    .fetch_status(replica)
+                    .await
+                    .map(|status| (status.term, status.last_log_index)),
                 replica,
             )
         });

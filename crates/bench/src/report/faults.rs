@@ -8,11 +8,12 @@ use serde::Serialize;
 use super::iterate_latencies;
 use super::latency::{Latency, Percentiles};
 use crate::check::Facts;
-use crate::history::FaultRecord;
+use crate::history::{FaultImpact, FaultRecord};
 
 const WINDOW_MS: i64 = 5_000;
 
-/// Times are on the trace's clock, so those of a prefill action are negative.
+/// Times are on the trace's clock, so those of a prefill action are negative. The percentiles leave
+/// out the rows of chains that other faults act on at the time.
 #[derive(Serialize)]
 pub(super) struct FaultSummary {
     row: String,
@@ -39,10 +40,19 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
         let injected_ms = facts.convert_to_trace_ms(fault.injected_us);
         let find_row = |time_ms| rows.partition_point(|(due_ms, ..)| *due_ms < time_ms);
         let window = &rows[find_row(injected_ms)..find_row(injected_ms + WINDOW_MS)];
+        let concurrent = facts.faults.iter().filter(|other| {
+            facts.convert_to_trace_ms(other.started_us) < injected_ms + WINDOW_MS
+                && other.ended_us > fault.injected_us
+        });
+        let other_targets = Vec::from_iter(concurrent.filter_map(|other| match other.impact {
+            FaultImpact::Chain(chain) if Some(chain) != fault.target_chain => Some(chain),
+            _ => None,
+        }));
         let compute_p99 = |is_of_target: bool| {
             let rows = window.iter().filter(|(_, row, _)| {
-                is_of_target
-                    == [Some(row.source), Some(row.destination)].contains(&fault.target_chain)
+                let chains = [row.source, row.destination];
+                is_of_target == fault.target_chain.is_some_and(|target| chains.contains(&target))
+                    && !chains.iter().any(|chain| other_targets.contains(chain))
             });
             Some(Percentiles::compute(rows.map(|(.., latency)| *latency).collect())?.p99_ms)
         };

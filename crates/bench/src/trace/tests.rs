@@ -33,13 +33,14 @@ const FAULT_ROWS: &str = "\
 16,start_spam,2,10,exits_per_minute=50000000
 17,flood_claims,0,10,source_chain=2;claim_type=valid_spam_exit;claims_per_second=1000
 18,start_lying,1,10,mode=claim_uncertified_root
+18,start_lying_relayer,all,10,mode=skip
 19,prefill_exit_tree,0,0,exit_count=5000000000
 20,prefill_claim_history,0,0,claim_count=1000
-30,kill_follower,0,10,
-31,replace_replica,aggregator,10,role=sequencer
-32,damage_log,0,10,role=follower;damage=torn_tail
-33,fill_disk,all,10,role=follower
-34,skew_clocks,all,0,offset_ms=-7200000
+20,kill_follower,0,5,
+20,replace_replica,aggregator,5,role=sequencer
+20,damage_log,0,5,role=follower;damage=torn_tail
+20,fill_disk,all,5,role=follower
+20,skew_clocks,all,0,offset_ms=-7200000
 ";
 
 /// Reads the clean trace after replacing some of its files.
@@ -99,7 +100,11 @@ fn errors_name_the_file_line_and_value() {
         ("faults.csv", "1,kill_chain,every,1,\n", "line 2: target \"every\""),
         ("faults.csv", "1,kill_chain,0,1,mode=x\n", "line 2: argument \"mode\""),
         ("faults.csv", "1,partition_chain,0,1,\n", "line 2: argument \"mode\" is missing"),
-        ("faults.csv", "1,kill_sequencer,0,1,step=after_commit\n", "needs claims_in_flight"),
+        (
+            "faults.csv",
+            "1,kill_sequencer,0,1,step=after_commit\n",
+            "line 2: step after_commit needs",
+        ),
         ("faults.csv", "1,partition_chain,0,1,mode=half\n", "line 2: mode \"half\""),
         ("faults.csv", "1,duplicate_claims,0,1,percent=101\n", "line 2: percent \"101\""),
         ("faults.csv", "1,start_lying,all,1,mode=overdraw\n", "line 2: target \"all\""),
