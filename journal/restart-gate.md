@@ -39,8 +39,75 @@ Every start passes a gate. `crates/replication/src/gate.rs` is the pure state ma
 
 `crates/replication/tests/group` runs the real code under the simulated host. With the floors
 removed from `may_grant_vote`,
-`an_old_disk_that_passed_the_gate_does_not_vote_for_a_log_below_the_floor` fails. The gate itself
-has unit tests but no model check yet.
+`an_old_disk_that_passed_the_gate_does_not_vote_for_a_log_below_the_floor` fails.
+
+## Model check
+
+`crates/replication/src/gate/model` puts the real `Gate` in front of a minimal Raft, and `stateright`
+explores every reachable state. **It found no violation.**
+
+```sh
+cargo test -p buttonwood-replication --lib gate::model -- --nocapture
+cargo test -p buttonwood-replication --lib larger_bounds --release -- --ignored --nocapture
+```
+
+In every state, a term has had at most one leader, no two commits conflict, a current replica has synced
+every committed entry, and every leader holds those committed up to its term. In some state, the replica
+of the last disk fault is elected and commits. Where restarts are allowed, some later round lowers a floor.
+
+| Fault | In the model |
+|---|---|
+| Lost message | Any message, at any time. A request can be repeated without limit. |
+| Delayed, reordered | "Delayed" requests and reports at a time wait indefinitely, across restarts. Votes and acknowledgements all take effect arbitrarily late, but only in the process start that asked. |
+| Restart | A crash keeps any part of the unsynced entries. A power loss restarts everyone and keeps none. |
+| Rollback | To any earlier term with any prefix of the log or of the last overwritten log, with or without its fences. That includes a wipe. It is not counted as a restart. |
+| Replacement | A higher incarnation starts on an empty disk, and the old process keeps running. |
+| Second disk fault | Only after the first replica has reached its log floor and synced. |
+| Gate rounds | Unbounded. |
+
+| Disk faults | Terms | Entries | Delayed | Restarts | States | Test |
+|---|---|---|---|---|---|---|
+| Rollback | 2 | 2 | 0 | 0 | 232,647 | default |
+| Rollback | 2 | 1 | 1 | 0 | 687,078 | default |
+| Rollback | 2 | 1 | 0 | 1 | 1,528,162 | default |
+| Two rollbacks of one replica | 1 | 1 | 1 | 0 | 41,913 | default |
+| Replacement | 2 | 1 | 0 | 0 | 43,994 | default |
+| Replacement, then a peer's rollback | 2 | 1 | 0 | 0 | 586,330 | default |
+| Rollback | 2 | 2 | 0 | 1 | 13,643,880 | ignored |
+| Rollback | 1 | 1 | 2 | 1 | 16,624,659 | ignored |
+| Rollback | 1 | 2 | 2 | 0 | 1,514,315 | ignored |
+| Rollback | 1 | 1 | 0 | 2 | 280,000 | ignored |
+| Rollback | 4 | 1 | 0 | 0 | 1,714,973 | ignored |
+| Rollback | 3 | 2 | 0 | 0 | 2,871,072 | ignored |
+| Rollback | 2 | 2 | 1 | 0 | 7,467,768 | ignored |
+| Rollbacks of two replicas | 2 | 2 | 0 | 0 | 584,662 | ignored |
+| Replacement | 1 | 1 | 0 | 1 | 231,751 | ignored |
+| Replacement | 2 | 1 | 1 | 0 | 1,689,583 | ignored |
+| Replacement, then a peer's rollback | 2 | 2 | 0 | 0 | 5,378,090 | ignored |
+
+The ignored rows were run in three batches. No row has all bounds at their maximum: each of a second
+entry, a delayed message and a restart multiplies the states by 9 to 40.
+
+Each weakening fails under bounds that the full gate passes. The gate's code stays the same, and the
+model falsifies its input or skips the check beside it.
+
+| Weakening | Steps | Shortest counterexample |
+|---|---|---|
+| No gate | 7 | A leader is rolled back and wins the same term again. |
+| One peer | 8 | A wiped leader asks the peer that missed its election, and votes for it in the same term. |
+| No term floor | 9 | A wiped leader wins the same term again. |
+| No log floor | 11 | A wiped leader is elected by the peer that lacks the committed entry. |
+| No nonce | 13 | A report from before the wipe hides a term in which the replica voted. |
+| No fence | 8 | The old process and its replacement both win one term. |
+| No incarnations in reports | 11 | A peer forgets the fence and elects the old process, and the replacement wins the same term. |
+
+The model does not cover openraft itself, snapshots, reads, initialization, leadership transfer or
+liveness beyond reachability. `startup.rs`, `server.rs` and `peers.rs` are mirrored, not executed.
+
+**A limit.** A later round cannot tell unsynced entries that were lost from committed entries on a second
+lost disk. If a second disk fails before the first replica has caught up, the floor is lowered and Raft
+continues without those entries. That is outside the fault model, but the role is already `Follower`
+while the replica catches up, so only `last_log_index` shows an operator when the next disk may be replaced.
 
 ## Cost
 

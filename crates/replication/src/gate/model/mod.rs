@@ -183,19 +183,21 @@ fn a_forgotten_fence_is_safe_only_with_reported_incarnations() {
 }
 
 #[test]
-#[ignore = "needs several minutes and gigabytes of memory"]
+#[ignore = "needs about 10 minutes on 6 cores, and gigabytes of memory"]
 fn larger_bounds_are_safe() {
     for bounds in [
+        Bounds { max_log_length: 2, max_restart_count: 1, ..ROLLBACK },
+        Bounds { max_term: 1, max_delayed_count: 2, max_restart_count: 1, ..ROLLBACK },
+        Bounds { max_term: 1, max_log_length: 2, max_delayed_count: 2, ..ROLLBACK },
+        Bounds { max_term: 1, max_restart_count: 2, ..ROLLBACK },
+        Bounds { max_term: 1, max_restart_count: 1, ..REPLACEMENT },
+        Bounds { max_term: 4, ..ROLLBACK },
+        Bounds { max_term: 3, max_log_length: 2, ..ROLLBACK },
+        Bounds { max_log_length: 2, max_delayed_count: 1, ..ROLLBACK },
         Bounds { max_log_length: 2, ..TWO_ROLLBACKS },
         Bounds { max_delayed_count: 1, ..REPLACEMENT },
         Bounds { max_log_length: 2, ..REPLACEMENT_THEN_ROLLBACK },
-        Bounds { max_term: 3, ..ROLLBACK },
-        Bounds { max_term: 1, max_delayed_count: 2, max_restart_count: 1, ..ROLLBACK },
-        Bounds { max_restart_count: 1, ..REPLACEMENT },
-        Bounds { max_log_length: 2, max_delayed_count: 1, ..ROLLBACK },
-        Bounds { max_log_length: 2, max_restart_count: 1, ..ROLLBACK },
-        Bounds { max_term: 3, max_log_length: 2, ..ROLLBACK },
     ] {
-        assert_safe(bounds, 4);
+        assert_safe(bounds, 6);
     }
 }
