@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use buttonwood_client::GetClaimProof;
 use buttonwood_deployment::NodeCommand;
-use buttonwood_protocol::{ChainId, GroupId, NodeId, Position};
+use buttonwood_protocol::{ChainId, GroupId, NodeId, Position, encode};
 use buttonwood_rogue::{Distortion, Liar, Lie, LyingRelayer, RogueChain, RogueError, SpamPlan};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -139,28 +139,34 @@ pub(super) async fn start_spam(
     injection.add_note(summary.clone());
     let claims =
         status.sample_positions.iter().map(|position| claim_spam_exit(context, chain, *position));
-    futures::future::try_join_all(claims).await?;
+    for note in futures::future::try_join_all(claims).await? {
+        injection.add_note(note);
+    }
     ensure!(certified_count >= exit_count, summary);
     Ok(())
 }
 
-/// The history records the claim, and its check reports a final error.
+/// The history records the claim, and its check reports a final error. Returns its size and time.
 async fn claim_spam_exit(
     context: &FaultContext,
     source: ChainId,
     position: Position,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<String> {
     let client = context.load.get_client();
     let claim = async {
         let request = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
         let proof = client.get_unrecorded_client(source).get_claim_proof(source, request).await?;
-        client.claim(Route::Gateways, &proof.bundle, true).await?.remove(0)
+        let (byte_count, sent_at) = (encode(&proof.bundle).len(), Instant::now());
+        let receipt = client.claim(Route::Gateways, &proof.bundle, true).await?.remove(0);
+        let elapsed = sent_at.elapsed();
+        receipt
+            .map(|_| format!("exit {position}: {byte_count} proof bytes, claimed in {elapsed:.0?}"))
     };
     let result = timeout(CLAIM_TIMEOUT, claim)
         .await
         .map_err(anyhow::Error::from)
         .and_then(|result| Ok(result?));
-    result.map(drop).with_context(|| {
+    result.with_context(|| {
         format!("cannot claim the spam exit at position {position} of chain {source}")
     })
 }

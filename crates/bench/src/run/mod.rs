@@ -39,6 +39,9 @@ pub struct RunOptions {
     pub output_directory: PathBuf,
     #[arg(long, value_enum, default_value_t)]
     pub epoch_cadence: Cadence,
+    /// The attestations that each epoch needs, up to the number of checkers.
+    #[arg(long, default_value_t = 1)]
+    pub attestation_threshold: u8,
     /// The `buttonwood` executable [default: the one beside this program]
     #[arg(long)]
     pub node_binary: Option<PathBuf>,
@@ -186,6 +189,7 @@ impl Run<'_> {
         progress
             .print_step(format_args!("generating a network with {} wallets", trace.accounts.len()));
         let (shared_trace, directory) = (trace.clone(), disk.get_root().to_owned());
+        let attestation_threshold = options.attestation_threshold;
         let (wallets, ports, generated) = spawn_blocking(move || {
             let wallets = Wallets::derive(&shared_trace.accounts);
             let mut ports = LoopbackPorts::new(PortRange::Temporary);
@@ -194,6 +198,7 @@ impl Run<'_> {
                 &shared_trace,
                 &wallets,
                 cadence,
+                attestation_threshold,
                 &mut ports,
             );
             (wallets, ports, generated)

@@ -22,6 +22,7 @@ pub(super) fn generate_deployment(
     trace: &Trace,
     wallets: &Wallets,
     cadence: Cadence,
+    attestation_threshold: u8,
     ports: &mut LoopbackPorts,
 ) -> Result<(Deployment, Vec<String>), DeploymentError> {
     let mut chains =
@@ -51,6 +52,10 @@ pub(super) fn generate_deployment(
                 chain.first_position = Position(exit_count);
             }
         }
+    }
+    if attestation_threshold != spec.attestation_threshold {
+        spec.attestation_threshold = attestation_threshold;
+        changed_settings.push(format!("attestation_threshold={attestation_threshold}"));
     }
     if cadence == Cadence::Fixed {
         spec.settings.chain.epoch_cadence = EpochCadence::Fixed;

@@ -49,6 +49,8 @@ pub const SCENARIOS: &[Scenario] = &[
     performance::LEADER_DEATHS,
     performance::HOT_WALLETS,
     performance::HIGHEST_RATE,
+    performance::DEEP_EXIT_TREE,
+    performance::CLAIM_HISTORY,
     faults::SEQUENCER_FAILOVER,
     faults::DISK_LOSS,
     faults::PROCESS_FAILURES,

@@ -72,6 +72,42 @@ pub(super) const HIGHEST_RATE: Scenario = Scenario {
     extend_trace: None,
 };
 
+pub(super) const DEEP_EXIT_TREE: Scenario = Scenario {
+    name: "deep-exit-tree",
+    description: "On 4 chains, one certifies over 2^32 exits, and its first, middle and last are claimed",
+    workload: Workload {
+        chain_count: 4,
+        wallet_count: 1_000,
+        transfers_per_second: 10.0,
+        duration_s: 1_500,
+        ..PEAK
+    },
+    extend_trace: Some(add_deep_exit_tree),
+};
+
+pub(super) const CLAIM_HISTORY: Scenario = Scenario {
+    name: "claim-history",
+    description: "The peak after chain 1 has claimed 10 million exits, with a restart of that chain",
+    workload: WITH_TARGETS,
+    extend_trace: Some(add_claim_history),
+};
+
+fn add_deep_exit_tree(trace: &mut Trace, workload: &Workload, _seed: u64) {
+    // At 3 million exits a second, the first step adds just over 2^20 exits and the second over 2^32.
+    let steps = ["2000,start_spam,350", "20000,start_spam,1440000"]
+        .map(|step| format!("{step},exits_per_minute=180000000"));
+    Timeline::new(trace, workload, 1_500).add_steps(0, workload.chain_count - 1, &steps);
+}
+
+fn add_claim_history(trace: &mut Trace, workload: &Workload, _seed: u64) {
+    let claim_count = workload.wallet_count * 5;
+    let steps = [
+        format!("0,prefill_claim_history,0,claim_count={claim_count}"),
+        "30000,kill_chain,0,".to_owned(),
+    ];
+    Timeline::new(trace, workload, 60).add_steps(0, 1, &steps);
+}
+
 fn add_spam(trace: &mut Trace, workload: &Workload, argument: &str) {
     let step = format!("0,start_spam,60000,exits_per_minute={SPAM_EXITS_PER_MINUTE}{argument}");
     Timeline::new(trace, workload, 60).add_steps(0, workload.chain_count - 1, &[step]);
