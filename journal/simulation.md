@@ -1,0 +1,132 @@
+# Deterministic simulation
+
+## Problem
+
+The promises fail only under rare orders of events: a disk is rolled back while the leader is cut off,
+or a deposed sequencer acknowledges late. Real processes reach few such orders a minute and cannot
+repeat one. `crates/simulation` runs the real chain, aggregator, checker and relayer code, with real
+TLS and openraft, on a seeded network, clock and disk.
+
+```sh
+cargo test -p buttonwood-simulation    # 26 seeds and the directed tests: 22 s on 2 cores
+cargo run --profile simulation -p buttonwood-simulation -- --seed 0 --count 1000
+cargo run --profile simulation -p buttonwood-simulation -- --seed 7 --log-level info    # replay
+```
+
+A seed and a commit replay a run. Any change to the nodes or the faults gives a seed another run, so
+each seed below comes with its commit.
+
+## One run
+
+1. Draw the settings: 2 or 3 chains, cadence, flush interval, retained log, quota, attestation
+   threshold, delays. One seed in 25 sends 8,000 exits at once, which fills an epoch.
+2. Two clients send about 40 requests/s for 15 s, to the leader or to a chosen replica, while about half
+   of the 19 kinds of fault are drawn. A group loses a second disk only after the operator has seen the
+   first replica catch up.
+3. Heal. Every request must get a final answer, every exit a credit, and the replicas of each group
+   the same state, each within 120 s.
+4. Apply the 16 checks in `checks/mod.rs`. A test alters a good outcome once for each check, and
+   requires that check to fail.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| How to judge reads | Against the exported epochs and the order of answers | The epochs give the one true order, so no search for a linearization is needed. |
+| Tick | 2 to 8 ms, by seed | Every process is stepped at every tick. A seed costs 0.81 CPU-seconds for 27 simulated seconds. |
+| Build | Profile `simulation`: optimized, unwinding, debug assertions | openraft's assertions report most gate failures before a client sees them. |
+| Panics | A hook stops the process and keeps the message | Only "no storage space" on a disk that was filled is tolerated. tokio's `ShutdownRuntime` aborts the test when a destructor wakes a task. |
+| Roles and coverage | Read from the nodes' log events | The nodes need no test hooks. The quick set fails if a main counter is 0. |
+
+Replay needed no further work: openraft already drew its timeouts from `Host`, and no `HashMap` is
+iterated. With `--check-replay`, 100 of 100 seeds gave the same hash of all segments and answers twice.
+
+## Bugs found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| At the fixed cadence a chain reached a tenth of a small quota. It learns of the refill only from a certificate, so it alternated one burst with one empty slot. | 5 of the first 3,400 seeds (1550, 2203, 2416, 2800, 3259) did not settle; 1550 was traced | A draft that has used up the quota seals after 1 s. |
+| A replacement at a new address was known only to its own group. Once it led, gateways, relayers or, for the aggregator, all chains could not reach the group until they restarted. | Seeds 4, 55, 90 and 94 of 100, just before `3da3151` | A replacement announces its record to the nodes that dial it. |
+| **Open:** after `RotateAggregatorKey`, transfers in flight never settle. No chain code fetches `GetRetirementProof`, so exits under the retired key cannot be claimed. | A one-off directed run at `4b0a36a` | None yet. The random runs do not rotate keys. |
+
+No seed found a lost acknowledgement, a second credit, a stale read or a fork.
+
+**A limit, not fixable in the aggregator:** restored as a whole from a backup, it cannot tell that from a
+power loss, and signs new checkpoints under used sequence numbers. The chains halt, no chain gets a
+second header or certificate at one height, and they resume when the lost disks are put back. The
+directed test states exactly that.
+
+## Wrong guesses
+
+- The first simulation pushed new node records to running nodes. Real nodes read them only at start, and
+  that difference hid the replacement bug for 3,400 seeds.
+- The first check of `INSUFFICIENT_BALANCE` failed 14 of 48 seeds. It applied an epoch's credits first, as
+  the ledger does, but a sequencer may refuse an operation before a credit joins the same draft. The
+  model now applies credits last.
+- Pauses and partitions did not test ReadIndex: 0 of 150 seeds failed without it, because a leader gives
+  up its role before a successor is elected. A suspension that stops the monotonic clock does test it.
+
+## Safeguards removed
+
+Each was removed alone, in a copy of `4b0a36a`, and run from seed 0.
+
+| Removed | Seeds that failed | First ones | Mostly reported by |
+|---|---|---|---|
+| Gate: term floor | 43 of 150 | 20, 22, 32 | openraft assertion; a halt |
+| Gate: log floor | 52 of 150 | 0, 3, 5 | openraft assertion; replicas differ |
+| Gate: replies from all peers | 63 of 150 | 0, 3, 5 | openraft assertion; a halt |
+| Gate: asking again without a leader | **0 of 400** | 25 at `3da3151` (1 of 150) | no recovery |
+| Refusing earlier incarnations | 33 of 150 | 1, 7, 10 | no recovery |
+| Sync of the log | 15 of 48 | 2, 3, 12 | a halt |
+| Sync of the archive | 28 of 48 | 1, 3, 4 | a replica cannot start |
+| ReadIndex for a chain's reads | 23 of 150 | 15, 16, 18 | heights in order; claims stay claimed |
+| ReadIndex for the aggregator's reads | 12 of 150 | 4, 40, 50 | checkpoints in order |
+| ReadIndex before a sequencer halts | 7 of 150 | 18, 43, 54 | no chain halts |
+| Certification before a receipt | 24 of 24 | 0, 1, 2 | one header a height |
+| Certification before a balance | 26 of 48 | 4, 5, 7 | statuses move forward |
+| Certification before a refusal | **0 of 400** | 24 at `3da3151` (1 of 150) | final errors are justified |
+| Reads wait for inherited epochs | **0 of 150** | the directed test in `partitions.rs` | its assertion |
+| Transfer id, in the store | 24 of 24 | 0, 1, 2 | statuses move forward |
+| Transfer id, in the draft | 24 of 24 | 0, 1, 2 | the audit |
+| Spent claim, in the store or in the draft | 24 of 24 each | 0, 1, 2 | a replica's panic |
+| Uncertified exits count against the quota | 15 of 48 | 2, 5, 7 | exits are not delivered |
+| Parent check of an epoch and of a checkpoint | **0 of 150** | | |
+| Leading only with the whole log applied | **0 of 150** | | |
+| That rule and the epoch's parent check | 15 of 150 | 7, 15, 26 | a replica's panic; a halt |
+| That rule and the checkpoint's parent check | 31 of 150 | 5, 10, 15 | no settlement; one checkpoint a sequence |
+
+The parent checks and the rule for leading cover each other, so only removing both shows.
+
+## 10,000 seeds
+
+Seeds 0 to 9,999 at `4b0a36a`: **none failed**. 12 threads at `nice -n 19` on a busy 32-core AMD EPYC
+took 15 min 26 s, and 134 CPU-minutes.
+
+| Counter | Total | Seeds |
+|---|---|---|
+| Simulated seconds | 272,333 | 10,000 |
+| Answered calls | 8,891,435 | 10,000 |
+| Operations | 1,440,767 | 10,000 |
+| Credits | 4,630,636 | 10,000 |
+| Epochs | 1,303,420 | 10,000 |
+| Elections won | 86,063 | 10,000 |
+| Gate waits, first starts included | 201,067 | 10,000 |
+| Snapshot transfers started | 10,557 | 4,785 |
+| Rollbacks | 7,919 | 5,102 |
+| Empty disks | 3,480 | 2,818 |
+| Replacements | 2,938 | 2,466 |
+| Corrupt log records | 2,753 | 2,331 |
+| Recoveries that skipped a damaged or torn record | 3,464 | 2,084 |
+| Processes stopped by a full disk | 4,101 | 1,511 |
+| Power losses of the whole network | 4,196 | 2,310 |
+| `QUOTA_EXCEEDED` answers | 486,064 | 2,378 |
+
+## Not covered
+
+- The gateway, the public API and the SDK: the clients call `ChainService`.
+- `lsm-tree`, which needs real files. The simulated store uses `SingleFileTables`.
+- Races between threads: blocking work runs at once, between two polls.
+- Lying nodes, claim policies, and registry changes other than pausing a chain.
+- Corruption outside the Raft log, and a failed `fsync`.
+- Replicas are compared by header hash, and the aggregator's by applied index. A follower's wallet
+  ledger is checked only once it leads.
