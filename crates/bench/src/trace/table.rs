@@ -62,7 +62,9 @@ pub(super) fn read_table<const N: usize>(
         let line = reader.position().line() - 1;
         let build_error = |cause| TraceError::Line { path: path.into(), line, cause };
         if !result.map_err(|error| build_error(error.to_string()))? {
-            return Ok(());
+            // A failed export leaves an empty file, which must not pass for a table without rows.
+            let cause = format!("the file has no header; expected {}", columns.join(","));
+            return header.map(drop).ok_or_else(|| TraceError::for_file(path, cause));
         }
         if record.iter().all(|text| trim_field(text).is_empty()) {
             continue;
@@ -98,7 +100,9 @@ fn find_columns<const N: usize>(
         let mut matches = (0..header.len())
             .filter(|index| trim_field(&header[*index]).eq_ignore_ascii_case(name));
         *index = matches.next().ok_or_else(|| {
-            format!("the header lacks column {name:?}; expected {}", columns.join(","))
+            let found = Vec::from_iter(header.iter().take(N)).join(",");
+            let expected = columns.join(",");
+            format!("the header lacks column {name:?}; expected {expected}, found {found:?}")
         })?;
         if matches.next().is_some() {
             return Err(format!("the header has column {name:?} twice"));

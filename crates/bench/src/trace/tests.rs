@@ -116,6 +116,8 @@ fn errors_name_the_file_line_and_value() {
     }
     for (name, text, expected) in [
         ("genesis.csv", "chain,wallet,amount\n", "line 1: the header lacks column \"token\""),
+        ("genesis.csv", "chain;wallet;token;amount\n", "found \"chain;wallet;token;amount\""),
+        ("faults.csv", "", "the file has no header"),
         ("genesis.csv", &format!("{GENESIS}1,2,4,1\n"), "line 3: amount \"1\""),
         ("trace.json", r#"{"chain_count": 0}"#, "chain_count 0"),
         ("trace.json", r#"{"chain_count": 1, "reserved_wallet_by_chain": [1, 2]}"#, "chain \"1\""),
