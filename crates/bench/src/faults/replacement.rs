@@ -33,11 +33,14 @@ pub(super) struct ReplacedProcesses(Mutex<BTreeMap<Party, Child>>);
 
 impl ReplacedProcesses {
     fn kill_matching(&self, is_match: impl Fn(&Party) -> bool) {
-        for (_, mut child) in lock_mutex(&self.0).extract_if(.., |party, _| is_match(party)) {
-            if let Err(error) = child.kill().and_then(|()| child.wait()) {
+        lock_mutex(&self.0).retain(|party, child| {
+            if is_match(party)
+                && let Err(error) = child.kill().and_then(|()| child.wait())
+            {
                 eprintln!("warning: cannot kill a replaced replica: {error}");
             }
-        }
+            !is_match(party)
+        });
     }
 
     pub fn kill_all(&self) {
