@@ -22,6 +22,9 @@ pub enum Role {
     Gated {
         waiting_for: Vec<u8>,
     },
+    /// Past the gate, but its log is still behind what its peers reported. Until it has caught up,
+    /// its group cannot afford to lose another disk.
+    CatchingUp,
     Follower {
         leader: Option<u8>,
     },
@@ -47,6 +50,12 @@ impl fmt::Display for Role {
                      starts its replacement on an empty disk",
                     names.join(" and "),
                     if names.len() == 1 { "that replica" } else { "each" },
+                )
+            }
+            Self::CatchingUp => {
+                write!(
+                    formatter,
+                    "catching up: do not replace or restore another replica's disk yet"
                 )
             }
             Self::Follower { leader: Some(leader) } => {
@@ -83,6 +92,9 @@ pub(crate) async fn publish_roles(member: &Member, raft: &Raft) {
 
 /// Returns the role, and for a leader when it ends unless a follower acknowledges it again.
 fn derive_role(member: &Member, metrics: &RaftMetrics<Types>) -> (Role, Option<InstantOf<Types>>) {
+    if !member.may_campaign() {
+        return (Role::CatchingUp, None);
+    }
     let term = metrics.current_term;
     // Asks the log, because the metrics are empty until openraft first publishes them.
     let log = &member.peers.log;

@@ -116,7 +116,7 @@ impl Injection<'_> {
     async fn wait_until_past_gate(&self, node: NodeId) {
         while !matches!(
             self.cluster.get_operator().get_role(node).await,
-            Ok(Role::Follower { .. } | Role::Leader { .. })
+            Ok(Role::CatchingUp | Role::Follower { .. } | Role::Leader { .. })
         ) {
             sleep(POLL_INTERVAL).await;
         }

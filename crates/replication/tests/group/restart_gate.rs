@@ -88,7 +88,9 @@ fn an_old_disk_that_passed_the_gate_does_not_vote_for_a_log_below_the_floor() {
     let (mut cluster, old_disk) = commit_without_replica_2();
     cluster.simulation.replace_disk(cluster.machines[1], &old_disk);
     cluster.simulation.restart_process(cluster.machines[1]);
-    cluster.wait_until(|cluster| matches!(cluster.get_role(1), Some(Role::Follower { .. })));
+    cluster.wait_until(|cluster| {
+        matches!(cluster.get_role(1), Some(Role::CatchingUp | Role::Follower { .. }))
+    });
     cluster.simulation.partition_machines(&[cluster.machines[0]]);
     cluster.run_for_ms(15_000);
     assert!(!cluster.is_leader(1) && !cluster.is_leader(2));
