@@ -15,7 +15,8 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_runtime::Listener;
 use bytes::{Bytes, BytesMut};
 use connectrpc::server::{ConnectionConfig, ConnectionInfo, serve_connection};
-use connectrpc::{ConnectError, ConnectRpcBody, ConnectRpcService, Limits};
+use connectrpc::{CodecFormat, ConnectError, ConnectRpcBody, ConnectRpcService, Limits, Payload};
+use futures::StreamExt;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use hyper::{Request, Response};
@@ -31,6 +32,9 @@ const SUBMIT_STREAM_PATH: &str = "/buttonwood.v1.Buttonwood/SubmitStream";
 const MAX_CONNECTION_STREAMS: u32 = 8_192;
 /// A connection's new calls are refused while its requests and unsent responses exceed this.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 256 << 20;
+/// Each `{}` in a list decodes to up to 1 KB, and only protobuf's decoder bounds that itself. A
+/// valid request of `MAX_REQUEST_BYTES` has fewer objects and arrays.
+const MAX_JSON_CONTAINERS: usize = 1 << 16;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -86,11 +90,27 @@ fn build_rpc_service(gateway: Gateway) -> RpcService {
     ConnectRpcService::new(ButtonwoodServer::new(ApiService(Arc::new(gateway))))
         .with_limits(limits)
         .with_interceptor(connectrpc::unary_interceptor(move |request, next| {
-            Box::pin(async move { next.run(request).await.map_err(add_code) })
+            Box::pin(async move {
+                check_json_containers(&request.payload)?;
+                next.run(request).await.map_err(add_code)
+            })
         }))
         .with_interceptor(connectrpc::streaming_interceptor(move |request, inbound, next| {
-            Box::pin(async move { next.run(request, inbound).await.map_err(add_code) })
+            let inbound = inbound.map(|payload| {
+                payload.and_then(|payload| check_json_containers(&payload).map(|()| payload))
+            });
+            Box::pin(async move { next.run(request, inbound.boxed()).await.map_err(add_code) })
         }))
+}
+
+/// No valid string of a request holds a bracket, so counting them needs no parser.
+fn check_json_containers(payload: &Payload) -> Result<(), ConnectError> {
+    if payload.format() != CodecFormat::Json {
+        return Ok(());
+    }
+    let count = payload.bytes().iter().filter(|byte| matches!(byte, b'{' | b'[')).count();
+    check_length("JSON objects and arrays", count, MAX_JSON_CONTAINERS)
+        .map_err(|error| to_connect_error(error.into()))
 }
 
 /// Counts toward a connection's buffered bytes until it is dropped.

@@ -10,19 +10,25 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::mock_chains::OVERDRAFT;
 use crate::mock_server::*;
 
-/// Returns the HTTP status and the JSON body. HTTP/1.0 keeps the response free of chunking.
+/// Returns the whole response. HTTP/1.0 keeps the response free of chunking.
+async fn exchange_bytes(server: &MockServer, method: &str, headers: &str, body: &str) -> Vec<u8> {
+    let mut socket = tokio::net::TcpStream::connect(&server.address).await.unwrap();
+    let request =
+        format!("POST /buttonwood.v1.Buttonwood/{method} HTTP/1.0\r\n{headers}\r\n\r\n{body}");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut response = Vec::new();
+    socket.read_to_end(&mut response).await.unwrap();
+    response
+}
+
+/// Returns the HTTP status and the JSON body.
 async fn send_request(
     server: &MockServer,
     method: &str,
     headers: &str,
     body: &str,
 ) -> (u16, Value) {
-    let mut socket = tokio::net::TcpStream::connect(&server.address).await.unwrap();
-    let request =
-        format!("POST /buttonwood.v1.Buttonwood/{method} HTTP/1.0\r\n{headers}\r\n\r\n{body}");
-    socket.write_all(request.as_bytes()).await.unwrap();
-    let mut response = String::new();
-    socket.read_to_string(&mut response).await.unwrap();
+    let response = String::from_utf8(exchange_bytes(server, method, headers, body).await).unwrap();
     let (head, body) = response.split_once("\r\n\r\n").unwrap();
     (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap())
 }
@@ -144,6 +150,22 @@ async fn oversized_requests_are_refused_and_a_declared_length_needs_no_body() {
             "001",
         );
     }
+}
+
+#[tokio::test]
+async fn json_of_many_empty_objects_is_refused_before_it_is_decoded() {
+    let server = MockServer::start().await;
+    let request = json!({"operations": vec![json!({}); 70_000]});
+    let response = post_json(&server, "SubmitBatch", request.clone()).await;
+    assert_final_error(&response, 400, "REQUEST_TOO_LARGE", "JSON objects and arrays");
+
+    // One stream message: no flags, then the big-endian length 2^18.
+    let message = request.to_string();
+    let body = format!("\0\0\x04\0\0{message}{}", " ".repeat((1 << 18) - message.len()));
+    let headers =
+        format!("content-type: application/connect+json\r\ncontent-length: {}", body.len());
+    let response = exchange_bytes(&server, "SubmitStream", &headers, &body).await;
+    assert!(String::from_utf8_lossy(&response).contains("JSON objects and arrays"));
 }
 
 #[tokio::test]
