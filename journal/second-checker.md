@@ -25,7 +25,8 @@ output of the Rust code. Keep it independent: change it from the specification, 
 | The audit accepts a repeated index in `ChainGenesis.tokens` | The specification is silent. Python rejected it, and now also lets the last item win. |
 | Both accept a `ChainGenesis` with `issued > cap`, or with allocations above `issued` | The argument that no credit overflows assumes otherwise, so it trusts the genesis. |
 
-## Not specified
+## Since then
 
-- An exit cursor above `2^64 - 1` needs an uncertified previous header. Python fails step 6 on it; the
-  Rust behaviour was not compared.
+Rust now checks first headers. Both refuse repeated or unordered token indexes, `issued > cap`, and a
+gap start or exit cursor above `2^64 - 1`. The specification says that the operator is trusted for the
+allocations. [The differential test](fuzzing.md#differential-test) covers retired keys.

@@ -12,6 +12,8 @@ use crate::Target;
 const EXPORT_FIXED_BYTES: u64 = 10 << 20;
 /// `lsm-tree` reserves up to 100,000 entries for a table of contents before it checks the checksum.
 const TABLE_FIXED_BYTES: u64 = 6 << 20;
+/// An empty object takes up to 1 KB, and a server refuses more than 65,536 of them before decoding.
+const JSON_FIXED_BYTES: u64 = 64 << 20;
 
 pub const TARGETS: &[Target] = &[
     Target::new("witness", proofs::list_witnesses, proofs::run_witness),
@@ -22,7 +24,10 @@ pub const TARGETS: &[Target] = &[
     Target::new("handshake", messages::list_hellos, messages::run_hello),
     Target::new("frames", messages::list_frames, messages::run_frames),
     Target::new("api-protobuf", api::list_protobuf_messages, api::run_protobuf),
-    Target::new("api-json", api::list_json_messages, api::run_json),
+    Target {
+        fixed_bytes: JSON_FIXED_BYTES,
+        ..Target::new("api-json", api::list_json_messages, api::run_json)
+    },
     Target::new("raft-log", storage::list_log_images, storage::run_log_image),
     Target::new("snapshot", storage::list_snapshots, storage::run_snapshot),
     Target {

@@ -40,8 +40,10 @@ pub fn run_consistent_witness(input: &[u8]) -> bool {
     }
 }
 
-/// Each returns `Some` for a valid proof, and checks that such a proof proves only true things.
-const RECEIPT_CHECKS: [fn(&[u8]) -> Option<()>; 5] = [
+/// Returns `Some` for a valid proof, and checks that such a proof proves only true things.
+type ReceiptCheck = fn(&[u8]) -> Option<()>;
+
+const RECEIPT_CHECKS: [ReceiptCheck; 5] = [
     |input| {
         let bundle: ClaimBundle = decode_canonical(input)?;
         let verified = bundle.verify(&FIXTURE.registry, &FIXTURE.cache).ok()?;
