@@ -63,7 +63,9 @@ Not covered:
   snapshot can still stop a replica.
 - Chain and aggregator commands and stored values. They come from checksummed data, and a malformed one
   stops the process.
-- Inputs above 64 KiB, apart from the JSON request above.
+- Inputs above 64 KiB, apart from three written by hand: the JSON request above, 4 MiB of empty protobuf
+  operations (peak 67 MB), and a 47 MiB witness of empty retirement proofs (peak 802 MB, including the
+  target's second encoding). The last is linear but large: a checker needs memory for it on each worker.
 
 ## Differential test
 
