@@ -73,7 +73,7 @@ pub async fn start(
             .await?;
     let role = replica.watch_role();
     let publisher = Publisher::start(&context, move || get_leader(&role.borrow()));
-    let (checkpoint_cache, progress) = Default::default();
+    let (checkpoint_cache, retirement_cache, progress) = Default::default();
     let chain = Chain {
         id,
         context,
@@ -83,6 +83,7 @@ pub async fn start(
         filter,
         publisher,
         checkpoint_cache,
+        retirement_cache,
         progress,
     };
     let (phase_sender, phase) = watch::channel(Phase::NotLeading);

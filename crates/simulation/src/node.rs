@@ -53,7 +53,8 @@ impl NodeProgram {
         let open_directory = || DataDirectory::open(&host, DATA_DIRECTORY, identity);
         match node {
             NodeId::Replica { group: GroupId::Aggregator, .. } => {
-                let keys = vec![derive_key("aggregator", 0)];
+                // The second key is for a rotation.
+                let keys = vec![derive_key("aggregator", 0), derive_key("aggregator", 1)];
                 let settings = network.configuration.aggregator.clone();
                 let handle =
                     buttonwood_aggregator::start(context, open_directory()?, keys, settings)

@@ -4,19 +4,27 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::AttestedHeader;
+use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
-use buttonwood_protocol::{Attestation, NodeId, RegistryVersion, SignedHeader};
+use buttonwood_protocol::{
+    Attestation, NodeId, Registry, RegistryVersion, SignedHeader, Witness, encode,
+};
 use buttonwood_transport::RpcClient;
+use bytes::Bytes;
 use futures::future::join_all;
 
 use super::Chain;
 use crate::state::Epoch;
+use crate::state::tables::decode_value;
 
 /// The transport notices a dead checker sooner. This covers the largest witness on a busy one.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after every checker has failed once.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The attester fetches retirement proofs as a client of its own.
+const ATTESTER_CLIENT: ClientId = ClientId(u64::MAX);
 
 /// A refusal that sending the same again cannot change while the registry stays at its version.
 #[derive(Debug)]
@@ -50,11 +58,14 @@ impl<'a> Attester<'a> {
         loop {
             let registry = self.chain.context.registry.get();
             let threshold = usize::from(registry.get_attestation_threshold());
-            let request = CheckWitness {
-                minimum_registry_version: registry.get_version(),
-                witness: epoch.witness.clone(),
+            let failure = match self.build_witness(&epoch, &registry).await {
+                Ok(witness) => {
+                    let request =
+                        CheckWitness { minimum_registry_version: registry.get_version(), witness };
+                    self.ask_checkers(&request, threshold, &mut attestations).await?
+                }
+                Err(error) => error.to_string(),
             };
-            let failure = self.ask_checkers(&request, threshold, &mut attestations).await?;
             if attestations.len() >= threshold {
                 let header = epoch.get_header().clone();
                 let signed = SignedHeader::sign(header, registry.get_network(), &self.chain.key);
@@ -63,6 +74,17 @@ impl<'a> Attester<'a> {
             self.chain.report_problem(format!("fewer than {threshold} checkers attest: {failure}"));
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
+    }
+
+    /// Returns the encoded witness of `epoch`, with the retirement proofs that `registry` requires.
+    async fn build_witness(&self, epoch: &Epoch, registry: &Registry) -> Result<Bytes, ApiError> {
+        let first_sequence = epoch.first_claimed_sequence;
+        if !first_sequence.is_some_and(|sequence| registry.is_checkpoint_key_retired(sequence)) {
+            return Ok(epoch.witness.clone());
+        }
+        let mut witness = decode_value::<Witness>(&epoch.witness);
+        self.chain.complete_witness(ATTESTER_CLIENT, &mut witness, registry).await?;
+        Ok(encode(&witness).into())
     }
 
     /// Asks each checker at most once, until there are `threshold` attestations. Returns the cause
@@ -94,7 +116,12 @@ impl<'a> Attester<'a> {
                         continue;
                     }
                     Ok(Err(error @ CheckError::InvalidWitness { registry_version, .. })) => {
-                        return Err(Refusal { registry_version, cause: error.to_string() });
+                        if registry_version <= request.minimum_registry_version {
+                            return Err(Refusal { registry_version, cause: error.to_string() });
+                        }
+                        // The checker's later version may require more retirement proofs.
+                        self.chain.context.registry.fetch_version(registry_version).await;
+                        error.to_string()
                     }
                     Ok(Err(error)) => error.to_string(),
                     Err(error) => error.to_string(),

@@ -39,7 +39,9 @@ const _: () = {
     assert!(MAX_EPOCH_BYTES / CLAIM_BYTES <= MAX_EPOCH_CLAIMS);
     assert!(2 * MAX_WITHDRAWAL_OUTPUTS <= MAX_MAP_UPDATES);
     let map_bytes = MAX_MAP_UPDATES * MAX_MAP_UPDATE_BYTES;
-    assert!(FIXED_WITNESS_BYTES + MAX_EPOCH_BYTES + map_bytes <= MAX_WITNESS_BYTES);
+    // A key rotation can add a retirement proof for each checkpoint: a length and up to 64 hashes.
+    let proof_bytes = MAX_EPOCH_CHECKPOINTS * (4 + 64 * size_of::<Hash>());
+    assert!(FIXED_WITNESS_BYTES + MAX_EPOCH_BYTES + map_bytes + proof_bytes <= MAX_WITNESS_BYTES);
 };
 
 /// The exits that a draft may hold without passing the chain's quota.

@@ -24,6 +24,12 @@ struct Waiters {
 /// Holds the lock until it is dropped, also if that happens on the way to a cancelled waiter.
 pub struct Turn(Option<Arc<Mutex<Waiters>>>);
 
+impl Default for FairLock {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl FairLock {
     pub fn new() -> Self {
         Self(Arc::new(Mutex::new(Waiters { is_held: false, queue: FairQueue::new(WAITER_LIMITS) })))

@@ -9,6 +9,7 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::{Certificate, Height};
 use buttonwood_storage::{ArchiveReader, RecordLocation};
 
+use super::retirement::lacks_retirement_proof;
 use super::{Sequencer, lock};
 use crate::state::Epoch;
 use crate::state::tables::{self, decode_value};
@@ -75,13 +76,28 @@ impl Sequencer {
         Ok((self.load_epoch(client, height).await?, certificate))
     }
 
-    /// Waits until the epoch at `height`, which is above 0, is certified.
+    /// Waits until the epoch at `height`, which is above 0, is certified. The certificate has its
+    /// retirement proof if its key is retired.
     pub async fn load_certificate(
         &self,
         client: ClientId,
         height: Height,
     ) -> Result<Arc<Certificate>, ApiError> {
         self.wait_until_certified(height).await;
+        let mut certificate = self.read_certificate(client, height).await?;
+        if lacks_retirement_proof(&certificate.inclusion, &self.chain.context.registry.get()) {
+            let inclusion = &mut Arc::make_mut(&mut certificate).inclusion;
+            // Boxed, because this rare path would otherwise enlarge every call's future.
+            Box::pin(self.chain.complete_inclusion(client, inclusion)).await?;
+        }
+        Ok(certificate)
+    }
+
+    async fn read_certificate(
+        &self,
+        client: ClientId,
+        height: Height,
+    ) -> Result<Arc<Certificate>, ApiError> {
         if let Some(certificate) = self.certification.borrow().get_certificate(height) {
             return Ok(certificate.clone());
         }

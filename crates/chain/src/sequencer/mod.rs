@@ -16,6 +16,7 @@ mod history;
 mod intake;
 mod job;
 mod recovery;
+mod retirement;
 mod schedule;
 mod sealer;
 mod verifier;
@@ -41,6 +42,7 @@ use self::certification::{Certification, MAX_UNCERTIFIED_EPOCHS};
 use self::fair_lock::FairLock;
 use self::history::EpochCache;
 use self::intake::Intake;
+use self::retirement::RetirementCache;
 use self::waste_limiter::WasteLimiter;
 use crate::ChainSettings;
 use crate::state::{ChainMachine, State};
@@ -58,6 +60,7 @@ pub struct Chain {
     pub filter: DeliveryFilter,
     pub publisher: Publisher,
     pub checkpoint_cache: CheckpointCache,
+    pub retirement_cache: RetirementCache,
     pub progress: Mutex<Progress>,
 }
 

@@ -3,25 +3,33 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{
-    ChainId, CheckpointCache, ClaimBundle, ClaimMode, Registry, VerifiedClaims, verify_signatures,
-};
+use buttonwood_protocol::{ClaimBundle, ClaimMode, Registry, VerifiedClaims, verify_signatures};
 use futures::StreamExt;
-use futures::stream::FuturesOrdered;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
 use tokio::sync::mpsc;
 
-use super::Sequencer;
 use super::job::{ClaimJob, ClaimOrigin, Job, OperationJob, VerifiedJob};
+use super::retirement::{has_unexpected_retirement_proof, lacks_retirement_proof};
+use super::{Chain, Sequencer};
 
 const MAX_CONCURRENT_CHUNKS: usize = 8;
 const SIGNATURE_COST: Duration = Duration::from_micros(15);
 const EXIT_PROOF_COST: Duration = Duration::from_nanos(500);
 
-/// Passes the intake's jobs on to `output`, in order.
+/// Passes the intake's jobs on to `output`, in order, except that a delivery that waits for the
+/// aggregator delays no other job.
 pub async fn run_verifier(sequencer: &Sequencer, output: mpsc::Sender<Vec<VerifiedJob>>) {
     let host = sequencer.chain.context.get_host();
     let mut verifying = FuturesOrdered::new();
+    // The sources' credit windows bound these deliveries.
+    let mut completing = FuturesUnordered::new();
+    let start_verification = |chunk: Vec<Job>, registry: Arc<Registry>| {
+        let (chain, random_seed) = (Arc::clone(&sequencer.chain), host.get_random_seed());
+        let cost = chunk.iter().map(estimate_cost).sum();
+        host.run_computation(cost, move || verify_chunk(chunk, &chain, &registry, random_seed))
+    };
     loop {
         tokio::select! {
             biased;
@@ -30,14 +38,41 @@ pub async fn run_verifier(sequencer: &Sequencer, output: mpsc::Sender<Vec<Verifi
                     return;
                 }
             }
-            chunk = sequencer.intake.take_chunk(), if verifying.len() < MAX_CONCURRENT_CHUNKS => {
-                let chain = Arc::clone(&sequencer.chain);
-                let (registry, random_seed) = (chain.context.registry.get(), host.get_random_seed());
-                let cost = chunk.iter().map(estimate_cost).sum();
-                verifying.push_back(host.run_computation(cost, move || {
-                    verify_chunk(chunk, chain.id, &registry, &chain.checkpoint_cache, random_seed)
-                }));
+            Some(job) = completing.next(), if verifying.len() < MAX_CONCURRENT_CHUNKS => {
+                if let Some(job) = job {
+                    let registry = sequencer.chain.context.registry.get();
+                    verifying.push_back(start_verification(vec![job], registry));
+                }
             }
+            mut chunk = sequencer.intake.take_chunk(), if verifying.len() < MAX_CONCURRENT_CHUNKS => {
+                let registry = sequencer.chain.context.registry.get();
+                let incomplete = chunk.extract_if(.., |job| is_incomplete_delivery(job, &registry));
+                completing.extend(incomplete.map(|job| complete_delivery(&sequencer.chain, job)));
+                verifying.push_back(start_verification(chunk, registry));
+            }
+        }
+    }
+}
+
+/// A client's bundle is completed before it is queued, so only deliveries count.
+fn is_incomplete_delivery(job: &Job, registry: &Registry) -> bool {
+    let Job::Claims(ClaimJob { bundle, origin: ClaimOrigin::Relayer { .. } }) = job else {
+        return false;
+    };
+    lacks_retirement_proof(&bundle.inclusion, registry)
+        || has_unexpected_retirement_proof(&bundle.inclusion, registry)
+}
+
+/// Returns `None` after it has answered `job` with a retriable error.
+async fn complete_delivery(chain: &Chain, job: Job) -> Option<Job> {
+    let Job::Claims(mut job) = job else { return Some(job) };
+    // Each source fetches as a client of its own.
+    let client = ClientId(job.bundle.source.chain.0.into());
+    match chain.complete_inclusion(client, &mut job.bundle.inclusion).await {
+        Ok(()) => Some(Job::Claims(job)),
+        Err(error) => {
+            job.origin.send_answer(Err(error));
+            None
         }
     }
 }
@@ -53,9 +88,8 @@ fn estimate_cost(job: &Job) -> Duration {
 /// Marks each operation with an invalid signature, and answers each invalid claim.
 fn verify_chunk(
     mut jobs: Vec<Job>,
-    chain: ChainId,
+    chain: &Chain,
     registry: &Registry,
-    cache: &CheckpointCache,
     random_seed: [u8; 32],
 ) -> Vec<VerifiedJob> {
     let network = registry.get_network();
@@ -78,7 +112,7 @@ fn verify_chunk(
     let verify_job = |job| match job {
         Job::Operations(job) => Some(Job::Operations(job)),
         Job::Claims(ClaimJob { bundle, origin }) => {
-            match verify_claims(bundle, &origin, chain, registry, cache) {
+            match verify_claims(bundle, &origin, chain, registry) {
                 Ok(bundle) => Some(Job::Claims(ClaimJob { bundle, origin })),
                 Err(error) => {
                     origin.send_answer(Err(error));
@@ -91,15 +125,14 @@ fn verify_chunk(
 }
 
 fn verify_claims(
-    bundle: ClaimBundle,
+    mut bundle: ClaimBundle,
     origin: &ClaimOrigin,
-    chain: ChainId,
+    chain: &Chain,
     registry: &Registry,
-    cache: &CheckpointCache,
 ) -> Result<VerifiedClaims, ApiError> {
-    if bundle.destination != chain {
+    if bundle.destination != chain.id {
         let message =
-            format!("the exits are for chain {}, not for chain {chain}", bundle.destination);
+            format!("the exits are for chain {}, not for chain {}", bundle.destination, chain.id);
         return Err(ApiError::new(ErrorCode::WrongChain, message));
     }
     if matches!(origin, ClaimOrigin::Relayer { .. })
@@ -109,5 +142,20 @@ fn verify_claims(
         let message = "a relayer may deliver neither manual nor over-quota exits";
         return Err(ApiError::new(ErrorCode::InvalidArgument, message));
     }
-    Ok(bundle.verify(registry, cache)?)
+    let sequence = bundle.inclusion.get_checkpoint().sequence;
+    // Either the key was retired while the job was queued, or the checkpoint's path is empty.
+    if lacks_retirement_proof(&bundle.inclusion, registry) {
+        let proof = chain.retirement_cache.get_proof(sequence);
+        bundle.inclusion.retirement_proof = proof.ok_or_else(|| {
+            let message =
+                format!("the retirement proof of checkpoint {sequence} is not fetched yet");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
+    }
+    let verified = bundle.verify(registry, &chain.checkpoint_cache)?;
+    if !verified.inclusion.retirement_proof.is_empty() {
+        // The epoch's witness needs the same path.
+        chain.retirement_cache.insert_proof(sequence, &verified.inclusion.retirement_proof);
+    }
+    Ok(verified)
 }

@@ -9,7 +9,8 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
-    Certificate, CertifiedEpoch, EpochTransfers, ExitTreeProof, Gap, Height, Position, TransferKind,
+    Certificate, CertifiedEpoch, EpochRecord, EpochTransfers, ExitTreeProof, Gap, Height, Position,
+    TransferKind,
 };
 
 use super::reads::check_nonzero_height;
@@ -21,6 +22,8 @@ use crate::state::tables::{self, decode_value};
 /// A page of epochs ends once it has this many, or this many bytes.
 const MAX_PAGE_EPOCHS: usize = 256;
 const MAX_PAGE_BYTES: usize = 2 << 20;
+/// A page also ends at this many retirement proofs, because each may take a call to the aggregator.
+const MAX_PAGE_RETIREMENT_PROOFS: usize = 32;
 /// Longer than a slot of the fixed cadence, and shorter than the call's timeout.
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(12);
 
@@ -97,18 +100,31 @@ impl Call<'_> {
         self.check_height(request.from_height).await?;
         self.sequencer.wait_until_certified(request.from_height).await;
         let (mut epochs, mut byte_count) = (Vec::new(), 0);
+        let mut proof_count = 0;
         for height in
             self.list_page_heights(request.from_height).take(request.max_count.max(1) as usize)
         {
             let certificate = self.sequencer.load_certificate(self.client, height).await?;
             let record = self.sequencer.locate_epoch(self.client, height).await?;
             byte_count += record.byte_count as usize;
-            let record = self
+            let mut record: EpochRecord = self
                 .sequencer
                 .read_archive(self.client, record, |bytes| decode_value(&bytes))
                 .await?;
+            // A reader that accepts the certificate knows every key rotation up to its version.
+            let chain = &self.sequencer.chain;
+            let version = certificate.inclusion.get_checkpoint().registry_version;
+            let registry =
+                chain.context.registry.fetch_version(version).await.ok_or_else(|| {
+                    let message =
+                        format!("cannot fetch registry version {version} from the aggregator");
+                    ApiError::new(ErrorCode::Unavailable, message)
+                })?;
+            chain.complete_witness(self.client, &mut record.witness, &registry).await?;
+            proof_count += record.witness.retirement_proofs.len()
+                + usize::from(!certificate.inclusion.retirement_proof.is_empty());
             epochs.push(CertifiedEpoch { certificate: Certificate::clone(&certificate), record });
-            if byte_count >= MAX_PAGE_BYTES {
+            if byte_count >= MAX_PAGE_BYTES || proof_count >= MAX_PAGE_RETIREMENT_PROOFS {
                 break;
             }
         }
@@ -123,19 +139,21 @@ impl Call<'_> {
         let certified = self.sequencer.wait_until_certified(request.from_height);
         let _ = tokio::time::timeout(LONG_POLL_TIMEOUT, certified).await;
         let (mut epochs, mut byte_count) = (Vec::new(), 0);
+        let mut proof_count = 0;
         for height in self.list_page_heights(request.from_height) {
             let (epoch, certificate) = self.sequencer.load_certified(self.client, height).await?;
             let transfers = match request.kind {
                 TransferKind::Exits => epoch.executed.exits.clone(),
                 TransferKind::Credits => epoch.executed.credits.clone(),
             };
+            proof_count += usize::from(!certificate.inclusion.retirement_proof.is_empty());
             epochs.push(EpochTransfers {
                 certificate,
                 transfers,
                 witness_bytes: epoch.witness.len() as u32,
             });
             byte_count += epoch.witness.len();
-            if byte_count >= MAX_PAGE_BYTES {
+            if byte_count >= MAX_PAGE_BYTES || proof_count >= MAX_PAGE_RETIREMENT_PROOFS {
                 break;
             }
         }

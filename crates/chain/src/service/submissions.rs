@@ -93,12 +93,13 @@ signer.compute_address(),
 
     pub(super) async fn submit_claim(
         &self,
-        SubmitClaim { bundle }: SubmitClaim,
+        SubmitClaim { mut bundle }: SubmitClaim,
     ) -> Result<Vec<Result<ClaimReceipt, ApiError>>, ApiError> {
         check_count("exits", bundle.exits.len(), MAX_BUNDLE_EXITS)?;
         // If the version stays unknown, verification answers with a retriable error.
         let registry_version = bundle.inclusion.get_checkpoint().registry_version;
         self.sequencer.chain.context.registry.fetch_version(registry_version).await;
+        self.sequencer.chain.complete_inclusion(self.client, &mut bundle.inclusion).await?;
         let exits = Vec::from_iter(bundle.iterate_exits());
         let (reply, decisions) = oneshot::channel();
         let job = ClaimJob { bundle, origin: ClaimOrigin::Client(reply) };

@@ -15,6 +15,8 @@ pub struct Epoch {
     pub executed: Arc<ExecutedEpoch>,
     /// The encoded witness.
     pub witness: Bytes,
+    /// The lowest sequence among the checkpoints of its claims.
+    pub first_claimed_sequence: Option<u64>,
     /// Without its withdrawals and token operations, which are in the witness.
     pub batch: LedgerBatch,
     /// Operation `i` has the outputs from `output_offsets[i]` up to `output_offsets[i + 1]`.
@@ -29,7 +31,16 @@ impl Epoch {
         }
         let batch = LedgerBatch { withdrawals: Vec::new(), token_operations: Vec::new(), ..batch };
         let witness = encode(&record.witness).into();
-        Self { executed: Arc::new(executed), witness, batch, output_offsets }
+        let claims = record.witness.input.claims.iter();
+        let first_claimed_sequence =
+            claims.map(|claims| claims.checkpoint.checkpoint.sequence).min();
+        Self {
+            executed: Arc::new(executed),
+            witness,
+            first_claimed_sequence,
+            batch,
+            output_offsets,
+        }
     }
 
     /// Rebuilds an epoch from its archived `EpochRecord`.

@@ -2,7 +2,7 @@
 
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{CheckpointCache, SignedOperation};
+use buttonwood_protocol::{CheckpointCache, Registry, SignedOperation};
 
 use super::model::{get_operation_key, list_debits};
 use super::{Model, Verdict, check_calls, ensure};
@@ -50,11 +50,22 @@ fn is_justified(model: &Model, call: &Call, signed: &SignedOperation, error: &Ap
     }
 }
 
+/// An answer that predates a key rotation has no retirement proof, so an earlier registry counts too.
+fn verify_answer<T, E: ToString>(
+    model: &Model,
+    verify: impl Fn(&Registry) -> Result<T, E>,
+) -> Result<T, String> {
+    verify(&model.registry).or_else(|error| {
+        let mut registries = model.registries_before_rotations.iter();
+        registries.find_map(|registry| verify(registry).ok()).ok_or_else(|| error.to_string())
+    })
+}
+
 pub(super) fn check_proofs(model: &Model) -> Verdict {
-    let (registry, cache) = (&model.registry, &CheckpointCache::default());
+    let cache = &CheckpointCache::default();
     check_calls(model, |_, call| {
         for receipt in call.list_operation_receipts() {
-            receipt.verify(registry, cache).map_err(|error| error.to_string())?;
+            verify_answer(model, |registry| receipt.verify(registry, cache))?;
         }
         for (signed, result) in call.list_operation_results() {
             ensure!(
@@ -63,7 +74,7 @@ pub(super) fn check_proofs(model: &Model) -> Verdict {
             );
         }
         for receipt in call.list_claim_receipts() {
-            receipt.verify(registry, cache).map_err(|error| error.to_string())?;
+            verify_answer(model, |registry| receipt.verify(registry, cache))?;
         }
         match (&call.request, &call.result) {
             (
@@ -82,11 +93,8 @@ pub(super) fn check_proofs(model: &Model) -> Verdict {
                 }
             }
             (ChainRequest::GetClaimProof(request), Ok(ChainReply::GetClaimProof(proof))) => {
-                let bundle = proof
-                    .bundle
-                    .clone()
-                    .verify(registry, cache)
-                    .map_err(|error| error.to_string())?;
+                let bundle =
+                    verify_answer(model, |registry| proof.bundle.clone().verify(registry, cache))?;
                 ensure!(
                     bundle.exits[0].position == request.position,
                     "the proof is for another position"
@@ -104,9 +112,7 @@ pub(super) fn check_proofs(model: &Model) -> Verdict {
                         epoch.certificate.header.height.0 == height,
                         "the page skips height {height}"
                     );
-                    epoch
-                        .verify(request.kind, registry, cache)
-                        .map_err(|error| error.to_string())?;
+                    verify_answer(model, |registry| epoch.verify(request.kind, registry, cache))?;
                 }
             }
             _ => {}

@@ -4,9 +4,15 @@ use std::collections::BTreeMap;
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
-use buttonwood_protocol::Checkpoint;
+use buttonwood_protocol::{Certificate, Checkpoint};
 
 use super::{Model, Verdict, check_calls, ensure};
+
+fn remove_retirement_proof(certificate: &Certificate) -> Certificate {
+    let mut certificate = certificate.clone();
+    certificate.inclusion.retirement_proof.clear();
+    certificate
+}
 
 /// Every certificate that a client saw is the one that the chain exports for that height.
 pub(super) fn check_headers(model: &Model) -> Verdict {
@@ -15,7 +21,7 @@ pub(super) fn check_headers(model: &Model) -> Verdict {
             let height = certificate.header.height;
             let exported = model.get_epoch(call.chain, height).map(|epoch| &epoch.certificate);
             ensure!(
-                exported == Some(certificate),
+                exported.map(remove_retirement_proof) == Some(remove_retirement_proof(certificate)),
                 "the certificate at height {height} is not the exported one"
             );
         }

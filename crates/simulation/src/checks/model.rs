@@ -16,6 +16,8 @@ pub(super) type ExitKey = (ChainId, Position);
 pub(super) struct Model<'a> {
     pub outcome: &'a Outcome,
     pub registry: Registry,
+    /// The registry as it was just before each rotation of the aggregator's key.
+    pub registries_before_rotations: Vec<Registry>,
     pub operations: BTreeMap<OperationKey, (Height, &'a SignedOperation)>,
     pub exits: BTreeMap<ExitKey, Exit>,
     /// The first credit of each exit, with its height on the destination.
@@ -73,13 +75,18 @@ fn find_certified_height(call: &Call) -> Option<Height> {
 impl<'a> Model<'a> {
     pub fn new(outcome: &'a Outcome) -> Self {
         let mut registry = Registry::from_genesis(&outcome.genesis).expect("the genesis is valid");
+        let mut registries_before_rotations = Vec::new();
         for entry in &outcome.registry_entries {
+            if entry.retirement.is_some() {
+                registries_before_rotations.push(registry.clone());
+            }
             registry.apply_entry(entry.clone()).expect("the aggregator's registry is valid");
         }
         let exits = outcome.epochs.iter().flat_map(|epochs| list_exits(epochs));
         let mut model = Self {
             outcome,
             registry,
+            registries_before_rotations,
             operations: BTreeMap::new(),
             exits: exits.map(|exit| ((exit.source, exit.position), exit)).collect(),
             credits: BTreeMap::new(),

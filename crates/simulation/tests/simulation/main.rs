@@ -5,5 +5,6 @@ mod partitions;
 mod pipeline;
 mod refusals;
 mod restores;
+mod rotation;
 mod seeds;
 mod support;

@@ -1,0 +1,140 @@
+//! Supplies the paths without which the checkpoints of a retired aggregator key do not verify.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::GetRetirementProof;
+use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::limits::MAX_EPOCH_CHECKPOINTS;
+use buttonwood_protocol::{CheckpointInclusion, Hash, Registry, Witness};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::fair_lock::FairLock;
+use super::{Chain, lock};
+
+const MAX_CACHED_PROOFS: usize = 4 * MAX_EPOCH_CHECKPOINTS;
+/// Untrusted input can name any checkpoint, so fetches start at least this far apart. That uses less
+/// than half of the read budget that the aggregator gives a replica.
+const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_CONCURRENT_WITNESS_FETCHES: usize = 16;
+
+/// Paths by checkpoint sequence. A pinned root never changes, so no entry becomes stale.
+#[derive(Default)]
+pub struct RetirementCache {
+    entries: Mutex<Entries>,
+    fetchers: FairLock,
+}
+
+#[derive(Default)]
+struct Entries {
+    proofs: BTreeMap<u64, Vec<Hash>>,
+    insertion_order: VecDeque<u64>,
+}
+
+/// Returns whether `inclusion` has no path although `registry` has retired its key.
+pub fn lacks_retirement_proof(inclusion: &CheckpointInclusion, registry: &Registry) -> bool {
+    let sequence = inclusion.get_checkpoint().sequence;
+    // Sequences count from 1, so verification refuses 0 with any path.
+    inclusion.retirement_proof.is_empty()
+        && sequence > 0
+        && registry.is_checkpoint_key_retired(sequence)
+}
+
+/// Returns whether `inclusion` has a path although its key is current in `registry`.
+pub fn has_unexpected_retirement_proof(
+    inclusion: &CheckpointInclusion,
+    registry: &Registry,
+) -> bool {
+    !inclusion.retirement_proof.is_empty()
+        && !registry.is_checkpoint_key_retired(inclusion.get_checkpoint().sequence)
+}
+
+impl RetirementCache {
+    pub fn get_proof(&self, sequence: u64) -> Option<Vec<Hash>> {
+        lock(&self.entries).proofs.get(&sequence).cloned()
+    }
+
+    /// `proof` must have been verified, or come from the aggregator.
+    pub fn insert_proof(&self, sequence: u64, proof: &[Hash]) {
+        let Entries { proofs, insertion_order } = &mut *lock(&self.entries);
+        if proofs.insert(sequence, proof.to_vec()).is_none() {
+            insertion_order.push_back(sequence);
+        }
+        if insertion_order.len() > MAX_CACHED_PROOFS
+            && let Some(oldest) = insertion_order.pop_front()
+        {
+            proofs.remove(&oldest);
+        }
+    }
+}
+
+impl Chain {
+    /// Returns the path of checkpoint `sequence`, whose key is retired. Every error is retriable.
+    async fn fetch_retirement_proof(
+        &self,
+        client: ClientId,
+        sequence: u64,
+    ) -> Result<Vec<Hash>, ApiError> {
+        let cache = &self.retirement_cache;
+        if let Some(proof) = cache.get_proof(sequence) {
+            return Ok(proof);
+        }
+        let turn = cache.fetchers.acquire(client, MIN_FETCH_INTERVAL).await?;
+        if let Some(proof) = cache.get_proof(sequence) {
+            return Ok(proof);
+        }
+        tokio::time::sleep(MIN_FETCH_INTERVAL).await;
+        drop(turn);
+        let proof = self.context.aggregator.call(GetRetirementProof { sequence }).await;
+        let proof = proof.map_err(|error| {
+            let message =
+                format!("cannot fetch the retirement proof of checkpoint {sequence}: {error}");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
+        cache.insert_proof(sequence, &proof);
+        Ok(proof)
+    }
+
+    /// Attaches the path that `inclusion` lacks, or fetches the registry if its path is unexpected.
+    /// It does not verify `inclusion`, and every error is retriable.
+    pub async fn complete_inclusion(
+        &self,
+        client: ClientId,
+        inclusion: &mut CheckpointInclusion,
+    ) -> Result<(), ApiError> {
+        let (registry, sequence) =
+            (self.context.registry.get(), inclusion.get_checkpoint().sequence);
+        if lacks_retirement_proof(inclusion, &registry) {
+            inclusion.retirement_proof = self.fetch_retirement_proof(client, sequence).await?;
+        } else if has_unexpected_retirement_proof(inclusion, &registry) {
+            self.context.registry.fetch_latest().await.ok_or_else(|| {
+                let message = format!(
+                    "cannot ask the aggregator whether the key of checkpoint {sequence} is retired"
+                );
+                ApiError::new(ErrorCode::Unavailable, message)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Sets the paths that `witness` needs under `registry`. Every error is retriable.
+    pub async fn complete_witness(
+        &self,
+        client: ClientId,
+        witness: &mut Witness,
+        registry: &Registry,
+    ) -> Result<(), ApiError> {
+        let claims = witness.input.claims.iter();
+        let mut sequences =
+            Vec::from_iter(claims.map(|claims| claims.checkpoint.checkpoint.sequence));
+        sequences.retain(|sequence| registry.is_checkpoint_key_retired(*sequence));
+        witness.retirement_proofs = stream::iter(sequences)
+            .map(|sequence| self.fetch_retirement_proof(client, sequence))
+            .buffered(MAX_CONCURRENT_WITNESS_FETCHES)
+            .try_collect()
+            .await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! The operator rotates the aggregator's key.
+
+use buttonwood_messages::ErrorCode;
+use buttonwood_messages::aggregator::{GetRegistry, GetRetirementProof};
+use buttonwood_messages::chain::{GetClaimProof, GetOperation, OperationStatus, SubmitClaim};
+use buttonwood_protocol::testing::derive_key;
+use buttonwood_protocol::{
+    CheckpointCache, ClaimBundle, ClaimMode, GroupId, NodeId, OperationReceipt, Registry,
+    RegistryChange, RegistryVersion, SignedOperation,
+};
+use buttonwood_simulation::{Cluster, Configuration, Outcome, Target, Workload};
+use buttonwood_transport::testing::list_replicas;
+
+use crate::support::*;
+
+fn rotate_key(cluster: &mut Cluster) {
+    cluster.run_as_operator("rotating the key", |client| async move {
+        let key = derive_key("aggregator", 1).get_public_key();
+        client
+            .update_registry(RegistryVersion(1), RegistryChange::RotateAggregatorKey { key })
+            .await;
+        let entries = client.call_aggregator(GetRegistry { after: RegistryVersion(0) }).await;
+        assert!(entries[0].retirement.is_some());
+    });
+}
+
+fn withdraw(cluster: &mut Cluster, claim_mode: ClaimMode) -> (SignedOperation, OperationReceipt) {
+    cluster.run_as_operator("withdrawing", move |client| async move {
+        let signed = sign_withdrawal(&client, 1, claim_mode);
+        let receipt = client.submit_operations(vec![signed.clone()]).await.remove(0);
+        (signed, receipt)
+    })
+}
+
+fn create_bundle(cluster: &mut Cluster) -> ClaimBundle {
+    withdraw(cluster, ClaimMode::Manual).1.build_claim_bundle(0).unwrap()
+}
+
+/// Submits `bundle` once, and returns the number of receipts.
+fn claim_once(cluster: &mut Cluster, bundle: &ClaimBundle) -> Result<usize, ErrorCode> {
+    let call = SubmitClaim { bundle: bundle.clone() };
+    cluster.run_as_operator("claiming", |client| async move {
+        let results = client.call_chain(DESTINATION, Target::Leader, call).await;
+        results.map(|results| results.iter().flatten().count()).map_err(|error| error.code)
+    })
+}
+
+fn block_destination(cluster: &mut Cluster, peers: &[NodeId]) {
+    let replicas = cluster.list_machines(&list_replicas(GroupId::Chain(DESTINATION)));
+    let peers = cluster.list_machines(peers);
+    cluster.simulation.block_links(&replicas, &peers);
+}
+
+fn build_registry(outcome: &Outcome) -> Registry {
+    let mut registry = Registry::from_genesis(&outcome.genesis).unwrap();
+    for entry in &outcome.registry_entries {
+        registry.apply_entry(entry.clone()).unwrap();
+    }
+    registry
+}
+
+/// The destination cannot reach `list_blocked_peers` from before the rotation until after it.
+fn rotate_under_load(seed: u64, list_blocked_peers: fn(&Cluster) -> Vec<NodeId>) -> Outcome {
+    let mut cluster = Cluster::start(Configuration::new(seed));
+    let (signed, old_receipt) = withdraw(&mut cluster, ClaimMode::Manual);
+    let old_bundle = old_receipt.build_claim_bundle(0).unwrap();
+    let workload = Workload::start(&cluster);
+    cluster.simulation.run_for(2 * SECOND);
+    let peers = list_blocked_peers(&cluster);
+    block_destination(&mut cluster, &peers);
+    withdraw(&mut cluster, ClaimMode::Automatic);
+    cluster.simulation.run_for(SECOND / 2);
+    rotate_key(&mut cluster);
+    withdraw(&mut cluster, ClaimMode::Automatic);
+    cluster.simulation.run_for(SECOND / 2);
+    cluster.simulation.heal_network();
+    cluster.simulation.run_for(2 * SECOND);
+    workload.finish(&mut cluster);
+
+    let (claim_receipts, status, proof) =
+        cluster.run_as_operator("using the old exit", |client| async move {
+            let position = old_bundle.exits[0].position;
+            let (sender, transfer_id) = (signed.compute_sender(), signed.operation.transfer_id);
+            let call = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+            (
+                client.submit_claim(old_bundle).await,
+                client.retry_call(SOURCE, GetOperation { sender, transfer_id }).await.unwrap(),
+                client.retry_call(SOURCE, call).await.unwrap(),
+            )
+        });
+    // This audits every chain's export under the latest registry.
+    let outcome = settle_and_check(&mut cluster);
+    let (registry, cache) = (&build_registry(&outcome), &CheckpointCache::default());
+    assert_eq!(claim_receipts.len(), 1);
+    claim_receipts[0].verify(registry, cache).unwrap();
+    let OperationStatus::Certified(receipt) = status else { panic!("the status is {status:?}") };
+    assert!(old_receipt.verify(registry, cache).is_err());
+    receipt.verify(registry, cache).unwrap();
+    proof.bundle.verify(registry, cache).unwrap();
+    outcome
+}
+
+/// Counts the destination's epochs that were sealed under `sealed_version`, certified after the
+/// rotation, and claim from a checkpoint of the retired key.
+fn count_epochs_with_old_claims(outcome: &Outcome, sealed_version: RegistryVersion) -> usize {
+    let epochs = outcome.epochs[DESTINATION.0 as usize].iter().filter(|epoch| {
+        epoch.certificate.header.registry_version == sealed_version
+            && epoch.certificate.inclusion.retirement_proof.is_empty()
+            && !epoch.record.witness.retirement_proofs.is_empty()
+    });
+    epochs.count()
+}
+
+#[test]
+fn unattested_epochs_are_certified_after_a_key_rotation() {
+    let outcome = rotate_under_load(1, Cluster::list_checkers);
+    assert!(count_epochs_with_old_claims(&outcome, RegistryVersion(0)) > 0);
+}
+
+#[test]
+fn a_chain_that_learns_of_a_key_rotation_after_the_checkers_certifies_its_epochs() {
+    let outcome = rotate_under_load(2, |_| list_replicas(GroupId::Aggregator));
+    assert!(count_epochs_with_old_claims(&outcome, RegistryVersion(0)) > 0);
+}
+
+#[test]
+fn undelivered_exits_are_credited_after_a_key_rotation() {
+    let outcome = rotate_under_load(3, |_| vec![NodeId::Relayer(0), NodeId::Relayer(1)]);
+    // One of these epochs is for the manual exit.
+    assert!(count_epochs_with_old_claims(&outcome, RegistryVersion(1)) > 1);
+}
+
+#[test]
+fn a_destination_fetches_the_registry_for_an_unexpected_retirement_proof() {
+    let mut cluster = Cluster::start(Configuration::new(4));
+    let mut bundle = create_bundle(&mut cluster);
+    let mut premature = bundle.clone();
+    premature.inclusion.retirement_proof = vec![[0; 32]];
+    assert_eq!(claim_once(&mut cluster, &premature), Err(ErrorCode::UncertifiedProof));
+
+    rotate_key(&mut cluster);
+    let call = GetRetirementProof { sequence: bundle.inclusion.get_checkpoint().sequence };
+    bundle.inclusion.retirement_proof = cluster
+        .run_as_operator("fetching the path", |client| async move {
+            client.call_aggregator(call).await
+        });
+    assert_eq!(claim_once(&mut cluster, &bundle), Ok(1));
+}
+
+#[test]
+fn a_forged_checkpoint_is_a_final_error_and_an_unreachable_aggregator_a_retriable_one() {
+    let mut cluster = Cluster::start(Configuration::new(5));
+    let network = build_registry(&settle_and_check(&mut cluster)).get_network();
+    let (first_bundle, bundle) = (create_bundle(&mut cluster), create_bundle(&mut cluster));
+    rotate_key(&mut cluster);
+    // A checkpoint of the new key makes the destination fetch the registry.
+    let new_bundle = create_bundle(&mut cluster);
+    assert_eq!(claim_once(&mut cluster, &new_bundle), Ok(1));
+
+    for sequence in [0, first_bundle.inclusion.get_checkpoint().sequence] {
+        let mut forged = bundle.clone();
+        let mut checkpoint = *forged.inclusion.get_checkpoint();
+        checkpoint.sequence = sequence;
+        forged.inclusion.checkpoint = checkpoint.sign(network, &derive_key("aggregator", 0));
+        assert_eq!(claim_once(&mut cluster, &forged), Err(ErrorCode::UncertifiedProof));
+    }
+
+    block_destination(&mut cluster, &list_replicas(GroupId::Aggregator));
+    assert_eq!(claim_once(&mut cluster, &bundle), Err(ErrorCode::Unavailable));
+    cluster.simulation.heal_network();
+    let receipts = cluster
+        .run_as_operator("claiming", |client| async move { client.submit_claim(bundle).await });
+    assert_eq!(receipts.len(), 1);
+}
