@@ -1,6 +1,6 @@
 //! Cuts an epoch's automatic exits into the bundles and messages that subscriptions allow.
 
-use buttonwood_protocol::{ChainId, ClaimMode, ClaimedExit, ExecutedEpoch, Exit, Position};
+use buttonwood_protocol::{ChainId, ClaimMode, ClaimedExit, ExecutedEpoch, Exit, Gap, Position};
 
 use crate::wire::{
     EpochExits, ExitFilter, PublishedBundle, TARGET_MESSAGE_BYTES, compute_encoded_bytes,
@@ -17,19 +17,33 @@ pub(super) struct ExitRun<'a> {
     pub previous_end: Position,
 }
 
-pub(super) fn list_exit_runs(epoch: &ExecutedEpoch) -> Vec<ExitRun<'_>> {
-    let mut runs = Vec::new();
+/// Lists an epoch's exits by destination: its automatic exits, then its manual ones.
+fn split_exits(epoch: &ExecutedEpoch) -> impl Iterator<Item = (&[Exit], &[Exit])> {
     let mut remaining = &epoch.exits[..];
-    while let Some(&Exit { destination, range_start, .. }) = remaining.first() {
+    std::iter::from_fn(move || {
+        let destination = remaining.first()?.destination;
         let exits;
         (exits, remaining) =
             remaining.split_at(remaining.partition_point(|exit| exit.destination == destination));
         let count = exits.partition_point(|exit| exit.payment.claim_mode == ClaimMode::Automatic);
-        if count > 0 {
-            runs.push(ExitRun { destination, exits: &exits[..count], previous_end: range_start });
-        }
-    }
-    runs
+        Some(exits.split_at(count))
+    })
+}
+
+pub(super) fn list_exit_runs(epoch: &ExecutedEpoch) -> Vec<ExitRun<'_>> {
+    let runs = split_exits(epoch).filter_map(|(exits, _)| {
+        let Exit { destination, range_start, .. } = *exits.first()?;
+        Some(ExitRun { destination, exits, previous_end: range_start })
+    });
+    runs.collect()
+}
+
+/// Lists, for each destination of a manual exit, a range that holds no automatic exit to it.
+pub(super) fn list_manual_ranges(epoch: &ExecutedEpoch) -> impl Iterator<Item = (ChainId, Gap)> {
+    split_exits(epoch).filter_map(|(_, exits)| {
+        let (first, last) = (exits.first()?, exits.last()?);
+        Some((first.destination, Gap { start: first.range_start, end: last.position.next() }))
+    })
 }
 
 impl ExitRun<'_> {

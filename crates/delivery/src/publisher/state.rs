@@ -7,7 +7,7 @@ use std::sync::Arc;
 use buttonwood_protocol::{ChainId, Position};
 use tokio::time::Instant;
 
-use super::bundling::{ExitRun, build_messages, list_exit_runs};
+use super::bundling::{ExitRun, build_messages, list_exit_runs, list_manual_ranges};
 use super::exit_index::ExitIndex;
 use crate::wire::{EpochExits, ExitFilter, PublisherRequest};
 use crate::{CertifiedExits, DeliveryPath, Subscription};
@@ -162,7 +162,6 @@ impl PublisherState {
             }
             return;
         };
-        let Some(connection) = self.connections.get_mut(&lookup.connection) else { return };
         let inclusion = &certified.certificate.inclusion;
         assert!(!inclusion.is_over_quota, "find_epoch returned an epoch that is over quota");
         let mut runs = list_exit_runs(&certified.epoch);
@@ -170,16 +169,20 @@ impl PublisherState {
         let run = run.expect("find_epoch returns an epoch with an exit to the destination");
         run.previous_end = run.previous_end.min(from);
 
-        // Other subscriptions that are behind share the look-up. A rescan does not: its destination
-        // is normally the only one that lacks exits of this epoch.
-        if path == DeliveryPath::Rescan {
+        // Every subscription that has reached this epoch shares the look-up. A rescan does not: its
+        // destination is normally the only one that lacks exits of this epoch.
+        if path == DeliveryPath::Subscription {
+            for connection in self.connections.values_mut() {
+                connection.send_runs(&certified, &runs, path, &mut self.index);
+            }
+        } else if let Some(connection) = self.connections.get_mut(&lookup.connection) {
             let exit_end = self.index.get_exit_end(destination, path, now);
             if exit_end.is_some_and(|end| end <= run.exits[0].position) {
                 connection.tables[path as usize].entries.remove(&destination);
             }
             runs.retain(|run| run.destination == destination);
+            connection.send_runs(&certified, &runs, path, &mut self.index);
         }
-        connection.send_runs(&certified, &runs, path, &mut self.index);
     }
 
     fn get_connection(&mut self, id: ConnectionId) -> &mut Connection {
@@ -220,6 +223,15 @@ impl Connection {
                 let accepted = exits.find(|exit| filter.accepts_payment(&exit.payment));
                 let end = accepted.map_or(run.get_end(), |exit| exit.position);
                 index.record_empty_range(run.destination, filter, start, end);
+            }
+        }
+        // A subscription that stopped before a manual exit could not tell that a later epoch is its
+        // next, and would need a look-up of its own for every epoch.
+        for (destination, range) in list_manual_ranges(&certified.epoch) {
+            if let Some((_, subscription)) = table.entries.get_mut(&destination)
+                && (range.start..range.end).contains(&subscription.get_position())
+            {
+                subscription.advance_to(range.end);
             }
         }
         for (message, size_bytes) in build_messages(certified, path, bundles) {

@@ -120,3 +120,19 @@ fn sweep_delivers_old_exits_once_the_filter_accepts_them() {
     cluster.get_chain(DESTINATION).leader.send_replace(Some(1));
     cluster.wait_for_credits(DESTINATION, 600, Duration::from_secs(15));
 }
+
+#[test]
+fn destinations_that_catch_up_share_lookups_across_relayers_and_manual_exits() {
+    let mut cluster = Cluster::new();
+    let mut withdrawals =
+        [DESTINATION, DESTINATION, OTHER_CHAIN, OTHER_CHAIN].map(|to| build_withdrawal(to, 5));
+    withdrawals[1].payment.claim_mode = ClaimMode::Manual;
+    withdrawals[3].payment.claim_mode = ClaimMode::Manual;
+    (0..100).for_each(|_| cluster.publish_epoch(SOURCE, withdrawals.to_vec()));
+    cluster.get_chain(SOURCE).lock_state().lookup_count = 0;
+    cluster.start_remaining_nodes();
+    cluster.wait_for_credits(DESTINATION, 100, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(OTHER_CHAIN, 100, SUBSCRIPTION_TIMEOUT);
+    let lookup_count = cluster.get_chain(SOURCE).lock_state().lookup_count;
+    assert!(lookup_count < 150, "lookup_count={lookup_count}");
+}
