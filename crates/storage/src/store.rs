@@ -29,7 +29,7 @@ pub struct StoreSettings {
 
 impl Default for StoreSettings {
     fn default() -> Self {
-        Self { block_cache_bytes: 16 << 20 }
+        Self { block_cache_bytes: 4 << 20 }
     }
 }
 

@@ -79,14 +79,13 @@ impl LsmTables {
         }
         verify_version_file(file_system, path)?;
         let sequence = SequenceNumberCounter::default();
-        // Every look-up consults each table of level 0, whose size is bounded, so their filters stay
-        // in memory. Other filters and all indexes live in the bounded block cache.
+        // Partitioned, unpinned filters and indexes live in the bounded block cache.
         let tree = Config::new(path, sequence.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(settings.block_cache_bytes)))
             .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_TABLES))))
-            .filter_block_partitioning_policy(PinningPolicy::new([false, true]))
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
             .index_block_partitioning_policy(PinningPolicy::all(true))
-            .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+            .filter_block_pinning_policy(PinningPolicy::all(false))
             .index_block_pinning_policy(PinningPolicy::all(false))
             .open()
             .map_err(|error| convert_error(path, error))?;
