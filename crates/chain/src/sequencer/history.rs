@@ -1,13 +1,14 @@
 //! Access to certified epochs: recent ones from memory, older ones rebuilt from the archive.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::{Certificate, Height};
 use buttonwood_storage::{ArchiveReader, RecordLocation};
+use tokio::sync::OnceCell;
 
 use super::retirement::lacks_retirement_proof;
 use super::{Sequencer, lock};
@@ -43,6 +44,27 @@ impl EpochCache {
     }
 }
 
+type Load = OnceCell<(Arc<Epoch>, Arc<Certificate>)>;
+
+/// The loads of old epochs that are under way. After a failover, thousands of retries want the same
+/// few epochs, more than a cache holds. Clients do not share a load, because it waits in the queue of
+/// the client that started it.
+#[derive(Default)]
+pub struct PendingLoads(BTreeMap<(ClientId, Height), Weak<Load>>);
+
+impl PendingLoads {
+    fn join_load(&mut self, client: ClientId, height: Height) -> Arc<Load> {
+        self.0.get(&(client, height)).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if self.0.len().is_power_of_two() {
+                self.0.retain(|_, load| load.strong_count() > 0);
+            }
+            let load = Arc::default();
+            self.0.insert((client, height), Arc::downgrade(&load));
+            load
+        })
+    }
+}
+
 /// An archived record that has been located but not read.
 pub struct ArchivedRecord {
     pub archive: ArchiveReader,
@@ -72,8 +94,18 @@ impl Sequencer {
         client: ClientId,
         height: Height,
     ) -> Result<(Arc<Epoch>, Arc<Certificate>), ApiError> {
-        let certificate = self.load_certificate(client, height).await?;
-        Ok((self.load_epoch(client, height).await?, certificate))
+        self.wait_until_certified(height).await;
+        let recent = lock(&self.recent_epochs).get_epoch(height);
+        if let Some(epoch) = recent {
+            return Ok((epoch, self.load_certificate(client, height).await?));
+        }
+        let load = lock(&self.pending_loads).join_load(client, height);
+        let loaded = load.get_or_try_init(|| async {
+            let certificate = self.load_certificate(client, height).await?;
+            Ok((self.load_epoch(client, height).await?, certificate))
+        });
+        // Boxed, because this rare path would otherwise enlarge every call's future.
+        Box::pin(loaded).await.cloned()
     }
 
     /// Waits until the epoch at `height`, which is above 0, is certified. The certificate has its
@@ -111,8 +143,7 @@ impl Sequencer {
 
     async fn load_epoch(&self, client: ClientId, height: Height) -> Result<Arc<Epoch>, ApiError> {
         let get_cached = || lock(&self.loaded_epochs).get_epoch(height);
-        let recent = lock(&self.recent_epochs).get_epoch(height);
-        if let Some(epoch) = recent.or_else(get_cached) {
+        if let Some(epoch) = get_cached() {
             return Ok(epoch);
         }
         let record = self.locate_epoch(client, height).await?;

@@ -40,7 +40,7 @@ use tokio::sync::{broadcast, mpsc, watch};
 
 use self::certification::{Certification, MAX_UNCERTIFIED_EPOCHS};
 use self::fair_lock::FairLock;
-use self::history::EpochCache;
+use self::history::{EpochCache, PendingLoads};
 use self::intake::Intake;
 use self::retirement::RetirementCache;
 use self::waste_limiter::WasteLimiter;
@@ -102,6 +102,7 @@ pub struct Sequencer {
     /// fresh receipts are made from.
     recent_epochs: Mutex<EpochCache>,
     loaded_epochs: Mutex<EpochCache>,
+    pending_loads: Mutex<PendingLoads>,
     /// Lets one client's read at a time queue for the state, so that reads cannot starve epochs.
     state_readers: FairLock,
     /// Limits work on old epochs to one core.
@@ -145,6 +146,7 @@ impl Sequencer {
             intake: Intake::new(),
             recent_epochs: Mutex::default(),
             loaded_epochs: Mutex::default(),
+            pending_loads: Mutex::default(),
             state_readers: FairLock::new(),
             archive_readers: FairLock::new(),
             chain,

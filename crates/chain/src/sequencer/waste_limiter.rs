@@ -6,11 +6,12 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_runtime::RateLimiter;
 use tokio::time::Instant;
 
-// A wasted item costs at most about one signature check, so the shared rate is a tenth of a core. A
-// client's own burst covers the retries of all that it had in flight at a failover.
-const SHARED_ITEMS_PER_SECOND: u64 = 4_000;
+// A wasted item costs about one signature check, so the shared rate is a quarter of a core. The shared
+// burst covers the retries of a full pipeline whose replies were lost in a failover.
+const SHARED_ITEMS_PER_SECOND: u64 = 10_000;
+const SHARED_BURST_ITEMS: u64 = 400_000;
 const CLIENT_ITEMS_PER_SECOND: u64 = 200;
-const BURST_ITEMS: u64 = 10_000;
+const CLIENT_BURST_ITEMS: u64 = 10_000;
 const MAX_TRACKED_CLIENTS: usize = 1_024;
 
 pub struct WasteLimiter {
@@ -20,7 +21,7 @@ pub struct WasteLimiter {
 
 impl WasteLimiter {
     pub fn new(now: Instant) -> Self {
-        let shared = RateLimiter::new(SHARED_ITEMS_PER_SECOND, BURST_ITEMS, now);
+        let shared = RateLimiter::new(SHARED_ITEMS_PER_SECOND, SHARED_BURST_ITEMS, now);
         Self { shared, clients: BTreeMap::new() }
     }
 
@@ -49,7 +50,7 @@ impl WasteLimiter {
             let lightest = *lightest.expect("the table is full").0;
             self.clients.remove(&lightest);
         }
-        let build_limiter = || RateLimiter::new(CLIENT_ITEMS_PER_SECOND, BURST_ITEMS, now);
+        let build_limiter = || RateLimiter::new(CLIENT_ITEMS_PER_SECOND, CLIENT_BURST_ITEMS, now);
         let limiter = self.clients.entry(client).or_insert_with(build_limiter);
         self.shared.take_saturating(wasted_count.saturating_sub(limiter.get_available(now)), now);
         limiter.take_saturating(wasted_count, now);

@@ -1,5 +1,6 @@
 //! Operations and claims: queue them, wait for the certificate, and build the receipts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use buttonwood_messages::chain::{
@@ -8,16 +9,23 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
-    Certificate, ClaimReceipt, Height, OperationReceipt, Registry, SignedOperation,
+    Certificate, ClaimReceipt, Exit, Height, OperationReceipt, Registry, SignedOperation,
 };
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::{Call, check_count};
 use crate::sequencer::{ClaimJob, ClaimOrigin, Job, OperationJob, lock};
-use crate::state::{Epoch, tables};
+use crate::state::Epoch;
+use crate::state::tables::{self, ItemLocation};
 
-type CertifiedEpoch = (Arc<Epoch>, Arc<Certificate>);
+/// Certified ranges are disjoint, so this takes a hub that has certified two histories.
+fn report_spent_range(exit: &Exit) -> ApiError {
+    let message = format!("another exit has spent the range of position {}", exit.position);
+    ApiError::new(ErrorCode::InvalidProof, message)
+}
 
 fn report_dropped_job(_: oneshot::error::RecvError) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, "the sequencer stopped before it decided the request")
@@ -47,29 +55,19 @@ impl Call<'_> {
         self.charge_waste(identities.len(), decisions.executed_count);
 
         self.sequencer.wait_until_certified(decisions.required_height).await;
-        let (mut results, mut last_loaded) = (Vec::with_capacity(identities.len()), None);
-        for (decision, (signer, transfer_id, content_hash)) in
-            decisions.results.into_iter().zip(identities)
-        {
-            results.push(match decision {
-                Ok(location) => {
-                    let (epoch, certificate) =
-                        self.load_once(location.height, &mut last_loaded).await?;
-                    if epoch.batch.content_hashes[location.index as usize] == content_hash {
-                        Ok(epoch.build_operation_receipt(location.index, certificate.clone()))
-                    } else {
-                        let message = format!(
-                            "wallet {} used transfer id {transfer_id} for other contents at height {}",
-signer.compute_address(),
-                            location.height
-                        );
-                        Err(ApiError::new(ErrorCode::TransferIdConflict, message))
-                    }
-                }
-                Err(error) => Err(error),
-            });
-        }
-        Ok(results)
+        let items = decisions.results.into_iter().zip(identities);
+        let items = items.map(|(decision, identity)| Ok((decision?, identity))).collect();
+        self.build_receipts(items, |epoch, certificate, index, (signer, transfer_id, content_hash)| {
+            if epoch.batch.content_hashes[index as usize] == content_hash {
+                return Ok(epoch.build_operation_receipt(index, certificate));
+            }
+            let (sender, height) = (signer.compute_address(), certificate.header.height);
+            let message = format!(
+                "wallet {sender} used transfer id {transfer_id} for other contents at height {height}"
+            );
+            Err(ApiError::new(ErrorCode::TransferIdConflict, message))
+        })
+        .await
     }
 
     /// Returns a registry that is recent enough to call a destination of `operations` unknown.
@@ -110,49 +108,50 @@ signer.compute_address(),
 
         let decisions = decisions?.results;
         let locations = self.sequencer.read_state(self.client, exits.len(), move |state| {
-            let find_credit = |(decision, exit): (Result<(), _>, buttonwood_protocol::Exit)| {
-                decision
-                    .map(|()| (exit, tables::find_claim(&state.store, exit.source, exit.position)))
+            let find_credit = |(decision, exit): (Result<(), _>, Exit)| {
+                decision?;
+                let location = tables::find_claim(&state.store, exit.source, exit.position);
+                Ok((location.ok_or_else(|| report_spent_range(&exit))?, exit))
             };
             Vec::from_iter(decisions.into_iter().zip(exits).map(find_credit))
         });
-        let (mut results, mut last_loaded) = (Vec::new(), None);
-        for location in locations.await? {
-            results.push(match location {
-                Ok((exit, location)) => {
-                    let mut receipt = None;
-                    if let Some(location) = location {
-                        let (epoch, certificate) =
-                            self.load_once(location.height, &mut last_loaded).await?;
-                        receipt =
-                            Some(epoch.build_claim_receipt(location.index, certificate.clone()));
-                    }
-                    // Certified ranges are disjoint unless the hub has certified two histories.
-                    receipt.filter(|receipt| receipt.exit == exit).ok_or_else(|| {
-                        let message = format!(
-                            "another exit has spent the range of position {}",
-                            exit.position
-                        );
-                        ApiError::new(ErrorCode::InvalidProof, message)
-                    })
-                }
-                Err(error) => Err(error),
-            });
-        }
-        Ok(results)
+        self.build_receipts(locations.await?, |epoch, certificate, index, exit| {
+            let receipt = epoch.build_claim_receipt(index, certificate);
+            if receipt.exit == exit { Ok(receipt) } else { Err(report_spent_range(&exit)) }
+        })
+        .await
     }
 
-    /// Loads the certified epoch at `height` into `last_loaded`, unless it is there already.
-    async fn load_once<'a>(
+    /// Calls `build_receipt` for each located item, with its certified epoch and its index there.
+    /// All epochs are asked for at once, so that concurrent calls share their loads.
+    async fn build_receipts<I, R>(
         &self,
-        height: Height,
-        last_loaded: &'a mut Option<CertifiedEpoch>,
-    ) -> Result<&'a CertifiedEpoch, ApiError> {
-        let loaded = match last_loaded.take() {
-            Some(loaded) if loaded.1.header.height == height => loaded,
-            _ => self.sequencer.load_certified(self.client, height).await?,
-        };
-        Ok(last_loaded.insert(loaded))
+        items: Vec<Result<(ItemLocation, I), ApiError>>,
+        build_receipt: impl Fn(&Epoch, Arc<Certificate>, u32, I) -> Result<R, ApiError>,
+    ) -> Result<Vec<Result<R, ApiError>>, ApiError> {
+        let mut results = Vec::with_capacity(items.len());
+        let mut items_by_height = BTreeMap::<Height, Vec<_>>::new();
+        for (order, item) in items.into_iter().enumerate() {
+            match item {
+                Ok((ItemLocation { height, index }, item)) => {
+                    items_by_height.entry(height).or_default().push((order, index, item));
+                }
+                Err(error) => results.push((order, Err(error))),
+            }
+        }
+        let mut loads = FuturesUnordered::new();
+        for &height in items_by_height.keys() {
+            loads.push(self.sequencer.load_certified(self.client, height));
+        }
+        while let Some((epoch, certificate)) = loads.try_next().await? {
+            for (order, index, item) in
+                items_by_height.remove(&certificate.header.height).into_iter().flatten()
+            {
+                results.push((order, build_receipt(&epoch, certificate.clone(), index, item)));
+            }
+        }
+        results.sort_by_key(|(order, _)| *order);
+        Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
     fn charge_waste(&self, item_count: usize, useful_count: usize) {
