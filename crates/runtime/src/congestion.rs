@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-const TARGET_UTILIZATION: f64 = 0.8;
+/// Intervals grow above this band of utilization and shrink below it. Without the band they shrink
+/// while a backlog drains, and the next burst finds them short.
+const STEADY_UTILIZATION: (f64, f64) = (0.6, 0.8);
 const MAX_FACTOR: f64 = 5.0;
 /// The rate of change of the factor's logarithm for each unit of error. Full saturation reaches the
 /// maximum in about a second.
@@ -39,7 +41,8 @@ impl CongestionController {
         let Some(previous) = self.previous.replace(sample) else { return };
         let total = sample.total.saturating_sub(previous.total).max(1);
         let utilization = 1.0 - sample.idle.saturating_sub(previous.idle) as f64 / total as f64;
-        let exponent = GAIN_PER_SECOND * (utilization - TARGET_UTILIZATION);
+        let (low, high) = STEADY_UTILIZATION;
+        let exponent = GAIN_PER_SECOND * (utilization - utilization.clamp(low, high));
         // A larger step after a rare sample would overshoot.
         let step = elapsed.min(2 * SAMPLE_INTERVAL).as_secs_f64();
         self.factor = (self.factor * (exponent * step).exp()).clamp(1.0, MAX_FACTOR);
@@ -61,7 +64,7 @@ mod tests {
             controller.get_factor()
         };
         assert_eq!(
-            [25, 0, 20, 60].map(&mut run_for_two_seconds).map(f64::round),
+            [25, 0, 35, 60].map(&mut run_for_two_seconds).map(f64::round),
             [1.0, 5.0, 5.0, 1.0]
         );
     }
