@@ -13,8 +13,8 @@ thousands of claims in flight must leave each claim in a committed epoch or nowh
    A failover drops the draft. A commit takes milliseconds of a 100 ms interval, and the slow steps
    (checking and certification) still overlap with later epochs.
 
-We chose 2 without building 1. Its cost is that the leader looks each key up twice, and that a commit's
-round trip bounds the epoch rate.
+We chose 2 without building 1. Its cost is that a commit's round trip bounds the epoch rate. The entry
+now also carries the draft's new balances, so applying it reads none ([throughput](throughput.md)).
 
 **The draft fills as requests arrive,** not when the epoch is due. Validation is then off the seal's
 critical path, and a retry of something already committed is answered at once, also at the 10 s cadence.

@@ -93,7 +93,7 @@ pub(super) const CLAIM_HISTORY: Scenario = Scenario {
 };
 
 fn add_deep_exit_tree(trace: &mut Trace, workload: &Workload, _seed: u64) {
-    // At 3 million exits a second, the first step adds just over 2^20 exits and the second over 2^32.
+    // At 3 million exits a second, the first step gives a small tree and the second over 2^32 exits.
     let steps = ["2000,start_spam,350", "20000,start_spam,1440000"]
         .map(|step| format!("{step},exits_per_minute=180000000"));
     Timeline::new(trace, workload, 1_500).add_steps(0, workload.chain_count - 1, &steps);
