@@ -80,3 +80,17 @@ Each row removes one safeguard in a copy of the tree, and runs the small version
 
 The first removal of the gate was not caught either. It still sent the gate's first probe, whose 1.8 s
 timeout kept the two stale replicas from an election until the partition had ended.
+
+## A second reader's review of the changed tests
+
+A reviewer who wrote none of them read every change to a fault test's limits, timing or workload. None hid
+a defect, but six were weaker than before, and each is strict again:
+
+| Weaker | Now |
+|---|---|
+| The endless pause moved from a chain's sequencer to the aggregator's leader. The old test was wrong, because a later restore needed the paused replica at the gate. | A test of its own pauses a sequencer forever. |
+| A pipeline step had three attempts of 30 s, for any cause | One 45 s deadline, and another attempt only after a change of leadership |
+| `random-faults` put spam, lies and floods last, so no restart followed them | They come first, and later faults wait until they have ended. |
+| Any endless fault on the aggregator excused every unfinished row | Only one that leaves a group without a quorum does. |
+| A replaced replica had less time to try to rejoin | 2.5 s cut off and 4 s to rejoin, as at first |
+| The simulation accepted proofs under the registry from before a key rotation at any time | Only until that chain has shown a later version |

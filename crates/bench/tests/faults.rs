@@ -89,7 +89,7 @@ fn claims_survive_a_failover_at_every_pipeline_step_at_the_fixed_cadence() {
 #[test]
 #[cfg_attr(not(target_os = "linux"), ignore = "fill_disk needs Linux")]
 fn a_lost_or_damaged_disk_loses_nothing_acknowledged() {
-    let report = run_trace(&generate_trace("disk-loss", 54), "adaptive");
+    let report = run_trace(&generate_trace("disk-loss", 58), "adaptive");
     assert_counts_positive(&report, "fill_disk", "exit_count", 4);
     assert_counts_positive(&report, "replace_replica", "refusing_peer_count", 4);
 }
@@ -135,4 +135,12 @@ fn faults_apply_to_all_chains_to_nodes_that_are_down_and_without_an_end() {
     let report = run_trace(&workspace, "adaptive");
     assert_eq!(report["outcome_counts"]["unfinished"], 0);
     assert!(report["faults"].to_string().contains("had no leader"));
+}
+
+#[test]
+fn a_chain_settles_while_its_sequencer_stays_paused() {
+    let workspace = generate_trace("peak", 8);
+    let faults = "time_ms,action,target,duration_ms,argument\n2000,pause_sequencer,1,86400000,";
+    workspace.write_file("trace/faults.csv", faults);
+    assert_eq!(run_trace(&workspace, "adaptive")["outcome_counts"]["unfinished"], 0);
 }

@@ -35,7 +35,10 @@ pub(super) fn check_completion(facts: &Facts, violations: &mut Violations) {
 
 /// Returns the number of missed deadlines.
 pub(super) fn check_deadlines(facts: &Facts, violations: &mut Violations) -> u64 {
-    let network_faults = facts.faults.iter().filter(|fault| fault.impact == FaultImpact::Network);
+    let network_faults = facts
+        .faults
+        .iter()
+        .filter(|fault| matches!(fault.impact, FaultImpact::Network | FaultImpact::Failover));
     let outages = Vec::from_iter(network_faults.map(|fault| fault.started_us..fault.ended_us));
     let load = facts.load_started_us..facts.load_ended_us;
     let mut missed_count = 0;

@@ -8,12 +8,13 @@ use std::time::Duration;
 use buttonwood_deployment::LocalCluster;
 use buttonwood_protocol::{ChainId, ClaimBundle};
 use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use super::duplicates::KeptProofs;
 use super::{FaultContext, Harness, lock_mutex};
 use crate::history::FaultRecord;
 use crate::load::Load;
-use crate::trace::{Fault, Trace};
+use crate::trace::{Fault, FaultAction, Trace};
 
 /// Further notes are dropped: a fault on every chain would have hundreds.
 const MAX_NOTES: usize = 10;
@@ -25,6 +26,8 @@ pub(super) struct FaultState {
     /// By destination: the proofs for `claims_in_flight`.
     pub claims: Mutex<BTreeMap<ChainId, Vec<ClaimBundle>>>,
     pub proofs: KeptProofs,
+    /// Cancelled once the fault has ended.
+    pub ended: CancellationToken,
 }
 
 pub(super) struct Injection<'a> {
@@ -74,6 +77,16 @@ impl<'a> Injection<'a> {
 
     pub async fn wait_for_start(&self) {
         sleep_until(self.load.convert_to_instant(self.fault.time_ms.into())).await;
+        // A rogue action fails if its processes are stopped, and runs late on a slow machine.
+        for (earlier, state) in self.get_trace().faults.iter().zip(&self.harness.states) {
+            let is_rogue = earlier.action.is_dishonest()
+                || matches!(earlier.action, FaultAction::FloodClaims { .. });
+            let has_ended =
+                earlier.get_end_time_ms().is_some_and(|end_ms| end_ms <= self.fault.time_ms.into());
+            if is_rogue && earlier.duration_ms > 0 && has_ended {
+                state.ended.cancelled().await;
+            }
+        }
         let time_us = self.get_time_us();
         self.edit_record(|record| (record.started_us, record.injected_us) = (time_us, time_us));
     }

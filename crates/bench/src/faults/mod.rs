@@ -208,7 +208,8 @@ pub fn list_dishonest_chains(trace: &Trace) -> Vec<ChainId> {
 fn get_impact(fault: &Fault) -> FaultImpact {
     use FaultAction::*;
     match (fault.action, fault.target) {
-        (PowerLoss | KillAggregatorLeader, _) => FaultImpact::Network,
+        (PowerLoss, _) => FaultImpact::Network,
+        (KillAggregatorLeader, _) => FaultImpact::Failover,
         // A pool survives the loss of one node, and extra requests may delay nobody.
         (
             KillChecker
@@ -225,7 +226,8 @@ fn get_impact(fault: &Fault) -> FaultImpact {
             _,
         ) => FaultImpact::None,
         (_, FaultTarget::Chain(chain)) => FaultImpact::Chain(chain),
-        (_, FaultTarget::All | FaultTarget::Aggregator) => FaultImpact::Network,
+        (KillChain | PauseChain | PartitionChain { .. }, _) => FaultImpact::Network,
+        (_, FaultTarget::All | FaultTarget::Aggregator) => FaultImpact::Failover,
     }
 }
 
@@ -269,7 +271,11 @@ impl FaultContext {
         let mut tasks = Vec::new();
         for (index, Injection { fault, .. }) in self.iterate_injections().enumerate() {
             let context = self.clone();
-            let task = async move { Injection::new(&context, index).run_fault().await };
+            let task = async move {
+                let injection = Injection::new(&context, index);
+                injection.run_fault().await;
+                injection.state.ended.cancel();
+            };
             match (fault.action.is_prefill(), is_endless(fault)) {
                 (true, _) => {}
                 (false, true) => drop(self.harness.endless_faults.spawn(task)),

@@ -16,10 +16,11 @@ use buttonwood_messages::chain::{
 };
 use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::{ChainId, ClaimBundle, Exit, GroupId, Height, NodeId};
+use buttonwood_replication::Role;
 use buttonwood_transport::RpcClient;
 use futures::future::join_all;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::nodes::Condition;
 use super::partition::Peers;
@@ -30,7 +31,7 @@ use crate::trace::{Direction, PipelineStep, ReplicaRole};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Covers several epochs at a fixed cadence.
-const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+const STEP_TIMEOUT: Duration = Duration::from_secs(45);
 /// Once one sampled claim is committed, the others get this long to follow.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -160,11 +161,14 @@ impl Injection<'_> {
             PipelineStep::AfterCertification => (Peers::Aggregator, Direction::Inbound),
         };
         let claim_count = bundles.len() as u32;
+        let deadline = Instant::now() + STEP_TIMEOUT;
         for _ in 0..MAX_ATTEMPTS {
             if bundles.is_empty() {
                 bundles = self.create_filler_exits(chain, claim_count).await?;
             }
             let leader = self.select_replica(GroupId::Chain(chain), ReplicaRole::Sequencer).await;
+            let get_role = || async { self.cluster.get_operator().get_role(leader).await.ok() };
+            let initial_role = get_role().await;
             let hold = self.cut_node(leader, peers, direction);
             let claims = self.send_claims(std::mem::take(&mut bundles));
             let endpoint = self.cluster.get_operator().get_endpoint();
@@ -173,10 +177,15 @@ impl Injection<'_> {
             let observer =
                 Observer { injection: self, chain, leader, claims: &claims, sequencer, aggregator };
             if let Ok(Some((name, count @ 1..))) =
-                timeout(STEP_TIMEOUT, observer.wait_for_step(step, &hold)).await
+                timeout_at(deadline, observer.wait_for_step(step, &hold)).await
             {
                 self.add_count(name, count);
                 return Ok((leader, claims, Some(hold)));
+            }
+            // Only a change of leadership excuses the attempt: anything else is a stall.
+            if matches!(initial_role, Some(Role::Leader { .. })) && get_role().await == initial_role
+            {
+                bail!("the claims did not stop at step {step}, although {leader} kept leading");
             }
             self.add_note(format!("the claims did not stop at the step on {leader}"));
         }

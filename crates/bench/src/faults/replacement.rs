@@ -25,7 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// For the replacement to pass its gate, which needs both peers.
 const GATE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the old process runs with its connections back: several election timeouts.
-const REJOIN_PERIOD: Duration = Duration::from_secs(3);
+const REJOIN_PERIOD: Duration = Duration::from_secs(4);
 
 /// The old processes, which the cluster no longer supervises. Dropping it kills them.
 #[derive(Default)]

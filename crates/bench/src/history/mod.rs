@@ -260,4 +260,6 @@ pub enum FaultImpact {
     Chain(ChainId),
     /// Every chain's deadline, while the fault lasts.
     Network,
+    /// As `Network`, but each group keeps a quorum, so every row has to finish.
+    Failover,
 }

@@ -21,7 +21,7 @@ pub(super) const SEQUENCER_FAILOVER: Scenario = Scenario {
 pub(super) const DISK_LOSS: Scenario = Scenario {
     name: "disk-loss",
     description: "Chain and aggregator replicas get empty, old, damaged and full disks, or are replaced",
-    workload: Workload { min_chain_count: 3, duration_s: 108, ..PEAK },
+    workload: Workload { min_chain_count: 3, duration_s: 116, ..PEAK },
     extend_trace: Some(add_disk_losses),
 };
 
@@ -114,21 +114,21 @@ const DISK_CASES: [&[&str]; 12] = [
     &["0,damage_log,500,role=follower;damage=corrupt_record"],
     &["0,fill_disk,2000,role=sequencer"],
     &["0,fill_disk,2000,role=follower"],
-    &["0,replace_replica,1500,role=sequencer", "4500,replay_acknowledged_claims,0,claim_count=500"],
-    &["0,replace_replica,1500,role=follower", "4500,replay_acknowledged_claims,0,claim_count=500"],
+    &["0,replace_replica,2500,role=sequencer", "6500,replay_acknowledged_claims,0,claim_count=500"],
+    &["0,replace_replica,2500,role=follower", "6500,replay_acknowledged_claims,0,claim_count=500"],
     &["0,wipe_replica_disk,500,role=sequencer"],
     // The wiped follower is the first candidate, so it then serves the history to the audit.
     &["0,wipe_replica_disk,500,role=follower", "3000,kill_sequencer,500,"],
 ];
 
 fn add_disk_losses(trace: &mut Trace, workload: &Workload, _seed: u64) {
-    let mut timeline = Timeline::new(trace, workload, 54);
+    let mut timeline = Timeline::new(trace, workload, 58);
     // The log of chain 0 is then purged, so its empty replicas need a snapshot.
     timeline.add_steps(0, 0, &["0,prefill_claim_history,0,claim_count=10000"]);
     timeline.add_cases("0", 1_800, &DISK_CASES);
     // In this order, the aggregator is up while chain 0 has its cases with three steps.
     timeline.add_cases("aggregator", 1_800, DISK_CASES.iter().rev());
-    timeline.add_steps(52_000, 0, &["0,replay_acknowledged_claims,0,claim_count=500"]);
+    timeline.add_steps(56_000, 0, &["0,replay_acknowledged_claims,0,claim_count=500"]);
 }
 
 fn add_process_failures(trace: &mut Trace, workload: &Workload, _seed: u64) {

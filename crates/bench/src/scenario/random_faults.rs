@@ -13,9 +13,8 @@ use crate::trace::Trace;
 
 const MEAN_INTERVAL_MS: u32 = 1_000;
 const MAX_DURATION_MS: u32 = 4_000;
-/// The dishonest actions come last, after a pause: each fails if another fault stops its processes.
-const DISHONEST_PHASE_MS: u32 = 2_000;
-const PAUSE_MS: u32 = MAX_DURATION_MS + 2_000;
+/// The dishonest actions come first, so that crashes and restarts follow them.
+const DISHONEST_PHASE_MS: u32 = 6_000;
 /// The busiest chains, so that faults often meet on one group.
 const MAX_TARGET_CHAINS: u32 = 8;
 
@@ -84,7 +83,6 @@ fn add_random_faults(trace: &mut Trace, workload: &Workload, seed: u64) {
     let draw_chain = |random: &mut Xoshiro256PlusPlus| {
         random.random_range(0..spammer.min(MAX_TARGET_CHAINS)).to_string()
     };
-    let dishonest_ms = (workload.duration_s * 1000).saturating_sub(DISHONEST_PHASE_MS);
     let flood = format!("source_chain={spammer};claim_type=invalid_proof;claims_per_second=500");
     for (target, action, duration_ms, arguments) in [
         ("all".to_owned(), "skew_clocks", 0, "offset_ms=-36000000|5000|7200000"),
@@ -99,12 +97,11 @@ fn add_random_faults(trace: &mut Trace, workload: &Workload, seed: u64) {
         ),
         (draw_chain(random), "flood_claims", 2_000, &flood),
     ] {
-        let time_ms = if duration_ms == 0 { 0 } else { dishonest_ms };
-        timeline.add_steps(time_ms, target, &draw_step(action, duration_ms, arguments, random));
+        timeline.add_steps(0, target, &draw_step(action, duration_ms, arguments, random));
     }
 
-    let (mut time_ms, mut deck) = (MEAN_INTERVAL_MS, Vec::new());
-    while time_ms + PAUSE_MS < dishonest_ms {
+    let (mut time_ms, mut deck) = (DISHONEST_PHASE_MS, Vec::new());
+    while time_ms < workload.duration_s * 1000 {
         if deck.is_empty() {
             deck = ACTIONS.to_vec();
             deck.shuffle(random);

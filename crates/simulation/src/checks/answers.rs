@@ -50,13 +50,23 @@ fn is_justified(model: &Model, call: &Call, signed: &SignedOperation, error: &Ap
     }
 }
 
-/// An answer that predates a key rotation has no retirement proof, so an earlier registry counts too.
+/// An answer that predates a key rotation has no retirement proof, so the registry from before the
+/// rotation counts too, unless the chain had shown a later version before `call` was sent.
 fn verify_answer<T, E: ToString>(
     model: &Model,
+    call: &Call,
     verify: impl Fn(&Registry) -> Result<T, E>,
 ) -> Result<T, String> {
     verify(&model.registry).or_else(|error| {
-        let mut registries = model.registries_before_rotations.iter();
+        let earlier_calls = model.outcome.calls[..call.preceding_count].iter();
+        let certificates = earlier_calls
+            .filter(|earlier| earlier.chain == call.chain)
+            .flat_map(Call::list_certificates);
+        let known_version =
+            certificates.map(|certificate| certificate.header.registry_version).max();
+        let registries = model.registries_before_rotations.iter();
+        let mut registries =
+            registries.filter(|registry| Some(registry.get_version()) >= known_version);
         registries.find_map(|registry| verify(registry).ok()).ok_or_else(|| error.to_string())
     })
 }
@@ -65,7 +75,7 @@ pub(super) fn check_proofs(model: &Model) -> Verdict {
     let cache = &CheckpointCache::default();
     check_calls(model, |_, call| {
         for receipt in call.list_operation_receipts() {
-            verify_answer(model, |registry| receipt.verify(registry, cache))?;
+            verify_answer(model, call, |registry| receipt.verify(registry, cache))?;
         }
         for (signed, result) in call.list_operation_results() {
             ensure!(
@@ -74,7 +84,7 @@ pub(super) fn check_proofs(model: &Model) -> Verdict {
             );
         }
         for receipt in call.list_claim_receipts() {
-            verify_answer(model, |registry| receipt.verify(registry, cache))?;
+            verify_answer(model, call, |registry| receipt.verify(registry, cache))?;
         }
         match (&call.request, &call.result) {
             (
@@ -93,8 +103,9 @@ pub(super) fn check_proofs(model: &Model) -> Verdict {
                 }
             }
             (ChainRequest::GetClaimProof(request), Ok(ChainReply::GetClaimProof(proof))) => {
-                let bundle =
-                    verify_answer(model, |registry| proof.bundle.clone().verify(registry, cache))?;
+                let bundle = verify_answer(model, call, |registry| {
+                    proof.bundle.clone().verify(registry, cache)
+                })?;
                 ensure!(
                     bundle.exits[0].position == request.position,
                     "the proof is for another position"
@@ -112,7 +123,9 @@ pub(super) fn check_proofs(model: &Model) -> Verdict {
                         epoch.certificate.header.height.0 == height,
                         "the page skips height {height}"
                     );
-                    verify_answer(model, |registry| epoch.verify(request.kind, registry, cache))?;
+                    verify_answer(model, call, |registry| {
+                        epoch.verify(request.kind, registry, cache)
+                    })?;
                 }
             }
             _ => {}

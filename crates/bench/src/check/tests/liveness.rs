@@ -46,6 +46,7 @@ fn an_unfinished_row_fails_unless_a_fault_on_its_chains_outlasts_the_load() {
         (FaultImpact::Chain(DESTINATION), 1_000, &[]),
         (FaultImpact::Network, 2, &[Check::Completion]),
         (FaultImpact::Network, 1_000, &[]),
+        (FaultImpact::Failover, 1_000, &[Check::Completion]),
         (FaultImpact::None, 1_000, &[Check::Completion]),
     ];
     for (impact, ended_s, expected) in cases {
