@@ -1,0 +1,92 @@
+# Independent promise check
+
+Commit checked: `0a8e2d7d90038af7869a11331e2f2c63f54d8f31`, both the nodes and `buttonwood-bench`. The
+check's author wrote none of that code. **No promise was broken.**
+
+## Method
+
+`buttonwood-bench run` drove the load and performed the faults, at 300 chains and 15,000 transfers/s. A
+Python recorder was a further client of the same cluster, over the JSON API, and kept every request and
+reply with its times. It followed the exit and credit streams of 24 chains: up to 16 honest fault targets,
+the busiest destination (from the second run on) and random others. Right after an acknowledgement, and
+again later, it asked a gateway and all three replicas directly.
+
+A Python checker read that record, the trace, and the run's CSV files. It decodes and verifies certificates,
+receipts and streams from [the protocol](../docs/protocol.md), and uses neither `check-history` nor
+`history.bin`. Both scripts were written for this check and are not in the repository.
+
+## Promises and checks
+
+| Promise | Source | Check |
+|---|---|---|
+| A saved claim survives any crash | P1 | Every receipt, and every settled row of a followed chain, is in that epoch of the credit stream. Every final balance of every honest chain equals the one recomputed from the trace. |
+| A position is credited at most once | P1 | No position repeats in the credit streams or in `transfers.csv`. An unclaimed row has no credit. |
+| Every epoch passes an external check | P2 | `python-checker` verifies exports of 4 chains, fault targets first, taken halfway and at the end of the load. Each must hold every header that the recorder saw up to its height. |
+| No balance is negative | P2 | Each followed chain's sum of each token, after every epoch; every recomputed final balance |
+| Credits never exceed certified exits | P2 | A credit equals its trace row, and byte for byte the exit in its source's stream if that is followed |
+| Claims need certified roots | P3 | The exit's checkpoint precedes the credit's. A proof with one altered field (11 kinds, from the amount to the checkpoint's signature) never gets a receipt. |
+| Refusals during faults are retriable | P3 | No valid request gets a final error |
+| An acknowledged claim stays claimed | P4 | No `IsClaimed` that was sent after any acknowledgement answers false |
+| Epochs advance in order | P4 | One header for each height and one checkpoint for each sequence, each linked to the previous. Streams have no gap or repeat across reconnections. |
+| A stalled or lying chain delays only itself | P5 | Every row between honest chains completes. An untargeted chain has a certificate every 10 s, except while a fault acts on the aggregator or on all chains. |
+| Its losses stay within its balances | P5 | Honest balances are exact. For each token, they add up to the genesis supply with the unclaimed exits and the dishonest chains' share. |
+| A proof follows the epoch's work | P6 | Every witness is at most 2 kB plus 3 kB for each claim and exit |
+| A repeated claim gets the first receipt | API | All receipts of a position are the same bytes, from any server and call |
+| Reads are linearizable | API | No certificate, balance or network status is below a height that was seen before the read was sent. A balance equals the genesis plus the streams up to its height. |
+| A status only moves forward | API | No stage is below one that was seen before the read was sent |
+
+The checker failed on each of 14 doctored copies of a 9-chain record: a lost claim, a double credit, a
+missing epoch, an altered credit, a forked header, a stale certificate, a status that regresses, an accepted
+forgery, a final error, a wrong balance read, a wrong final balance, an unfinished row, a stalled chain and
+an oversized witness.
+
+## Runs
+
+Each ran once. `buttonwood-bench` also exited 0 each time, with no skipped fault.
+
+| | `random-faults` | `process-failures` | `sequencer-failover` | `disk-loss` | `partitions` |
+|---|---|---|---|---|---|
+| Seed | 914207 | 914208 | 914209 | 914210 | 914211 |
+| Faults | 123 | 111 | 8 | 40 | 13 |
+| Rows, none unfinished | 1,798,001 | 901,022 | 900,391 | 1,618,860 | 2,697,678 |
+| Recorder's requests | 77,139 | 64,711 | 75,307 | 113,237 | 186,511 |
+| Credits in its streams | 108,708 | 170,313 | 142,753 | 438,781 | 516,007 |
+| `IsClaimed` answers after an acknowledgement | 12,361 | 12,116 | 15,199 | 22,729 | 36,574 |
+| Repeated claims answered | 3,549 | 3,647 | 4,561 | 6,617 | 10,839 |
+| Altered proofs refused | 2,614 | 2,745 | 3,433 | 4,874 | 7,804 |
+| Statuses compared | 6,604 | 6,670 | 7,430 | 11,677 | 18,906 |
+| Heights compared | 15,843 | 14,684 | 18,753 | 28,481 | 50,165 |
+| Final balances recomputed | 3,806,078 | 3,018,105 | 3,019,274 | 3,680,774 | 4,527,467 |
+| Exports verified | 8 | 8 | 8 | 8 | 5 |
+| Untargeted chains: longest time without a certificate | 22.7 s | 12.0 s | 3.2 s | 9.0 s | 3.3 s |
+| Untargeted chains: p99 | 42.3 s | 11.0 s | 0.37 s | 8.4 s | 1.6 s |
+| Violations | 0 | 0 | 0 | 0 | 0 |
+
+The machine had other load, so these times are no benchmark. The two gaps above 10 s overlap power losses
+or aggregator faults: `random-faults` had six power losses, each lasting 8 to 13 s. In `partitions`, three
+halfway exports failed with `UNAVAILABLE`, because those chains were down.
+
+## Findings
+
+- **`CHAIN_STOPPED` does not match its description.** [The API](../docs/api.md#errors) said at that commit
+  that the chain "is paused or halted, and needs an operator". In `disk-loss`, honest chains returned it
+  about 5 s into each of two 7 s periods in which the aggregator had no quorum, and then recovered by
+  themselves: `chain 13 has 16 uncertified epochs: the aggregator answered: this aggregator replica is not
+  the leader`. The load generator counted 659,882 of them. The code is retriable, so P3 holds.
+- **A mistake in the checker.** On `disk-loss` it first flagged chain 3's two exports, whose last header
+  was not in the record. `python-checker` had accepted them; the recorder had not followed that chain. The
+  check now needs every recorded header of the chain, including those from the network status, and still the
+  last one for a followed chain. All records were checked again with it. No run was repeated.
+
+## Not checked
+
+- The fixed 10 s cadence, an attestation threshold above 1, registry changes, local transfers, token
+  issuance, gRPC, and clusters on several hosts.
+- Streams and direct reads of the other 276 chains. Their outcomes and final balances are as
+  `buttonwood-bench` reported them, and so are certification times, witness sizes and the faults themselves.
+- The recorder made no withdrawal and no first claim, and did not follow a replaced replica to a new address.
+- Lies other than `overdraw`. The filler token's supply has only an upper bound, and its balances were
+  recomputed only on followed chains.
+- P6 beyond witness sizes: CPU under spam, long claim histories, and that no process holds a global table.
+  The spam in `random-faults` is only 1,000 exits.
+- Later commits. `e9207ec` makes several fault scenarios stricter, and these runs used the earlier ones.
