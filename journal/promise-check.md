@@ -88,5 +88,5 @@ halfway exports failed with `UNAVAILABLE`, because those chains were down.
 - Lies other than `overdraw`. The filler token's supply has only an upper bound, and its balances were
   recomputed only on followed chains.
 - P6 beyond witness sizes: CPU under spam, long claim histories, and that no process holds a global table.
-  The spam in `random-faults` is only 1,000 exits.
+  The spam in `random-faults` is only 1,000 exits, and a planned `spam` run never started: the machine was busy.
 - Later commits. `e9207ec` makes several fault scenarios stricter, and these runs used the earlier ones.
