@@ -23,3 +23,8 @@ VM. Compilers kept the other cores busy (load average about 100), with the run a
 under `nice -n -15` beside the compilers, and `/proc/PID/schedstat` showed the load threads waiting 16 s
 for each 1 s that they ran. The kernel's autogroups share the CPU between terminal sessions and ignore
 `nice` across them, so the 913 processes together got 7 cores. No promise but the deadline was broken.
+
+## On a quiet machine
+
+Three runs of `peak` (seeds 20 to 22), alternating with `0a8e2d7`, on a machine that ran nothing else:
+p99 256 to 262 ms, the worst chain's 264 to 288 ms, 15.9 to 16.6 cores, and 6.7 to 6.8 GiB PSS.

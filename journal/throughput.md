@@ -65,3 +65,10 @@ saturation the heavy threads get only an equal share with 900 light ones. Not tr
 - The load generator has a task and two timers for each row.
 - Page faults for fresh memory took 2.3 cores at 200,000/s.
 - A replica hands each fsync to a thread, and openraft wakes several tasks for each entry.
+
+## One attestation against two
+
+`peak --attestation-threshold 2` had a p99 of 266 ms, and its checkers took 1.5 cores against 0.8 in runs
+with one attestation on the same machine (one run). The two checkers are asked at once, so latency hardly
+changes. Checkers do not lie in the fault model, so the default stays 1; 2 guards against one faulty checker
+machine for about 0.8 of a core.

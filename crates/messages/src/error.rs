@@ -49,7 +49,7 @@ define_error_codes! {
     NotCertified = "NOT_CERTIFIED", retriable: true;
     /// The request names a registry version that the node has yet to fetch.
     UnknownRegistryVersion = "UNKNOWN_REGISTRY_VERSION", retriable: true;
-    /// The chain is paused or halted, and needs an operator.
+    /// The chain cannot get epochs certified: the hub is unreachable, or it is paused or halted.
     ChainStopped = "CHAIN_STOPPED", retriable: true;
     /// A field is missing, malformed or out of range.
     InvalidArgument = "INVALID_ARGUMENT", retriable: false;
