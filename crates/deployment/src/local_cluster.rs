@@ -63,15 +63,25 @@ impl LocalCluster {
         mut ports: LoopbackPorts,
         options: ClusterOptions,
     ) -> Result<Self, DeploymentError> {
-        raise_open_file_limit();
         ports.reserve_deployment(&deployment)?;
+        let nodes = deployment.list_nodes();
+        Self::start_nodes(deployment, nodes, ports, options).await
+    }
+
+    /// As [`Self::start`], but starts only `nodes`. Other hosts run the rest.
+    pub async fn start_nodes(
+        deployment: Deployment,
+        mut nodes: Vec<NodeId>,
+        ports: LoopbackPorts,
+        options: ClusterOptions,
+    ) -> Result<Self, DeploymentError> {
+        raise_open_file_limit();
         let cluster = Self {
             operator: Operator::new(&deployment)?,
             spawner: Spawner::new().with_action("prepare to spawn processes")?,
             state: Mutex::new(State { options, children: BTreeMap::new(), ports }),
             deployment,
         };
-        let mut nodes = cluster.deployment.list_nodes();
         // The hub starts first, so that the chains' first connections succeed.
         nodes.sort_by_key(|node| node.get_chain().is_some());
         for node in nodes {

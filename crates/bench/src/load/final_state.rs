@@ -24,19 +24,27 @@ const MAX_CONCURRENT_LOOKUPS: usize = 256;
 
 /// The order matters. The streams reach the heights of the balances, so every credit in a balance
 /// is known. The look-ups follow the streams, so every exit of a streamed epoch is known.
-pub async fn read_final_state(load: &Load, honest_chains: &[ChainId]) {
+/// `wait_for_shards` returns once every shard has stopped its streams.
+pub async fn read_final_state(
+    load: &Load,
+    honest_chains: &[ChainId],
+    wait_for_shards: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
     let client = load.get_client();
-    let trace = client.get_table().get_trace();
+    let (trace, shard) = (client.get_table().get_trace(), client.get_table().get_shard());
+    let chains =
+        Vec::from_iter(honest_chains.iter().copied().filter(|chain| shard.has_chain(*chain)));
     let mut accounts_by_chain = vec![Vec::new(); trace.chain_count as usize];
     for (index, account) in (0..).zip(&trace.accounts) {
         accounts_by_chain[account.chain.0 as usize].push(index);
     }
-    stream::iter(honest_chains)
+    stream::iter(&chains)
         .for_each_concurrent(MAX_CONCURRENT_CHAINS, |chain| {
             read_balances(load, *chain, &accounts_by_chain[chain.0 as usize])
         })
         .await;
     load.stop_streams().await;
+    wait_for_shards.await?;
 
     let mut transfers = client.get_table().list_unanswered_transfers();
     transfers.retain(|index| {
@@ -49,7 +57,7 @@ pub async fn read_final_state(load: &Load, honest_chains: &[ChainId]) {
     let _ = timeout(READ_TIMEOUT, lookups).await;
 
     let audit_timeout = AUDIT_TIMEOUT + AUDIT_TIMEOUT_PER_TRANSFER * trace.transfers.len() as u32;
-    stream::iter(honest_chains)
+    stream::iter(&chains)
         .for_each_concurrent(MAX_CONCURRENT_CHAINS, |&chain| async move {
             let sdk_client = client.get_unrecorded_client(chain).clone();
             let audit = async move { audit_chain(&sdk_client, chain, |_, _| {}).await.map(drop) };
@@ -61,6 +69,7 @@ pub async fn read_final_state(load: &Load, honest_chains: &[ChainId]) {
             client.get_recorder().record_event(&Event::Audit { chain, error });
         })
         .await;
+    Ok(())
 }
 
 async fn read_balances(load: &Load, chain: ChainId, accounts: &[AccountIndex]) {

@@ -1,5 +1,5 @@
-//! [`Load`]: sends each row at its time, makes its claim if it needs one, and follows every chain's
-//! credit stream.
+//! [`Load`]: sends each row at its time, makes its claim if it needs one, and follows the credit
+//! stream of each of its shard's chains.
 
 use std::sync::{Arc, OnceLock, RwLock};
 use std::time::Duration;
@@ -68,12 +68,13 @@ impl Load {
         let load = Arc::new(Self {
             client,
             started_at: OnceLock::new(),
-            streamed_heights: chains.clone().map(|_| watch::Sender::new(Height(0))).collect(),
+            streamed_heights: chains.map(|_| watch::Sender::new(Height(0))).collect(),
             probe_targets: ProbeTargets::default(),
             receipt_observers: RwLock::default(),
             requests: TaskGroup::default(),
             streams: TaskGroup::default(),
         });
+        let chains = load.client.get_table().get_shard().iterate_chains();
         for chain in chains.clone() {
             load.streams.spawn_task(load.clone().follow_credits(chain));
         }
@@ -108,10 +109,9 @@ impl Load {
         *self.started_at.get().expect("the clock has started") + Duration::from_millis(time_ms)
     }
 
-    /// Starts the trace's clock, and sends each row at its time from then on.
-    pub fn start_clock(self: &Arc<Self>) {
+    /// Starts the trace's clock at `time_us` of the history, and sends each row at its time.
+    pub fn start_clock(self: &Arc<Self>, time_us: u64) {
         let recorder = self.client.get_recorder();
-        let time_us = recorder.get_time_us();
         self.started_at.set(recorder.convert_to_instant(time_us).into()).expect("it starts once");
         recorder.record_event(&Event::LoadStarted { time_us });
         for first_index in 0..DISPATCHER_COUNT {
@@ -145,12 +145,13 @@ impl Load {
     }
 
     async fn dispatch_rows(self: Arc<Self>, first_index: usize) {
-        let mut previous_time_ms = 0;
-        let rows = (0..).zip(&self.client.get_table().get_trace().transfers);
+        let (table, mut previous_time_ms) = (self.client.get_table(), None);
+        let rows = (0..).zip(&table.get_trace().transfers);
+        let rows = rows.filter(|(_, row)| table.get_shard().has_row(row));
         for (index, row) in rows.skip(first_index).step_by(DISPATCHER_COUNT) {
-            if row.time_ms > previous_time_ms {
+            if Some(row.time_ms) > previous_time_ms {
                 sleep_until(self.convert_to_instant(row.time_ms.into())).await;
-                previous_time_ms = row.time_ms;
+                previous_time_ms = Some(row.time_ms);
                 self.probe_targets.set_sent_row(index);
             }
             self.spawn_task(self.clone().replay_row(index));

@@ -10,7 +10,7 @@ use buttonwood_protocol::{
 use rayon::prelude::*;
 use tokio::sync::Notify;
 
-use super::{Wallets, derive_wallet_key};
+use super::{Shard, Wallets, derive_wallet_key};
 use crate::history::{Event, ObservedExit, Recorder};
 use crate::trace::{Trace, Transfer, TransferIndex};
 
@@ -32,6 +32,7 @@ pub fn build_transfer_id(index: TransferIndex) -> TransferId {
 
 pub struct TransferTable {
     trace: Arc<Trace>,
+    shard: Shard,
     wallets: Wallets,
     recorder: Arc<Recorder>,
     network: NetworkId,
@@ -46,25 +47,31 @@ pub struct TransferTable {
 }
 
 impl TransferTable {
-    /// Signs every row, on all cores, and defines the rows in the history.
+    /// Signs the rows of `shard`, on all cores, and defines the rows in the history.
     pub fn new(
         trace: Arc<Trace>,
+        shard: Shard,
         wallets: Wallets,
         genesis: &Genesis,
         recorder: Arc<Recorder>,
     ) -> Self {
-        for rows in trace.transfers.chunks(ROWS_PER_EVENT) {
+        for rows in trace.transfers.chunks(ROWS_PER_EVENT).filter(|_| shard.is_first()) {
             recorder.record_event(&Event::Transfers(rows.to_vec()));
         }
+        // Another shard's row starts as finished.
+        let build_flags =
+            |row| AtomicU8::new(if shard.has_row(row) { 0 } else { ANSWERED | RESOLVED });
+        let row_count = trace.transfers.iter().filter(|row| shard.has_row(row)).count();
         let mut table = Self {
             network: genesis.compute_network_id(),
             valid_until_ms: genesis.time_ms + OPERATION_LIFETIME_MS,
             signatures: Vec::new(),
-            flags: trace.transfers.iter().map(|_| AtomicU8::new(0)).collect(),
+            flags: trace.transfers.iter().map(build_flags).collect(),
             added_transfers: RwLock::default(),
-            unfinished_row_count: AtomicUsize::new(trace.transfers.len()),
+            unfinished_row_count: AtomicUsize::new(row_count),
             rows_finished: Notify::new(),
             trace,
+            shard,
             wallets,
             recorder,
         };
@@ -76,8 +83,10 @@ impl TransferTable {
     fn sign_rows(&self) -> Vec<Signature> {
         let rows = &self.trace.transfers;
         let mut signatures = vec![Signature([0; 64]); rows.len()];
-        let mut slots =
-            Vec::from_iter(rows.iter().map(|row| row.sender).zip(0..).zip(&mut signatures));
+        let slots = rows.iter().map(|row| row.sender).zip(0..).zip(&mut signatures);
+        let mut slots = Vec::from_iter(
+            slots.filter(|((_, index), _)| self.shard.has_row(&rows[*index as usize])),
+        );
         slots.par_sort_unstable_by_key(|(key, _)| *key);
         slots.par_chunks_mut(ROWS_PER_SIGNING_TASK).for_each(|slots| {
             for slots in slots.chunk_by_mut(|left, right| left.0.0 == right.0.0) {
@@ -116,6 +125,10 @@ impl TransferTable {
 
     pub fn get_trace(&self) -> &Trace {
         &self.trace
+    }
+
+    pub fn get_shard(&self) -> &Shard {
+        &self.shard
     }
 
     pub fn get_wallets(&self) -> &Wallets {
@@ -253,8 +266,9 @@ mod tests {
             listed_tokens: Vec::new(),
         };
         let recorder = Recorder::create(tempfile::NamedTempFile::new().unwrap().path()).unwrap();
-        let wallets = Wallets::derive(&trace.accounts);
-        let table = TransferTable::new(trace.clone(), wallets, &genesis, recorder.into());
+        let shard = Shard::from_trace(&trace);
+        let wallets = Wallets::derive(&trace, &shard);
+        let table = TransferTable::new(trace.clone(), shard, wallets, &genesis, recorder.into());
         let index = table.add_transfer(Transfer { claim_delay_ms: None, ..trace.transfers[0] });
         assert_eq!(index as usize, trace.transfers.len());
         (table, index)

@@ -6,7 +6,8 @@ use buttonwood_protocol::{Address, ChainId, PublicKey, SecretKey};
 use foldhash::HashMap;
 use rayon::prelude::*;
 
-use crate::trace::{Account, AccountIndex};
+use super::Shard;
+use crate::trace::{AccountIndex, Trace};
 
 /// Anyone can derive these keys: they are for benchmarks only.
 pub fn derive_wallet_key(wallet: u64) -> SecretKey {
@@ -24,9 +25,14 @@ pub struct Wallets {
 }
 
 impl Wallets {
-    pub fn derive(accounts: &[Account]) -> Self {
-        let keys = accounts.par_iter().map(|account| {
-            let public_key = derive_wallet_key(account.wallet).get_public_key();
+    /// An account that `shard` does not need gets a public key of zeros.
+    pub fn derive(trace: &Trace, shard: &Shard) -> Self {
+        let accounts = trace.accounts.par_iter().zip(shard.mark_accounts(trace));
+        let keys = accounts.map(|(account, is_needed)| {
+            let public_key = match is_needed {
+                true => derive_wallet_key(account.wallet).get_public_key(),
+                false => PublicKey([0; 32]),
+            };
             (public_key, (account.chain, Address::from(public_key)))
         });
         let (public_keys, addresses) = keys.unzip();

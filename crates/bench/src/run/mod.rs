@@ -17,7 +17,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 use crate::check::check_history;
 use crate::faults::{ClusterDisk, FaultContext, Harness, list_dishonest_chains};
 use crate::history::{Cadence, Event, HISTORY_FILE_NAME, Recorder, Setup};
-use crate::load::{Load, RecordingClient, TransferTable, Wallets, read_final_state};
+use crate::load::{Load, RecordingClient, Shard, TransferTable, Wallets, read_final_state};
 use crate::report::{Report, write_outputs};
 use crate::trace::Trace;
 use resources::ResourceMonitor;
@@ -191,7 +191,7 @@ impl Run<'_> {
         let (shared_trace, directory) = (trace.clone(), disk.get_root().to_owned());
         let attestation_threshold = options.attestation_threshold;
         let (wallets, ports, generated) = spawn_blocking(move || {
-            let wallets = Wallets::derive(&shared_trace.accounts);
+            let wallets = Wallets::derive(&shared_trace, &Shard::from_trace(&shared_trace));
             let mut ports = LoopbackPorts::new(PortRange::Temporary);
             let generated = network::generate_deployment(
                 &directory,
@@ -221,9 +221,11 @@ impl Run<'_> {
 
         progress.print_step(format_args!("signing {row_count} rows"));
         let (genesis, shared_recorder) = (deployment.get_genesis().clone(), recorder.clone());
-        let table =
-            spawn_blocking(move || TransferTable::new(trace, wallets, &genesis, shared_recorder))
-                .await?;
+        let shard = Shard::from_trace(&trace);
+        let table = spawn_blocking(move || {
+            TransferTable::new(trace, shard, wallets, &genesis, shared_recorder)
+        })
+        .await?;
 
         progress.print_step(format_args!("starting {} nodes", deployment.list_nodes().len()));
         let (gateway_urls, network) = (deployment.list_gateway_urls(), deployment.get_network_id());
@@ -243,8 +245,9 @@ impl Run<'_> {
         faults.prepare_faults().await;
 
         progress.print_step("replaying the trace");
-        let monitor = ResourceMonitor::start(cluster.clone(), honest_chains.clone());
-        load.start_clock();
+        let monitor =
+            ResourceMonitor::start(move || cluster.list_process_ids(), honest_chains.clone());
+        load.start_clock(recorder.get_time_us());
         let wait =
             if cadence == Cadence::Fixed { FIXED_CADENCE_WAIT } else { ADAPTIVE_CADENCE_WAIT };
         load.wait_until_finished(faults.run_timed_faults(), wait).await;
@@ -255,7 +258,7 @@ impl Run<'_> {
             "reading balances and auditing {} chains",
             honest_chains.len()
         ));
-        read_final_state(&load, &honest_chains).await;
+        read_final_state(&load, &honest_chains, async { Ok(()) }).await?;
         faults.record_exits();
         Ok(RunMeasurements { changed_settings, cluster_start_seconds, resources })
     }

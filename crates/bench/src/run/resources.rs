@@ -4,12 +4,10 @@
 //! measured.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use buttonwood_deployment::LocalCluster;
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use procfs_core::FromRead;
 use procfs_core::process::{Io, SmapsRollup, Stat};
@@ -74,11 +72,9 @@ fn raise_peaks(peaks: &mut ByRole<u64>, sums: ByRole<u64>) {
 }
 
 impl Sampler {
-    fn take_sample(&mut self, cluster: &LocalCluster, reads_pss: bool) {
-        let nodes = cluster
-            .list_process_ids()
-            .into_iter()
-            .map(|(node, id)| (get_role(node, &self.honest_chains), id));
+    fn take_sample(&mut self, processes: Vec<(NodeId, u32)>, reads_pss: bool) {
+        let nodes =
+            processes.into_iter().map(|(node, id)| (get_role(node, &self.honest_chains), id));
         let (mut rss_bytes, mut pss_bytes) = (ByRole::default(), ByRole::default());
         for (role, process_id) in nodes.chain([(LOAD_GENERATOR_ROLE, std::process::id())]) {
             let Ok(stat) = Stat::from_file(format!("/proc/{process_id}/stat")) else { continue };
@@ -116,18 +112,22 @@ pub(super) struct ResourceMonitor {
 }
 
 impl ResourceMonitor {
-    pub fn start(cluster: Arc<LocalCluster>, honest_chains: Vec<ChainId>) -> Self {
+    /// `list_processes` returns each running node with its process id.
+    pub fn start(
+        list_processes: impl Fn() -> Vec<(NodeId, u32)> + Send + 'static,
+        honest_chains: Vec<ChainId>,
+    ) -> Self {
         let mut sampler = Sampler { honest_chains, ..Sampler::default() };
-        sampler.take_sample(&cluster, false);
+        sampler.take_sample(list_processes(), false);
         let (running, receiver) = channel();
         let thread = std::thread::spawn(move || {
             while receiver.recv_timeout(SAMPLE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 sampler.take_sample(
-                    &cluster,
+                    list_processes(),
                     sampler.sample_count.is_multiple_of(SAMPLES_PER_PSS_SAMPLE),
                 );
             }
-            sampler.take_sample(&cluster, true);
+            sampler.take_sample(list_processes(), true);
             for seconds in sampler.usage.cpu_seconds.values_mut() {
                 *seconds = (*seconds * 100.0).round() / 100.0;
             }
