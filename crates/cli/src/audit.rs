@@ -2,16 +2,41 @@
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use buttonwood_audit::{audit_export, export_chain};
 use buttonwood_client::Client;
 use buttonwood_protocol::{ChainId, NetworkId};
+use clap::Subcommand;
 use serde_json::{Value, json};
 
+use crate::arguments::GlobalOptions;
+use crate::connection::connect;
 use crate::failure::{Failure, IoContext};
 use crate::output::{OutputFile, print_notice};
 use crate::signals::StopSignals;
+
+#[derive(Subcommand)]
+pub enum AuditCommand {
+    /// Save a chain's whole history for `audit`
+    Export {
+        #[arg(long)]
+        chain: ChainId,
+        #[arg(long)]
+        output_file: PathBuf,
+    },
+    /// Verify an export offline
+    Audit { export_file: PathBuf },
+}
+
+pub async fn run_command(command: AuditCommand, options: &GlobalOptions) -> Result<Value, Failure> {
+    match command {
+        AuditCommand::Export { chain, output_file } => {
+            export_file(&connect(options).await?, chain, &output_file).await
+        }
+        AuditCommand::Audit { export_file } => audit_file(&export_file, options.network),
+    }
+}
 
 pub async fn export_file(client: &Client, chain: ChainId, path: &Path) -> Result<Value, Failure> {
     // Handling the signals lets an interrupted export remove its temporary file.

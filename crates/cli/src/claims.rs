@@ -1,19 +1,79 @@
 //! `claim-proof`, `claim` and `is-claimed`. A proof file holds an encoded claim bundle in hexadecimal.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use buttonwood_client::{ApiError, Client, ErrorCode, GetClaimProof};
 use buttonwood_deployment::read_text_file;
 use buttonwood_protocol::{ChainId, ClaimBundle, Position, decode, encode};
+use clap::{Args, Subcommand};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde_json::{Value, json};
 
-use crate::arguments::{ClaimArguments, ClaimProofArguments};
+use crate::arguments::GlobalOptions;
+use crate::connection::connect;
 use crate::failure::Failure;
 use crate::output::write_file;
 use crate::views::{describe_credit, describe_exit};
 
 const MAX_CONCURRENT_PROOF_REQUESTS: usize = 32;
+
+#[derive(Subcommand)]
+pub enum ClaimCommand {
+    /// Fetch the proof with which anyone can claim a certified exit
+    ClaimProof(ClaimProofArguments),
+    /// Claim exits on their destinations; a claimed exit gets its first receipt
+    Claim(ClaimArguments),
+    /// Print whether an exit is claimed
+    IsClaimed {
+        /// The chain that the exit left
+        #[arg(long)]
+        source: ChainId,
+        #[arg(long)]
+        position: Position,
+        /// The chain to ask [default: the exit's destination, fetched from its source]
+        #[arg(long)]
+        destination: Option<ChainId>,
+    },
+}
+
+#[derive(Args)]
+pub struct ClaimProofArguments {
+    /// The chain that the exit left
+    #[arg(long)]
+    pub source: ChainId,
+    #[arg(long)]
+    pub position: Position,
+    /// Also prove following exits, up to this many in all, that share the epoch and destination
+    #[arg(long, default_value_t = 1)]
+    pub max_exit_count: u32,
+    /// Write the proof here, instead of printing it
+    #[arg(long)]
+    pub output_file: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct ClaimArguments {
+    /// Files written by `claim-proof`
+    #[arg(value_name = "PROOF_FILE", required_unless_present = "source")]
+    pub proof_files: Vec<PathBuf>,
+    /// Fetch the proofs from this chain
+    #[arg(long, requires = "position")]
+    pub source: Option<ChainId>,
+    /// The positions of exits of --source; repeat it, or separate them with commas
+    #[arg(long, requires = "source", value_delimiter = ',')]
+    pub position: Vec<Position>,
+}
+
+pub async fn run_command(command: ClaimCommand, options: &GlobalOptions) -> Result<Value, Failure> {
+    let client = &connect(options).await?;
+    match command {
+        ClaimCommand::ClaimProof(arguments) => get_claim_proof(client, arguments).await,
+        ClaimCommand::Claim(arguments) => claim_exits(client, arguments).await,
+        ClaimCommand::IsClaimed { source, position, destination } => {
+            get_claim(client, source, position, destination).await
+        }
+    }
+}
 
 pub async fn fetch_bundle(
     client: &Client,

@@ -19,9 +19,8 @@ use std::process::ExitCode;
 use buttonwood_deployment::{LoadedNode, NodeLifetime, run_node};
 use buttonwood_runtime::Host;
 use clap::Parser;
-use serde_json::Value;
 
-use crate::arguments::{Arguments, ClientCommand, Command, GlobalOptions};
+use crate::arguments::{Arguments, Command, GlobalOptions};
 use crate::failure::{Failure, IoContext};
 use crate::output::Printer;
 
@@ -52,55 +51,27 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::Devnet(command) => {
             run_async(devnet::run_command(command, &options.devnet, printer))
         }
-        Command::Keygen { key_file } => printer.print_report(&wallet::generate_key(&key_file)?),
-        Command::Address { key_file } => printer.print_report(&wallet::get_address(&key_file)?),
-        Command::Audit { export_file } => {
-            printer.print_report(&audit::audit_file(&export_file, options.network)?)
+        Command::Wallet(command) => printer.print_report(&wallet::run_command(command)?),
+        Command::Operation(command) => {
+            printer.print_report(&run_async(operations::run_command(command, options))?)
+        }
+        Command::Claim(command) => {
+            printer.print_report(&run_async(claims::run_command(command, options))?)
+        }
+        Command::Query(command) => {
+            printer.print_report(&run_async(queries::run_command(command, options))?)
+        }
+        Command::Audit(command) => {
+            printer.print_report(&run_async(audit::run_command(command, options))?)
         }
         Command::Stream(arguments) => run_async(async {
             queries::stream_transfers(&connection::connect(options).await?, arguments, printer)
                 .await
         }),
-        Command::Client(command) => {
-            printer.print_report(&run_async(run_client_command(command, options))?)
-        }
     }
 }
 
 fn run_async<T>(future: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.with_action("build the async runtime")?.block_on(future)
-}
-
-async fn run_client_command(
-    command: ClientCommand,
-    options: &GlobalOptions,
-) -> Result<Value, Failure> {
-    let client = &connection::connect(options).await?;
-    match command {
-        ClientCommand::Withdraw(arguments) => operations::withdraw(client, arguments).await,
-        ClientCommand::Transfer(arguments) => operations::transfer(client, arguments).await,
-        ClientCommand::Token(command) => operations::issue_token(client, command).await,
-        ClientCommand::ClaimProof(arguments) => claims::get_claim_proof(client, arguments).await,
-        ClientCommand::Claim(arguments) => claims::claim_exits(client, arguments).await,
-        ClientCommand::IsClaimed { source, position, destination } => {
-            claims::get_claim(client, source, position, destination).await
-        }
-        ClientCommand::TransferStatus(arguments) => {
-            queries::get_transfer_status(client, arguments).await
-        }
-        ClientCommand::Balance { chain, addresses, token } => {
-            queries::get_balances(client, chain, &addresses, token).await
-        }
-        ClientCommand::Certificate { chain, height } => {
-            queries::get_certificate(client, chain, height).await
-        }
-        ClientCommand::Witness { chain, height, output_file } => {
-            queries::get_witness(client, chain, height, output_file.as_deref()).await
-        }
-        ClientCommand::Status { chain } => queries::get_status(client, chain).await,
-        ClientCommand::Export { chain, output_file } => {
-            audit::export_file(client, chain, &output_file).await
-        }
-    }
 }

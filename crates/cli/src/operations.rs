@@ -1,19 +1,141 @@
 //! The commands that sign and submit a wallet operation: `withdraw`, `transfer` and `token`.
 
+use std::path::PathBuf;
+
 use buttonwood_client::{
-    ApiError, ClaimWait, Client, DEFAULT_OPERATION_LIFETIME, OutputStatus, TransferStatus, Wallet,
-    generate_transfer_id,
+    ApiError, ClaimWait, Client, DEFAULT_OPERATION_LIFETIME, ErrorCode, OutputStatus,
+    TransferStatus, Wallet, generate_transfer_id,
 };
 use buttonwood_protocol::{
-    Action, ClaimMode, Operation, OperationReceipt, Output, SignedOperation, TokenOperation,
+    Action, Address, Amount, ChainId, ClaimMode, Operation, OperationReceipt, Output,
+    SignedOperation, TokenId, TokenOperation, TransferId,
 };
+use clap::{Args, Subcommand};
 use serde_json::Value;
 
-use crate::arguments::{SignerArguments, TokenCommand, TransferArguments, WithdrawArguments};
+use crate::arguments::{GlobalOptions, parse_address};
+use crate::connection::connect;
 use crate::failure::Failure;
 use crate::output::print_notice;
 use crate::queries::describe_transfer;
 use crate::wallet::read_wallet;
+
+#[derive(Subcommand)]
+pub enum OperationCommand {
+    /// Pay wallets on other chains, and wait until they are credited
+    Withdraw(WithdrawArguments),
+    /// Pay a wallet on the same chain
+    Transfer(TransferArguments),
+    /// Create or mint a token, as its chain's token authority
+    #[command(subcommand)]
+    Token(TokenCommand),
+}
+
+#[derive(Args)]
+pub struct SignerArguments {
+    /// The key file of the wallet that signs
+    #[arg(long, env = "BUTTONWOOD_KEY", value_name = "FILE")]
+    pub key: PathBuf,
+    /// The chain that executes the operation
+    #[arg(long)]
+    pub chain: ChainId,
+    /// 32 hexadecimal digits; the same id and contents never execute twice [default: random]
+    #[arg(long)]
+    pub id: Option<TransferId>,
+}
+
+#[derive(Args)]
+pub struct WithdrawArguments {
+    #[command(flatten)]
+    pub signer: SignerArguments,
+    /// The recipient's chain
+    #[arg(long, required_unless_present = "output", requires_all = ["to", "token", "amount"])]
+    pub destination: Option<ChainId>,
+    #[arg(long, requires = "destination", value_name = "ADDRESS", value_parser = parse_address)]
+    pub to: Option<Address>,
+    /// ISSUER:INDEX
+    #[arg(long, requires = "destination")]
+    pub token: Option<TokenId>,
+    #[arg(long, requires = "destination")]
+    pub amount: Option<Amount>,
+    /// One of several payments, which execute all or none; repeat it for each
+    #[arg(long, conflicts_with = "destination", value_parser = parse_output)]
+    #[arg(value_name = "DESTINATION,ADDRESS,TOKEN,AMOUNT")]
+    pub output: Vec<Output>,
+    /// Leave the exits for `claim`, and return once they are certified
+    #[arg(long)]
+    pub manual: bool,
+    /// Return once the exits are certified, without waiting for their credits
+    #[arg(long)]
+    pub no_wait: bool,
+}
+
+#[derive(Args)]
+pub struct TransferArguments {
+    #[command(flatten)]
+    pub signer: SignerArguments,
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    pub to: Address,
+    /// ISSUER:INDEX
+    #[arg(long)]
+    pub token: TokenId,
+    #[arg(long)]
+    pub amount: Amount,
+}
+
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Create the token CHAIN:INDEX with an initial supply
+    Create {
+        #[command(flatten)]
+        issuance: IssuanceArguments,
+        /// The most that can ever be issued [default: the amount]
+        #[arg(long)]
+        cap: Option<Amount>,
+    },
+    /// Issue more of the token CHAIN:INDEX, up to its cap
+    Mint(IssuanceArguments),
+}
+
+#[derive(Args)]
+pub struct IssuanceArguments {
+    #[command(flatten)]
+    pub signer: SignerArguments,
+    /// The token's index among its chain's tokens
+    #[arg(long)]
+    pub index: u32,
+    #[arg(long)]
+    pub amount: Amount,
+    /// The wallet that receives the amount [default: the signer]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    pub to: Option<Address>,
+}
+
+fn parse_output(text: &str) -> Result<Output, ApiError> {
+    let [destination, recipient, token, amount] = Vec::from_iter(text.split(','))[..] else {
+        let message = "expected 4 comma-separated fields: DESTINATION,ADDRESS,TOKEN,AMOUNT";
+        return Err(ApiError::new(ErrorCode::InvalidArgument, message));
+    };
+    Ok(Output {
+        destination: destination.parse()?,
+        recipient: parse_address(recipient)?,
+        token: token.parse()?,
+        amount: amount.parse()?,
+        claim_mode: ClaimMode::Automatic,
+    })
+}
+
+pub async fn run_command(
+    command: OperationCommand,
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    let client = &connect(options).await?;
+    match command {
+        OperationCommand::Withdraw(arguments) => withdraw(client, arguments).await,
+        OperationCommand::Transfer(arguments) => transfer(client, arguments).await,
+        OperationCommand::Token(command) => issue_token(client, command).await,
+    }
+}
 
 struct Submission {
     signed: SignedOperation,

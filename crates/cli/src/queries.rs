@@ -1,18 +1,107 @@
 //! The commands that read certified state.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use buttonwood_client::{Client, ErrorCode, RetryPolicy, TransferQuery, TransferStatus};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, Height, REPLICA_COUNT, TokenId, TransferKind, encode,
+    Address, Amount, ChainId, Height, REPLICA_COUNT, TokenId, TransferId, TransferKind, encode,
 };
+use clap::{Args, Subcommand, ValueEnum};
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use crate::arguments::{StreamArguments, StreamKind, TransferStatusArguments};
+use crate::arguments::{GlobalOptions, parse_address};
+use crate::connection::connect;
 use crate::failure::Failure;
 use crate::output::{Printer, render_pairs, write_file};
 use crate::views::{describe_certificate, describe_exit, describe_output, describe_stage};
+
+#[derive(Subcommand)]
+pub enum QueryCommand {
+    /// Print how far a transfer is, and what it waits for
+    TransferStatus(TransferStatusArguments),
+    /// Print the certified balances of wallets
+    Balance {
+        #[arg(long)]
+        chain: ChainId,
+        #[arg(required = true, value_name = "ADDRESS", value_parser = parse_address)]
+        addresses: Vec<Address>,
+        /// Only this token, as ISSUER:INDEX
+        #[arg(long)]
+        token: Option<TokenId>,
+    },
+    /// Print a verified certificate
+    Certificate {
+        #[arg(long)]
+        chain: ChainId,
+        /// [default: the latest]
+        #[arg(long)]
+        height: Option<Height>,
+    },
+    /// Fetch a certified epoch's witness
+    Witness {
+        #[arg(long)]
+        chain: ChainId,
+        #[arg(long)]
+        height: Height,
+        /// Write the binary witness here, instead of printing it in hexadecimal
+        #[arg(long)]
+        output_file: Option<PathBuf>,
+    },
+    /// Print the latest checkpoint and each chain's certified height
+    Status {
+        /// Only this chain, with the role of each of its replicas
+        #[arg(long)]
+        chain: Option<ChainId>,
+    },
+}
+
+#[derive(Args)]
+pub struct TransferStatusArguments {
+    /// The chain to which the operation was sent
+    #[arg(long)]
+    pub chain: ChainId,
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    pub sender: Address,
+    #[arg(long)]
+    pub id: TransferId,
+    /// The operation's expiry; without it, an expired operation is reported as unknown
+    #[arg(long)]
+    pub valid_until_ms: Option<u64>,
+}
+
+#[derive(Args)]
+pub struct StreamArguments {
+    pub kind: StreamKind,
+    #[arg(long)]
+    pub chain: ChainId,
+    #[arg(long, default_value = "1")]
+    pub from_height: Height,
+    /// Stop after this epoch [default: follow until interrupted]
+    #[arg(long)]
+    pub to_height: Option<Height>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum StreamKind {
+    Exits,
+    Credits,
+}
+
+pub async fn run_command(command: QueryCommand, options: &GlobalOptions) -> Result<Value, Failure> {
+    let client = &connect(options).await?;
+    match command {
+        QueryCommand::TransferStatus(arguments) => get_transfer_status(client, arguments).await,
+        QueryCommand::Balance { chain, addresses, token } => {
+            get_balances(client, chain, &addresses, token).await
+        }
+        QueryCommand::Certificate { chain, height } => get_certificate(client, chain, height).await,
+        QueryCommand::Witness { chain, height, output_file } => {
+            get_witness(client, chain, height, output_file.as_deref()).await
+        }
+        QueryCommand::Status { chain } => get_status(client, chain).await,
+    }
+}
 
 pub fn describe_transfer(query: &TransferQuery, status: &TransferStatus) -> Value {
     let mut report = json!({

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use buttonwood_deployment::{Deployment, Operator, raise_open_file_limit};
 use buttonwood_protocol::NodeId;
+use clap::{Subcommand, value_parser};
 pub use directory::Devnet;
 use futures::stream::{self, StreamExt};
 use rustix::io::Errno;
@@ -16,14 +17,35 @@ use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::arguments::DevnetCommand;
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::output::Printer;
 
+/// Each chain takes three processes and six ports.
+const MAX_DEVNET_CHAINS: i64 = 1_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_ROLE_REQUESTS: usize = 128;
+
+#[derive(Subcommand)]
+pub enum DevnetCommand {
+    /// Create the network or start it again with its data, and return once it is ready
+    Up {
+        /// The number of chains [default: 3, or as many as the devnet has]
+        #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_DEVNET_CHAINS))]
+        chains: Option<u32>,
+        /// Supervise the nodes in this process, until Ctrl-C
+        #[arg(long)]
+        foreground: bool,
+        /// Marks the supervisor that `devnet up` spawns.
+        #[arg(long, hide = true, requires = "foreground")]
+        detach_when_ready: bool,
+    },
+    /// Print the URLs, the wallets and each replica's role
+    Status,
+    /// Stop every process and keep the data
+    Down,
+}
 
 pub async fn run_command(
     command: DevnetCommand,
