@@ -1,5 +1,6 @@
 """The registry: validation of the genesis and of each later version."""
 
+import re
 import struct
 from dataclasses import dataclass
 from typing import assert_never
@@ -8,10 +9,13 @@ from . import registry_types as types
 from .borsh import check_uint
 from .ed25519 import decode_public_key, is_valid_signature
 from .errors import VerificationError, prefix_errors
+from .exits import TokenId
 from .hashing import Tag, build_statement, hash_value
 from .headers import EpochHeader, build_first_header, check_headers_equal
 
 MAX_ID_COUNT = 65_536
+MAX_DECIMALS = 38
+SYMBOL_PATTERN = re.compile(rb"[A-Z][A-Z0-9-]{0,19}")
 
 
 @dataclass(slots=True)
@@ -58,6 +62,8 @@ class Registry:
         self._checker_keys: set[bytes] = set()
         self._active_checkers: set[int] = set()
         self._chains: list[_Chain] = []
+        self._listed_tokens: set[TokenId] = set()
+        self._symbols: set[bytes] = set()
         for key in genesis.checker_keys:
             self._add_checker(key)
         _check_threshold(self._threshold, len(self._active_checkers))
@@ -69,8 +75,8 @@ class Registry:
             with prefix_errors(f"chain {chain_id}"):
                 check_headers_equal(header, expected)
                 self._add_chain(chain.key, chain.quota, _Chain(header, admission_version=0))
-        for token in genesis.listed_tokens:
-            self.check_chain_listed(token.issuer, 0)
+        for listing in genesis.listed_tokens:
+            self._list_token(listing)
 
     def check_version_known(self, version: int) -> None:
         if version > self.version:
@@ -121,8 +127,8 @@ class Registry:
             case types.RotateChainKey(chain, key):
                 self.check_chain_listed(chain, self.version)
                 _check_public_key(key)
-            case types.ListToken(token):
-                self.check_chain_listed(token.issuer, self.version)
+            case types.ListToken(listing):
+                self._list_token(listing)
             case types.AddChecker(key):
                 self._add_checker(key)
             case types.RemoveChecker(checker):
@@ -147,6 +153,17 @@ class Registry:
         if len(self._chains) >= MAX_ID_COUNT:
             raise VerificationError(f"all {MAX_ID_COUNT} chain ids are in use")
         self._chains.append(chain)
+
+    def _list_token(self, listing: types.TokenListing) -> None:
+        self.check_chain_listed(listing.token.issuer, self.version)
+        if not SYMBOL_PATTERN.fullmatch(listing.symbol):
+            raise VerificationError(f"symbol does not match {SYMBOL_PATTERN.pattern.decode()}")
+        if listing.decimals > MAX_DECIMALS:
+            raise VerificationError(f"decimals {listing.decimals} is above {MAX_DECIMALS}")
+        if listing.token in self._listed_tokens or listing.symbol in self._symbols:
+            raise VerificationError(f"token {listing.token} or its symbol is already listed")
+        self._listed_tokens.add(listing.token)
+        self._symbols.add(listing.symbol)
 
     def _add_checker(self, key: bytes) -> None:
         _check_public_key(key)

@@ -31,6 +31,21 @@ class GenesisChain:
 
 
 @dataclass(frozen=True, slots=True)
+class TokenListing:
+    token: TokenId
+    symbol: bytes
+    decimals: int
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(
+            token=TokenId.decode(reader),
+            symbol=reader.read_bytes(reader.read_uint(32)),
+            decimals=reader.read_uint(8),
+        )
+
+
+@dataclass(frozen=True, slots=True)
 class Genesis:
     time_ms: int
     operator_key: bytes
@@ -38,7 +53,7 @@ class Genesis:
     attestation_threshold: int
     checker_keys: tuple[bytes, ...]
     chains: tuple[GenesisChain, ...]
-    listed_tokens: tuple[TokenId, ...]
+    listed_tokens: tuple[TokenListing, ...]
     network_id: bytes
 
     @classmethod
@@ -51,7 +66,7 @@ class Genesis:
             attestation_threshold=reader.read_uint(8),
             checker_keys=reader.read_list(Reader.read_public_key),
             chains=reader.read_list(GenesisChain.decode),
-            listed_tokens=reader.read_list(TokenId.decode),
+            listed_tokens=reader.read_list(TokenListing.decode),
             network_id=hash_value(Tag.GENESIS, reader.get_bytes_since(start)),
         )
 
@@ -83,7 +98,7 @@ class RotateChainKey:
 
 @dataclass(frozen=True, slots=True)
 class ListToken:
-    token: TokenId
+    listing: TokenListing
 
 
 @dataclass(frozen=True, slots=True)
@@ -136,7 +151,7 @@ def _decode_change(reader: Reader) -> RegistryChange:
         case 3:
             return RotateChainKey(reader.read_uint(32), reader.read_public_key())
         case 4:
-            return ListToken(TokenId.decode(reader))
+            return ListToken(TokenListing.decode(reader))
         case 5:
             return AddChecker(reader.read_public_key())
         case 6:

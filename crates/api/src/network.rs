@@ -5,7 +5,9 @@ use std::sync::Arc;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::{ChainStanding, NetworkStatus};
 use buttonwood_messages::chain::ReplicaStatus;
-use buttonwood_protocol::{Genesis, Height, NodeId, Registry, RegistryEntry, SignedCheckpoint};
+use buttonwood_protocol::{
+    Genesis, Height, NodeId, Registry, RegistryEntry, SignedCheckpoint, TokenListing,
+};
 
 use crate::field::{
     decode_field, decode_optional_field, encode_field, parse_text, refuse_field, require_field,
@@ -35,12 +37,18 @@ impl proto::GetNetworkInfoResponse {
             node: node.to_string(),
             address,
         };
+        let describe_listing = |listing: &TokenListing| proto::TokenListing {
+            token: listing.token.to_string(),
+            symbol: listing.symbol.clone(),
+            decimals: Some(listing.decimals.into()),
+        };
         Self {
             network_id: registry.get_network().to_string(),
             chain_count: Some(registry.get_chain_count()),
             registry_version: Some(registry.get_version().0),
             checkpoint: checkpoint.map(|signed| proto::Checkpoint::from(&signed.checkpoint)).into(),
             nodes: nodes.into_iter().map(describe_node).collect(),
+            listed_tokens: registry.iterate_token_listings().map(describe_listing).collect(),
             encoded_genesis: encode_field(genesis),
             encoded_registry_entries: entries.iter().map(encode_field).collect(),
             encoded_checkpoint: checkpoint.map(encode_field).unwrap_or_default(),

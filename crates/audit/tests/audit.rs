@@ -69,7 +69,7 @@ impl History {
                 quota: Quota::default(),
                 first_header: chain.build_state().unwrap().get_header().clone(),
             })),
-            listed_tokens: vec![TOKEN],
+            listed_tokens: vec![buttonwood_protocol::TokenListing::new_indivisible(TOKEN)],
         };
         let [chain_genesis, _] = chains;
         let state = chain_genesis.build_state().unwrap();

@@ -150,7 +150,8 @@ async fn refuses_an_invalid_witness_with_its_cause() {
 
 #[tokio::test]
 async fn fetches_the_registry_version_that_a_witness_names() {
-    let changes = vec![RegistryChange::ListToken { token: TOKEN }];
+    let changes =
+        vec![RegistryChange::ListToken(buttonwood_protocol::TokenListing::new_indivisible(TOKEN))];
     let fixture = Fixture::start(GENESIS_CHECKER_SEED, changes).await;
     let attestation = fixture.check_witness(&build_witness(1, 1).0).await.unwrap();
     assert_eq!(attestation.registry_version, RegistryVersion(1));

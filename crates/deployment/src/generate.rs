@@ -1,6 +1,6 @@
 //! Turns a [`NetworkSpec`] into keys, a genesis and one directory for each node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -8,7 +8,7 @@ use buttonwood_node::FIRST_INCARNATION;
 use buttonwood_protocol::limits::MAX_CHAINS;
 use buttonwood_protocol::{
     ChainGenesis, ChainId, Genesis, GenesisChain, GroupId, NetworkId, NodeId, NodeRecord, Registry,
-    SecretKey, TokenId, assign_issued_amounts,
+    SecretKey, TokenId, TokenListing, assign_issued_amounts,
 };
 use buttonwood_runtime::Host;
 use rayon::prelude::*;
@@ -152,9 +152,13 @@ fn build_genesis(
             Ok(GenesisChain { key: key.get_public_key(), quota: chain_spec.quota, first_header })
         })
         .collect::<Result<_, DeploymentError>>()?;
-    let listed_tokens = chains.iter().flat_map(|chain| {
+    let tokens = chains.iter().flat_map(|chain| {
         chain.tokens.iter().map(|token| TokenId { issuer: chain.chain, index: token.index })
     });
+    let mut listed_tokens = spec.token_listings.clone();
+    let described_tokens = BTreeSet::from_iter(listed_tokens.iter().map(|listing| listing.token));
+    let other_tokens = tokens.filter(|token| !described_tokens.contains(token));
+    listed_tokens.extend(other_tokens.map(TokenListing::new_indivisible));
     let genesis = Genesis {
         time_ms: Host::real().get_unix_time_ms(),
         operator_key: keys.operator.get_public_key(),
@@ -162,7 +166,7 @@ fn build_genesis(
         attestation_threshold: spec.attestation_threshold,
         checker_keys: keys.checkers.iter().map(SecretKey::get_public_key).collect(),
         chains: genesis_chains,
-        listed_tokens: listed_tokens.collect(),
+        listed_tokens,
     };
     Ok((genesis, chains))
 }

@@ -8,6 +8,7 @@ use buttonwood_checker::CheckerSettings;
 use buttonwood_gateway::GatewaySettings;
 use buttonwood_protocol::{
     Address, Allocation, Amount, ChainId, GroupId, NodeId, Position, Quota, REPLICA_COUNT, TokenId,
+    TokenListing,
 };
 use buttonwood_relayer::RelayerSettings;
 
@@ -42,13 +43,15 @@ pub struct RoleSettings {
     pub gateway: GatewaySettings,
 }
 
-/// The registry lists every token that is allocated or has a supply cap.
+/// The registry lists every token that is allocated, has a supply cap or has a listing.
 #[derive(Clone, Debug)]
 pub struct NetworkSpec {
     /// By chain id.
     pub chains: Vec<ChainSpec>,
     /// A token without an entry is capped at the sum of its allocations.
     pub supply_caps: BTreeMap<TokenId, Amount>,
+    /// A token without an entry gets [`TokenListing::new_indivisible`].
+    pub token_listings: Vec<TokenListing>,
     pub checker_count: u16,
     pub relayer_count: u16,
     pub gateway_count: u16,
@@ -65,6 +68,7 @@ impl NetworkSpec {
         };
         Self {
             supply_caps: BTreeMap::new(),
+            token_listings: Vec::new(),
             checker_count: compute_pool_size(CHAINS_PER_CHECKER),
             relayer_count: compute_pool_size(CHAINS_PER_RELAYER),
             gateway_count: compute_pool_size(CHAINS_PER_GATEWAY),

@@ -48,7 +48,10 @@ fn every_node_loads_and_holds_only_its_own_secrets() {
     let mut spec = build_spec(2);
     spec.settings.chain.epoch_cadence = EpochCadence::Fixed;
     let (_directory, deployment) = generate(spec);
-    assert_eq!(deployment.get_genesis().listed_tokens, [TOKEN]);
+    assert_eq!(
+        deployment.get_genesis().listed_tokens,
+        [buttonwood_protocol::TokenListing::new_indivisible(TOKEN)]
+    );
     assert_eq!(deployment.list_nodes().len(), 3 + 2 * 3 + 2 + 2 + 2);
     let mut credentials = BTreeSet::new();
     for node in deployment.list_nodes() {

@@ -8,7 +8,7 @@ use buttonwood_merkle::map::NoSource;
 use crate::encoding::{Domain, hash_value};
 use crate::{
     Address, Amount, BalanceTree, ChainId, ChainState, EpochHeader, NetworkId, Position, PublicKey,
-    Quota, TokenId, TokenSupply,
+    Quota, TokenId, TokenListing, TokenSupply,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,7 +22,7 @@ pub struct Genesis {
     pub checker_keys: Vec<PublicKey>,
     /// By chain id.
     pub chains: Vec<GenesisChain>,
-    pub listed_tokens: Vec<TokenId>,
+    pub listed_tokens: Vec<TokenListing>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -27,6 +27,7 @@ mod record;
 mod registry;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod token_listing;
 mod units;
 mod witness;
 
@@ -65,6 +66,7 @@ pub use registry::{
     ChainRecord, CheckerRecord, KeyRetirement, Quota, Registry, RegistryChange, RegistryEntry,
     RegistryError, RegistryUpdate,
 };
+pub use token_listing::TokenListing;
 pub use units::{
     Amount, ChainId, CheckerId, Height, NetworkId, ParseError, Position, RegistryVersion, TokenId,
     TransferId,

@@ -4,6 +4,9 @@
 pub const MAX_CHAINS: usize = 1 << 16;
 /// The most checker keys that a registry has ever listed.
 pub const MAX_CHECKERS: usize = 1 << 16;
+pub const MAX_SYMBOL_LENGTH: usize = 20;
+/// `10^38` is the largest power of ten in an amount.
+pub const MAX_TOKEN_DECIMALS: u8 = 38;
 /// The largest encoded witness.
 pub const MAX_WITNESS_BYTES: usize = 48 << 20;
 pub const MAX_EPOCH_EXITS: usize = 1 << 18;

@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{Domain, hash_value};
 use crate::keys::Statement;
-use crate::limits::{MAX_CHAINS, MAX_CHECKERS};
+use crate::limits::{MAX_CHAINS, MAX_CHECKERS, MAX_SYMBOL_LENGTH, MAX_TOKEN_DECIMALS};
+use crate::token_listing::TokenList;
 use crate::{
     ChainId, CheckerId, EpochHeader, Genesis, Hash, NetworkId, PublicKey, RegistryVersion,
-    SecretKey, Signature, TokenId,
+    SecretKey, Signature, TokenId, TokenListing,
 };
 
 /// A token bucket of exits.
@@ -66,9 +67,7 @@ pub enum RegistryChange {
         chain: ChainId,
         key: PublicKey,
     },
-    ListToken {
-        token: TokenId,
-    },
+    ListToken(TokenListing),
     /// The checker takes the next id.
     AddChecker {
         key: PublicKey,
@@ -139,6 +138,17 @@ pub enum RegistryError {
     InvalidThreshold { threshold: u8, checker_count: usize },
     #[error("a quota needs exits_per_second and burst_seconds of at least 1")]
     EmptyQuota,
+    #[error(
+        "symbol {0:?} is not 1 to {MAX_SYMBOL_LENGTH} characters of A-Z, 0-9 and '-' that start \
+         with a letter"
+    )]
+    InvalidSymbol(String),
+    #[error("decimals is {0}; expected 0 to {MAX_TOKEN_DECIMALS}")]
+    InvalidDecimals(u8),
+    #[error("token {0} is already listed, and a listing is immutable")]
+    RepeatedToken(TokenId),
+    #[error("symbol {symbol} already belongs to token {token}")]
+    RepeatedSymbol { symbol: String, token: TokenId },
     #[error("the registry already has its maximum number of {0}")]
     Full(&'static str),
     #[error("an aggregator key rotation, and no other update, needs a retirement by the new key")]
@@ -206,7 +216,7 @@ pub struct Registry {
     attestation_threshold: u8,
     checkers: Vec<CheckerRecord>,
     chains: Vec<ChainRecord>,
-    listed_tokens: BTreeSet<TokenId>,
+    token_list: TokenList,
 }
 
 fn check_key(key: PublicKey) -> Result<PublicKey, RegistryError> {
@@ -241,7 +251,7 @@ impl Registry {
             attestation_threshold: threshold,
             checkers: Vec::new(),
             chains: Vec::with_capacity(genesis.chains.len()),
-            listed_tokens: genesis.listed_tokens.iter().copied().collect(),
+            token_list: TokenList::default(),
         };
         for key in &genesis.checker_keys {
             registry.add_checker(*key)?;
@@ -250,8 +260,8 @@ impl Registry {
             let header = chain.first_header.clone();
             registry.add_chain(chain.key, chain.quota, header, RegistryVersion(0))?;
         }
-        for token in &genesis.listed_tokens {
-            registry.get_chain_mut(token.issuer)?;
+        for listing in &genesis.listed_tokens {
+            registry.list_token(listing)?;
         }
         Ok(registry)
     }
@@ -298,10 +308,7 @@ impl Registry {
             RegistryChange::RotateChainKey { chain, key } => {
                 self.get_chain_mut(chain)?.key = check_key(key)?;
             }
-            RegistryChange::ListToken { token } => {
-                self.get_chain_mut(token.issuer)?;
-                self.listed_tokens.insert(token);
-            }
+            RegistryChange::ListToken(ref listing) => self.list_token(listing)?,
             RegistryChange::AddChecker { key } => self.add_checker(key)?,
             RegistryChange::RemoveChecker { checker } => {
                 self.get_checker_key(checker).ok_or(RegistryError::UnknownChecker(checker))?;
@@ -347,6 +354,11 @@ impl Registry {
             admitted_version,
         });
         Ok(())
+    }
+
+    fn list_token(&mut self, listing: &TokenListing) -> Result<(), RegistryError> {
+        self.get_chain_mut(listing.token.issuer)?;
+        self.token_list.add_listing(listing)
     }
 
     fn add_checker(&mut self, key: PublicKey) -> Result<(), RegistryError> {
@@ -450,6 +462,19 @@ impl Registry {
     }
 
     pub fn get_listed_tokens(&self) -> &BTreeSet<TokenId> {
-        &self.listed_tokens
+        &self.token_list.tokens
+    }
+
+    pub fn get_token_listing(&self, token: TokenId) -> Option<&TokenListing> {
+        self.token_list.listings.get(&token)
+    }
+
+    pub fn find_token_listing(&self, symbol: &str) -> Option<&TokenListing> {
+        self.get_token_listing(*self.token_list.tokens_by_symbol.get(symbol)?)
+    }
+
+    /// Yields the listings in token order.
+    pub fn iterate_token_listings(&self) -> impl Iterator<Item = &TokenListing> {
+        self.token_list.listings.values()
     }
 }

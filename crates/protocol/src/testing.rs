@@ -66,7 +66,7 @@ impl TestNetwork {
             attestation_threshold: 1,
             checker_keys: vec![derive_key("checker", 0).get_public_key()],
             chains: chains.collect(),
-            listed_tokens: vec![TOKEN],
+            listed_tokens: vec![TokenListing::new_indivisible(TOKEN)],
         };
         let registry = Registry::from_genesis(&genesis).expect("the genesis is valid");
         Self { genesis, chain_geneses, registry, states, aggregator_key, checkpoints: Vec::new() }

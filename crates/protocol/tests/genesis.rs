@@ -28,7 +28,9 @@ fn a_first_header_may_set_only_its_position_balances_and_ledger_hash() {
 #[test]
 fn a_listed_token_needs_its_issuer_in_the_genesis() {
     let mut genesis = start_network().genesis;
-    genesis.listed_tokens.push(TokenId { issuer: ChainId(2), index: 0 });
+    genesis
+        .listed_tokens
+        .push(TokenListing::new_indivisible(TokenId { issuer: ChainId(2), index: 0 }));
     let expected = RegistryError::UnknownChain(ChainId(2));
     assert_eq!(Registry::from_genesis(&genesis).err(), Some(expected));
 }
@@ -72,4 +74,29 @@ fn a_gap_start_or_exit_cursor_above_u64_is_refused_and_not_truncated() {
         let error = verify_witness(&network.registry, &witness).unwrap_err();
         assert!(error.to_string().contains("above 2^64 - 1"), "{error}");
     }
+}
+
+#[test]
+fn a_listing_is_immutable_and_its_symbol_is_unique() {
+    let mut registry = start_network().registry;
+    let mut list_token = |index, symbol: &str, decimals| {
+        let token = TokenId { index, ..TOKEN };
+        let change =
+            RegistryChange::ListToken(TokenListing { token, symbol: symbol.to_owned(), decimals });
+        let (version, key) = (registry.get_version().0 + 1, testing::derive_key("operator", 0));
+        let update =
+            RegistryUpdate::sign(RegistryVersion(version), change, registry.get_network(), &key);
+        registry.apply_entry(RegistryEntry { update, retirement: None })
+    };
+    for symbol in ["", "usd", "1INCH", "-A", "US D", "U\u{405}D", &"A".repeat(21)] {
+        assert_eq!(list_token(1, symbol, 2), Err(RegistryError::InvalidSymbol(symbol.to_owned())));
+    }
+    assert_eq!(list_token(1, "USD", 39), Err(RegistryError::InvalidDecimals(39)));
+    assert_eq!(list_token(1, "USD", 38), Ok(()));
+    let token = TokenId { index: 1, ..TOKEN };
+    assert_eq!(list_token(1, "EUR", 2), Err(RegistryError::RepeatedToken(token)));
+    let symbol = "USD".to_owned();
+    assert_eq!(list_token(2, "USD", 2), Err(RegistryError::RepeatedSymbol { symbol, token }));
+    assert_eq!(registry.find_token_listing("USD").map(|listing| listing.decimals), Some(38));
+    assert_eq!(registry.find_token_listing("EUR"), None);
 }

@@ -66,7 +66,10 @@ impl Network {
                 .map(|index| derive_key("checker", index.into()).get_public_key())
                 .collect(),
             chains: chain_geneses.iter().map(build_chain).collect(),
-            listed_tokens: tokens,
+            listed_tokens: tokens
+                .into_iter()
+                .map(buttonwood_protocol::TokenListing::new_indivisible)
+                .collect(),
         };
         let id = genesis.compute_network_id();
         Self { configuration, id, genesis, chain_geneses, wallet_keys, wallets }

@@ -36,7 +36,7 @@ pub(super) fn check_balances(model: &Model) -> Verdict {
             return Ok(());
         };
         let expected = Vec::from_iter(request.wallets.iter().map(|&wallet| {
-            let tokens = model.outcome.genesis.listed_tokens.iter().copied();
+            let tokens = model.outcome.genesis.listed_tokens.iter().map(|listing| listing.token);
             let tokens = tokens.filter(|token| request.token.is_none_or(|only| only == *token));
             let balances = tokens.map(|token| {
                 let balance =

@@ -137,7 +137,7 @@ fn add_registry_cases(cases: &mut Cases, history: &History, random: &mut StdRng)
         cases.add_genesis(&mutate_bytes(&encode(genesis), random));
     }
     let mut foreign_issuer = genesis.clone();
-    foreign_issuer.listed_tokens[0].issuer = ChainId(3);
+    foreign_issuer.listed_tokens[0].token.issuer = ChainId(3);
     cases.add_genesis(&encode(&foreign_issuer));
 
     cases.add_genesis(&encode(genesis));
@@ -155,7 +155,15 @@ fn add_registry_cases(cases: &mut Cases, history: &History, random: &mut StdRng)
             1 => RegistryChange::SetChainActive { chain, is_active: random.random() },
             2 => RegistryChange::SetChainQuota { chain, quota },
             3 => RegistryChange::RotateChainKey { chain, key },
-            4 => RegistryChange::ListToken { token: TokenId { issuer: chain, index: 1 } },
+            4 => RegistryChange::ListToken(buttonwood_protocol::TokenListing {
+                token: TokenId { issuer: chain, index: random.random_range(0..40) },
+                symbol: format!(
+                    "{}{}",
+                    ["A", "A-", "a", "", "É"][random.random_range(0..5)],
+                    random.random_range(0..4)
+                ),
+                decimals: random.random_range(36..40),
+            }),
             5 => RegistryChange::AddChecker { key },
             6 => RegistryChange::RemoveChecker { checker },
             7 => RegistryChange::SetAttestationThreshold { threshold: number },
