@@ -3,13 +3,16 @@
 
 mod error;
 pub mod field;
+mod health;
 pub mod limits;
 mod network;
+mod network_status;
 mod operation;
 mod readable;
 mod status;
 
 pub use error::{describe_error, read_connect_error, to_connect_error};
+pub use health::{ChainProblem, NetworkHealth, ProblemKind, ReplicaReports};
 pub use network::NetworkInfo;
 pub use readable::Detail;
 pub use status::{ClaimWait, OutputStatus, Stage, TransferQuery, TransferStatus};

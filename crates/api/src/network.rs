@@ -1,17 +1,13 @@
-//! Converts network information, network status and replica status from and to their messages.
+//! Converts network information from and to its message.
 
 use std::sync::Arc;
 
 use buttonwood_messages::ApiError;
-use buttonwood_messages::aggregator::{ChainStanding, NetworkStatus};
-use buttonwood_messages::chain::ReplicaStatus;
 use buttonwood_protocol::{
-    Genesis, Height, NodeId, Registry, RegistryEntry, SignedCheckpoint, TokenListing,
+    Genesis, NodeId, Registry, RegistryEntry, SignedCheckpoint, TokenListing,
 };
 
-use crate::field::{
-    decode_field, decode_optional_field, encode_field, parse_text, refuse_field, require_field,
-};
+use crate::field::{decode_field, decode_optional_field, encode_field, parse_text};
 use crate::proto;
 
 /// What a client needs to verify receipts, sign operations and find servers.
@@ -69,82 +65,6 @@ impl TryFrom<proto::GetNetworkInfoResponse> for NetworkInfo {
             registry_entries: entries.collect::<Result<_, _>>()?,
             checkpoint: decode_optional_field("encoded_checkpoint", &response.encoded_checkpoint)?,
             nodes: nodes.collect::<Result<_, _>>()?,
-        })
-    }
-}
-
-impl From<&NetworkStatus> for proto::GetNetworkStatusResponse {
-    fn from(status: &NetworkStatus) -> Self {
-        let describe_chain = |chain: &ChainStanding| proto::ChainStanding {
-            header: proto::Header::from(&chain.header).into(),
-            certified_at_ms: Some(chain.certified_at_ms),
-            active: Some(chain.is_active),
-            over_quota: Some(chain.is_over_quota),
-            available_exits: Some(chain.available_exits),
-            refusal: chain.refusal.clone(),
-            equivocated: Some(chain.equivocation.is_some()),
-            encoded_header: encode_field(&chain.header),
-            encoded_equivocation: chain.equivocation.as_ref().map(encode_field).unwrap_or_default(),
-        };
-        Self {
-            checkpoint: proto::Checkpoint::from(&status.checkpoint.checkpoint).into(),
-            chains: status.chains.iter().map(describe_chain).collect(),
-            encoded_checkpoint: encode_field(&status.checkpoint),
-        }
-    }
-}
-
-impl TryFrom<proto::GetNetworkStatusResponse> for NetworkStatus {
-    type Error = ApiError;
-
-    fn try_from(response: proto::GetNetworkStatusResponse) -> Result<Self, ApiError> {
-        let parse_standing = |chain: proto::ChainStanding| {
-            let equivocation = &chain.encoded_equivocation;
-            Ok(ChainStanding {
-                header: decode_field("encoded_header", &chain.encoded_header)?,
-                certified_at_ms: require_field("certified_at_ms", chain.certified_at_ms)?,
-                is_active: require_field("active", chain.active)?,
-                is_over_quota: require_field("over_quota", chain.over_quota)?,
-                available_exits: require_field("available_exits", chain.available_exits)?,
-                equivocation: decode_optional_field("encoded_equivocation", equivocation)?,
-                refusal: chain.refusal,
-            })
-        };
-        let chains = response.chains.into_iter().map(parse_standing);
-        Ok(Self {
-            checkpoint: decode_field("encoded_checkpoint", &response.encoded_checkpoint)?,
-            chains: chains.collect::<Result<_, ApiError>>()?,
-        })
-    }
-}
-
-impl From<ReplicaStatus> for proto::GetReplicaStatusResponse {
-    fn from(status: ReplicaStatus) -> Self {
-        Self {
-            node: status.node.to_string(),
-            sequencer: Some(status.is_sequencer),
-            role: status.role,
-            problem: status.problem,
-            committed_height: Some(status.committed_height.0),
-            header_hash: hex::encode(status.header_hash),
-            certified_height: Some(status.certified_height.0),
-        }
-    }
-}
-
-impl TryFrom<proto::GetReplicaStatusResponse> for ReplicaStatus {
-    type Error = ApiError;
-
-    fn try_from(response: proto::GetReplicaStatusResponse) -> Result<Self, ApiError> {
-        Ok(Self {
-            node: parse_text("node", &response.node)?,
-            is_sequencer: require_field("sequencer", response.sequencer)?,
-            role: response.role,
-            problem: response.problem,
-            committed_height: Height(require_field("committed_height", response.committed_height)?),
-            header_hash: hex::FromHex::from_hex(&response.header_hash)
-                .map_err(|error| refuse_field("header_hash", error))?,
-            certified_height: Height(require_field("certified_height", response.certified_height)?),
         })
     }
 }

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use crate::ChainSettings;
 use crate::leadership::{Phase, follow_leadership};
-use crate::sequencer::{Chain, lock};
+use crate::sequencer::{Chain, REFUSED, lock};
 use crate::service::Call;
 use crate::state::ChainMachine;
 
@@ -203,10 +203,13 @@ impl ChainHandle {
     async fn get_status(&self) -> ReplicaStatus {
         let state = self.chain.replica.lock_state().await;
         let (header, progress) = (state.machine.get_header(), lock(&self.chain.progress).clone());
+        let role = self.chain.replica.watch_role().borrow().clone();
         ReplicaStatus {
             node: self.chain.context.endpoint.get_node_id(),
             is_sequencer: matches!(*self.phase.borrow(), Phase::Sequencing(_)),
-            role: self.chain.replica.watch_role().borrow().to_string(),
+            role: role.to_string(),
+            is_participating: matches!(role, Role::Leader { .. }) || get_leader(&role).is_some(),
+            is_refused: progress.problem.as_ref().is_some_and(|text| text.starts_with(REFUSED)),
             problem: progress.problem,
             committed_height: header.height,
             header_hash: state.machine.get_header_hash(),

@@ -11,6 +11,7 @@ mod operations;
 mod output;
 mod queries;
 mod signals;
+mod status;
 mod views;
 mod wallet;
 
@@ -64,6 +65,7 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::Audit(command) => {
             printer.print_report(&run_async(audit::run_command(command, options))?)
         }
+        Command::Status(arguments) => run_async(status::run_command(arguments, options, printer)),
         Command::Stream(arguments) => run_async(async {
             queries::stream_transfers(&connection::connect(options).await?, arguments, printer)
                 .await

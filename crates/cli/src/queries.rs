@@ -2,12 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use buttonwood_client::{Client, ErrorCode, RetryPolicy, TransferQuery, TransferStatus};
+use buttonwood_client::{Client, ErrorCode, TransferQuery, TransferStatus};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, Height, REPLICA_COUNT, TokenId, TransferId, TransferKind, encode,
+    Address, Amount, ChainId, Height, TokenId, TransferId, TransferKind, encode,
 };
 use clap::{Args, Subcommand, ValueEnum};
-use futures::future::join_all;
 use serde_json::{Value, json};
 
 use crate::arguments::{GlobalOptions, parse_address};
@@ -47,12 +46,6 @@ pub enum QueryCommand {
         /// Write the binary witness here, instead of printing it in hexadecimal
         #[arg(long)]
         output_file: Option<PathBuf>,
-    },
-    /// Print the latest checkpoint and each chain's certified height
-    Status {
-        /// Only this chain, with the role of each of its replicas
-        #[arg(long)]
-        chain: Option<ChainId>,
     },
 }
 
@@ -99,7 +92,6 @@ pub async fn run_command(command: QueryCommand, options: &GlobalOptions) -> Resu
         QueryCommand::Witness { chain, height, output_file } => {
             get_witness(client, chain, height, output_file.as_deref()).await
         }
-        QueryCommand::Status { chain } => get_status(client, chain).await,
     }
 }
 
@@ -191,62 +183,6 @@ pub async fn get_witness(
         "witness_bytes": bytes.len(),
         "witness": output_file.is_none().then(|| hex::encode(&bytes)),
     }))
-}
-
-pub async fn get_status(client: &Client, chain: Option<ChainId>) -> Result<Value, Failure> {
-    let status = client.get_network_status().await?;
-    let checkpoint = status.checkpoint.checkpoint;
-    let standings = status.chains.iter();
-    let chains = Vec::from_iter(
-        standings.filter(|standing| chain.is_none_or(|chain| chain == standing.header.chain)).map(
-            |standing| {
-                json!({
-                    "chain": standing.header.chain.0,
-                    "height": standing.header.height.0,
-                    "age_ms": checkpoint.time_ms.saturating_sub(standing.certified_at_ms),
-                    "next_position": standing.header.get_next_position().to_string(),
-                    "is_active": standing.is_active,
-                    "is_over_quota": standing.is_over_quota,
-                    "has_equivocated": standing.equivocation.is_some(),
-                    "refusal": standing.refusal,
-                })
-            },
-        ),
-    );
-    let replicas = match chain {
-        Some(chain) if chains.is_empty() => {
-            let message = format!("chain {chain} is not among the {} chains", status.chains.len());
-            return Err(Failure::from_code(ErrorCode::UnknownChain, message));
-        }
-        Some(chain) => Some(describe_replicas(client, chain).await),
-        None => None,
-    };
-    Ok(json!({
-        "network": client.get_network_id().to_string(),
-        "checkpoint_sequence": checkpoint.sequence,
-        "checkpoint_time_ms": checkpoint.time_ms,
-        "registry_version": checkpoint.registry_version.0,
-        "chains": chains,
-        "replicas": replicas,
-    }))
-}
-
-async fn describe_replicas(client: &Client, chain: ChainId) -> Vec<Value> {
-    // A dead replica is part of the answer, and no reason to retry.
-    let client = &client.with_retry_policy(RetryPolicy::none());
-    let describe_replica = |index| async move {
-        let result = client.get_replica_status(chain, Some(index)).await;
-        let status = result.as_ref().ok();
-        json!({
-            "replica": index,
-            "is_sequencer": status.is_some_and(|status| status.is_sequencer),
-            "role": status.map_or("unreachable", |status| &status.role),
-            "committed_height": status.map(|status| status.committed_height.0),
-            "certified_height": status.map(|status| status.certified_height.0),
-            "problem": result.clone().map_or_else(|error| Some(error.message), |status| status.problem),
-        })
-    };
-    join_all((0..REPLICA_COUNT).map(describe_replica)).await
 }
 
 /// Prints one line for each transfer.

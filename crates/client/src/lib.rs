@@ -35,8 +35,10 @@ mod transfer_stream;
 mod verifier;
 mod wallet;
 
+pub use buttonwood_api::proto::ReplicaScope;
 pub use buttonwood_api::{
-    ClaimWait, NetworkInfo, OutputStatus, Stage, TransferQuery, TransferStatus,
+    ChainProblem, ClaimWait, NetworkHealth, NetworkInfo, OutputStatus, ProblemKind, Stage,
+    TransferQuery, TransferStatus,
 };
 pub use buttonwood_messages as messages;
 pub use buttonwood_protocol as protocol;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use buttonwood_api::{NetworkInfo, proto};
+use buttonwood_api::proto::{self, ReplicaScope};
+use buttonwood_api::{NetworkHealth, NetworkInfo};
 use buttonwood_merkle::log::compute_root;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::{ApiError, ErrorCode};
@@ -27,10 +28,16 @@ impl Client {
 
     /// Verifies the checkpoint and the headers. No proof covers the other fields.
     pub async fn get_network_status(&self) -> Result<NetworkStatus, ApiError> {
+        Ok(self.get_network_health(ReplicaScope::REPLICA_SCOPE_NONE).await?.status)
+    }
+
+    /// As [`Self::get_network_status`], with the reports of the replicas in `scope`.
+    pub async fn get_network_health(&self, scope: ReplicaScope) -> Result<NetworkHealth, ApiError> {
         let call = self.caller.call(None, |server| async move {
-            let response =
-                server.stub.get_network_status(proto::GetNetworkStatusRequest {}).await?;
-            let status: NetworkStatus = accept_field(response.into_owned().try_into())?;
+            let request = proto::GetNetworkStatusRequest { replica_scope: scope.into() };
+            let response = server.stub.get_network_status(request).await?;
+            let health: NetworkHealth = accept_field(response.into_owned().try_into())?;
+            let status = &health.status;
             let signed = &status.checkpoint;
             let hashes = status.chains.iter().map(|chain| chain.header.compute_hash());
             let leaves = Vec::from_iter(hashes.map(|hash| hash_network_leaf(&hash)));
@@ -40,7 +47,7 @@ impl Client {
                 ));
             }
             self.verifier.verify(&server, |keys, cache| signed.verify(&[], keys, cache)).await?;
-            Ok(status)
+            Ok(health)
         });
         call.await
     }

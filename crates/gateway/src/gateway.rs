@@ -9,6 +9,7 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId};
 
 use crate::admission::{Admission, Permit};
 use crate::network::StatusFetch;
+use crate::replica_survey::ReplicaSurvey;
 use crate::subscription::Polls;
 use crate::{Backend, GatewaySettings};
 
@@ -25,6 +26,7 @@ pub(crate) struct Gateway {
     pub polls: Mutex<Polls>,
     /// Held during a fetch.
     pub last_status: tokio::sync::Mutex<Option<StatusFetch>>,
+    pub replica_survey: ReplicaSurvey,
 }
 
 pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -40,7 +42,13 @@ pub(crate) fn refuse_reply(chain: ChainId) -> proto::Error {
 impl Gateway {
     pub fn new(backend: Arc<dyn Backend>, settings: GatewaySettings) -> Self {
         let admission = Admission::new(settings);
-        Self { backend, admission, polls: Mutex::default(), last_status: Default::default() }
+        Self {
+            backend,
+            admission,
+            polls: Mutex::default(),
+            last_status: Default::default(),
+            replica_survey: ReplicaSurvey::default(),
+        }
     }
 
     /// Admits `call` as `item_count` items and sends it to the sequencer of `chain`.

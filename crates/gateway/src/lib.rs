@@ -9,6 +9,7 @@ mod http;
 mod network;
 mod node_backend;
 mod reads;
+mod replica_survey;
 mod service;
 mod settings;
 mod status;

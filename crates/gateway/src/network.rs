@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_api::proto;
+use buttonwood_api::field::refuse_field;
+use buttonwood_api::{NetworkHealth, proto};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::ClientId;
@@ -43,9 +44,14 @@ impl Gateway {
     pub async fn get_network_status(
         &self,
         _: ClientId,
-        _: proto::GetNetworkStatusRequest,
+        request: proto::GetNetworkStatusRequest,
     ) -> CallResult<proto::GetNetworkStatusResponse> {
-        Ok((&*self.fetch_network_status().await?).into())
+        let scope = request.replica_scope.as_known();
+        let scope = scope.ok_or_else(|| refuse_field("replica_scope", "the value is unknown"))?;
+        let status = Arc::unwrap_or_clone(self.fetch_network_status().await?);
+        let mut health = NetworkHealth::from(status);
+        self.replica_survey.add_reports(&*self.backend, &mut health, scope).await;
+        Ok((&health).into())
     }
 
     pub async fn get_network_info(

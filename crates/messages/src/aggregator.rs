@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Attestation, ChainId, CheckpointInclusion, EpochHeader, GroupId, Hash, Height, NodeId,
+    Attestation, ChainId, CheckpointInclusion, EpochHeader, GroupId, Hash, Height, NodeId, Quota,
     RegistryEntry, RegistryUpdate, RegistryVersion, SignedCheckpoint, SignedHeader,
 };
 use buttonwood_transport::{LeaderService, Redirect, Service};
@@ -114,6 +114,37 @@ pub struct NetworkStatus {
     pub chains: Vec<ChainStanding>,
 }
 
+/// The checkpoint time over which a chain's rates are averaged.
+pub const ACTIVITY_WINDOW_SECONDS: u64 = 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TransferCounts {
+    pub exits: u64,
+    pub claims: u64,
+}
+
+impl TransferCounts {
+    pub fn saturating_add(self, other: Self) -> Self {
+        Self {
+            exits: self.exits.saturating_add(other.exits),
+            claims: self.claims.saturating_add(other.claims),
+        }
+    }
+
+    /// Returns the exits and the claims a second, for counts over [`ACTIVITY_WINDOW_SECONDS`].
+    pub fn compute_rates(self) -> [f64; 2] {
+        [self.exits, self.claims].map(|count| count as f64 / ACTIVITY_WINDOW_SECONDS as f64)
+    }
+}
+
+impl NetworkStatus {
+    /// Sums the recent counts of all chains.
+    pub fn sum_recent_counts(&self) -> TransferCounts {
+        let counts = self.chains.iter().map(|chain| chain.recent);
+        counts.fold(TransferCounts::default(), TransferCounts::saturating_add)
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ChainStanding {
     pub header: EpochHeader,
@@ -121,7 +152,14 @@ pub struct ChainStanding {
     pub certified_at_ms: u64,
     pub is_active: bool,
     pub is_over_quota: bool,
+    /// The time of the latest checkpoint that certified an over-quota epoch.
+    pub last_over_quota_at_ms: Option<u64>,
+    pub quota: Quota,
     pub available_exits: u64,
+    /// In all certified epochs.
+    pub total: TransferCounts,
+    /// In the epochs certified during the last [`ACTIVITY_WINDOW_SECONDS`].
+    pub recent: TransferCounts,
     /// The cause of the leader's latest refusal, if no header has been certified since.
     pub refusal: Option<String>,
     /// Two headers that the chain signed for one height.

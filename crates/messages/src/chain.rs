@@ -222,6 +222,10 @@ pub struct ReplicaStatus {
     pub is_sequencer: bool,
     /// The replica's Raft role, and what it waits for.
     pub role: String,
+    /// Whether the replica leads or follows a leader, and so counts towards its group's quorum.
+    pub is_participating: bool,
+    /// Whether `problem` is the hub's refusal of an epoch.
+    pub is_refused: bool,
     /// Why the chain's epochs are not being certified, if this replica knows a reason.
     pub problem: Option<String>,
     /// The latest applied epoch and its header hash.

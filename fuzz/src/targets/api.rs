@@ -4,8 +4,8 @@
 use buffa::Message;
 use buttonwood_api::field::{decode_field, encode_field, parse_address};
 use buttonwood_api::{
-    ClaimWait, NetworkInfo, OutputStatus, TransferQuery, TransferStatus, proto, read_connect_error,
-    to_connect_error,
+    ClaimWait, NetworkHealth, NetworkInfo, OutputStatus, TransferQuery, TransferStatus, proto,
+    read_connect_error, to_connect_error,
 };
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::ReplicaStatus;
@@ -165,11 +165,11 @@ impl ApiMessage for proto::GetNetworkStatusResponse {
     fn list_seeds() -> Vec<Self> {
         let encodings = generate_encodings::<NetworkStatus>();
         let statuses = encodings.iter().filter_map(|bytes| decode::<NetworkStatus>(bytes).ok());
-        statuses.take(8).map(|status| Self::from(&status)).collect()
+        statuses.take(8).map(|status| Self::from(&NetworkHealth::from(status))).collect()
     }
 
     fn convert(self) -> bool {
-        NetworkStatus::try_from(self).is_ok()
+        NetworkHealth::try_from(self).is_ok()
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainRecord, EpochHeader, Hash, Height, SignedHeader};
 
+use super::activity::Activity;
 use super::quota::QuotaBucket;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +27,7 @@ pub struct ChainEntry {
     /// One for each height above `header.stored_height`, ascending.
     pub unstored: VecDeque<CertifiedHeader>,
     pub quota: QuotaBucket,
+    pub activity: Activity,
     pub equivocation: Option<Box<[SignedHeader; 2]>>,
 }
 
@@ -37,6 +39,7 @@ impl ChainEntry {
             certified_at_ms: time_ms,
             unstored: VecDeque::new(),
             quota: QuotaBucket::new(record.quota, time_ms),
+            activity: Activity::default(),
             equivocation: None,
         }
     }

@@ -1,5 +1,6 @@
 //! The replicated state, and how one committed proposal becomes one checkpoint. Deterministic.
 
+mod activity;
 mod chain_entry;
 mod key_log;
 mod quota;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::{MerkleLog, compute_root};
-use buttonwood_messages::aggregator::AggregatorError;
+use buttonwood_messages::aggregator::{AggregatorError, TransferCounts};
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::{
     ChainId, Checkpoint, EpochHeader, Genesis, Hash, Registry, RegistryChange, RegistryEntry,
@@ -204,6 +205,8 @@ impl AggregatorState {
             let is_over_quota = !entry.quota.take_exits(header.exit_count, time_ms);
             (entry.header, entry.header_hash) = (header.clone(), header_hash);
             entry.certified_at_ms = time_ms;
+            let (exits, claims) = (header.exit_count.into(), header.claim_count.into());
+            entry.activity.record_epoch(TransferCounts { exits, claims }, is_over_quota, time_ms);
             self.network_leaves[header.chain.0 as usize] = hash_network_leaf(&header_hash);
             leaves.push(hash_checkpoint_leaf(&header_hash, is_over_quota));
             accepted.push((signed, is_over_quota));

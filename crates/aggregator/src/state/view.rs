@@ -61,14 +61,16 @@ impl StateView<'_> {
     ) -> NetworkStatus {
         let build_standing = |entry: &ChainEntry| {
             let chain = entry.header.chain;
+            let record =
+                self.state.registry.get_chain(chain).expect("the registry lists the chain");
             ChainStanding {
                 header: entry.header.clone(),
                 certified_at_ms: entry.certified_at_ms,
-                is_active: self
-                    .state
-                    .registry
-                    .get_chain(chain)
-                    .is_some_and(|chain| chain.is_active),
+                is_active: record.is_active,
+                last_over_quota_at_ms: entry.activity.last_over_quota_at_ms,
+                quota: record.quota,
+                total: entry.activity.get_total(),
+                recent: entry.activity.sum_recent(self.state.get_time_ms()),
                 is_over_quota: entry.unstored.back().is_some_and(|latest| latest.is_over_quota),
                 available_exits: self.get_quota_level(entry).available_exits,
                 refusal: refusals.get(&chain).map(AggregatorError::to_string),

@@ -22,6 +22,8 @@ const MAX_CONCURRENT_SUBMISSIONS: usize = 2;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a refused chain asks whether the registry has changed.
 const REGISTRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Starts the problem that a refused chain reports.
+pub const REFUSED: &str = "refused until the registry changes";
 
 pub async fn run_certifier(
     sequencer: &Sequencer,
@@ -31,7 +33,7 @@ pub async fn run_certifier(
     loop {
         let refusal = certify_epochs(sequencer, &certified).await?;
         let Some(Refusal { registry_version, cause }) = refusal else { continue };
-        chain.report_problem(format!("refused until the registry changes: {cause}"));
+        chain.report_problem(format!("{REFUSED}: {cause}"));
         let next_version = RegistryVersion(registry_version.0 + 1);
         while chain.context.registry.fetch_version(next_version).await.is_none() {
             tokio::time::sleep(REGISTRY_POLL_INTERVAL).await;

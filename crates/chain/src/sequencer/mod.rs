@@ -32,6 +32,7 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{ChainId, CheckpointCache, Height, SecretKey};
 use buttonwood_replication::{NotLeader, Replica};
+pub use certifier::REFUSED;
 pub use claim_selection::find_policy_hold;
 pub use draft::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES};
 pub use history::ArchivedRecord;

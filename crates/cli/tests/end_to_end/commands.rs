@@ -137,7 +137,7 @@ fn check_local_operations(network: &Network) {
 fn check_queries(network: &Network) {
     let status = network.run("status").expect_json();
     assert_eq!(status["chains"][0]["next_position"], (FIRST_POSITION + 4).to_string());
-    let replicas = network.run("status --chain 1").expect_json()["replicas"].take();
+    let replicas = network.run("status --chain 1").expect_json()["chains"][0]["replicas"].take();
     assert_eq!(
         replicas
             .as_array()

@@ -192,6 +192,8 @@ impl MockChains {
             ChainRequest::GetReplicaStatus(_) => ChainReply::GetReplicaStatus(ReplicaStatus {
                 node: NodeId::Replica { group: GroupId::Chain(chain), index: 0 },
                 is_sequencer: true,
+                is_participating: true,
+                is_refused: false,
                 role: "leader".into(),
                 problem: None,
                 committed_height: self.get_height(chain),

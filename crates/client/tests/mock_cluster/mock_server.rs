@@ -94,7 +94,11 @@ impl Backend for MockBackend {
                 certified_at_ms: checkpoint.time_ms,
                 is_active: true,
                 is_over_quota: false,
+                last_over_quota_at_ms: None,
+                quota: Default::default(),
                 available_exits: 0,
+                total: Default::default(),
+                recent: Default::default(),
                 refusal: None,
                 equivocation: None,
             });

@@ -1,0 +1,229 @@
+//! `status`: which chains have problems, and why.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use buttonwood_client::messages::aggregator::ChainStanding;
+use buttonwood_client::{
+    ChainProblem, Client, ErrorCode, NetworkHealth, ProblemKind, ReplicaScope, ReplicaStatus,
+    RetryPolicy,
+};
+use buttonwood_protocol::{ChainId, REPLICA_COUNT, encode};
+use clap::Args;
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use crate::arguments::GlobalOptions;
+use crate::connection::connect;
+use crate::failure::{Failure, FailureClass};
+use crate::output::Printer;
+
+/// Covers an election of the aggregator. A longer outage is itself the status.
+const MAX_RETRY_DURATION: Duration = Duration::from_secs(10);
+/// The text form lists at most this many chains without `--all`.
+const MAX_LISTED_CHAINS: usize = 30;
+
+#[derive(Args)]
+pub struct StatusArguments {
+    /// Only this chain, with the role of each of its replicas
+    #[arg(long)]
+    chain: Option<ChainId>,
+    /// List every chain, not only the first 30
+    #[arg(long)]
+    all: bool,
+    /// Ask every chain's replicas, to find dead ones in chains that still settle
+    #[arg(long, conflicts_with = "chain")]
+    replicas: bool,
+    /// Exit with code 6 if a chain has a problem other than being paused
+    #[arg(long)]
+    check: bool,
+}
+
+struct ChainRow<'a> {
+    standing: &'a ChainStanding,
+    lag_ms: u64,
+    problems: Vec<ChainProblem>,
+}
+
+impl ChainRow<'_> {
+    fn get_worst_kind(&self) -> Option<ProblemKind> {
+        self.problems.first().map(|problem| problem.kind)
+    }
+}
+
+pub async fn run_command(
+    arguments: StatusArguments,
+    options: &GlobalOptions,
+    printer: Printer,
+) -> Result<(), Failure> {
+    let (client, timeout) =
+        (&connect(options).await?, Duration::from_secs(options.timeout_seconds));
+    let health = fetch_health(client, &arguments, timeout).await?;
+    let standings = health.status.chains.iter();
+    let standings =
+        standings.filter(|standing| arguments.chain.is_none_or(|id| id == standing.header.chain));
+    let mut rows = Vec::from_iter(standings.map(|standing| ChainRow {
+        standing,
+        lag_ms: health.get_lag_ms(standing),
+        problems: health.list_problems(standing),
+    }));
+    let report = describe_status(client, &health, &rows);
+    rows.sort_by_key(|row| (row.problems.is_empty(), row.get_worst_kind()));
+
+    let is_faulty =
+        |row: &&ChainRow| row.get_worst_kind().is_some_and(|kind| kind != ProblemKind::Paused);
+    let faulty_count = rows.iter().filter(is_faulty).count();
+    let failure = (arguments.check && faulty_count > 0).then(|| {
+        let message = format!("{faulty_count} of {} chains have a problem", rows.len());
+        Failure::new(FailureClass::Verification, "UNHEALTHY", message)
+    });
+    match failure {
+        Some(failure) if printer.is_json => Err(failure.with_partial_report(report)),
+        failure => {
+            let lines = render_status(client, &health, &rows, &arguments);
+            // A cause comes from a member's server, which must not control the terminal.
+            let lines = lines.iter().map(|line| line.trim_end().replace(char::is_control, " "));
+            printer.print_line(&Vec::from_iter(lines).join("\n"), &report)?;
+            failure.map_or(Ok(()), Err)
+        }
+    }
+}
+
+async fn fetch_health(
+    client: &Client,
+    arguments: &StatusArguments,
+    timeout: Duration,
+) -> Result<NetworkHealth, Failure> {
+    let scope = match arguments {
+        StatusArguments { chain: Some(_), .. } => ReplicaScope::REPLICA_SCOPE_NONE,
+        StatusArguments { replicas: true, .. } => ReplicaScope::REPLICA_SCOPE_ALL_CHAINS,
+        _ => ReplicaScope::REPLICA_SCOPE_STALLED_CHAINS,
+    };
+    let retry = RetryPolicy::from_deadline(timeout.min(MAX_RETRY_DURATION));
+    let mut health = client.with_retry_policy(retry).get_network_health(scope).await?;
+    let Some(chain) = arguments.chain else { return Ok(health) };
+    let chain_count = health.status.chains.len();
+    if chain.0 as usize >= chain_count {
+        let message = format!("chain {chain} is not among the {chain_count} chains");
+        return Err(Failure::from_code(ErrorCode::UnknownChain, message));
+    }
+    // A dead replica is part of the answer, and no reason to retry.
+    let client = &client.with_retry_policy(RetryPolicy::none());
+    let fetch_report = |index| async move {
+        client.get_replica_status(chain, Some(index)).await.map_err(|error| error.message)
+    };
+    health.replicas.insert(chain, join_all((0..REPLICA_COUNT).map(fetch_report)).await);
+    Ok(health)
+}
+
+fn describe_status(client: &Client, health: &NetworkHealth, rows: &[ChainRow]) -> Value {
+    let describe_chain = |ChainRow { standing, lag_ms, problems }: &ChainRow| {
+        let problems = problems
+            .iter()
+            .map(|problem| json!({ "kind": problem.kind.get_name(), "cause": problem.cause }));
+        let replicas = health.replicas.get(&standing.header.chain);
+        let [exits_per_second, claims_per_second] = standing.recent.compute_rates();
+        json!({
+            "chain": standing.header.chain.0,
+            "height": standing.header.height.0,
+            "lag_ms": lag_ms,
+            "problems": Vec::from_iter(problems),
+            "exits_per_second": exits_per_second,
+            "claims_per_second": claims_per_second,
+            "next_position": standing.header.get_next_position().to_string(),
+            "quota_exits_per_second": standing.quota.exits_per_second,
+            "available_exits": standing.available_exits,
+            "equivocation": standing.equivocation.as_ref().map(|pair| hex::encode(encode(pair))),
+            "replicas": replicas.map(|reports| Vec::from_iter((0..).zip(reports).map(describe_replica))),
+        })
+    };
+    let checkpoint = health.status.checkpoint.checkpoint;
+    let [exits_per_second, claims_per_second] = health.status.sum_recent_counts().compute_rates();
+    json!({
+        "network": client.get_network_id().to_string(),
+        "checkpoint_sequence": checkpoint.sequence,
+        "checkpoint_time_ms": checkpoint.time_ms,
+        "registry_version": checkpoint.registry_version.0,
+        "exits_per_second": exits_per_second,
+        "claims_per_second": claims_per_second,
+        "chain_counts": Value::from_iter(count_chains(rows)),
+        "chains": Vec::from_iter(rows.iter().map(describe_chain)),
+    })
+}
+
+fn describe_replica((index, report): (u8, &Result<ReplicaStatus, String>)) -> Value {
+    let status = report.as_ref().ok();
+    json!({
+        "replica": index,
+        "is_sequencer": status.is_some_and(|status| status.is_sequencer),
+        "role": status.map_or("unreachable", |status| &status.role),
+        "committed_height": status.map(|status| status.committed_height.0),
+        "certified_height": status.map(|status| status.certified_height.0),
+        "problem": report.clone().map_or_else(Some, |status| status.problem),
+    })
+}
+
+/// Counts the chains by their most severe problem, the healthy ones first.
+fn count_chains(rows: &[ChainRow]) -> Vec<(&'static str, usize)> {
+    let mut counts = BTreeMap::from([(None, 0)]);
+    for row in rows {
+        *counts.entry(row.get_worst_kind()).or_default() += 1;
+    }
+    let get_name = |kind: Option<ProblemKind>| kind.map_or("healthy", ProblemKind::get_name);
+    counts.into_iter().map(|(kind, count)| (get_name(kind), count)).collect()
+}
+
+fn render_status(
+    client: &Client,
+    health: &NetworkHealth,
+    rows: &[ChainRow],
+    arguments: &StatusArguments,
+) -> Vec<String> {
+    let checkpoint = health.status.checkpoint.checkpoint;
+    let [exit_rate, claim_rate] = health.status.sum_recent_counts().compute_rates();
+    let counts = count_chains(rows).into_iter().map(|(name, count)| format!("{count} {name}"));
+    let mut lines = vec![
+        format!("chains: {}", Vec::from_iter(counts).join(", ")),
+        format!("throughput: {exit_rate:.1} exits/s, {claim_rate:.1} claims/s"),
+        format!(
+            "checkpoint {}, registry version {}, network {}",
+            checkpoint.sequence,
+            checkpoint.registry_version,
+            client.get_network_id()
+        ),
+        String::new(),
+        format!("chain  {:11}      lag     height   exits/s  claims/s  cause", "state"),
+    ];
+    let listed_count = if arguments.all { rows.len() } else { rows.len().min(MAX_LISTED_CHAINS) };
+    lines.extend(rows[..listed_count].iter().flat_map(render_chain));
+    if listed_count < rows.len() {
+        let counts =
+            count_chains(&rows[listed_count..]).into_iter().filter(|(_, count)| *count > 0);
+        let counts = Vec::from_iter(counts.map(|(name, count)| format!("{count} {name}")));
+        lines.push(format!("and {} (--all lists them)", counts.join(", ")));
+    }
+    if let Some(reports) = arguments.chain.and_then(|chain| health.replicas.get(&chain)) {
+        lines.push(String::new());
+        lines.extend(reports.iter().enumerate().map(|(index, report)| match report {
+            Ok(ReplicaStatus { role, committed_height, certified_height, .. }) => format!(
+                "replica {index}: {role}; committed {committed_height}, certified {certified_height}"
+            ),
+            Err(error) => format!("replica {index}: unreachable: {error}"),
+        }));
+    }
+    lines
+}
+
+/// Returns one line, and one more for each further problem.
+fn render_chain(ChainRow { standing, lag_ms, problems }: &ChainRow) -> Vec<String> {
+    let (chain, height) = (standing.header.chain.0, standing.header.height.0);
+    let [exit_rate, claim_rate] = standing.recent.compute_rates();
+    let lag_seconds = *lag_ms as f64 / 1000.0;
+    let figures = format!("{lag_seconds:5.1} s  {height:9}  {exit_rate:8.1}  {claim_rate:8.1}");
+    let mut problems = problems.iter().map(|problem| (problem.kind.get_name(), &*problem.cause));
+    let (state, cause) = problems.next().unwrap_or(("healthy", ""));
+    let width = figures.len();
+    let further =
+        problems.map(|(state, cause)| format!("       {state:11}  {:width$}  {cause}", ""));
+    [format!("{chain:5}  {state:11}  {figures}  {cause}")].into_iter().chain(further).collect()
+}
