@@ -7,6 +7,7 @@
 mod clock;
 mod clock_service;
 mod machine;
+mod metrics;
 mod proposer;
 mod round;
 mod service;
@@ -45,12 +46,12 @@ pub enum AggregatorStartError {
 }
 
 #[derive(Clone)]
-pub struct AggregatorHandle(Replica<Machine>);
+pub struct AggregatorHandle(Arc<Aggregator>);
 
 impl AggregatorHandle {
     /// Hands leadership to another replica, before a planned exit of the process.
     pub async fn stop(&self) {
-        self.0.transfer_leadership().await;
+        self.0.replica.transfer_leadership().await;
     }
 }
 
@@ -80,8 +81,7 @@ pub async fn start(
     let aggregator = Arc::new(aggregator);
     let clocks = ReplicaClocks::start(endpoint, index, replica.watch_role());
     tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());
-    aggregator.start_serving(endpoint);
-    let admin = replica.clone();
-    tokio::spawn(async move { admin.serve_admin(|| async { Ok(()) }).await });
-    Ok(AggregatorHandle(replica))
+    aggregator.clone().start_serving(endpoint);
+    tokio::spawn(async move { replica.serve_admin(|| async { Ok(()) }).await });
+    Ok(AggregatorHandle(aggregator))
 }

@@ -6,17 +6,21 @@ use buttonwood_storage::Store;
 use tokio::time::Instant;
 
 use crate::clock::CheckpointClock;
+use crate::metrics::CertificateGaps;
 use crate::state::AggregatorState;
 
 pub struct Machine {
     pub state: AggregatorState,
     /// When this process applied the latest checkpoint. Not replicated.
     applied_at: Option<Instant>,
+    /// Not replicated.
+    pub certificate_gaps: CertificateGaps,
 }
 
 impl Machine {
     pub fn load(genesis: &Genesis, store: &Store) -> Self {
-        Self { state: AggregatorState::load(genesis, store), applied_at: None }
+        let state = AggregatorState::load(genesis, store);
+        Self { state, applied_at: None, certificate_gaps: CertificateGaps::default() }
     }
 
     /// Returns the clock of a new leader. It counts the election too, and can only lag, because a
@@ -32,6 +36,7 @@ impl StateMachine for Machine {
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> bool {
         let proposal = decode(command).expect("a committed command is a checkpoint proposal");
+        self.certificate_gaps.record_proposal(&self.state, &proposal);
         let is_applied = self.state.apply_proposal(store, proposal);
         if is_applied {
             self.applied_at = Some(Instant::now());

@@ -8,6 +8,7 @@ use buttonwood_messages::aggregator::{
     AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService, AttestedHeader,
     Certifications,
 };
+use buttonwood_metrics::LabeledCounter;
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{
     ChainId, NodeId, NodeRecord, RegistryUpdate, RegistryVersion, SecretKey,
@@ -41,6 +42,7 @@ pub struct Aggregator {
     pub settings: AggregatorSettings,
     pub signer: Signer,
     pub verifier: Arc<Verifier>,
+    pub errors: LabeledCounter,
     role: watch::Receiver<Role>,
     requests: mpsc::Sender<Request>,
     // The keys of these maps come from operator-signed node records, which bounds them.
@@ -87,6 +89,7 @@ impl Aggregator {
             signer: Signer::new(keys),
             verifier: Verifier::start(context.get_host(), context.registry.get(), requests.clone()),
             requests,
+            errors: LabeledCounter::new("reason", &["overloaded"]),
             refusals: Mutex::default(),
             header_limiters: Mutex::default(),
             read_limiters: Mutex::default(),
@@ -122,7 +125,10 @@ impl Aggregator {
         self.check_role()?;
         match request {
             AggregatorRequest::SubmitHeaders(call) => {
-                self.submit_headers(caller, call.headers).await.map(AggregatorReply::SubmitHeaders)
+                let result = self.submit_headers(caller, call.headers).await;
+                result
+                    .inspect_err(|error| self.errors.add_count(error.get_reason(), 1))
+                    .map(AggregatorReply::SubmitHeaders)
             }
             AggregatorRequest::UpdateRegistry(call) => {
                 self.update_registry(caller, call.update).await.map(AggregatorReply::UpdateRegistry)

@@ -10,15 +10,18 @@ use buttonwood_messages::chain::{
     CALL_TIMEOUT, ChainReply, ChainRequest, ChainService, ClientRequest, ReplicaStatus,
 };
 use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{ChainGenesis, ChainId, Height, NodeId, SecretKey};
 use buttonwood_replication::{Replica, ReplicationError, Role};
+use buttonwood_runtime::BoxFuture;
 use buttonwood_storage::{DataDirectory, Store};
 use buttonwood_transport::serve_rpc;
 use tokio::sync::watch;
 
 use crate::ChainSettings;
 use crate::leadership::{Phase, follow_leadership};
+use crate::metrics::collect_metrics;
 use crate::sequencer::{Chain, REFUSED, lock};
 use crate::service::Call;
 use crate::state::ChainMachine;
@@ -73,7 +76,7 @@ pub async fn start(
             .await?;
     let role = replica.watch_role();
     let publisher = Publisher::start(&context, move || get_leader(&role.borrow()));
-    let (checkpoint_cache, retirement_cache, progress) = Default::default();
+    let (checkpoint_cache, retirement_cache, progress, metrics) = Default::default();
     let chain = Chain {
         id,
         context,
@@ -85,6 +88,7 @@ pub async fn start(
         checkpoint_cache,
         retirement_cache,
         progress,
+        metrics,
     };
     let (phase_sender, phase) = watch::channel(Phase::NotLeading);
     let handle = ChainHandle { chain: Arc::new(chain), phase };
@@ -151,8 +155,35 @@ pub(crate) fn report_not_sequencer(
     ApiError { sequencer: leader, ..ApiError::new(ErrorCode::NotSequencer, message) }
 }
 
+impl Monitored for ChainHandle {
+    fn collect_metrics<'a>(&'a self, scrape: &'a mut Scrape) -> BoxFuture<'a, ()> {
+        Box::pin(async {
+            self.chain.replica.get_status().collect_metrics(scrape);
+            collect_metrics(&self.chain, &self.get_status().await, scrape);
+        })
+    }
+
+    /// A sequencer that only waits for the hub is ready: restarting it would not help.
+    fn check_readiness(&self) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async {
+            self.chain.replica.get_status().check_readiness()?;
+            match &*self.phase.borrow() {
+                Phase::NotLeading | Phase::Sequencing(_) => Ok(()),
+                Phase::Recovering => Err("leader: waiting for the aggregator's view".to_owned()),
+                Phase::Halted(cause) => Err(cause.clone()),
+            }
+        })
+    }
+}
+
 impl ChainHandle {
-    pub async fn call(
+    pub async fn call(&self, request: ClientRequest) -> Result<ChainReply, ApiError> {
+        let reply = self.route_call(request).await;
+        self.chain.metrics.record_reply(&reply);
+        reply
+    }
+
+    async fn route_call(
         &self,
         ClientRequest { client, request }: ClientRequest,
     ) -> Result<ChainReply, ApiError> {
@@ -209,8 +240,11 @@ impl ChainHandle {
             is_sequencer: matches!(*self.phase.borrow(), Phase::Sequencing(_)),
             role: role.to_string(),
             is_participating: matches!(role, Role::Leader { .. }) || get_leader(&role).is_some(),
-            is_refused: progress.problem.as_ref().is_some_and(|text| text.starts_with(REFUSED)),
-            problem: progress.problem,
+            is_refused: progress
+                .problem
+                .as_ref()
+                .is_some_and(|problem| problem.message.starts_with(REFUSED)),
+            problem: progress.problem.map(|problem| problem.message),
             committed_height: header.height,
             header_hash: state.machine.get_header_hash(),
             certified_height: progress.certified_height.max(header.stored_height),

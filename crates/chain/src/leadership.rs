@@ -49,7 +49,7 @@ async fn lead_chain(chain: &Arc<Chain>, phase: &watch::Sender<Phase>) -> Infalli
         };
         let (next_phase, pause) = match interruption {
             Interruption::Halted(_) => {
-                chain.report_problem(&interruption);
+                chain.report_problem("halted", &interruption);
                 (Phase::Halted(interruption.to_string()), HALT_RECHECK_INTERVAL)
             }
             Interruption::Deposed | Interruption::Conflict(_) => {

@@ -6,6 +6,7 @@
 
 mod handle;
 mod leadership;
+mod metrics;
 mod sequencer;
 mod service;
 mod settings;

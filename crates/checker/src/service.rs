@@ -4,14 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
+use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{
     Attestation, ChainId, CheckerId, CheckpointCache, NodeRecord, PublicKey, Registry,
     RegistryVersion, SecretKey, Witness, WitnessError, verify_witness_cached,
 };
+use buttonwood_runtime::BoxFuture;
 use buttonwood_transport::serve_rpc;
+use tokio::time::Instant;
 
 use crate::CheckerSettings;
+use crate::metrics::CheckerMetrics;
 use crate::scheduler::{Job, SchedulerLimits};
 use crate::worker_pool::WorkerPool;
 
@@ -33,13 +37,18 @@ struct Checker {
     key: SecretKey,
     public_key: PublicKey,
     checkpoint_cache: CheckpointCache,
+    metrics: CheckerMetrics,
     small_witness_pool: WorkerPool,
     large_witness_pool: WorkerPool,
 }
 
 /// Serves on the current runtime, and signs as the registry's checker whose key is `checker_key`.
 /// `settings` must have passed [`CheckerSettings::validate`].
-pub fn start(context: NodeContext, checker_key: SecretKey, settings: CheckerSettings) {
+pub fn start(
+    context: NodeContext,
+    checker_key: SecretKey,
+    settings: CheckerSettings,
+) -> Arc<dyn Monitored> {
     let worker_count = settings.get_worker_count();
     let endpoint = context.endpoint.clone();
     let checker = Arc::new(Checker {
@@ -47,6 +56,7 @@ pub fn start(context: NodeContext, checker_key: SecretKey, settings: CheckerSett
         public_key: checker_key.get_public_key(),
         key: checker_key,
         checkpoint_cache: CheckpointCache::default(),
+        metrics: CheckerMetrics::new(),
         small_witness_pool: WorkerPool::new(SMALL_WITNESS_LIMITS),
         large_witness_pool: WorkerPool::new(SchedulerLimits {
             worker_count,
@@ -55,11 +65,27 @@ pub fn start(context: NodeContext, checker_key: SecretKey, settings: CheckerSett
             total_bytes: settings.max_queue_bytes,
         }),
     });
+    let monitored = checker.clone();
     let handle_request = move |peer: Arc<NodeRecord>, request| {
         let chain = peer.node.get_chain().expect("the service admits only chain replicas");
         checker.clone().handle_request(chain, request)
     };
     tokio::spawn(serve_rpc::<CheckerService>(&endpoint, handle_request));
+    monitored
+}
+
+impl Monitored for Checker {
+    fn collect_metrics<'a>(&'a self, scrape: &'a mut Scrape) -> BoxFuture<'a, ()> {
+        Box::pin(async { self.metrics.collect_metrics(scrape) })
+    }
+
+    fn check_readiness(&self) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async {
+            self.refresh_registry_if_inactive().await;
+            let id = self.find_checker_id(&self.context.registry.get());
+            id.map(drop).map_err(|error| error.to_string())
+        })
+    }
 }
 
 impl Checker {
@@ -68,11 +94,26 @@ impl Checker {
         chain: ChainId,
         request: CheckWitness,
     ) -> Result<Attestation, CheckError> {
-        self.fetch_registry(request.minimum_registry_version).await?;
+        let (witness_bytes, started_at) = (request.witness.len(), Instant::now());
+        let result = self.check_witness(chain, request).await;
+        self.metrics.record_check(&result, witness_bytes, started_at.elapsed());
+        result
+    }
+
+    /// A checker that was added after the genesis learns its id from the aggregator.
+    async fn refresh_registry_if_inactive(&self) {
         if self.find_checker_id(&self.context.registry.get()).is_err() {
-            // A checker that was added after the genesis learns its id from the aggregator.
             self.context.registry.fetch_latest().await;
         }
+    }
+
+    async fn check_witness(
+        self: &Arc<Self>,
+        chain: ChainId,
+        request: CheckWitness,
+    ) -> Result<Attestation, CheckError> {
+        self.fetch_registry(request.minimum_registry_version).await?;
+        self.refresh_registry_if_inactive().await;
         // A fetch holds no worker. One suffices, because it yields the aggregator's latest version.
         match self.schedule_check(chain, &request).await {
             Err(CheckError::UnknownRegistryVersion(version)) => {

@@ -27,6 +27,8 @@ pub struct NodeConfig {
     pub network: NetworkId,
     pub listen_address: String,
     pub public_listen_address: Option<String>,
+    /// Without it the node serves no metrics.
+    pub monitoring_listen_address: Option<String>,
     pub genesis_file: PathBuf,
     pub node_records_file: PathBuf,
     pub chain_genesis_file: Option<PathBuf>,
@@ -86,6 +88,10 @@ impl NodeConfig {
         check_value(
             "public_listen_address",
             self.public_listen_address.as_ref().map(check_address),
+        )?;
+        check_value(
+            "monitoring_listen_address",
+            self.monitoring_listen_address.as_ref().map(check_address),
         )?;
         for (peer, address) in &self.address_overrides {
             check_value(&format!("address_overrides.{peer}"), Some(check_address(address)))?;

@@ -25,6 +25,7 @@ pub(crate) mod layout {
     pub const DIRECTORIES: [&str; 3] = ["operator", "network", "nodes"];
     pub const GENESIS_FILE: &str = "network/genesis.bin";
     pub const NODE_RECORDS_FILE: &str = "network/node-records.bin";
+    pub const PROMETHEUS_TARGETS_FILE: &str = "operator/prometheus-targets.json";
     pub const OPERATOR_KEY_FILE: &str = "operator/operator.key";
     pub const OPERATOR_CREDENTIAL_FILE: &str = "operator/credential.key";
     /// Exists until every Raft group has been initialized.
@@ -194,6 +195,7 @@ impl Deployment {
             self.edit_config(node, |config| {
                 config.listen_address = addresses.listen_address;
                 config.public_listen_address = addresses.public_listen_address;
+                config.monitoring_listen_address = addresses.monitoring_address;
             })?;
         }
         let directory = layout::get_node_directory(&self.root, node);

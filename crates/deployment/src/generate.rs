@@ -19,6 +19,7 @@ use crate::files::{
     CHAIN_GENESIS, GENESIS, NODE_RECORDS, PUBLIC_MODE, SECRET_MODE, create_file, encode_key,
     replace_file, sync_parent_directory,
 };
+use crate::monitoring::encode_prometheus_targets;
 use crate::{
     Deployment, DeploymentError, NetworkSpec, NodeAddresses, NodeConfig, RoleSettings,
     create_key_file,
@@ -119,6 +120,8 @@ pub fn generate_network(
         let path = root.join(get_chain_genesis_file(chain.chain));
         create_file(&path, &CHAIN_GENESIS.encode(network, chain), PUBLIC_MODE)
     })?;
+    let targets = encode_prometheus_targets(nodes.iter().map(|node| &node.config));
+    create_file(&root.join(layout::PROMETHEUS_TARGETS_FILE), &targets, PUBLIC_MODE)?;
     let records = NODE_RECORDS.encode(network, &records);
     replace_file(&root.join(layout::NODE_RECORDS_FILE), &records, PUBLIC_MODE)?;
     sync_parent_directory(&root.join(layout::DIRECTORIES[0]))?;
@@ -185,6 +188,7 @@ fn build_config(
         network,
         listen_address: addresses.listen_address.clone(),
         public_listen_address: addresses.public_listen_address.clone(),
+        monitoring_listen_address: addresses.monitoring_address.clone(),
         genesis_file: root.join(layout::GENESIS_FILE),
         node_records_file: root.join(layout::NODE_RECORDS_FILE),
         chain_genesis_file: node.get_chain().map(|chain| root.join(get_chain_genesis_file(chain))),

@@ -13,6 +13,7 @@ mod files;
 mod generate;
 mod loaded_node;
 mod local_cluster;
+mod monitoring;
 mod operator;
 mod ports;
 mod process;

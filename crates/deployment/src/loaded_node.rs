@@ -198,9 +198,19 @@ impl LoadedNode {
             .map_err(|error| self.file.build_error(Malformed, "genesis_file", error))
     }
 
-    pub(crate) fn build_public_listen_error(&self, address: &str, error: io::Error) -> ConfigError {
+    pub(crate) fn build_listen_error(
+        &self,
+        key: &str,
+        address: &str,
+        error: io::Error,
+    ) -> ConfigError {
         let cause = format!("cannot listen on {address}: {error}");
-        self.file.build_error(ResourceUnavailable, "public_listen_address", cause)
+        self.file.build_error(ResourceUnavailable, key, cause)
+    }
+
+    /// Resolves a path that the configuration file holds.
+    pub(crate) fn resolve_path(&self, path: &Path) -> PathBuf {
+        self.file.resolve_path(path)
     }
 
     /// # Panics

@@ -94,9 +94,11 @@ impl LoopbackPorts {
         &mut self,
         node: NodeId,
     ) -> Result<NodeAddresses, DeploymentError> {
+        // First, so that it shares its block with an address in a node record.
+        let monitoring_address = Some(self.allocate_address()?);
         let address = self.allocate_address()?;
         let public_address = has_public_api(node).then(|| self.allocate_address()).transpose()?;
-        Ok(NodeAddresses::new(address, public_address))
+        Ok(NodeAddresses { monitoring_address, ..NodeAddresses::new(address, public_address) })
     }
 }
 

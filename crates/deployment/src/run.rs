@@ -7,6 +7,7 @@ use std::{io, panic, process, thread};
 
 use buttonwood_aggregator::AggregatorHandle;
 use buttonwood_chain::{ChainConfig, ChainHandle};
+use buttonwood_metrics::Monitored;
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use buttonwood_runtime::Host;
@@ -20,6 +21,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::SubscriberExt;
 
 use crate::error::IoContext;
+use crate::monitoring::Monitor;
 use crate::{DeploymentError, LoadedNode, NodeConfig, raise_open_file_limit};
 
 /// Tokio's default is a worker for each core, which a machine with hundreds of nodes cannot afford.
@@ -112,6 +114,8 @@ fn start_logging(config: &NodeConfig) {
     let filter = config.parse_log_filter().ok().flatten().unwrap_or_else(quiet);
     // A full disk or a closed standard error must not stop the node.
     let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    // JSON escapes line breaks and control characters, so a peer's text cannot forge a record.
+    let layer = layer.json().flatten_event(true).with_span_list(false);
     let subscriber = tracing_subscriber::registry().with(layer).with(filter);
     // This fails only if the calling program has its own subscriber, which then stays in effect.
     tracing::subscriber::set_global_default(subscriber).ok();
@@ -131,42 +135,66 @@ fn bind_to_parent(runtime: &Runtime) -> io::Result<()> {
 
 async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, DeploymentError> {
     let (config, context) = (&node.config, node.create_context(host.clone()).await?);
+    let monitor = start_monitor(&node, &context).await?;
     let get_signing_key = || node.signing_keys[0].clone();
-    match config.node {
+    let (role, sources): (_, Vec<Arc<dyn Monitored>>) = match config.node {
         NodeId::Replica { group: GroupId::Chain(chain), .. } => {
-            return start_chain(&node, context, chain).await.map(RunningRole::Chain);
+            let (handle, api) = start_chain(&node, context, chain).await?;
+            (RunningRole::Chain(handle.clone()), vec![Arc::new(handle), api])
         }
         NodeId::Replica { group: GroupId::Aggregator, .. } => {
             let (directory, keys) = (node.open_data_directory(&host)?, node.signing_keys.clone());
             let settings = config.aggregator.clone().unwrap_or_default();
             let handle = buttonwood_aggregator::start(context, directory, keys, settings).await;
-            return handle
-                .map(RunningRole::Aggregator)
-                .map_err(|error| refuse_start(config, error));
+            let handle = handle.map_err(|error| refuse_start(config, error))?;
+            (RunningRole::Aggregator(handle.clone()), vec![Arc::new(handle)])
         }
         NodeId::Checker(_) => {
             let settings = config.checker.clone().unwrap_or_default();
-            buttonwood_checker::start(context, get_signing_key(), settings);
+            let checker = buttonwood_checker::start(context, get_signing_key(), settings);
+            (RunningRole::Stateless, vec![checker])
         }
         NodeId::Relayer(_) => {
-            buttonwood_relayer::start(context, config.relayer.clone().unwrap_or_default());
+            let settings = config.relayer.clone().unwrap_or_default();
+            (RunningRole::Stateless, vec![buttonwood_relayer::start(context, settings)])
         }
         NodeId::Gateway(_) => {
             let (address, settings) = (get_public_address(config), config.gateway.clone());
-            buttonwood_gateway::start(context, address, settings.unwrap_or_default())
+            let gateway = buttonwood_gateway::start(context, address, settings.unwrap_or_default())
                 .await
-                .map_err(|error| node.build_public_listen_error(address, error))?;
+                .map_err(|error| {
+                    node.build_listen_error("public_listen_address", address, error)
+                })?;
+            (RunningRole::Stateless, vec![gateway])
         }
         NodeId::Operator => unreachable!("a validated configuration does not name the operator"),
+    };
+    monitor.set_sources(sources);
+    Ok(role)
+}
+
+/// Listens before the role starts, so that a slow start answers its health check.
+async fn start_monitor(
+    node: &LoadedNode,
+    context: &NodeContext,
+) -> Result<Arc<Monitor>, DeploymentError> {
+    let data_directory = node.config.data_directory.as_ref().map(|path| node.resolve_path(path));
+    let monitor = Monitor::new(context.clone(), data_directory);
+    if let Some(address) = &node.config.monitoring_listen_address {
+        let listener = context.get_host().listen(address).await;
+        let listener = listener.map_err(|error| {
+            node.build_listen_error("monitoring_listen_address", address, error)
+        })?;
+        tokio::spawn(monitor.clone().serve(listener));
     }
-    Ok(RunningRole::Stateless)
+    Ok(monitor)
 }
 
 async fn start_chain(
     node: &LoadedNode,
     context: NodeContext,
     chain: ChainId,
-) -> Result<ChainHandle, DeploymentError> {
+) -> Result<(ChainHandle, Arc<dyn Monitored>), DeploymentError> {
     let read_genesis = node.build_chain_genesis_reader();
     let chain_config = ChainConfig {
         directory: node.open_data_directory(context.get_host())?,
@@ -182,10 +210,10 @@ async fn start_chain(
         async move { handle.call(request).await }.boxed()
     });
     let address = get_public_address(&node.config);
-    buttonwood_gateway::start_for_replica(context, address, chain, call)
+    let api = buttonwood_gateway::start_for_replica(context, address, chain, call)
         .await
-        .map_err(|error| node.build_public_listen_error(address, error))?;
-    Ok(handle)
+        .map_err(|error| node.build_listen_error("public_listen_address", address, error))?;
+    Ok((handle, api))
 }
 
 fn get_public_address(config: &NodeConfig) -> &str {

@@ -107,6 +107,9 @@ pub struct NodeAddresses {
     /// Where clients connect.
     pub public_address: Option<String>,
     pub public_listen_address: Option<String>,
+    /// Where the node listens for Prometheus, which connects to the same address. It has no
+    /// authentication, so it belongs on a private network.
+    pub monitoring_address: Option<String>,
 }
 
 impl NodeAddresses {
@@ -115,6 +118,7 @@ impl NodeAddresses {
         Self {
             listen_address: address.clone(),
             public_listen_address: public_address.clone(),
+            monitoring_address: None,
             address,
             public_address,
         }
@@ -127,7 +131,7 @@ impl NodeAddresses {
                 "{node}: gateways and chain replicas, and no other nodes, need public addresses"
             ));
         }
-        let addresses = public_addresses.into_iter().flatten();
+        let addresses = public_addresses.into_iter().chain([&self.monitoring_address]).flatten();
         addresses.chain([&self.address, &self.listen_address]).try_for_each(|address| {
             parse_port(address).map(drop).map_err(|cause| format!("{node}: {cause}"))
         })

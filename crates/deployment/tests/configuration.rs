@@ -29,6 +29,7 @@ fn assign_addresses(node: NodeId) -> Result<NodeAddresses, DeploymentError> {
         listen_address: "0.0.0.0:7000".to_owned(),
         public_address: is_public.then(|| format!("{node}.invalid:8000")),
         public_listen_address: is_public.then(|| "0.0.0.0:8000".to_owned()),
+        monitoring_address: None,
     })
 }
 

@@ -70,6 +70,14 @@ impl Admission {
         Self(Arc::new(Shared { settings, usage: Mutex::default() }))
     }
 
+    pub fn get_settings(&self) -> &GatewaySettings {
+        &self.0.settings
+    }
+
+    pub fn get_item_count(&self) -> usize {
+        lock_mutex(&self.0.usage).total
+    }
+
     pub fn try_acquire(
         &self,
         client: ClientId,

@@ -48,8 +48,13 @@ type RpcService = ConnectRpcService<ButtonwoodServer<ApiService>>;
 
 /// Serves the API on `listener` until the future is dropped, which also closes its connections.
 pub async fn serve(listener: Listener, backend: Arc<dyn Backend>, settings: GatewaySettings) {
-    let connection_slots = Arc::new(Semaphore::new(settings.max_connections));
-    let rpc = build_rpc_service(Gateway::new(backend, settings));
+    serve_gateway(listener, Arc::new(Gateway::new(backend, settings))).await;
+}
+
+pub(crate) async fn serve_gateway(listener: Listener, gateway: Arc<Gateway>) {
+    let connection_slots =
+        Arc::new(Semaphore::new(gateway.admission.get_settings().max_connections));
+    let rpc = build_rpc_service(gateway);
     let config = ConnectionConfig::new()
         .with_max_concurrent_streams(MAX_CONNECTION_STREAMS)
         .with_http2_adaptive_window(false)
@@ -81,13 +86,13 @@ pub async fn serve(listener: Listener, backend: Arc<dyn Backend>, settings: Gate
     }
 }
 
-fn build_rpc_service(gateway: Gateway) -> RpcService {
+fn build_rpc_service(gateway: Arc<Gateway>) -> RpcService {
     let limits = Limits::default()
         .with_max_request_body_size(MAX_REQUEST_BYTES)
         .with_max_message_size(MAX_REQUEST_BYTES);
     // The interceptors see the errors of decoding a request, in every protocol.
     let add_code = |error: ConnectError| to_connect_error(describe_error(&error));
-    ConnectRpcService::new(ButtonwoodServer::new(ApiService(Arc::new(gateway))))
+    ConnectRpcService::new(ButtonwoodServer::new(ApiService(gateway)))
         .with_limits(limits)
         .with_interceptor(connectrpc::unary_interceptor(move |request, next| {
             Box::pin(async move {

@@ -6,6 +6,7 @@ mod backend;
 mod claims;
 mod gateway;
 mod http;
+mod metrics;
 mod network;
 mod node_backend;
 mod reads;
@@ -20,8 +21,11 @@ use std::io;
 use std::sync::Arc;
 
 pub use backend::Backend;
+use buttonwood_metrics::Monitored;
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::ChainId;
+use buttonwood_runtime::Listener;
+use gateway::Gateway;
 pub use http::serve;
 pub use node_backend::LocalCall;
 use node_backend::NodeBackend;
@@ -32,11 +36,10 @@ pub async fn start(
     context: NodeContext,
     public_listen_address: &str,
     settings: GatewaySettings,
-) -> io::Result<()> {
+) -> io::Result<Arc<dyn Monitored>> {
     settings.validate().map_err(|cause| io::Error::new(io::ErrorKind::InvalidInput, cause))?;
     let listener = context.get_host().listen(public_listen_address).await?;
-    tokio::spawn(serve(listener, Arc::new(NodeBackend::new_routed(context)), settings));
-    Ok(())
+    Ok(spawn_server(listener, NodeBackend::new_routed(context), settings))
 }
 
 /// Serves the API for the replica of `chain` that `call` reaches, and returns once it is listening.
@@ -45,9 +48,18 @@ pub async fn start_for_replica(
     public_listen_address: &str,
     chain: ChainId,
     call: LocalCall,
-) -> io::Result<()> {
+) -> io::Result<Arc<dyn Monitored>> {
     let listener = context.get_host().listen(public_listen_address).await?;
-    let backend = Arc::new(NodeBackend::new_local(context, chain, call));
-    tokio::spawn(serve(listener, backend, GatewaySettings::default()));
-    Ok(())
+    let backend = NodeBackend::new_local(context, chain, call);
+    Ok(spawn_server(listener, backend, GatewaySettings::default()))
+}
+
+fn spawn_server(
+    listener: Listener,
+    backend: NodeBackend,
+    settings: GatewaySettings,
+) -> Arc<Gateway> {
+    let gateway = Arc::new(Gateway::new(Arc::new(backend), settings));
+    tokio::spawn(http::serve_gateway(listener, gateway.clone()));
+    gateway
 }

@@ -193,3 +193,23 @@ pub enum AggregatorError {
     #[error("the chain has already stored its certificates up to height {stored_height}")]
     AlreadyStored { stored_height: Height },
 }
+
+impl AggregatorError {
+    /// Returns the stable name that metrics use.
+    pub fn get_reason(&self) -> &'static str {
+        match self {
+            Self::NotLeader { .. } => "not_leader",
+            Self::Overloaded => "overloaded",
+            Self::PermissionDenied(_) => "permission_denied",
+            Self::InvalidRequest(_) => "invalid_request",
+            Self::UnknownChain(_) => "unknown_chain",
+            Self::InactiveChain(_) => "inactive_chain",
+            Self::InvalidSignature(_) => "invalid_signature",
+            Self::InsufficientAttestations(_) => "insufficient_attestations",
+            Self::FutureTimestamp { .. } => "future_timestamp",
+            Self::NotNextHeader { .. } => "not_next_header",
+            Self::Equivocation { .. } => "equivocation",
+            Self::AlreadyStored { .. } => "already_stored",
+        }
+    }
+}

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use buttonwood_delivery::DeliveryPath;
 use buttonwood_delivery::wire::{RescanService, SubscriptionService};
+use buttonwood_metrics::Monitored;
 use buttonwood_node::NodeContext;
 pub use settings::RelayerSettings;
 
@@ -23,11 +24,13 @@ use crate::relay::Relay;
 use crate::session::accept_sessions;
 
 /// Spawns the relayer's tasks on the current runtime. `settings` must be valid.
-pub fn start(context: NodeContext, settings: RelayerSettings) {
+pub fn start(context: NodeContext, settings: RelayerSettings) -> Arc<dyn Monitored> {
     let subscriptions = context.endpoint.accept::<SubscriptionService>();
     let rescans = context.endpoint.accept::<RescanService>();
     let relay = Arc::new(Relay::new(context, settings));
     tokio::spawn(accept_sessions(relay.clone(), subscriptions, DeliveryPath::Subscription));
     tokio::spawn(accept_sessions(relay.clone(), rescans, DeliveryPath::Rescan));
+    let monitored = relay.clone();
     tokio::spawn(async move { relay.run_linger_timer().await });
+    monitored
 }

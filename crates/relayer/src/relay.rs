@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::ChainId;
+use buttonwood_runtime::BoxFuture;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -28,6 +30,12 @@ struct State {
     session_wakeups: BTreeMap<SessionKey, Arc<Notify>>,
     /// The sessions to wake when the linger ends.
     lingering_sessions: Vec<SessionKey>,
+}
+
+impl Monitored for Relay {
+    fn collect_metrics<'a>(&'a self, scrape: &'a mut Scrape) -> BoxFuture<'a, ()> {
+        Box::pin(async { self.lock_state().router.collect_metrics(scrape) })
+    }
 }
 
 impl Relay {

@@ -176,7 +176,7 @@ impl AdminServer {
     }
 }
 
-fn get_status(member: &Member) -> ReplicaStatus {
+pub(crate) fn get_status(member: &Member) -> ReplicaStatus {
     let log = &member.peers.log;
     let flushed_index = member.flushed.borrow().id.map(|id| id.index);
     let applied_id =

@@ -17,6 +17,7 @@ mod log;
 mod log_adapter;
 mod member;
 mod messages;
+mod metrics;
 mod network;
 mod peers;
 mod purge;

@@ -13,15 +13,15 @@ use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::admin::serve_admin;
+use crate::admin::{get_status, serve_admin};
 use crate::applier::FlushedState;
 use crate::member::Member;
 use crate::raft_types::{Command, Output, Raft};
 use crate::state::{Loader, TypedState};
 use crate::types::list_peers;
 use crate::{
-    MAX_COMMAND_BYTES, NotLeader, ReplicatedState, ReplicationError, ReplicationSettings, Role,
-    StateMachine,
+    MAX_COMMAND_BYTES, NotLeader, ReplicaStatus, ReplicatedState, ReplicationError,
+    ReplicationSettings, Role, StateMachine,
 };
 
 /// One replica of a group. It stops when the last clone is dropped.
@@ -103,6 +103,10 @@ impl<M: StateMachine> Replica<M> {
 
     pub fn watch_role(&self) -> watch::Receiver<Role> {
         self.handle.member.role.subscribe()
+    }
+
+    pub fn get_status(&self) -> ReplicaStatus {
+        get_status(&self.handle.member)
     }
 
     /// Serves the operator's calls forever. The group is initialized only if all three replicas

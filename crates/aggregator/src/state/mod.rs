@@ -21,7 +21,8 @@ use buttonwood_protocol::{
 };
 use buttonwood_storage::Store;
 
-use self::chain_entry::{CertifiedHeader, ChainEntry};
+use self::chain_entry::CertifiedHeader;
+pub use self::chain_entry::ChainEntry;
 use self::key_log::KeyLogs;
 use self::tables::Key;
 pub use self::view::StateView;

@@ -30,6 +30,7 @@ const ATTESTER_CLIENT: ClientId = ClientId(u64::MAX);
 #[derive(Debug)]
 pub struct Refusal {
     pub registry_version: RegistryVersion,
+    pub reason: &'static str,
     pub cause: String,
 }
 
@@ -71,7 +72,10 @@ impl<'a> Attester<'a> {
                 let signed = SignedHeader::sign(header, registry.get_network(), &self.chain.key);
                 return Ok(AttestedHeader { signed, attestations });
             }
-            self.chain.report_problem(format!("fewer than {threshold} checkers attest: {failure}"));
+            self.chain.report_problem(
+                "checkers_unavailable",
+                format!("fewer than {threshold} checkers attest: {failure}"),
+            );
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
@@ -117,7 +121,8 @@ impl<'a> Attester<'a> {
                     }
                     Ok(Err(error @ CheckError::InvalidWitness { registry_version, .. })) => {
                         if registry_version <= request.minimum_registry_version {
-                            return Err(Refusal { registry_version, cause: error.to_string() });
+                            let (reason, cause) = ("invalid_witness", error.to_string());
+                            return Err(Refusal { registry_version, reason, cause });
                         }
                         // The checker's later version may require more retirement proofs.
                         self.chain.context.registry.fetch_version(registry_version).await;

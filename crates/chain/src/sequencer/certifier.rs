@@ -32,8 +32,8 @@ pub async fn run_certifier(
     let chain = &sequencer.chain;
     loop {
         let refusal = certify_epochs(sequencer, &certified).await?;
-        let Some(Refusal { registry_version, cause }) = refusal else { continue };
-        chain.report_problem(format!("{REFUSED}: {cause}"));
+        let Some(Refusal { registry_version, reason, cause }) = refusal else { continue };
+        chain.report_problem(reason, format!("{REFUSED}: {cause}"));
         let next_version = RegistryVersion(registry_version.0 + 1);
         while chain.context.registry.fetch_version(next_version).await.is_none() {
             tokio::time::sleep(REGISTRY_POLL_INTERVAL).await;
@@ -124,6 +124,7 @@ async fn record_certifications(
         *lock(&sequencer.chain.progress) = Progress { certified_height, problem: None };
     });
     for (epoch, certificate) in epochs {
+        sequencer.chain.metrics.record_certificate(&epoch);
         lock(&sequencer.recent_epochs).insert_epoch(epoch.clone());
         if !epoch.executed.exits.is_empty() {
             let _ = certified.send(CertifiedExits { certificate, epoch: epoch.executed.clone() });
@@ -151,16 +152,16 @@ fn classify_error(
         HubError::Unreachable(_)
         | HubError::MismatchedReply
         | HubError::Refused(NotLeader { .. }) => {
-            chain.report_problem(cause);
+            chain.report_problem("aggregator_unreachable", cause);
             Ok(None)
         }
         HubError::Refused(
-            PermissionDenied(_)
+            error @ (PermissionDenied(_)
             | InvalidRequest(_)
             | UnknownChain(_)
             | InactiveChain(_)
             | InvalidSignature(_)
-            | InsufficientAttestations(_),
-        ) => Ok(Some(Refusal { registry_version, cause })),
+            | InsufficientAttestations(_)),
+        ) => Ok(Some(Refusal { registry_version, reason: error.get_reason(), cause })),
     }
 }

@@ -46,6 +46,7 @@ use self::intake::Intake;
 use self::retirement::RetirementCache;
 use self::waste_limiter::WasteLimiter;
 use crate::ChainSettings;
+use crate::metrics::ChainMetrics;
 use crate::state::{ChainMachine, State};
 
 /// The most verified chunks that wait for the draft. Beyond it, requests wait in the fair queues.
@@ -63,6 +64,7 @@ pub struct Chain {
     pub checkpoint_cache: CheckpointCache,
     pub retirement_cache: RetirementCache,
     pub progress: Mutex<Progress>,
+    pub metrics: ChainMetrics,
 }
 
 /// What this process has learned as a sequencer, in any term.
@@ -70,7 +72,15 @@ pub struct Chain {
 pub struct Progress {
     pub certified_height: Height,
     /// Why epochs are not being certified.
-    pub problem: Option<String>,
+    pub problem: Option<Problem>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    /// The stable name that metrics use.
+    pub reason: &'static str,
+    pub message: String,
 }
 
 /// Why a sequencer stops.
@@ -126,12 +136,12 @@ impl Chain {
         self.context.get_host().run_computation(estimated_cost, move || work(&mut state)).await
     }
 
-    pub fn report_problem(&self, problem: impl ToString) {
-        let problem = Some(problem.to_string());
+    pub fn report_problem(&self, reason: &'static str, message: impl ToString) {
+        let problem = Problem { reason, message: message.to_string() };
         let mut progress = lock(&self.progress);
-        if progress.problem != problem {
-            tracing::warn!(chain = %self.id, problem, "epochs are not being certified");
-            progress.problem = problem;
+        if progress.problem.as_ref() != Some(&problem) {
+            tracing::warn!(chain = %self.id, reason, %problem, "epochs are not being certified");
+            progress.problem = Some(problem);
         }
     }
 }

@@ -61,7 +61,7 @@ async fn fetch_view(chain: &Chain) -> ChainView {
                     return view;
                 }
             }
-            Err(error) => chain.report_problem(error),
+            Err(error) => chain.report_problem("aggregator_unreachable", error),
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
     }

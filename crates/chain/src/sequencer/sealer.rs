@@ -131,6 +131,7 @@ async fn commit_draft(
         })
         .await;
     let epoch = chain.replica.propose(command.into()).await?.ok_or_else(report_foreign_epoch)?;
+    chain.metrics.record_commit(&epoch);
     sequencer.certification.send_modify(|certification| certification.add_committed(epoch));
     answers.into_iter().for_each(Answer::send);
     Ok(workspace)

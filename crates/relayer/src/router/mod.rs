@@ -1,5 +1,7 @@
 //! Decides what a relayer forwards: subscriptions and credit to sources, bundles to destinations.
 
+mod metrics;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -57,6 +59,8 @@ pub(crate) struct Router {
     filters: BTreeSet<Arc<ExitFilter>>,
     last_session_number: u64,
     wakeups: Wakeups,
+    delivered_bundle_count: u64,
+    delivered_bytes: u64,
 }
 
 struct Session {
@@ -175,6 +179,8 @@ impl Router {
                 self.set_route_paused(source, id.key.0, false);
             }
         }
+        self.delivered_bundle_count += deliveries.len() as u64;
+        self.delivered_bytes += total_bytes as u64;
         Ok((deliveries, has_more))
     }
 

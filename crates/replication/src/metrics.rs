@@ -1,0 +1,49 @@
+//! A replica's Raft metrics and readiness, derived from its status.
+
+use buttonwood_metrics::Scrape;
+
+use crate::{ReplicaStatus, Role};
+
+const ROLE_NAMES: [&str; 6] =
+    ["uninitialized", "gated", "catching_up", "leaderless", "follower", "leader"];
+
+fn get_role_name(role: &Role) -> &'static str {
+    match role {
+        Role::Uninitialized => "uninitialized",
+        Role::Gated { .. } => "gated",
+        Role::CatchingUp => "catching_up",
+        Role::Follower { leader: None } => "leaderless",
+        Role::Follower { leader: Some(_) } => "follower",
+        Role::Leader { .. } => "leader",
+    }
+}
+
+impl ReplicaStatus {
+    pub fn collect_metrics(&self, scrape: &mut Scrape) {
+        let (help, role) = ("1 for the replica's current role", get_role_name(&self.role));
+        scrape.add_states("buttonwood_raft_role", help, "state", &ROLE_NAMES, role);
+        let waiting_count = match &self.role {
+            Role::Gated { waiting_for } => waiting_for.len() as u64,
+            _ => 0,
+        };
+        let gauges = [
+            ("term", "The Raft term. Each election raises it", Some(self.term)),
+            ("incarnation", "The replica's incarnation", Some(self.incarnation)),
+            ("gate_waiting_peers", "Peers that the restart gate waits for", Some(waiting_count)),
+            ("last_log_index", "The last entry in the log", self.last_log_index),
+            ("applied_index", "The last applied entry", self.applied_index),
+            ("flushed_index", "The last entry in the durable state", self.flushed_index),
+        ];
+        for (name, help, value) in gauges {
+            scrape.add_gauge(&format!("buttonwood_raft_{name}"), help, value.unwrap_or(0) as f64);
+        }
+    }
+
+    /// A replica is ready while it leads, or has caught up and follows a leader.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        match &self.role {
+            Role::Leader { .. } | Role::Follower { leader: Some(_) } => Ok(()),
+            role => Err(role.to_string()),
+        }
+    }
+}
