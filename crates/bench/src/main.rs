@@ -5,7 +5,10 @@ use std::process::ExitCode;
 
 use buttonwood_bench::check::check_history;
 use buttonwood_bench::faults::{SkewedNodeOptions, run_skewed_node};
-use buttonwood_bench::run::{RunOptions, run_benchmark};
+use buttonwood_bench::run::{
+    JoinOptions, MarkFaultOptions, MonitorOptions, RunOptions, join_run, mark_fault, monitor_host,
+    run_benchmark,
+};
 use buttonwood_bench::scenario::{GenerateOptions, generate_trace};
 use clap::Parser;
 
@@ -28,6 +31,12 @@ enum Command {
     },
     /// Starts a cluster, replays a trace, and checks every promise.
     Run(RunOptions),
+    /// Sends a part of the load of a `run` on another machine.
+    Join(JoinOptions),
+    /// Measures this host's nodes for a `run` on another machine.
+    Monitor(MonitorOptions),
+    /// Records the start or end of a fault that you perform during a `run`.
+    MarkFault(MarkFaultOptions),
     /// Checks the history of an earlier run.
     CheckHistory {
         /// The run's output directory.
@@ -67,6 +76,9 @@ fn execute_command(command: Command) -> anyhow::Result<bool> {
             println!("{report}");
             Ok(report.is_success)
         }
+        Command::Join(options) => join_run(options).map(|()| true),
+        Command::Monitor(options) => monitor_host(options).map(|()| true),
+        Command::MarkFault(options) => mark_fault(options).map(|()| true),
         Command::SkewedNode(options) => Ok(run_skewed_node(&options).map(|()| true)?),
         Command::RogueNode { config, .. } => match buttonwood_rogue::run_rogue_node(&config)? {},
         Command::CheckHistory { result } => {

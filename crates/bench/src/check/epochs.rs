@@ -4,11 +4,15 @@
 use buttonwood_protocol::Height;
 use foldhash::HashMap;
 
+use super::facts::{Headers, Read};
 use super::{Facts, Violations, add_violation};
 
 pub(super) fn check_epochs(facts: &Facts, violations: &mut Violations) {
     check_streams(facts, violations);
-    check_latest_heights(facts, violations);
+    for read in &facts.height_reads {
+        let headers = &facts.get_chain(read.chain).headers;
+        check_latest_height(facts, headers, read, facts.clock_margin_us, violations);
+    }
     check_exit_counts(facts, violations);
     for (chain, chain_facts) in facts.iterate_chains() {
         if !chain_facts.is_dishonest && !chain_facts.is_audited {
@@ -41,24 +45,31 @@ fn check_streams(facts: &Facts, violations: &mut Violations) {
     }
 }
 
-fn check_latest_heights(facts: &Facts, violations: &mut Violations) {
-    for read in facts.height_reads.iter().filter(|read| facts.is_honest(read.chain)) {
-        let mut later_headers = facts.get_chain(read.chain).headers.range(read.answer.next()..);
-        if let Some((height, header)) = later_headers.next()
-            && header.seen_us < read.sent_us
-        {
-            add_violation!(
-                violations,
-                HeightOrder,
-                "chain {} had certified height {height} at {} ms, and answered a read sent at {} ms \
-                 with height {}",
-                read.chain,
-                facts.convert_to_trace_ms(header.seen_us),
-                facts.convert_to_trace_ms(read.sent_us),
-                read.answer
-            );
-        }
-    }
+/// Reports a read that misses one of `headers` that was seen over `margin_us` before it was sent.
+/// Returns whether it does not.
+pub(super) fn check_latest_height(
+    facts: &Facts,
+    headers: &Headers,
+    read: &Read<Height>,
+    margin_us: u64,
+    violations: &mut Violations,
+) -> bool {
+    let later_header = headers.range(read.answer.next()..).next();
+    let missed = later_header.filter(|(_, header)| {
+        facts.is_honest(read.chain) && header.seen_us.saturating_add(margin_us) < read.sent_us
+    });
+    let Some((height, header)) = missed else { return true };
+    add_violation!(
+        violations,
+        HeightOrder,
+        "chain {} had certified height {height} at {} ms, and answered a read sent at {} ms \
+         with height {}",
+        read.chain,
+        facts.convert_to_trace_ms(header.seen_us),
+        facts.convert_to_trace_ms(read.sent_us),
+        read.answer
+    );
+    false
 }
 
 /// Every sent withdrawal is looked up after the streams have stopped. So an exit without a receipt

@@ -13,6 +13,9 @@ pub struct Facts {
     pub setup: Setup,
     pub load_started_us: u64,
     pub load_ended_us: u64,
+    /// Of two times from different load machines, one is known to be the earlier only if they differ
+    /// by more than this. All times of one row come from one machine.
+    pub clock_margin_us: u64,
     pub faults: Vec<FaultRecord>,
     /// By chain id.
     pub chains: Vec<ChainFacts>,
@@ -25,7 +28,7 @@ pub struct Facts {
     /// Answers that a position of a source is not claimed.
     pub unclaimed_reads: Vec<Read<(ChainId, Position)>>,
     pub status_reads: Vec<Read<(TransferIndex, TransferStage)>>,
-    /// Answers with a chain's latest height.
+    /// Answers with a chain's latest height, which agree with what their own machine had seen.
     pub height_reads: Vec<Read<Height>>,
     pub balance_reads: Vec<BalanceRead>,
     pub call_count: u64,
@@ -37,10 +40,12 @@ pub struct ChainFacts {
     pub is_dishonest: bool,
     pub is_fault_target: bool,
     pub is_audited: bool,
-    pub headers: BTreeMap<Height, SeenHeader>,
+    pub headers: Headers,
     /// The items of its credit stream, from height 1.
     pub epochs: Vec<Epoch>,
 }
+
+pub type Headers = BTreeMap<Height, SeenHeader>;
 
 #[derive(Clone, Copy)]
 pub struct SeenHeader {

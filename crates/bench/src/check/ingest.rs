@@ -4,12 +4,13 @@
 
 use anyhow::{Context, bail, ensure};
 use buttonwood_client::ErrorCode;
-use buttonwood_protocol::ChainId;
 use buttonwood_protocol::limits::MAX_CHAINS;
+use buttonwood_protocol::{ChainId, Height};
 use rayon::slice::ParallelSliceMut;
 
+use super::epochs::check_latest_height;
 use super::facts::{
-    BalanceRead, ChainFacts, Credit, Execution, Facts, Read, SeenHeader, TransferProgress,
+    BalanceRead, ChainFacts, Credit, Execution, Facts, Headers, Read, SeenHeader, TransferProgress,
 };
 use super::{Verdict, Violations, add_violation};
 use crate::history::{
@@ -22,7 +23,10 @@ use crate::trace::{AccountIndex, TransferIndex};
 pub(super) struct Ingest {
     facts: Facts,
     violations: Violations,
+    /// These three are of the load machine whose history is being read. Its headers are by chain.
     has_load_ended: bool,
+    machine_headers: Vec<Headers>,
+    machine_height_reads: Vec<Read<Height>>,
 }
 
 impl Ingest {
@@ -56,7 +60,13 @@ impl Ingest {
             }
             Event::LoadStarted { time_us } => self.facts.load_started_us = time_us,
             Event::LoadEnded { time_us } => {
-                (self.facts.load_ended_us, self.has_load_ended) = (time_us, true);
+                self.facts.load_ended_us = self.facts.load_ended_us.max(time_us);
+                self.has_load_ended = true;
+            }
+            Event::ClockError { error_us } => {
+                // Two machines may be wrong in opposite directions.
+                let margin_us = &mut self.facts.clock_margin_us;
+                *margin_us = error_us.saturating_mul(2).max(*margin_us);
             }
             Event::Call(call) => self.apply_call(call)?,
             Event::Epoch { received_us, epoch, credits } => {
@@ -92,6 +102,7 @@ impl Ingest {
         ensure!(self.facts.chains.is_empty(), "the history has a second setup");
         ensure!((1..=MAX_CHAINS).contains(&chain_count), "chain_count {chain_count} is invalid");
         self.facts.chains = vec![ChainFacts::default(); chain_count];
+        self.machine_headers = vec![Headers::new(); chain_count];
         for account in &setup.accounts {
             self.get_chain(account.chain)?;
         }
@@ -155,10 +166,10 @@ impl Ingest {
             }
             (Request::GetLatestCertificate, Reply::Certificate(header)) => {
                 self.observe_header(header, received_us)?;
-                self.facts.height_reads.push(attach_answer(&call, header.height));
+                self.machine_height_reads.push(attach_answer(&call, header.height));
             }
             (Request::GetBalances { accounts, is_final }, Reply::Balances { height, balances }) => {
-                self.facts.height_reads.push(attach_answer(&call, height));
+                self.machine_height_reads.push(attach_answer(&call, height));
                 for (&account, balances) in accounts.iter().zip(balances) {
                     self.validate_account(account, chain)?;
                     let read = BalanceRead { account, height, is_final: *is_final, balances };
@@ -220,17 +231,15 @@ impl Ingest {
 
     fn observe_header(&mut self, header: HeaderId, seen_us: u64) -> anyhow::Result<()> {
         let HeaderId { chain, height, hash_prefix } = header;
-        let headers = &mut self.get_chain(chain)?.headers;
-        let seen = headers.entry(height).or_insert(SeenHeader { hash_prefix, seen_us });
-        seen.seen_us = seen.seen_us.min(seen_us);
-        if seen.hash_prefix != hash_prefix {
-            let violations = &mut self.violations;
-            add_violation!(
-                violations,
-                HeightOrder,
-                "chain {chain} has two headers at height {height}"
-            );
-        }
+        self.get_chain(chain)?;
+        let headers = &mut self.machine_headers[chain.0 as usize];
+        insert_header(
+            headers,
+            chain,
+            height,
+            SeenHeader { hash_prefix, seen_us },
+            &mut self.violations,
+        );
         Ok(())
     }
 
@@ -348,18 +357,56 @@ impl Ingest {
         }
     }
 
-    pub fn finish(mut self) -> anyhow::Result<Verdict> {
-        ensure!(self.has_load_ended, "the history is incomplete: the load never ended");
-        self.merge_credits();
-        for chain in &mut self.facts.chains {
-            let mut seen_us = u64::MAX;
-            for header in chain.headers.values_mut().rev() {
-                seen_us = seen_us.min(header.seen_us);
-                header.seen_us = seen_us;
+    pub fn get_joined_machine_count(&self) -> u32 {
+        self.facts.setup.joined_machine_count
+    }
+
+    /// Checks one machine's reads of heights on its own clock, and merges its headers.
+    pub fn finish_machine(&mut self) -> anyhow::Result<()> {
+        ensure!(std::mem::take(&mut self.has_load_ended), "the load never ended");
+        let Self { facts, violations, machine_headers, machine_height_reads, .. } = self;
+        machine_headers.iter_mut().for_each(propagate_seen_times);
+        machine_height_reads.retain(|read| {
+            check_latest_height(facts, &machine_headers[read.chain.0 as usize], read, 0, violations)
+        });
+        facts.height_reads.append(machine_height_reads);
+        for ((id, chain), headers) in (0..).map(ChainId).zip(&mut facts.chains).zip(machine_headers)
+        {
+            for (height, header) in std::mem::take(headers) {
+                insert_header(&mut chain.headers, id, height, header, violations);
             }
         }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Verdict {
+        self.merge_credits();
+        self.facts.chains.iter_mut().for_each(|chain| propagate_seen_times(&mut chain.headers));
         self.facts.balance_reads.par_sort_by_key(|read| read.account);
-        Ok(Verdict::new(self.facts, self.violations))
+        Verdict::new(self.facts, self.violations)
+    }
+}
+
+fn insert_header(
+    headers: &mut Headers,
+    chain: ChainId,
+    height: Height,
+    header: SeenHeader,
+    violations: &mut Violations,
+) {
+    let first = headers.entry(height).or_insert(header);
+    first.seen_us = first.seen_us.min(header.seen_us);
+    if first.hash_prefix != header.hash_prefix {
+        add_violation!(violations, HeightOrder, "chain {chain} has two headers at height {height}");
+    }
+}
+
+/// A certificate shows that every lower height is certified too.
+fn propagate_seen_times(headers: &mut Headers) {
+    let mut seen_us = u64::MAX;
+    for header in headers.values_mut().rev() {
+        seen_us = seen_us.min(header.seen_us);
+        header.seen_us = seen_us;
     }
 }
 

@@ -13,7 +13,9 @@ mod withdrawals;
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use crate::history::{HISTORY_FILE_NAME, read_history};
+use anyhow::Context;
+
+use crate::history::{get_history_file_name, read_history};
 pub use facts::{Facts, Outcome};
 
 /// The most violations of one check that are described. The others are counted.
@@ -110,9 +112,15 @@ impl Verdict {
     }
 }
 
-/// Checks the history in a run's output directory.
+/// Merges and checks the load machines' histories in a run's output directory.
 pub fn check_history(output_directory: &Path) -> anyhow::Result<Verdict> {
     let mut ingest = ingest::Ingest::default();
-    read_history(&output_directory.join(HISTORY_FILE_NAME), |event| ingest.apply_event(event))?;
-    ingest.finish()
+    let mut shard_index = 0;
+    while shard_index <= ingest.get_joined_machine_count() {
+        let path = output_directory.join(get_history_file_name(shard_index));
+        read_history(&path, |event| ingest.apply_event(event))?;
+        ingest.finish_machine().with_context(|| format!("{} is incomplete", path.display()))?;
+        shard_index += 1;
+    }
+    Ok(ingest.finish())
 }

@@ -90,8 +90,11 @@ fn check_rejections(facts: &Facts, violations: &mut Violations) {
             ErrorCode::InvalidAmount => transfer.amount == 0,
             ErrorCode::InsufficientBalance => {
                 let flows = &wallets[&(transfer.sender, transfer.token)];
-                let credits = flows.credits.get_sum_until(read.sent_us);
-                let sums = credits.zip(flows.debits.get_sum_until(read.received_us));
+                // Other load machines may have seen the credits and sent the debits.
+                let margin_us = facts.clock_margin_us;
+                let credits = flows.credits.get_sum_until(read.sent_us.saturating_sub(margin_us));
+                let debits = flows.debits.get_sum_until(read.received_us.saturating_add(margin_us));
+                let sums = credits.zip(debits);
                 sums.is_none_or(|(credits, debits)| {
                     credits.saturating_sub(debits) < transfer.amount
                 })

@@ -14,15 +14,19 @@ use lz4_flex::frame::{FrameDecoder, FrameEncoder, FrameInfo};
 
 use super::Event;
 
-pub const HISTORY_FILE_NAME: &str = "history.bin";
 const FORMAT_TAG: &[u8; 16] = b"bw-history-v001\n";
 const BLOCK_BYTES: usize = 1 << 20;
 /// Recording blocks only when the disk is this many blocks behind.
 const MAX_QUEUED_BLOCKS: usize = 1_024;
 
+/// Each load machine has its own file.
+pub fn get_history_file_name(shard_index: u32) -> String {
+    if shard_index == 0 { "history.bin".into() } else { format!("history-{shard_index}.bin") }
+}
+
 /// Appends events from any thread. Another thread compresses and writes them.
 pub struct Recorder {
-    created_at: Instant,
+    origin: Instant,
     /// `None` once the file is finished.
     output: Mutex<Option<Output>>,
 }
@@ -46,7 +50,8 @@ impl Output {
 }
 
 impl Recorder {
-    pub fn create(path: &Path) -> anyhow::Result<Self> {
+    /// Times count from `origin`.
+    pub fn create(path: &Path, origin: Instant) -> anyhow::Result<Self> {
         let mut file =
             File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         let (blocks, receiver) = sync_channel::<Vec<u8>>(MAX_QUEUED_BLOCKS);
@@ -58,7 +63,7 @@ impl Recorder {
             encoder.finish()?.flush()
         });
         let output = Mutex::new(Some(Output { block: Vec::new(), blocks, writer }));
-        Ok(Self { created_at: Instant::now(), output })
+        Ok(Self { origin, output })
     }
 
     pub fn get_time_us(&self) -> u64 {
@@ -66,11 +71,11 @@ impl Recorder {
     }
 
     pub fn convert_to_time_us(&self, instant: Instant) -> u64 {
-        instant.saturating_duration_since(self.created_at).as_micros() as u64
+        instant.saturating_duration_since(self.origin).as_micros() as u64
     }
 
     pub fn convert_to_instant(&self, time_us: u64) -> Instant {
-        self.created_at + Duration::from_micros(time_us)
+        self.origin + Duration::from_micros(time_us)
     }
 
     pub fn record_event(&self, event: &Event) {
@@ -86,7 +91,7 @@ impl Recorder {
         output.append_event(None);
         drop(output.blocks);
         let result = output.writer.join().expect("the writer does not panic");
-        result.with_context(|| format!("cannot write {HISTORY_FILE_NAME}"))
+        result.context("cannot write the history")
     }
 }
 

@@ -1,7 +1,8 @@
 //! The history of a run: everything that the clients sent and received, with its times.
 //!
-//! Times are microseconds on the load generator's monotonic clock, from the history's creation. The
-//! SDK has verified every receipt and certificate, so the history keeps their facts without proofs.
+//! Times are microseconds on a load machine's monotonic clock, from the creation of the first
+//! machine's history. The SDK has verified every receipt and certificate, so the history keeps their
+//! facts without proofs.
 
 mod file;
 
@@ -12,7 +13,7 @@ use buttonwood_client::{ErrorCode, Stage};
 use buttonwood_protocol::{Amount, ChainId, EpochHeader, Exit, Hash, Height, Position, TokenId};
 
 use crate::trace::{Account, AccountIndex, Allocation, Transfer, TransferIndex};
-pub use file::{HISTORY_FILE_NAME, Recorder, read_history};
+pub use file::{Recorder, get_history_file_name, read_history};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Event {
@@ -52,6 +53,10 @@ pub enum Event {
     IsolationViolation {
         description: String,
     },
+    /// One measurement of how far this machine's times can be from the first machine's.
+    ClockError {
+        error_us: u64,
+    },
 }
 
 #[derive(
@@ -78,6 +83,8 @@ pub struct Setup {
     pub chain_count: u32,
     pub cadence: Cadence,
     pub row_count: u32,
+    /// The load machines apart from the first. Each has a history of its own.
+    pub joined_machine_count: u32,
     pub accounts: Vec<Account>,
     pub allocations: Vec<Allocation>,
     /// Their balances are not read, and they are not audited.

@@ -265,7 +265,11 @@ mod tests {
             chains: Vec::new(),
             listed_tokens: Vec::new(),
         };
-        let recorder = Recorder::create(tempfile::NamedTempFile::new().unwrap().path()).unwrap();
+        let recorder = Recorder::create(
+            tempfile::NamedTempFile::new().unwrap().path(),
+            std::time::Instant::now(),
+        )
+        .unwrap();
         let shard = Shard::from_trace(&trace);
         let wallets = Wallets::derive(&trace, &shard);
         let table = TransferTable::new(trace.clone(), shard, wallets, &genesis, recorder.into());

@@ -23,6 +23,8 @@ pub(super) struct FaultSummary {
     /// Of the rows from or to the target, if that is one chain.
     target_p99_ms: Option<Latency>,
     others_p99_ms: Option<Latency>,
+    /// Of all rows that were due while it lasted, or in the window after its end.
+    lasting_p99_ms: Option<Latency>,
     pub counts: BTreeMap<String, u64>,
     notes: Vec<String>,
 }
@@ -56,11 +58,15 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
             });
             Some(Percentiles::compute(rows.map(|(.., latency)| *latency).collect())?.p99_ms)
         };
+        let ended_ms = facts.convert_to_trace_ms(fault.ended_us);
+        let lasting = &rows[find_row(injected_ms)..find_row(ended_ms.max(injected_ms) + WINDOW_MS)];
+        let lasting = Percentiles::compute(lasting.iter().map(|(.., latency)| *latency).collect());
         FaultSummary {
+            lasting_p99_ms: lasting.map(|percentiles| percentiles.p99_ms),
             row: fault.row.clone(),
             started_ms: facts.convert_to_trace_ms(fault.started_us),
             injected_ms,
-            ended_ms: facts.convert_to_trace_ms(fault.ended_us),
+            ended_ms,
             target_p99_ms: compute_p99(true),
             others_p99_ms: compute_p99(false),
             counts: fault.counts.clone(),
@@ -75,7 +81,11 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
 impl fmt::Display for FaultSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{}: {} to {} ms", self.row, self.injected_ms, self.ended_ms)?;
-        for (name, p99_ms) in [("target", self.target_p99_ms), ("others", self.others_p99_ms)] {
+        for (name, p99_ms) in [
+            ("target", self.target_p99_ms),
+            ("others", self.others_p99_ms),
+            ("lasting", self.lasting_p99_ms),
+        ] {
             p99_ms.map_or(Ok(()), |p99_ms| write!(formatter, "; {name} p99 {p99_ms} ms"))?;
         }
         self.counts.iter().try_for_each(|(name, count)| write!(formatter, "; {name} {count}"))?;

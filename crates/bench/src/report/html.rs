@@ -1,11 +1,11 @@
 //! Renders `report.html`, which needs no other file.
 
+use super::Report;
 use super::chart::{FaultMark, Series, escape_html, render_chart};
 use super::latency::{Latency, Percentiles};
-use super::{Report, iterate_latencies};
+use super::timeline::Interval;
 use crate::check::Facts;
 
-const MAX_INTERVAL_COUNT: u64 = 300;
 const SLOWEST_CHAIN_COUNT: usize = 10;
 const STYLE: &str = "body{font:15px system-ui,sans-serif;max-width:60rem;margin:2rem auto;\
     padding:0 1rem;color:#222;background:#fff}pre{white-space:pre-wrap;background:#f4f4f4;\
@@ -13,35 +13,25 @@ const STYLE: &str = "body{font:15px system-ui,sans-serif;max-width:60rem;margin:
     table{border-collapse:collapse}";
 
 /// Returns the latency chart and the throughput chart.
-fn render_charts(facts: &Facts, faults: &[FaultMark]) -> [String; 2] {
-    let duration_ms = facts.convert_to_trace_ms(facts.load_ended_us).max(1) as u64;
-    let interval_ms = duration_ms.div_ceil(1000 * MAX_INTERVAL_COUNT) * 1000;
-    let interval_count = duration_ms.div_ceil(interval_ms) as usize;
-    let get_interval = |time_ms: u64| ((time_ms / interval_ms) as usize).min(interval_count - 1);
-    let interval_s = interval_ms as f64 / 1000.0;
-
-    let mut latencies = vec![Vec::new(); interval_count];
-    let (mut offered, mut settled) = (vec![0.0; interval_count], vec![0.0; interval_count]);
-    for (row, latency) in iterate_latencies(facts) {
-        let due_ms = row.get_due_time_ms().unwrap_or(row.time_ms.into());
-        latencies[get_interval(due_ms)].push(latency);
-        offered[get_interval(due_ms)] += 1.0 / interval_s;
-        if let Some(latency_ms) = latency.get_milliseconds() {
-            settled[get_interval(due_ms + latency_ms as u64)] += 1.0 / interval_s;
-        }
-    }
-    let percentiles = Vec::from_iter(latencies.into_iter().map(Percentiles::compute));
+fn render_charts(intervals: &[Interval], faults: &[FaultMark]) -> [String; 2] {
+    let build_series = |name, select: &dyn Fn(&Interval) -> Option<f64>| Series {
+        name,
+        values: intervals.iter().map(select).collect(),
+    };
     let build_latency_series = |name, select: fn(Percentiles) -> Latency| {
         let convert = |percentiles| select(percentiles).get_milliseconds().unwrap_or(f64::INFINITY);
-        Series { name, values: percentiles.iter().map(|interval| interval.map(convert)).collect() }
+        build_series(name, &|interval| interval.latency.map(convert))
     };
     let latency_series = [
         build_latency_series("p50", |percentiles| percentiles.p50_ms),
         build_latency_series("p99", |percentiles| percentiles.p99_ms),
         build_latency_series("max", |percentiles| percentiles.max_ms),
     ];
-    let rate_series = [("offered", offered), ("settled", settled)]
-        .map(|(name, rates)| Series { name, values: rates.into_iter().map(Some).collect() });
+    let rate_series = [
+        build_series("offered", &|interval| Some(interval.offered_per_second)),
+        build_series("settled", &|interval| Some(interval.settled_per_second)),
+    ];
+    let interval_s = intervals[0].duration_s as f64;
     [&latency_series[..], &rate_series].map(|series| render_chart(series, interval_s, faults))
 }
 
@@ -74,7 +64,7 @@ pub(super) fn render_page(report: &Report, facts: &Facts) -> String {
         String::from_iter(faults.iter().map(|fault| format!("<li>{}", escape_html(&fault.label))));
     let fault_list =
         if faults.is_empty() { "<p>None.".into() } else { format!("<ol>{fault_items}</ol>") };
-    let [latency_chart, throughput_chart] = render_charts(facts, &faults);
+    let [latency_chart, throughput_chart] = render_charts(&report.latency.by_interval, &faults);
     let (summary, chain_rows) = (escape_html(&report.to_string()), render_slowest_chains(report));
     format!(
         "<!doctype html>\n<html lang='en'><meta charset='utf-8'><title>Buttonwood benchmark</title>\n\

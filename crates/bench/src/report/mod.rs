@@ -2,9 +2,11 @@
 
 mod chart;
 mod faults;
+mod hosts;
 mod html;
 mod latency;
 mod tables;
+mod timeline;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -18,6 +20,7 @@ use crate::faults::UNSYNCED_WRITES_DROPPED;
 use crate::run::{LOAD_GENERATOR_ROLE, RunMeasurements};
 use faults::{FaultSummary, summarize_faults};
 use latency::{Latency, Percentiles};
+use timeline::{Interval, compute_intervals};
 
 /// `report.json`. `docs/benchmark.md` describes each field.
 #[derive(Serialize)]
@@ -36,6 +39,7 @@ pub struct Report {
     timed_seconds: f64,
     missed_deadline_count: u64,
     max_send_delay_ms: i64,
+    clock_margin_us: u64,
     error_counts: BTreeMap<&'static str, u64>,
     #[serde(flatten)]
     measurements: RunMeasurements,
@@ -48,6 +52,7 @@ struct LatencySummary {
     overall: Option<Percentiles>,
     worst_chain: Option<u32>,
     worst_chain_p99_ms: Option<Latency>,
+    by_interval: Vec<Interval>,
     by_chain: Vec<ChainLatency>,
 }
 
@@ -81,7 +86,13 @@ impl LatencySummary {
             }));
         let p99s = by_chain.iter().filter_map(|chain| Some((chain.get_worse_p99()?, chain.chain)));
         let (worst_chain_p99_ms, worst_chain) = p99s.max().unzip();
-        Self { overall: Percentiles::compute(overall), worst_chain, worst_chain_p99_ms, by_chain }
+        Self {
+            overall: Percentiles::compute(overall),
+            worst_chain,
+            worst_chain_p99_ms,
+            by_interval: compute_intervals(facts),
+            by_chain,
+        }
     }
 }
 
@@ -136,6 +147,7 @@ impl Report {
             timed_seconds: facts.convert_to_trace_ms(facts.load_ended_us) as f64 / 1000.0,
             missed_deadline_count: verdict.missed_deadline_count,
             max_send_delay_ms,
+            clock_margin_us: facts.clock_margin_us,
             error_counts: facts
                 .error_counts
                 .iter()
@@ -147,7 +159,10 @@ impl Report {
     }
 }
 
-fn format_pairs<T>(pairs: &BTreeMap<&str, T>, format_value: impl Fn(&T) -> String) -> String {
+fn format_pairs<T>(
+    pairs: &BTreeMap<impl fmt::Display, T>,
+    format_value: impl Fn(&T) -> String,
+) -> String {
     let pairs =
         Vec::from_iter(pairs.iter().map(|(name, value)| format!("{name} {}", format_value(value))));
     if pairs.is_empty() { "none".into() } else { pairs.join(", ") }
@@ -186,7 +201,8 @@ impl fmt::Display for Report {
             format!("{:.2}", seconds / timed_seconds)
         });
         writeln!(formatter, "cores: {cores}")?;
-        let sum_nodes = |bytes: &BTreeMap<&str, u64>| {
+        hosts::write_summary(formatter, &self.measurements)?;
+        let sum_nodes = |bytes: &BTreeMap<String, u64>| {
             let nodes = bytes.iter().filter(|(role, _)| **role != LOAD_GENERATOR_ROLE);
             nodes.map(|(_, bytes)| bytes).sum::<u64>() >> 20
         };

@@ -1,6 +1,7 @@
 //! `run`: starts a cluster, replays a trace, reads the final state, checks the history and reports.
 
 mod network;
+mod remote;
 mod resources;
 
 use std::fs;
@@ -9,18 +10,24 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use buttonwood_deployment::{ClusterOptions, LocalCluster, LoopbackPorts, PortRange};
+use buttonwood_deployment::{
+    ClusterOptions, Deployment, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
+    generate_network,
+};
 use buttonwood_protocol::ChainId;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{block_in_place, spawn_blocking};
 
 use crate::check::check_history;
 use crate::faults::{ClusterDisk, FaultContext, Harness, list_dishonest_chains};
-use crate::history::{Cadence, Event, HISTORY_FILE_NAME, Recorder, Setup};
+use crate::history::{Cadence, Event, Recorder, Setup, get_history_file_name};
 use crate::load::{Load, RecordingClient, Shard, TransferTable, Wallets, read_final_state};
 use crate::report::{Report, write_outputs};
 use crate::trace::Trace;
-use resources::ResourceMonitor;
+use remote::{Coordinator, HostMonitor, RunPlan};
+pub use remote::{
+    HostUsage, JoinOptions, MarkFaultOptions, MonitorOptions, join_run, mark_fault, monitor_host,
+};
 pub use resources::{LOAD_GENERATOR_ROLE, ResourceUsage};
 
 const ADAPTIVE_CADENCE_WAIT: Duration = Duration::from_secs(20);
@@ -51,9 +58,36 @@ pub struct RunOptions {
     /// Keeps the nodes' data and logs after the run.
     #[arg(long)]
     pub keep_data: bool,
+    /// Uses this network on other hosts, which `prepare` wrote, instead of starting one.
+    #[arg(long, conflicts_with_all = ["attestation_threshold", "keep_data", "data_directory"])]
+    pub deployment: Option<PathBuf>,
+    /// The `host:port` at which `join`, `monitor` and `mark-fault` reach this run.
+    #[arg(long, requires = "deployment")]
+    pub listen: Option<String>,
+    /// The machines that send the load: this one, and others that run `join`.
+    #[arg(long, requires = "listen", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub load_machines: u16,
+    #[command(flatten)]
+    pub load: LoadOptions,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct LoadOptions {
     /// The threads that send the load and verify the replies.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
     pub load_threads: u16,
+}
+
+impl LoadOptions {
+    fn build_runtime(&self) -> std::io::Result<tokio::runtime::Runtime> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(self.load_threads.into()).enable_all().build()
+    }
+}
+
+/// Returns how long a run waits for its rows after the trace's end.
+fn get_finish_timeout(cadence: Cadence) -> Duration {
+    if cadence == Cadence::Fixed { FIXED_CADENCE_WAIT } else { ADAPTIVE_CADENCE_WAIT }
 }
 
 /// What a run measures outside its history.
@@ -62,8 +96,13 @@ pub struct RunMeasurements {
     pub changed_settings: Vec<String>,
     /// From the first process's start until every chain has a certified epoch.
     pub cluster_start_seconds: f64,
+    /// The Raft terms that began in the aggregator and the honest chains. `None` in a local run.
+    pub election_count: Option<u64>,
+    /// The sums over `hosts`.
     #[serde(flatten)]
     pub resources: ResourceUsage,
+    /// The load machines and the monitored hosts.
+    pub hosts: Vec<HostUsage>,
 }
 
 /// Prints each step to standard error, with the time since the run began.
@@ -91,10 +130,9 @@ pub fn run_benchmark(options: &RunOptions) -> anyhow::Result<Report> {
         "output_directory {} is the trace's directory; the run would overwrite its transfers.csv",
         output_directory.display()
     );
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(options.load_threads.into())
-        .enable_all()
-        .build()?;
+    let deployment = options.deployment.as_ref().map(|root| remote::open_deployment(root, &trace));
+    let deployment = deployment.transpose()?;
+    let runtime = options.load.build_runtime()?;
     // The handlers are installed first, so that no signal leaves the data directory behind.
     let interruption = runtime.block_on(async { listen_for_signals() })?;
     let data_directory = tempfile::Builder::new()
@@ -103,11 +141,12 @@ pub fn run_benchmark(options: &RunOptions) -> anyhow::Result<Report> {
         .tempdir_in(data_parent)
         .with_context(|| format!("cannot create a directory in {}", data_parent.display()))?;
     let disk = Arc::new(ClusterDisk::prepare(&trace, data_directory.path())?);
-    let recorder = Arc::new(Recorder::create(&output_directory.join(HISTORY_FILE_NAME))?);
+    let history_path = output_directory.join(get_history_file_name(0));
+    let recorder = Arc::new(Recorder::create(&history_path, Instant::now())?);
     let run = Run { options, trace, node_binary, recorder: recorder.clone(), progress };
     let result = runtime.block_on(async {
         tokio::select! {
-            result = run.replay_trace(disk.clone()) => result,
+            result = run.replay_trace(deployment, disk.clone()) => result,
             () = interruption => bail!("interrupted by a signal"),
         }
     });
@@ -170,41 +209,21 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    async fn replay_trace(self, disk: Arc<ClusterDisk>) -> anyhow::Result<RunMeasurements> {
-        let Self { options, trace, node_binary, recorder, progress } = self;
-        let (cadence, row_count) = (options.epoch_cadence, trace.transfers.len());
-        let dishonest_chains = list_dishonest_chains(&trace);
-        let chains = (0..trace.chain_count).map(ChainId);
-        let honest_chains =
-            Vec::from_iter(chains.filter(|chain| !dishonest_chains.contains(chain)));
-        recorder.record_event(&Event::Setup(Box::new(Setup {
-            chain_count: trace.chain_count,
-            cadence,
-            row_count: row_count.try_into()?,
-            accounts: trace.accounts.clone(),
-            allocations: trace.allocations.clone(),
-            dishonest_chains,
-        })));
-
-        progress
-            .print_step(format_args!("generating a network with {} wallets", trace.accounts.len()));
-        let (shared_trace, directory) = (trace.clone(), disk.get_root().to_owned());
-        let attestation_threshold = options.attestation_threshold;
-        let (wallets, ports, generated) = spawn_blocking(move || {
-            let wallets = Wallets::derive(&shared_trace, &Shard::from_trace(&shared_trace));
-            let mut ports = LoopbackPorts::new(PortRange::Temporary);
-            let generated = network::generate_deployment(
-                &directory,
-                &shared_trace,
-                &wallets,
-                cadence,
-                attestation_threshold,
-                &mut ports,
-            );
-            (wallets, ports, generated)
-        })
-        .await?;
-        let (deployment, mut changed_settings) = generated?;
+    /// Returns a new local network, and the settings that differ from their defaults.
+    fn generate_local_network(
+        &self,
+        wallets: &Wallets,
+        disk: &ClusterDisk,
+        ports: &mut LoopbackPorts,
+    ) -> anyhow::Result<(Deployment, Vec<String>)> {
+        let RunOptions { epoch_cadence, attestation_threshold, .. } = *self.options;
+        let mut spec = NetworkSpec::new(network::build_chains(&self.trace, wallets));
+        spec.attestation_threshold = attestation_threshold;
+        network::apply_settings(&mut spec, &self.trace, epoch_cadence);
+        let deployment =
+            generate_network(disk.get_root(), spec, |node| ports.allocate_node_addresses(node))?;
+        let mut changed_settings =
+            network::list_changed_settings(&self.trace, &deployment, epoch_cadence);
         if rustix::fs::statfs(disk.get_parent())
             .is_ok_and(|info| i128::from(info.f_type) == TMPFS_MAGIC)
         {
@@ -213,28 +232,81 @@ impl Run<'_> {
             );
             changed_settings.push("data_directory=tmpfs".into());
         }
+        Ok((deployment, changed_settings))
+    }
 
-        let mut cluster_options = ClusterOptions::new(node_binary);
+    /// `remote_network` is the network of `--deployment`. `join` mirrors the steps from the signing on.
+    async fn replay_trace(
+        self,
+        remote_network: Option<Deployment>,
+        disk: Arc<ClusterDisk>,
+    ) -> anyhow::Result<RunMeasurements> {
+        let Self { options, ref trace, ref recorder, progress, .. } = self;
+        let (cadence, row_count) = (options.epoch_cadence, trace.transfers.len());
+        let (shard_count, is_remote) = (u32::from(options.load_machines), remote_network.is_some());
+        let dishonest_chains = list_dishonest_chains(trace);
+        let chains = (0..trace.chain_count).map(ChainId);
+        let honest_chains =
+            Vec::from_iter(chains.filter(|chain| !dishonest_chains.contains(chain)));
+        let mut coordinator = Coordinator::new(recorder.clone());
+        if let (Some(address), Some(deployment)) = (&options.listen, &remote_network) {
+            let (genesis, gateway_urls) =
+                (deployment.get_genesis().clone(), deployment.list_gateway_urls());
+            let honest_chains = honest_chains.clone();
+            let plan = RunPlan { shard_count, genesis, gateway_urls, cadence, honest_chains };
+            coordinator.listen(address, trace, plan).await?;
+        }
+        recorder.record_event(&Event::Setup(Box::new(Setup {
+            chain_count: trace.chain_count,
+            cadence,
+            row_count: row_count.try_into()?,
+            joined_machine_count: shard_count - 1,
+            accounts: trace.accounts.clone(),
+            allocations: trace.allocations.clone(),
+            dishonest_chains,
+        })));
+
+        progress.print_step(format_args!("preparing {} wallets", trace.accounts.len()));
+        let (shard, shared_trace) = (Shard::split_trace(trace, 0, shard_count), trace.clone());
+        let (wallets, shard) =
+            spawn_blocking(move || (Wallets::derive(&shared_trace, &shard), shard)).await?;
+        let mut ports = LoopbackPorts::new(PortRange::Temporary);
+        let (deployment, changed_settings) = match remote_network {
+            Some(deployment) => {
+                let settings = network::list_changed_settings(trace, &deployment, cadence);
+                (deployment, settings)
+            }
+            None => block_in_place(|| self.generate_local_network(&wallets, &disk, &mut ports))?,
+        };
+        let mut cluster_options = ClusterOptions::new(&self.node_binary);
         let harness = block_in_place(|| {
-            Harness::prepare(&trace, &deployment, &mut cluster_options, disk, recorder.clone())
+            Harness::prepare(trace, &deployment, &mut cluster_options, disk, recorder.clone())
         })?;
 
         progress.print_step(format_args!("signing {row_count} rows"));
-        let (genesis, shared_recorder) = (deployment.get_genesis().clone(), recorder.clone());
-        let shard = Shard::from_trace(&trace);
+        let (genesis, shared_trace, shared_recorder) =
+            (deployment.get_genesis().clone(), trace.clone(), recorder.clone());
         let table = spawn_blocking(move || {
-            TransferTable::new(trace, shard, wallets, &genesis, shared_recorder)
+            TransferTable::new(shared_trace, shard, wallets, &genesis, shared_recorder)
         })
         .await?;
 
-        progress.print_step(format_args!("starting {} nodes", deployment.list_nodes().len()));
+        let nodes =
+            if is_remote { remote::list_local_nodes(trace) } else { deployment.list_nodes() };
+        progress.print_step(format_args!("starting {} nodes on this machine", nodes.len()));
         let (gateway_urls, network) = (deployment.list_gateway_urls(), deployment.get_network_id());
         let started_at = Instant::now();
-        let cluster = Arc::new(LocalCluster::start(deployment, ports, cluster_options).await?);
+        let cluster =
+            Arc::new(LocalCluster::start_nodes(deployment, nodes, ports, cluster_options).await?);
         let _guard = ClusterGuard(cluster.clone());
         let cluster_start_seconds = started_at.elapsed().as_millis() as f64 / 1000.0;
+        coordinator.wait_until_joined().await?;
+        coordinator.wait_for_shards().await?;
         let client =
             RecordingClient::connect(&gateway_urls, network, table, recorder.clone()).await?;
+        if is_remote {
+            remote::check_network_is_unused(client.get_unrecorded_client(ChainId(0))).await?;
+        }
         let load = Load::prepare(client).await?;
         let faults = FaultContext {
             cluster: cluster.clone(),
@@ -243,23 +315,45 @@ impl Run<'_> {
             rogue_chains: Default::default(),
         };
         faults.prepare_faults().await;
+        let count_terms = async || match is_remote {
+            true => remote::count_terms(cluster.get_operator(), &honest_chains).await,
+            false => None,
+        };
+        let initial_term_count = count_terms().await;
 
-        progress.print_step("replaying the trace");
+        coordinator.wait_for_shards().await?;
+        let monitored = cluster.clone();
         let monitor =
-            ResourceMonitor::start(move || cluster.list_process_ids(), honest_chains.clone());
-        load.start_clock(recorder.get_time_us());
-        let wait =
-            if cadence == Cadence::Fixed { FIXED_CADENCE_WAIT } else { ADAPTIVE_CADENCE_WAIT };
-        load.wait_until_finished(faults.run_timed_faults(), wait).await;
-        let resources = monitor.stop();
+            HostMonitor::start(move || monitored.list_process_ids(), honest_chains.clone());
+        load.start_clock(coordinator.start_load().await?);
+        progress.print_step("replaying the trace");
+        load.wait_until_finished(faults.run_timed_faults(), get_finish_timeout(cadence)).await;
+        coordinator.end_load().await?;
+        let mut hosts = vec![monitor.stop()];
+        if let Some(root) = &options.deployment {
+            remote::reload_records(root, cluster.get_operator())?;
+        }
+        let term_counts = count_terms().await.zip(initial_term_count);
+        let election_count = term_counts.map(|(last, first)| last.saturating_sub(first));
         faults.check_recovery(&honest_chains).await;
+        coordinator.wait_for_shards().await?;
 
         progress.print_step(format_args!(
             "reading balances and auditing {} chains",
             honest_chains.len()
         ));
-        read_final_state(&load, &honest_chains, async { Ok(()) }).await?;
+        let barrier = async { coordinator.wait_for_shards().await.map(drop) };
+        read_final_state(&load, &honest_chains, barrier).await?;
         faults.record_exits();
-        Ok(RunMeasurements { changed_settings, cluster_start_seconds, resources })
+        hosts.extend(coordinator.collect_results(&options.output_directory).await?);
+        let mut resources = ResourceUsage::default();
+        hosts.iter().for_each(|host| resources.add_usage(&host.resources));
+        Ok(RunMeasurements {
+            changed_settings,
+            cluster_start_seconds,
+            election_count,
+            resources,
+            hosts,
+        })
     }
 }

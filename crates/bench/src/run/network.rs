@@ -1,12 +1,8 @@
-//! Generates the network that a trace describes.
+//! Specifies the network that a trace describes.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
-use buttonwood_deployment::{
-    ChainSpec, Deployment, DeploymentError, EpochCadence, LoopbackPorts, NetworkSpec,
-    generate_network,
-};
+use buttonwood_deployment::{ChainSpec, Deployment, EpochCadence, NetworkSpec};
 use buttonwood_protocol::{Address, Allocation, Amount, ChainId, Position};
 
 use crate::history::Cadence;
@@ -16,51 +12,55 @@ use crate::trace::{FaultAction, FaultTarget, Trace};
 /// No key has this address, so nobody can create or mint a token.
 const NO_TOKEN_AUTHORITY: Address = Address([0; 20]);
 
-/// Returns the network, and a description of each setting that differs from its default.
-pub(super) fn generate_deployment(
-    directory: &Path,
-    trace: &Trace,
-    wallets: &Wallets,
-    cadence: Cadence,
-    attestation_threshold: u8,
-    ports: &mut LoopbackPorts,
-) -> Result<(Deployment, Vec<String>), DeploymentError> {
+pub(super) fn build_chains(trace: &Trace, wallets: &Wallets) -> Vec<ChainSpec> {
     let mut chains =
         vec![ChainSpec::new(NO_TOKEN_AUTHORITY, Vec::new()); trace.chain_count as usize];
-    // A supply cap lists a token even if no wallet holds it.
-    let tokens = trace.list_tokens().into_iter();
-    let mut supply_caps =
-        BTreeMap::from_iter(tokens.map(|token| (trace.get_token_id(token), Amount::ZERO)));
     for allocation in trace.allocations.iter().filter(|allocation| allocation.amount > 0) {
         let token = trace.get_token_id(allocation.token);
-        supply_caps.remove(&token);
         let chain = trace.accounts[allocation.account as usize].chain;
         let wallet = wallets.get_address(allocation.account);
         let allocation = Allocation { wallet, token, amount: Amount(allocation.amount) };
         chains[chain.0 as usize].allocations.push(allocation);
     }
-    let mut spec = NetworkSpec { supply_caps, ..NetworkSpec::new(chains) };
-    let mut changed_settings = Vec::new();
     if let Some(exit_quota) = trace.exit_quota {
-        spec.chains.iter_mut().for_each(|chain| chain.quota.exits_per_second = exit_quota);
-        changed_settings.push(format!("exit_quota={exit_quota}"));
+        chains.iter_mut().for_each(|chain| chain.quota.exits_per_second = exit_quota);
     }
     for fault in &trace.faults {
         let FaultAction::PrefillExitTree { exit_count } = fault.action else { continue };
-        for (id, chain) in (0..).map(ChainId).zip(&mut spec.chains) {
+        for (id, chain) in (0..).map(ChainId).zip(&mut chains) {
             if [FaultTarget::All, FaultTarget::Chain(id)].contains(&fault.target) {
                 chain.first_position = Position(exit_count);
             }
         }
     }
-    if attestation_threshold != spec.attestation_threshold {
-        spec.attestation_threshold = attestation_threshold;
-        changed_settings.push(format!("attestation_threshold={attestation_threshold}"));
+    chains
+}
+
+/// Lists the trace's tokens, and sets the cadence.
+pub(super) fn apply_settings(spec: &mut NetworkSpec, trace: &Trace, cadence: Cadence) {
+    // A supply cap lists a token even if no wallet holds it.
+    let tokens = trace.list_tokens().into_iter();
+    spec.supply_caps =
+        BTreeMap::from_iter(tokens.map(|token| (trace.get_token_id(token), Amount::ZERO)));
+    for allocation in trace.allocations.iter().filter(|allocation| allocation.amount > 0) {
+        spec.supply_caps.remove(&trace.get_token_id(allocation.token));
     }
     if cadence == Cadence::Fixed {
         spec.settings.chain.epoch_cadence = EpochCadence::Fixed;
-        changed_settings.push(format!("epoch_cadence={cadence}"));
     }
-    let deployment = generate_network(directory, spec, |node| ports.allocate_node_addresses(node))?;
-    Ok((deployment, changed_settings))
+}
+
+/// Describes each setting of the trace or the command line that differs from its default.
+pub(super) fn list_changed_settings(
+    trace: &Trace,
+    deployment: &Deployment,
+    cadence: Cadence,
+) -> Vec<String> {
+    let threshold = deployment.get_genesis().attestation_threshold;
+    let settings = [
+        trace.exit_quota.map(|exit_quota| format!("exit_quota={exit_quota}")),
+        (threshold != 1).then(|| format!("attestation_threshold={threshold}")),
+        (cadence == Cadence::Fixed).then(|| format!("epoch_cadence={cadence}")),
+    ];
+    settings.into_iter().flatten().collect()
 }

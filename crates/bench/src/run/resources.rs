@@ -4,10 +4,12 @@
 //! measured.
 
 use std::collections::BTreeMap;
+use std::ops::AddAssign;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use procfs_core::FromRead;
 use procfs_core::process::{Io, SmapsRollup, Stat};
@@ -18,16 +20,36 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLES_PER_PSS_SAMPLE: u64 = 15;
 pub const LOAD_GENERATOR_ROLE: &str = "load_generator";
 
-type ByRole<T> = BTreeMap<&'static str, T>;
+type ByRole<T> = BTreeMap<String, T>;
 
 /// A role's peak is that of the sum over its processes.
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct ResourceUsage {
     pub cpu_seconds: ByRole<f64>,
     pub peak_rss_bytes: ByRole<u64>,
     pub peak_pss_bytes: ByRole<u64>,
     /// By the nodes, without the load generator.
     pub disk_bytes_written: u64,
+}
+
+fn add_values<T: Copy + Default + AddAssign>(sums: &mut ByRole<T>, values: &ByRole<T>) {
+    values.iter().for_each(|(role, value)| *sums.entry(role.clone()).or_default() += *value);
+}
+
+impl ResourceUsage {
+    /// Adds the usage of another machine.
+    pub(super) fn add_usage(&mut self, other: &Self) {
+        add_values(&mut self.cpu_seconds, &other.cpu_seconds);
+        add_values(&mut self.peak_rss_bytes, &other.peak_rss_bytes);
+        add_values(&mut self.peak_pss_bytes, &other.peak_pss_bytes);
+        self.disk_bytes_written += other.disk_bytes_written;
+    }
+
+    pub(super) fn remove_role(&mut self, role: &str) {
+        self.cpu_seconds.remove(role);
+        self.peak_rss_bytes.remove(role);
+        self.peak_pss_bytes.remove(role);
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -87,16 +109,18 @@ impl Sampler {
             let initial = if self.sample_count == 0 { counters } else { Counters::default() };
             let key = (process_id, stat.starttime);
             let previous = self.previous_counters.insert(key, counters).unwrap_or(initial);
-            *self.usage.cpu_seconds.entry(role).or_default() +=
+            *self.usage.cpu_seconds.entry(role.into()).or_default() +=
                 counters.cpu_ticks.saturating_sub(previous.cpu_ticks) as f64
                     / rustix::param::clock_ticks_per_second() as f64;
             if role != LOAD_GENERATOR_ROLE {
                 self.usage.disk_bytes_written +=
                     counters.written_bytes.saturating_sub(previous.written_bytes);
             }
-            *rss_bytes.entry(role).or_default() += stat.rss * rustix::param::page_size() as u64;
+            *rss_bytes.entry(role.into()).or_default() +=
+                stat.rss * rustix::param::page_size() as u64;
             if reads_pss {
-                *pss_bytes.entry(role).or_default() += read_pss_bytes(process_id).unwrap_or(0);
+                *pss_bytes.entry(role.into()).or_default() +=
+                    read_pss_bytes(process_id).unwrap_or(0);
             }
         }
         raise_peaks(&mut self.usage.peak_rss_bytes, rss_bytes);
@@ -114,7 +138,7 @@ pub(super) struct ResourceMonitor {
 impl ResourceMonitor {
     /// `list_processes` returns each running node with its process id.
     pub fn start(
-        list_processes: impl Fn() -> Vec<(NodeId, u32)> + Send + 'static,
+        mut list_processes: impl FnMut() -> Vec<(NodeId, u32)> + Send + 'static,
         honest_chains: Vec<ChainId>,
     ) -> Self {
         let mut sampler = Sampler { honest_chains, ..Sampler::default() };

@@ -207,10 +207,18 @@ impl History {
 
     fn write_file(&self) -> tempfile::TempDir {
         let directory = tempfile::tempdir().unwrap();
-        let recorder = Recorder::create(&directory.path().join(HISTORY_FILE_NAME)).unwrap();
+        self.write_shard(&directory, 0);
+        directory
+    }
+
+    fn write_shard(&self, directory: &tempfile::TempDir, shard_index: u32) {
+        let recorder = Recorder::create(
+            &directory.path().join(get_history_file_name(shard_index)),
+            std::time::Instant::now(),
+        )
+        .unwrap();
         self.0.iter().for_each(|event| recorder.record_event(event));
         recorder.finish().unwrap();
-        directory
     }
 }
 
@@ -227,6 +235,7 @@ fn assert_violations(expected: &[Check], doctor: impl FnOnce(&mut History)) -> V
 }
 
 mod liveness;
+mod machines;
 mod safety;
 
 #[test]
@@ -244,7 +253,7 @@ fn a_truncated_or_inconsistent_file_is_an_error() {
         format!("{:#}", check_history(directory.path()).err().unwrap())
     };
     let directory = History::new().write_file();
-    let path = directory.path().join(HISTORY_FILE_NAME);
+    let path = directory.path().join(get_history_file_name(0));
     let bytes = std::fs::read(&path).unwrap();
     std::fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
     assert!(get_error(&directory).contains("truncated or corrupt"));

@@ -1,0 +1,125 @@
+//! `join`: replays one shard of the trace in step with the coordinator, and sends it the history.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{ChainId, Genesis};
+use tokio::task::{block_in_place, spawn_blocking};
+
+use super::clock::ClockReading;
+use super::connection::{Connection, Greeting, JOIN_TIMEOUT};
+use super::monitor::HostMonitor;
+use crate::history::{Cadence, Event, Recorder};
+use crate::load::{Load, RecordingClient, Shard, TransferTable, Wallets, read_final_state};
+use crate::run::{LoadOptions, Progress, get_finish_timeout, listen_for_signals};
+use crate::trace::Trace;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct JoinOptions {
+    /// The `host:port` at which `run` listens.
+    #[arg(long)]
+    coordinator: String,
+    /// A copy of the coordinator's trace.
+    #[arg(long)]
+    trace: PathBuf,
+    #[command(flatten)]
+    load: LoadOptions,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(in crate::run) struct RunPlan {
+    pub shard_count: u32,
+    pub genesis: Genesis,
+    pub gateway_urls: Vec<String>,
+    pub cadence: Cadence,
+    pub honest_chains: Vec<ChainId>,
+}
+
+pub(super) fn compute_trace_checksum(trace: &Trace) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    let accounts = trace.accounts.chunks(1 << 12).map(borsh::to_vec);
+    for bytes in accounts.chain(trace.transfers.chunks(1 << 12).map(borsh::to_vec)) {
+        hasher.update(&bytes.expect("a trace can be encoded"));
+    }
+    hasher.finalize()
+}
+
+pub fn join_run(options: JoinOptions) -> anyhow::Result<()> {
+    let progress = Progress(Instant::now());
+    let trace = Arc::new(Trace::read(&options.trace)?);
+    let history = tempfile::NamedTempFile::new().context("cannot create a temporary file")?;
+    let runtime = options.load.build_runtime()?;
+    let result = runtime.block_on(async {
+        let interruption = listen_for_signals()?;
+        tokio::select! {
+            result = replay_shard(&options, trace, history.path(), progress) => result,
+            () = interruption => bail!("interrupted by a signal"),
+        }
+    });
+    runtime.shutdown_background();
+    result
+}
+
+/// Returns the coordinator's time, once every load machine has made the same call.
+async fn wait_for_shards(coordinator: &mut Connection) -> anyhow::Result<u64> {
+    coordinator.send_message(&()).await?;
+    coordinator.receive_message().await
+}
+
+/// Its steps mirror those of `Run::replay_trace`.
+async fn replay_shard(
+    options: &JoinOptions,
+    trace: Arc<Trace>,
+    history_path: &std::path::Path,
+    progress: Progress,
+) -> anyhow::Result<()> {
+    let greeting = Greeting::LoadMachine { trace_checksum: compute_trace_checksum(&trace) };
+    let mut coordinator =
+        Connection::connect(&options.coordinator, &greeting, JOIN_TIMEOUT).await?;
+    let (index, plan): (u32, RunPlan) = coordinator.receive_answer().await?;
+    let RunPlan { shard_count, genesis, gateway_urls, cadence, honest_chains } = plan;
+    let first_reading = ClockReading::measure(&mut coordinator).await?;
+    let origin = first_reading.estimate_origin()?;
+    let recorder = Arc::new(Recorder::create(history_path, origin)?);
+
+    progress.print_step(format_args!("signing shard {index} of {shard_count}"));
+    let (network, shared_recorder) = (genesis.compute_network_id(), recorder.clone());
+    let table = spawn_blocking(move || {
+        let shard = Shard::split_trace(&trace, index, shard_count);
+        let wallets = Wallets::derive(&trace, &shard);
+        TransferTable::new(trace, shard, wallets, &genesis, shared_recorder)
+    });
+    let table = table.await?;
+    // The cluster is ready after this barrier, every credit stream after the next, and the third
+    // gives the start time.
+    wait_for_shards(&mut coordinator).await?;
+    let client = RecordingClient::connect(&gateway_urls, network, table, recorder.clone()).await?;
+    let load = Load::prepare(client).await?;
+    wait_for_shards(&mut coordinator).await?;
+    let monitor = HostMonitor::start(Vec::new, Vec::new());
+    load.start_clock(wait_for_shards(&mut coordinator).await?);
+
+    progress.print_step("replaying the trace");
+    load.wait_until_finished(async {}, get_finish_timeout(cadence)).await;
+    // The load has ended everywhere after this barrier, and the cluster has recovered after the next.
+    wait_for_shards(&mut coordinator).await?;
+    let usage = block_in_place(|| monitor.stop());
+    wait_for_shards(&mut coordinator).await?;
+
+    progress.print_step("reading balances and auditing chains");
+    let barrier = async { wait_for_shards(&mut coordinator).await.map(drop) };
+    read_final_state(&load, &honest_chains, barrier).await?;
+
+    progress.print_step("sending the history");
+    wait_for_shards(&mut coordinator).await?;
+    let readings = [first_reading, ClockReading::measure(&mut coordinator).await?];
+    for reading in readings {
+        recorder.record_event(&Event::ClockError { error_us: reading.compute_error_us(origin) });
+    }
+    block_in_place(|| recorder.finish())?;
+    coordinator.send_message(&usage).await?;
+    coordinator.send_file(history_path).await
+}
