@@ -48,6 +48,11 @@ pub enum Command {
     /// Run a persistent local network with funded wallets
     #[command(subcommand)]
     Devnet(crate::devnet::DevnetCommand),
+    /// Create, initialize and repair a network on several hosts
+    Deploy(crate::deploy::DeployArguments),
+    /// Run one host's nodes
+    #[command(subcommand)]
+    Host(crate::host::HostCommand),
     #[command(flatten)]
     Wallet(crate::wallet::WalletCommand),
     #[command(flatten)]
@@ -67,6 +72,9 @@ pub enum Command {
         /// The node's TOML file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Where the node writes its state [default: the file's directory]
+        #[arg(long, value_name = "DIRECTORY")]
+        state_directory: Option<PathBuf>,
         /// Exit when the parent process dies or closes standard input, which must be a pipe
         #[arg(long)]
         exit_with_parent: bool,

@@ -5,13 +5,16 @@ mod audit;
 mod claims;
 mod connection;
 mod demo;
+mod deploy;
 mod devnet;
 mod failure;
+mod host;
 mod operations;
 mod output;
 mod queries;
 mod signals;
 mod status;
+mod supervisor_lock;
 mod views;
 mod wallet;
 
@@ -41,17 +44,26 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> Result<(), Failure> {
     match command {
-        Command::Node { config, exit_with_parent } => {
+        Command::Node { config, state_directory, exit_with_parent } => {
             let lifetime = match exit_with_parent {
                 true => NodeLifetime::BoundToParent,
                 false => NodeLifetime::Independent,
             };
-            Ok(run_node(LoadedNode::load(&config)?, Host::real(), lifetime)?)
+            let mut node = LoadedNode::load(&config)?;
+            if let Some(directory) = state_directory {
+                node.set_state_directory(directory);
+            }
+            Ok(run_node(node, Host::real(), lifetime)?)
         }
         Command::Demo => run_async(demo::run_demo(printer)),
         Command::Devnet(command) => {
             run_async(devnet::run_command(command, &options.devnet, printer))
         }
+        Command::Deploy(arguments) => {
+            let timeout = std::time::Duration::from_secs(options.timeout_seconds);
+            printer.print_report(&run_async(deploy::run_command(arguments, timeout))?)
+        }
+        Command::Host(command) => run_async(host::run_command(command, printer)),
         Command::Wallet(command) => printer.print_report(&wallet::run_command(command)?),
         Command::Operation(command) => {
             printer.print_report(&run_async(operations::run_command(command, options))?)

@@ -14,8 +14,9 @@ use serde_with::{As, DisplayFromStr, Same};
 use toml::{Table, Value};
 use tracing_subscriber::filter::Targets;
 
+use crate::files::read_toml_file;
 use crate::spec::{has_public_api, parse_port};
-use crate::{ConfigError, ConfigErrorCode, read_text_file};
+use crate::{ConfigError, ConfigErrorCode};
 
 /// Paths are relative to the directory of the file. `docs/configuration.md` describes each key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,25 +53,7 @@ pub struct NodeConfig {
 impl NodeConfig {
     /// Parses and validates the file at `path`.
     pub fn read(path: &Path) -> Result<Self, ConfigError> {
-        let text = read_text_file(path)?;
-        let table = text.parse::<Table>().map_err(|error| {
-            let offset = error.span().map_or(0, |span| span.start);
-            let line = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
-            let cause = format!("line {line}: {}", error.message());
-            ConfigError::new(ConfigErrorCode::Malformed, path, cause)
-        })?;
-        let config: Self = serde_path_to_error::deserialize(table).map_err(|error| {
-            let (key, cause) = (error.path().to_string(), error.inner().message());
-            let (code, key) = match cause.strip_prefix("missing field ") {
-                Some(field) => {
-                    let key = format!("{key}.{}", field.trim_matches('`'));
-                    (ConfigErrorCode::MissingKey, key.trim_start_matches('.').to_owned())
-                }
-                None if cause.starts_with("unknown field") => (ConfigErrorCode::UnknownKey, key),
-                None => (ConfigErrorCode::InvalidValue, key),
-            };
-            ConfigError::new(code, path, cause).with_key(&key)
-        })?;
+        let config: Self = read_toml_file(path)?;
         config.validate(path)?;
         Ok(config)
     }

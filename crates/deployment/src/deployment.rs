@@ -1,6 +1,6 @@
 //! [`Deployment`]: the directory of a generated network, and the operator's changes to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use buttonwood_protocol::{
     ChainId, Genesis, NetworkId, NodeId, NodeRecord, SecretKey, SignedNodeRecord,
 };
+use rayon::prelude::*;
 
 use crate::error::IoContext;
 use crate::files::{
@@ -22,12 +23,18 @@ use crate::{DeploymentError, LoadedNode, NodeAddresses, NodeConfig, read_key_fil
 pub(crate) mod layout {
     use super::{ChainId, NodeId, Path, PathBuf};
 
-    pub const DIRECTORIES: [&str; 3] = ["operator", "network", "nodes"];
+    pub const DIRECTORIES: [&str; 4] =
+        ["operator", NETWORK_DIRECTORY, NODES_DIRECTORY, HOSTS_DIRECTORY];
+    pub const NETWORK_DIRECTORY: &str = "network";
+    pub const NODES_DIRECTORY: &str = "nodes";
+    /// Holds each host's bundle, which has a `network` and a `nodes` directory of its own.
+    pub const HOSTS_DIRECTORY: &str = "hosts";
     pub const GENESIS_FILE: &str = "network/genesis.bin";
     pub const NODE_RECORDS_FILE: &str = "network/node-records.bin";
     pub const PROMETHEUS_TARGETS_FILE: &str = "operator/prometheus-targets.json";
     pub const OPERATOR_KEY_FILE: &str = "operator/operator.key";
     pub const OPERATOR_CREDENTIAL_FILE: &str = "operator/credential.key";
+    pub const TOKEN_AUTHORITY_KEY_FILE: &str = "operator/token-authority.key";
     /// Exists until every Raft group has been initialized.
     pub const UNINITIALIZED_MARKER: &str = "operator/uninitialized";
 
@@ -42,9 +49,46 @@ pub(crate) mod layout {
         format!("network/chain-{chain}-genesis.bin")
     }
 
-    pub fn get_node_directory(root: &Path, node: NodeId) -> PathBuf {
-        root.join("nodes").join(node.to_string())
+    pub fn get_bundle_directory(root: &Path, host: &str) -> PathBuf {
+        root.join(HOSTS_DIRECTORY).join(host)
     }
+
+    /// Returns the directory that holds `network` and `nodes` for the nodes of `host`.
+    pub fn get_host_root(root: &Path, host: Option<&str>) -> PathBuf {
+        host.map_or_else(|| root.to_owned(), |host| get_bundle_directory(root, host))
+    }
+
+    pub fn get_node_directory(root: &Path, node: NodeId) -> PathBuf {
+        root.join(NODES_DIRECTORY).join(node.to_string())
+    }
+}
+
+fn list_names(directory: &Path) -> io::Result<Vec<String>> {
+    let entries = fs::read_dir(directory)?;
+    entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// Returns the nodes that have a configuration file in `directory`.
+pub(crate) fn list_node_directories(directory: &Path) -> Result<BTreeSet<NodeId>, DeploymentError> {
+    let nodes = list_names(directory).with_path("list", directory)?.into_iter();
+    let has_config =
+        |node: &NodeId| directory.join(node.to_string()).join(layout::CONFIG_FILE).exists();
+    Ok(nodes.filter_map(|name| name.parse().ok()).filter(has_config).collect())
+}
+
+/// Returns the nodes in each bundle. A copy of the deployment may lack the bundles.
+fn read_hosts(root: &Path) -> Result<BTreeMap<String, BTreeSet<NodeId>>, DeploymentError> {
+    let directory = root.join(layout::HOSTS_DIRECTORY);
+    let names = match list_names(&directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result.with_path("list", &directory)?,
+    };
+    let bundles =
+        names.into_iter().map(|name| (directory.join(&name).join(layout::NODES_DIRECTORY), name));
+    let bundles = bundles.filter(|(nodes_directory, _)| nodes_directory.is_dir());
+    bundles
+        .map(|(nodes_directory, name)| Ok((name, list_node_directories(&nodes_directory)?)))
+        .collect()
 }
 
 /// Clones share the node records.
@@ -53,6 +97,7 @@ pub struct Deployment {
     root: PathBuf,
     network: NetworkId,
     genesis: Arc<Genesis>,
+    hosts: Arc<BTreeMap<String, BTreeSet<NodeId>>>,
     records: Arc<Mutex<BTreeMap<NodeId, SignedNodeRecord>>>,
 }
 
@@ -86,6 +131,7 @@ impl Deployment {
             NODE_RECORDS.read(&root.join(layout::NODE_RECORDS_FILE), Some(network))?;
         let records = records.into_iter().map(|signed| (signed.record.node, signed)).collect();
         Ok(Self {
+            hosts: Arc::new(read_hosts(&root)?),
             root,
             network,
             genesis: Arc::new(genesis),
@@ -138,17 +184,45 @@ impl Deployment {
         gateways.filter_map(|node| self.get_public_url(node)).collect()
     }
 
+    pub fn list_hosts(&self) -> Vec<String> {
+        self.hosts.keys().cloned().collect()
+    }
+
+    pub fn list_host_nodes(&self, host: &str) -> Result<Vec<NodeId>, DeploymentError> {
+        let nodes = self.hosts.get(host).ok_or_else(|| DeploymentError::UnknownHost {
+            name: host.to_owned(),
+            known_names: self.list_hosts(),
+        })?;
+        Ok(nodes.iter().copied().collect())
+    }
+
+    /// Returns `None` for a node that is in no host's bundle.
+    pub fn get_host_name(&self, node: NodeId) -> Option<&str> {
+        self.hosts.iter().find(|(_, nodes)| nodes.contains(&node)).map(|(name, _)| name.as_str())
+    }
+
+    pub fn get_bundle_directory(&self, host: &str) -> PathBuf {
+        layout::get_bundle_directory(&self.root, host)
+    }
+
+    pub fn get_node_directory(&self, node: NodeId) -> PathBuf {
+        layout::get_node_directory(
+            &layout::get_host_root(&self.root, self.get_host_name(node)),
+            node,
+        )
+    }
+
     pub fn get_config_path(&self, node: NodeId) -> PathBuf {
-        layout::get_node_directory(&self.root, node).join(layout::CONFIG_FILE)
+        self.get_node_directory(node).join(layout::CONFIG_FILE)
     }
 
     /// Returns the generated location of a replica's data. It exists from the replica's first start.
     pub fn get_data_directory(&self, node: NodeId) -> PathBuf {
-        layout::get_node_directory(&self.root, node).join(layout::DATA_DIRECTORY)
+        self.get_node_directory(node).join(layout::DATA_DIRECTORY)
     }
 
     pub fn get_log_path(&self, node: NodeId) -> PathBuf {
-        layout::get_node_directory(&self.root, node).join(layout::LOG_FILE)
+        self.get_node_directory(node).join(layout::LOG_FILE)
     }
 
     /// Returns the node's configuration with its secrets.
@@ -181,9 +255,34 @@ impl Deployment {
         node: NodeId,
         addresses: Option<NodeAddresses>,
     ) -> Result<SignedNodeRecord, DeploymentError> {
-        let (operator_key, credential) = (self.read_operator_key()?, generate_key());
+        self.issue_replacements(vec![(node, addresses)])?;
+        self.get_record(node)
+    }
+
+    pub(crate) fn issue_replacements(
+        &self,
+        replacements: Vec<(NodeId, Option<NodeAddresses>)>,
+    ) -> Result<(), DeploymentError> {
+        let operator_key = self.read_operator_key()?;
         let mut records = self.lock_records();
-        let previous = &records.get(&node).ok_or(DeploymentError::UnknownNode(node))?.record;
+        let previous_records = &*records;
+        let new_records = replacements.into_par_iter().map(|(node, addresses)| {
+            let previous = previous_records.get(&node).ok_or(DeploymentError::UnknownNode(node))?;
+            let record = self.write_replacement(&previous.record, addresses)?;
+            Ok((node, record.sign(self.network, &operator_key)))
+        });
+        let new_records = new_records.collect::<Result<Vec<_>, DeploymentError>>()?;
+        records.extend(new_records);
+        self.write_records(&records)
+    }
+
+    /// Writes the files of the node that replaces `previous`, and returns its record.
+    fn write_replacement(
+        &self,
+        previous: &NodeRecord,
+        addresses: Option<NodeAddresses>,
+    ) -> Result<NodeRecord, DeploymentError> {
+        let (node, credential) = (previous.node, generate_key());
         let mut record = NodeRecord {
             incarnation: previous.incarnation.saturating_add(1),
             credential: credential.get_public_key(),
@@ -198,17 +297,21 @@ impl Deployment {
                 config.monitoring_listen_address = addresses.monitoring_address;
             })?;
         }
-        let directory = layout::get_node_directory(&self.root, node);
-        replace_file(
-            &directory.join(layout::CREDENTIAL_FILE),
-            &encode_key(&credential),
-            SECRET_MODE,
-        )?;
-        let signed = record.sign(self.network, &operator_key);
-        records.insert(node, signed.clone());
+        let path = self.get_node_directory(node).join(layout::CREDENTIAL_FILE);
+        replace_file(&path, &encode_key(&credential), SECRET_MODE)?;
+        Ok(record)
+    }
+
+    /// Writes the operator's file first, so that no bundle has a record that it lacks.
+    fn write_records(
+        &self,
+        records: &BTreeMap<NodeId, SignedNodeRecord>,
+    ) -> Result<(), DeploymentError> {
         let bytes = NODE_RECORDS.encode(self.network, &Vec::from_iter(records.values()));
-        replace_file(&self.root.join(layout::NODE_RECORDS_FILE), &bytes, PUBLIC_MODE)?;
-        Ok(signed)
+        let bundles = self.hosts.keys().map(|host| self.get_bundle_directory(host));
+        [self.root.clone()].into_iter().chain(bundles).try_for_each(|root| {
+            replace_file(&root.join(layout::NODE_RECORDS_FILE), &bytes, PUBLIC_MODE)
+        })
     }
 
     /// Returns whether every Raft group has been initialized. From then on, a group whose disks are

@@ -80,6 +80,8 @@ pub enum DeploymentError {
     Io { action: String, cause: io::Error },
     #[error("{0} is not a node of this network")]
     UnknownNode(NodeId),
+    #[error("there is no host {name:?}; the hosts are: {}", known_names.join(", "))]
+    UnknownHost { name: String, known_names: Vec<String> },
     #[error("{0} is not running")]
     NotRunning(NodeId),
     #[error("{node} cannot start: {cause}")]

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{NetworkId, SecretKey, decode, encode};
+use serde::de::DeserializeOwned;
 
 use crate::error::IoContext;
 use crate::{ConfigError, ConfigErrorCode, DeploymentError};
@@ -39,6 +40,29 @@ pub fn read_text_file(path: &Path) -> Result<String, ConfigError> {
     }
     let text = str::from_utf8(&bytes).map_err(|error| refuse(format!("not UTF-8: {error}")))?;
     Ok(remove_byte_order_mark(text).to_owned())
+}
+
+/// An error names the line or the key.
+pub(crate) fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = read_text_file(path)?;
+    let table = text.parse::<toml::Table>().map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+        let cause = format!("line {line}: {}", error.message());
+        ConfigError::new(ConfigErrorCode::Malformed, path, cause)
+    })?;
+    serde_path_to_error::deserialize(table).map_err(|error| {
+        let (key, cause) = (error.path().to_string(), error.inner().message());
+        let (code, key) = match cause.strip_prefix("missing field ") {
+            Some(field) => {
+                let key = format!("{key}.{}", field.trim_matches('`'));
+                (ConfigErrorCode::MissingKey, key.trim_start_matches('.').to_owned())
+            }
+            None if cause.starts_with("unknown field") => (ConfigErrorCode::UnknownKey, key),
+            None => (ConfigErrorCode::InvalidValue, key),
+        };
+        ConfigError::new(code, path, cause).with_key(&key)
+    })
 }
 
 /// A key file holds an Ed25519 seed as 64 hexadecimal digits.

@@ -1,4 +1,4 @@
-//! Turns a [`NetworkSpec`] into keys, a genesis and one directory for each node.
+//! Turns a [`NetworkSpec`] into keys, a genesis and one directory for each node, in its host's bundle.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -20,6 +20,7 @@ use crate::files::{
     replace_file, sync_parent_directory,
 };
 use crate::monitoring::encode_prometheus_targets;
+use crate::placement::get_preferred_leader;
 use crate::{
     Deployment, DeploymentError, NetworkSpec, NodeAddresses, NodeConfig, RoleSettings,
     create_key_file,
@@ -62,7 +63,15 @@ impl SigningKeys {
     }
 }
 
+pub(crate) struct NodeLocation {
+    pub addresses: NodeAddresses,
+    /// `None` puts the node in no bundle.
+    pub host: Option<String>,
+}
+
 struct GeneratedNode {
+    /// Holds the node's `network` and `nodes` directories.
+    host_root: PathBuf,
     config: NodeConfig,
     credential: SecretKey,
 }
@@ -71,8 +80,19 @@ struct GeneratedNode {
 /// existing file is overwritten. `assign_addresses` is called once for each of `spec.list_nodes()`.
 pub fn generate_network(
     root: &Path,
-    mut spec: NetworkSpec,
+    spec: NetworkSpec,
     mut assign_addresses: impl FnMut(NodeId) -> Result<NodeAddresses, DeploymentError>,
+) -> Result<Deployment, DeploymentError> {
+    generate_files(root, spec, None, |node| {
+        Ok(NodeLocation { addresses: assign_addresses(node)?, host: None })
+    })
+}
+
+pub(crate) fn generate_files(
+    root: &Path,
+    mut spec: NetworkSpec,
+    token_authority_key: Option<SecretKey>,
+    mut locate_node: impl FnMut(NodeId) -> Result<NodeLocation, DeploymentError>,
 ) -> Result<Deployment, DeploymentError> {
     let chain_count = spec.chains.len();
     if !(1..=MAX_CHAINS).contains(&chain_count) {
@@ -98,13 +118,18 @@ pub fn generate_network(
         vec![sign_record(NodeId::Operator, String::new(), None, &operator_credential)];
     let mut nodes = Vec::new();
     for node in spec.list_nodes() {
-        let (addresses, credential) = (assign_addresses(node)?, generate_key());
+        let (NodeLocation { addresses, host }, credential) = (locate_node(node)?, generate_key());
         addresses.validate(node).map_err(refuse_spec)?;
         let has_signing_key = keys.get_node_key(node).is_some();
-        let config = build_config(node, network, &addresses, has_signing_key, &spec.settings);
-        config.validate(&get_node_directory(root, node).join(layout::CONFIG_FILE))?;
+        let mut config = build_config(node, network, &addresses, has_signing_key, &spec.settings);
+        if let (Some(_), Some(chain), Some(settings)) = (&host, node.get_chain(), &mut config.chain)
+        {
+            settings.replication.preferred_leader.get_or_insert(get_preferred_leader(chain));
+        }
+        let host_root = layout::get_host_root(root, host.as_deref());
+        config.validate(&get_node_directory(&host_root, node).join(layout::CONFIG_FILE))?;
         records.push(sign_record(node, addresses.address, addresses.public_address, &credential));
-        nodes.push(GeneratedNode { config, credential });
+        nodes.push(GeneratedNode { host_root, config, credential });
     }
 
     fs::create_dir_all(root).with_path("create", root)?;
@@ -114,23 +139,39 @@ pub fn generate_network(
     create_file(&root.join(layout::UNINITIALIZED_MARKER), &[], PUBLIC_MODE)?;
     create_key_file(&root.join(layout::OPERATOR_KEY_FILE), &keys.operator)?;
     create_key_file(&root.join(layout::OPERATOR_CREDENTIAL_FILE), &operator_credential)?;
-    nodes.par_iter().try_for_each(|node| write_node(root, node, &keys))?;
-    sync_parent_directory(&get_node_directory(root, NodeId::Gateway(0)))?;
+    if let Some(key) = token_authority_key {
+        create_key_file(&root.join(layout::TOKEN_AUTHORITY_KEY_FILE), &key)?;
+    }
     chains.par_iter().try_for_each(|chain| {
         let path = root.join(get_chain_genesis_file(chain.chain));
         create_file(&path, &CHAIN_GENESIS.encode(network, chain), PUBLIC_MODE)
     })?;
-    let targets = encode_prometheus_targets(nodes.iter().map(|node| &node.config));
-    create_file(&root.join(layout::PROMETHEUS_TARGETS_FILE), &targets, PUBLIC_MODE)?;
+    let targets = nodes.iter().map(|node| &node.config).zip(&records[1..]);
+    let targets =
+        encode_prometheus_targets(targets.map(|(config, signed)| (config, &signed.record)));
+    replace_file(&root.join(layout::PROMETHEUS_TARGETS_FILE), &targets, PUBLIC_MODE)?;
     let records = NODE_RECORDS.encode(network, &records);
+    let genesis = GENESIS.encode(network, &genesis);
+    let bundles =
+        BTreeSet::from_iter(nodes.iter().map(|node| &*node.host_root).filter(|path| *path != root));
+    bundles.par_iter().try_for_each(|bundle| {
+        for name in [layout::NETWORK_DIRECTORY, layout::NODES_DIRECTORY] {
+            fs::create_dir_all(bundle.join(name)).with_path("create", &bundle.join(name))?;
+        }
+        create_file(&bundle.join(layout::NODE_RECORDS_FILE), &records, PUBLIC_MODE)?;
+        create_file(&bundle.join(layout::GENESIS_FILE), &genesis, PUBLIC_MODE)
+    })?;
+    nodes.par_iter().try_for_each(|node| write_node(root, node, &keys))?;
+    for host_root in bundles.into_iter().chain([root]) {
+        let node_directory = get_node_directory(host_root, NodeId::Gateway(0));
+        let genesis_file = host_root.join(layout::GENESIS_FILE);
+        let entries =
+            [&node_directory, &genesis_file, &host_root.join(layout::NODES_DIRECTORY), host_root];
+        entries.into_iter().try_for_each(sync_parent_directory)?;
+    }
     replace_file(&root.join(layout::NODE_RECORDS_FILE), &records, PUBLIC_MODE)?;
-    sync_parent_directory(&root.join(layout::DIRECTORIES[0]))?;
     // Last: without this file the directory is not a network, and no node starts from it.
-    replace_file(
-        &root.join(layout::GENESIS_FILE),
-        &GENESIS.encode(network, &genesis),
-        PUBLIC_MODE,
-    )?;
+    replace_file(&root.join(layout::GENESIS_FILE), &genesis, PUBLIC_MODE)?;
     Deployment::open(root)
 }
 
@@ -211,7 +252,12 @@ fn write_node(
     node: &GeneratedNode,
     keys: &SigningKeys,
 ) -> Result<(), DeploymentError> {
-    let directory = get_node_directory(root, node.config.node);
+    if let Some(chain) = node.config.node.get_chain().filter(|_| node.host_root != root) {
+        let [original, link] =
+            [root, &node.host_root].map(|root| root.join(get_chain_genesis_file(chain)));
+        fs::hard_link(original, &link).with_path("create", &link)?;
+    }
+    let directory = get_node_directory(&node.host_root, node.config.node);
     fs::create_dir(&directory).with_path("create", &directory)?;
     let text = node.config.to_toml().map_err(refuse_spec)?;
     create_file(&directory.join(layout::CONFIG_FILE), text.as_bytes(), PUBLIC_MODE)?;

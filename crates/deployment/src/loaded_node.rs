@@ -27,6 +27,7 @@ pub struct LoadedNode {
     pub signing_keys: Vec<SecretKey>,
     own_record: SignedNodeRecord,
     file: ConfigFile,
+    state_directory: PathBuf,
 }
 
 /// Resolves the paths in a configuration file, and attributes errors to its keys.
@@ -129,10 +130,30 @@ impl LoadedNode {
             .iter()
             .map(|path| file.read_named_file("signing_key_files", path, read_key_file))
             .collect::<Result<_, _>>()?;
-        let loaded = Self { config, genesis, records, credential, signing_keys, own_record, file };
+        let state_directory = file.resolve_path(Path::new(""));
+        let loaded = Self {
+            config,
+            genesis,
+            records,
+            credential,
+            signing_keys,
+            own_record,
+            file,
+            state_directory,
+        };
         loaded.check_signing_keys()?;
         loaded.check_chain_genesis_file()?;
         Ok(loaded)
+    }
+
+    /// Makes the node write below `directory` instead of beside its configuration file.
+    pub fn set_state_directory(&mut self, directory: PathBuf) {
+        self.state_directory = directory;
+    }
+
+    /// Resolves the path of something that the node writes.
+    pub(crate) fn resolve_state_path(&self, path: &Path) -> PathBuf {
+        self.state_directory.join(path)
     }
 
     fn check_signing_keys(&self) -> Result<(), ConfigError> {
@@ -208,17 +229,12 @@ impl LoadedNode {
         self.file.build_error(ResourceUnavailable, key, cause)
     }
 
-    /// Resolves a path that the configuration file holds.
-    pub(crate) fn resolve_path(&self, path: &Path) -> PathBuf {
-        self.file.resolve_path(path)
-    }
-
     /// # Panics
     /// If the node is not a replica.
     pub fn open_data_directory(&self, host: &Host) -> Result<DataDirectory, ConfigError> {
         let path = self.config.data_directory.as_ref().expect("the node is a replica");
         let identity = DirectoryIdentity { network: self.config.network, node: self.config.node };
-        DataDirectory::open(host, self.file.resolve_path(path), identity).map_err(|error| {
+        DataDirectory::open(host, self.resolve_state_path(path), identity).map_err(|error| {
             let code = match error {
                 StorageError::IdentityMismatch { .. } => ForeignData,
                 StorageError::Corrupt { .. } => Malformed,

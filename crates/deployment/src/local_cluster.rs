@@ -1,6 +1,7 @@
 //! [`LocalCluster`]: runs every node of a [`Deployment`] as a child process.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::PathBuf;
 use std::process::Child;
 use std::sync::{Mutex, MutexGuard};
@@ -12,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::IoContext;
 use crate::process::Spawner;
+use crate::supervisor::STOP_TIMEOUT;
 use crate::{
     Deployment, DeploymentError, LoopbackPorts, NodeCommand, Operator, raise_open_file_limit,
     read_log_tail,
@@ -19,8 +21,6 @@ use crate::{
 
 const DEFAULT_READY_TIMEOUT: Duration = Duration::from_secs(120);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long a node may take to exit after SIGTERM.
-const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -164,9 +164,10 @@ impl LocalCluster {
         }
         let command = options.command_overrides.get(&node).unwrap_or(&options.command);
         let config_path = self.deployment.get_config_path(node);
-        let child = self
-            .spawner
-            .spawn_node(command, &config_path, &self.deployment.get_log_path(node))
+        let log =
+            File::options().create(true).append(true).open(self.deployment.get_log_path(node));
+        let child = log
+            .and_then(|log| self.spawner.spawn_node(command, &config_path, log))
             .with_action(format_args!("run {} as {node}", command.program.display()))?;
         children.insert(node, child);
         Ok(())

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use buttonwood_messages::chain::{ChainService, ClientId, ClientRequest, GetCertificate};
-use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
+use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use buttonwood_replication::{AdminError, Role, get_replica_status, initialize_group};
 use buttonwood_runtime::Host;
 use buttonwood_transport::{Endpoint, GroupClient};
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::deployment::layout;
 use crate::loaded_node::create_endpoint;
+use crate::placement::get_preferred_leader;
 use crate::{Deployment, DeploymentError, list_replicas, read_key_file};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -94,10 +95,10 @@ impl Operator {
             self.find_leader(group, deadline).await.map(drop)
         };
         initialize(GroupId::Aggregator, 0).await?;
-        // Spreads the sequencers over the replica indexes, which a deployment maps to zones.
-        let choose_leader = |chain: ChainId| (chain.0 % u32::from(REPLICA_COUNT)) as u8;
-        self.run_for_each_chain(|chain| initialize(GroupId::Chain(chain), choose_leader(chain)))
-            .await?;
+        self.run_for_each_chain(|chain| {
+            initialize(GroupId::Chain(chain), get_preferred_leader(chain))
+        })
+        .await?;
         self.deployment.mark_initialized()
     }
 

@@ -71,7 +71,7 @@ impl Spawner {
         &self,
         node_command: &NodeCommand,
         config_path: &Path,
-        log_path: &Path,
+        log: impl Into<Stdio>,
     ) -> io::Result<Child> {
         let mut command = Command::new(&node_command.program);
         command
@@ -82,7 +82,7 @@ impl Spawner {
             .envs(node_command.environment.iter().cloned())
             .stdin(self.pipe_reader.try_clone()?)
             .stdout(Stdio::null())
-            .stderr(File::options().create(true).append(true).open(log_path)?)
+            .stderr(log)
             // A terminal's Ctrl-C then reaches only the supervisor.
             .process_group(0);
         let (reply, receiver) = mpsc::sync_channel(1);

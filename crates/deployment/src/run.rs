@@ -178,7 +178,8 @@ async fn start_monitor(
     node: &LoadedNode,
     context: &NodeContext,
 ) -> Result<Arc<Monitor>, DeploymentError> {
-    let data_directory = node.config.data_directory.as_ref().map(|path| node.resolve_path(path));
+    let data_directory =
+        node.config.data_directory.as_ref().map(|path| node.resolve_state_path(path));
     let monitor = Monitor::new(context.clone(), data_directory);
     if let Some(address) = &node.config.monitoring_listen_address {
         let listener = context.get_host().listen(address).await;

@@ -11,6 +11,7 @@ use buttonwood_protocol::{
     TokenListing,
 };
 use buttonwood_relayer::RelayerSettings;
+use serde::Deserialize;
 
 /// Every pool survives the loss of one node.
 const MIN_POOL_SIZE: usize = 2;
@@ -25,22 +26,45 @@ pub struct ChainSpec {
     pub token_authority: Address,
     pub first_position: Position,
     pub quota: Quota,
+    /// The expected traffic, relative to other chains. It guides the placement on hosts.
+    pub weight: u32,
 }
 
 impl ChainSpec {
     pub fn new(token_authority: Address, allocations: Vec<Allocation>) -> Self {
-        Self { allocations, token_authority, first_position: Position(0), quota: Quota::default() }
+        Self {
+            allocations,
+            token_authority,
+            first_position: Position(0),
+            quota: Quota::default(),
+            weight: 1,
+        }
     }
 }
 
 /// The settings that every node of a role starts with.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct RoleSettings {
     pub chain: ChainSettings,
     pub aggregator: AggregatorSettings,
     pub checker: CheckerSettings,
     pub relayer: RelayerSettings,
     pub gateway: GatewaySettings,
+}
+
+impl RoleSettings {
+    /// An error holds the role's key and the cause.
+    pub(crate) fn validate(&self) -> Result<(), (&'static str, String)> {
+        let results = [
+            ("chain", self.chain.validate()),
+            ("aggregator", self.aggregator.validate()),
+            ("checker", self.checker.validate()),
+            ("relayer", self.relayer.validate()),
+            ("gateway", self.gateway.validate()),
+        ];
+        results.into_iter().try_for_each(|(key, result)| result.map_err(|cause| (key, cause)))
+    }
 }
 
 /// The registry lists every token that is allocated, has a supply cap or has a listing.
@@ -107,8 +131,8 @@ pub struct NodeAddresses {
     /// Where clients connect.
     pub public_address: Option<String>,
     pub public_listen_address: Option<String>,
-    /// Where the node listens for Prometheus, which connects to the same address. It has no
-    /// authentication, so it belongs on a private network.
+    /// Where the node listens for Prometheus, which connects to that port on the host of `address`.
+    /// It has no authentication, so it belongs on a private network.
     pub monitoring_address: Option<String>,
 }
 

@@ -13,6 +13,7 @@ mod flush_schedule;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod gate;
+mod leader_placement;
 mod log;
 mod log_adapter;
 mod member;

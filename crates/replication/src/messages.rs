@@ -100,6 +100,8 @@ pub(crate) enum ControlRequest {
         successor: u8,
         last_log_id: Option<LogId>,
     },
+    /// Only a follower that is past its gate and may campaign answers it.
+    GetAppliedIndex,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -154,6 +156,7 @@ pub(crate) enum Response {
     Vote { vote: Vote, is_granted: bool, last_log_id: Option<LogId> },
     LeadershipTransferred,
     SnapshotInstalled { vote: Vote },
+    AppliedIndex(Option<u64>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

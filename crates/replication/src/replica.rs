@@ -8,17 +8,15 @@ use buttonwood_transport::Endpoint;
 use bytes::Bytes;
 use futures::FutureExt;
 use openraft::ReadPolicy;
-use openraft::async_runtime::WatchReceiver;
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use crate::admin::{get_status, serve_admin};
 use crate::applier::FlushedState;
+use crate::leader_placement::hand_over_before_stop;
 use crate::member::Member;
 use crate::raft_types::{Command, Output, Raft};
 use crate::state::{Loader, TypedState};
-use crate::types::list_peers;
 use crate::{
     MAX_COMMAND_BYTES, NotLeader, ReplicaStatus, ReplicatedState, ReplicationError,
     ReplicationSettings, Role, StateMachine,
@@ -118,10 +116,10 @@ impl<M: StateMachine> Replica<M> {
         serve_admin(&self.handle.member, Box::new(move || check_initialization().boxed())).await;
     }
 
-    /// Before a planned stop: if this replica leads, hands over to the follower with the longest
-    /// log, and waits for that for at most the election timeout.
+    /// Before a planned stop: if this replica leads, hands over to a follower that is up to
+    /// date, and waits for that for at most the election timeout.
     pub async fn transfer_leadership(&self) {
-        self.handle.transfer_leadership().await;
+        hand_over_before_stop(&self.handle.member).await;
     }
 }
 
@@ -170,28 +168,5 @@ impl Handle {
             Some(())
         })
         .await
-    }
-
-    async fn transfer_leadership(&self) {
-        let member = &self.member;
-        let mut role = member.role.subscribe();
-        let (Role::Leader { term }, Ok(raft)) = (role.borrow().clone(), member.get_raft()) else {
-            return;
-        };
-        let metrics = raft.metrics().borrow_watched().clone();
-        // A follower that died in an idle group still has the whole log, but an older reply.
-        let get_progress = |index: &u8| {
-            let matched_id = metrics.replication.as_ref().and_then(|ids| *ids.get(index)?);
-            (matched_id, metrics.heartbeat.as_ref().and_then(|times| *times.get(index)?))
-        };
-        let successor = list_peers(member.peers.own_index).max_by_key(get_progress);
-        member.resigned_term.store(term, Ordering::Relaxed);
-        member.set_role(Role::Follower { leader: None });
-        if raft.trigger().transfer_leader(successor.expect("a replica has peers")).await.is_ok() {
-            let following =
-                role.wait_for(|role| matches!(role, Role::Follower { leader: Some(_) }));
-            // After a timeout the group holds an ordinary election.
-            _ = timeout(member.settings.get_election_timeout(), following).await;
-        }
     }
 }

@@ -9,6 +9,7 @@ use openraft::raft::TransferLeaderRequest;
 use tokio::task::JoinSet;
 
 use crate::failover::replace_leader_if_stopped;
+use crate::leader_placement::report_applied_index;
 use crate::member::Member;
 use crate::messages::{
     AppendRequest, AppendService, ControlRequest, ControlService, MAX_APPENDS_IN_FLIGHT,
@@ -99,6 +100,7 @@ async fn handle_control(
         ControlRequest::Heartbeat(request) => handle_append(member, request).await,
         ControlRequest::PreVote(request) => handle_vote(member, request, true).await,
         ControlRequest::Vote(request) => handle_vote(member, request, false).await,
+        ControlRequest::GetAppliedIndex => report_applied_index(member),
         ControlRequest::TransferLeadership { vote, successor, last_log_id } => {
             let raft = member.get_raft()?;
             if successor == member.peers.own_index && !member.may_campaign() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use buttonwood_protocol::REPLICA_COUNT;
 use openraft::{Config, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,9 @@ pub struct ReplicationSettings {
     pub min_flush_interval_ms: u32,
     /// The most log that is kept behind the flushed state for a follower that is absent.
     pub retained_log_bytes: u64,
+    /// The index of the replica that leads whenever it is healthy. Next in line are the following
+    /// indexes, in cyclic order. `None` leaves leadership where an election puts it.
+    pub preferred_leader: Option<u8>,
 }
 
 impl Default for ReplicationSettings {
@@ -36,6 +40,7 @@ impl Default for ReplicationSettings {
             flush_interval_bytes: 2 << 20,
             min_flush_interval_ms: 10_000,
             retained_log_bytes: 64 << 20,
+            preferred_leader: None,
         }
     }
 }
@@ -55,10 +60,16 @@ impl ReplicationSettings {
             )
         } else if self.flush_interval_bytes == 0 {
             "flush_interval_bytes is 0, expected at least 1".to_owned()
+        } else if let Some(index) = self.preferred_leader.filter(|index| *index >= REPLICA_COUNT) {
+            format!("preferred_leader is {index}, expected less than {REPLICA_COUNT}")
         } else {
             return Ok(());
         };
         Err(ReplicationError::InvalidSettings(cause))
+    }
+
+    pub(crate) fn get_heartbeat_interval(&self) -> Duration {
+        Duration::from_millis(self.heartbeat_interval_ms)
     }
 
     pub(crate) fn get_election_timeout(&self) -> Duration {

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use crate::Role;
 use crate::applier::Applier;
 use crate::gate::Report;
+use crate::leader_placement::follow_leader_preference;
 use crate::member::Member;
 use crate::messages::{ControlRequest, ProbeResponse, Response};
 use crate::network::Network;
@@ -31,6 +32,7 @@ pub(crate) async fn run_member(member: Arc<Member>) {
         enable_elections_after_catch_up(&member, raft),
         publish_roles(&member, raft),
         purge_after_flushes(&member, raft),
+        follow_leader_preference(&member),
     );
 }
 

@@ -1,17 +1,15 @@
 //! [`Devnet`]: a devnet's directory, with its network, wallets and supervisor lock.
 
-use std::fs::{self, File};
-use std::io;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use buttonwood_deployment::{ChainSpec, Deployment, LoopbackPorts, NetworkSpec, generate_network};
 use buttonwood_protocol::{Allocation, Amount, ChainId, TokenId};
-use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::io::Errno;
-use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
+use rustix::process::Pid;
 use serde_json::{Value, json};
 
 use crate::failure::{Failure, FailureClass, IoContext};
+use crate::supervisor_lock::SupervisorLock;
 use crate::wallet::{generate_key, read_wallet};
 
 const DEFAULT_CHAIN_COUNT: u32 = 3;
@@ -20,7 +18,6 @@ const WALLET_NAMES: [&str; 2] = ["alice", "bob"];
 /// What each wallet holds on chain N of the token `N:0`.
 const WALLET_BALANCE: Amount = Amount(1_000_000);
 const SUPPLY_CAP: Amount = Amount(1_000_000_000);
-const LOCK_FILE: &str = "supervisor.lock";
 
 pub struct Devnet {
     root: PathBuf,
@@ -62,11 +59,6 @@ impl Devnet {
         Failure::new(FailureClass::Local, "DEVNET_STOPPED", message)
     }
 
-    pub fn build_busy_failure(&self) -> Failure {
-        let message = format!("another supervisor has locked {}", self.root.display());
-        Failure::new(FailureClass::Retriable, "DEVNET_BUSY", message)
-    }
-
     pub fn check_chain_count(&self, requested: Option<u32>) -> Result<(), Failure> {
         let Some(requested) = requested.filter(|_| Deployment::exists(&self.root)) else {
             return Ok(());
@@ -83,29 +75,12 @@ impl Devnet {
         Err(Failure::new(FailureClass::Usage, "DEVNET_MISMATCH", message))
     }
 
-    /// Makes this process the supervisor until it closes any descriptor of the lock file, which
-    /// [`Self::find_supervisor`] does. With a POSIX lock the kernel tells others the holder's process
-    /// id, so there is no process id file that could be stale.
-    pub fn lock(&self) -> Result<File, Failure> {
-        self.create_root()?;
-        let path = self.root.join(LOCK_FILE);
-        let action = format!("lock {}", path.display());
-        let file = File::create(&path).with_action(&action)?;
-        match fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
-            Err(Errno::AGAIN | Errno::ACCESS) => Err(self.build_busy_failure()),
-            result => result.map(|()| file).with_action(&action),
-        }
+    pub fn get_lock(&self) -> SupervisorLock<'_> {
+        SupervisorLock { directory: &self.root, busy_code: "DEVNET_BUSY" }
     }
 
     pub fn find_supervisor(&self) -> Result<Option<Pid>, Failure> {
-        let path = self.root.join(LOCK_FILE);
-        let action = format!("read the lock of {}", path.display());
-        let file = match File::open(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result.with_action(&action)?,
-        };
-        let holder = fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)).with_action(&action)?;
-        Ok(holder.and_then(|lock| lock.pid))
+        self.get_lock().find_holder()
     }
 
     fn get_key_path(&self, wallet_name: &str) -> PathBuf {

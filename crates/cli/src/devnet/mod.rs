@@ -12,19 +12,15 @@ use buttonwood_protocol::NodeId;
 use clap::{Subcommand, value_parser};
 pub use directory::Devnet;
 use futures::stream::{self, StreamExt};
-use rustix::io::Errno;
-use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use crate::failure::{Failure, FailureClass, IoContext};
+use crate::failure::Failure;
 use crate::output::Printer;
 
 /// Each chain takes three processes and six ports.
 const MAX_DEVNET_CHAINS: i64 = 1_000;
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
-const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_ROLE_REQUESTS: usize = 128;
 
 #[derive(Subcommand)]
@@ -71,7 +67,7 @@ async fn start_devnet(devnet: &Devnet, chain_count: Option<u32>) -> Result<Value
     } else if Deployment::exists(devnet.get_root()) {
         Operator::new(&devnet.open()?)?.wait_until_ready(Instant::now() + READY_TIMEOUT).await?;
     } else {
-        return Err(devnet.build_busy_failure());
+        return Err(devnet.get_lock().build_busy_failure());
     }
     devnet.describe(devnet.find_supervisor()?)
 }
@@ -101,25 +97,10 @@ async fn get_status(devnet: &Devnet) -> Result<Value, Failure> {
     Ok(report)
 }
 
-/// The supervisor releases its lock only after its nodes are gone.
 async fn stop_devnet(devnet: &Devnet) -> Result<Value, Failure> {
-    let Some(supervisor) = devnet.find_supervisor()? else {
+    let was_running = devnet.get_lock().stop_holder().await?;
+    if !was_running {
         devnet.open()?;
-        return Ok(json!({ "state": "stopped", "was_running": false }));
-    };
-    for signal in [Signal::TERM, Signal::KILL] {
-        match kill_process(supervisor, signal) {
-            Err(Errno::SRCH) => {}
-            result => result.with_action(format_args!("signal supervisor {supervisor}"))?,
-        }
-        let deadline = Instant::now() + STOP_TIMEOUT;
-        while Instant::now() < deadline {
-            if devnet.find_supervisor()? != Some(supervisor) {
-                return Ok(json!({ "state": "stopped", "was_running": true }));
-            }
-            sleep(POLL_INTERVAL).await;
-        }
     }
-    let message = format!("supervisor {supervisor} has not exited after SIGKILL");
-    Err(Failure::new(FailureClass::Retriable, "DEVNET_BUSY", message))
+    Ok(json!({ "state": "stopped", "was_running": was_running }))
 }

@@ -1,9 +1,12 @@
 //! The targets file for Prometheus's file-based service discovery.
 
-use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_protocol::{GroupId, NodeId, NodeRecord};
 use serde_json::{Value, json};
 
-use crate::NodeConfig;
+use crate::deployment::layout;
+use crate::files::{PUBLIC_MODE, replace_file};
+use crate::spec::parse_port;
+use crate::{Deployment, DeploymentError, NodeConfig};
 
 fn get_role_name(node: NodeId) -> &'static str {
     match node {
@@ -16,12 +19,14 @@ fn get_role_name(node: NodeId) -> &'static str {
     }
 }
 
-/// Lists the nodes of `configs` that have a monitoring address.
+/// Lists those of `nodes` that have a monitoring address, at the host that their record names.
 pub(crate) fn encode_prometheus_targets<'a>(
-    configs: impl IntoIterator<Item = &'a NodeConfig>,
+    nodes: impl IntoIterator<Item = (&'a NodeConfig, &'a NodeRecord)>,
 ) -> Vec<u8> {
-    let groups = configs.into_iter().filter_map(|config| {
-        let (node, address) = (config.node, config.monitoring_listen_address.as_ref()?);
+    let groups = nodes.into_iter().filter_map(|(config, record)| {
+        let port = parse_port(config.monitoring_listen_address.as_ref()?).ok()?;
+        let (node, address) =
+            (config.node, format!("{}:{port}", record.address.rsplit_once(':')?.0));
         let mut labels = json!({"node": node.to_string(), "role": get_role_name(node)});
         if let Some(chain) = node.get_chain() {
             labels["group"] = format!("chain-{chain}").into();
@@ -29,4 +34,20 @@ pub(crate) fn encode_prometheus_targets<'a>(
         Some(json!({"targets": [address], "labels": labels}))
     });
     format!("{:#}\n", Value::from_iter(groups)).into_bytes()
+}
+
+impl Deployment {
+    /// Rewrites the targets file with the nodes whose configuration is in this directory.
+    pub(crate) fn write_prometheus_targets(&self) -> Result<(), DeploymentError> {
+        let mut nodes = Vec::new();
+        for signed in self.list_records() {
+            let path = self.get_config_path(signed.record.node);
+            if path.exists() {
+                nodes.push((NodeConfig::read(&path)?, signed.record));
+            }
+        }
+        let bytes =
+            encode_prometheus_targets(nodes.iter().map(|(config, record)| (config, record)));
+        replace_file(&self.get_root().join(layout::PROMETHEUS_TARGETS_FILE), &bytes, PUBLIC_MODE)
+    }
 }

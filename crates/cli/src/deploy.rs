@@ -1,0 +1,173 @@
+//! `deploy`: the operator's commands for a network on several hosts.
+
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use buttonwood_deployment::{
+    Deployment, DeploymentError, HostAddresses, NodeHealth, Operator, Topology,
+    raise_open_file_limit,
+};
+use buttonwood_protocol::NodeId;
+use clap::{Args, Subcommand};
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::failure::{Failure, FailureClass};
+
+/// `deploy status` names this many of a host's nodes that are not ready.
+const MAX_LISTED_PROBLEMS: usize = 3;
+
+#[derive(Args)]
+pub struct DeployArguments {
+    /// The operator's directory, with the network's keys and each host's bundle
+    #[arg(long, global = true, env = "BUTTONWOOD_DEPLOYMENT", default_value = "deployment")]
+    #[arg(value_name = "DIRECTORY")]
+    deployment: PathBuf,
+    #[command(subcommand)]
+    command: DeployCommand,
+}
+
+#[derive(Subcommand)]
+enum DeployCommand {
+    /// Create a network from a topology file, and write each host's bundle
+    Generate { topology_file: PathBuf },
+    /// Initialize the Raft groups once every host runs, and wait until ready; safe to repeat
+    Init,
+    /// Print each host's sequencers, and the nodes that are down or behind; fail if there are any
+    Status,
+    /// Wait until every node runs and has caught up, so that any one host may be stopped
+    Wait {
+        /// Wait only for this host's nodes
+        #[arg(long)]
+        host: Option<String>,
+    },
+    /// Write the bundle of a new machine that takes over a dead host's nodes
+    ReplaceHost {
+        host: String,
+        /// The new machine's host name or IP address
+        #[arg(long)]
+        address: String,
+        /// The new host's name [default: the old one]
+        #[arg(long)]
+        name: Option<String>,
+        /// Where clients reach the new machine [default: --address]
+        #[arg(long)]
+        public_address: Option<String>,
+        /// The IP address on which its nodes listen [default: every interface]
+        #[arg(long)]
+        listen_address: Option<IpAddr>,
+    },
+}
+
+pub async fn run_command(arguments: DeployArguments, timeout: Duration) -> Result<Value, Failure> {
+    let (root, deadline) = (&arguments.deployment, Instant::now() + timeout);
+    raise_open_file_limit();
+    match arguments.command {
+        DeployCommand::Generate { topology_file } => generate_bundles(&topology_file, root),
+        DeployCommand::Init => {
+            let deployment = Deployment::open(root)?;
+            let operator = Operator::new(&deployment)?;
+            operator.initialize_network(deadline).await.map_err(convert_error)?;
+            operator.wait_until_ready(deadline).await.map_err(convert_error)?;
+            Ok(json!({ "state": "ready", "gateways": deployment.list_gateway_urls() }))
+        }
+        DeployCommand::Status => get_status(&Deployment::open(root)?).await,
+        DeployCommand::Wait { host } => {
+            let deployment = Deployment::open(root)?;
+            let mut nodes = Vec::new();
+            for host in host.map_or_else(|| deployment.list_hosts(), |host| vec![host]) {
+                nodes.extend(deployment.list_host_nodes(&host).map_err(convert_error)?);
+            }
+            let (operator, node_count) = (Operator::new(&deployment)?, nodes.len());
+            operator.wait_until_caught_up(nodes, deadline).await.map_err(convert_error)?;
+            Ok(json!({ "state": "caught up", "node_count": node_count }))
+        }
+        DeployCommand::ReplaceHost { host, address, name, public_address, listen_address } => {
+            let name = name.as_ref().unwrap_or(&host);
+            let addresses = HostAddresses { address, public_address, listen_address };
+            let deployment = Deployment::open(root)?.replace_host(&host, name, &addresses);
+            let deployment = deployment.map_err(convert_error)?;
+            Ok(json!({
+                "bundle": deployment.get_bundle_directory(name).display().to_string(),
+                "node_count": deployment.list_host_nodes(name)?.len(),
+                "gateways": deployment.list_gateway_urls(),
+            }))
+        }
+    }
+}
+
+fn convert_error(error: DeploymentError) -> Failure {
+    match error {
+        DeploymentError::Timeout { .. } => {
+            Failure::new(FailureClass::Retriable, "NOT_READY", error)
+        }
+        DeploymentError::InvalidSpec(_) | DeploymentError::UnknownHost { .. } => {
+            Failure::new(FailureClass::Usage, "INVALID_ARGUMENT", error)
+        }
+        _ => error.into(),
+    }
+}
+
+fn generate_bundles(topology_file: &Path, root: &Path) -> Result<Value, Failure> {
+    if Deployment::exists(root) {
+        let message = format!(
+            "{} already holds a network, whose keys cannot be recreated; choose another --deployment",
+            root.display()
+        );
+        return Err(Failure::new(FailureClass::Usage, "DEPLOYMENT_EXISTS", message));
+    }
+    let topology = Topology::read(topology_file)?;
+    let hosts = topology.hosts.clone();
+    Deployment::remove_incomplete(root)?;
+    let deployment = topology.generate(root).map_err(convert_error)?;
+    let hosts = hosts.iter().map(|host| {
+        let nodes = deployment.list_host_nodes(&host.name).unwrap_or_default();
+        let (replicas, hub_nodes): (Vec<NodeId>, _) =
+            nodes.iter().partition(|node| node.get_chain().is_some());
+        json!({
+            "host": host.name,
+            "zone": host.zone,
+            "chain_replicas": replicas.len(),
+            "hub_nodes": Vec::from_iter(hub_nodes.iter().map(NodeId::to_string)).join(" "),
+        })
+    });
+    Ok(json!({
+        "network": deployment.get_network_id().to_string(),
+        "directory": deployment.get_root().display().to_string(),
+        "hosts": Vec::from_iter(hosts),
+        "gateways": deployment.list_gateway_urls(),
+    }))
+}
+
+async fn get_status(deployment: &Deployment) -> Result<Value, Failure> {
+    let mut nodes = deployment.list_nodes();
+    nodes.retain(|node| deployment.get_host_name(*node).is_some());
+    let health = Operator::new(deployment)?.check_health(&nodes).await;
+    let (mut hosts, mut problems, mut problem_count) = (Vec::new(), Vec::new(), 0);
+    for host in deployment.list_hosts() {
+        let nodes = deployment.list_host_nodes(&host)?;
+        let leaders = nodes.iter().filter(|node| health[node] == NodeHealth::Leader);
+        let (sequencers, hub_leaders): (Vec<NodeId>, _) =
+            leaders.partition(|node| node.get_chain().is_some());
+        let host_problems = Vec::from_iter(nodes.iter().filter_map(|node| {
+            let NodeHealth::NotReady(cause) = &health[node] else { return None };
+            Some(json!({ "host": host, "node": node.to_string(), "cause": cause }))
+        }));
+        hosts.push(json!({
+            "host": host,
+            "nodes": nodes.len(),
+            "ready": nodes.len() - host_problems.len(),
+            "sequencers": sequencers.len(),
+            "leads_aggregator": !hub_leaders.is_empty(),
+        }));
+        problem_count += host_problems.len();
+        problems.extend(host_problems.into_iter().take(MAX_LISTED_PROBLEMS));
+    }
+    let report = json!({ "hosts": hosts, "problems": problems });
+    if problem_count == 0 {
+        return Ok(report);
+    }
+    let message = format!("{problem_count} of {} nodes are down or behind", nodes.len());
+    Err(Failure::new(FailureClass::Retriable, "NOT_READY", message).with_partial_report(report))
+}

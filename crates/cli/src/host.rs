@@ -1,0 +1,128 @@
+//! `host run`, `status` and `stop`: the supervisor of one host's bundle.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use buttonwood_deployment::{
+    Deployment, NodeCommand, Supervisor, SupervisorEvent, SupervisorOptions, read_text_file,
+};
+use clap::{Args, Subcommand, value_parser};
+use serde_json::{Value, json};
+
+use crate::failure::{Failure, FailureClass, IoContext};
+use crate::output::{Printer, print_notice};
+use crate::signals::StopSignals;
+use crate::supervisor_lock::SupervisorLock;
+
+const STATUS_FILE: &str = "supervisor-status.json";
+
+#[derive(Subcommand)]
+pub enum HostCommand {
+    /// Run every node of a bundle and restart those that die, until SIGTERM or Ctrl-C
+    Run {
+        /// The host's directory from `deploy generate`; it is only read
+        #[arg(long, value_name = "DIRECTORY")]
+        bundle: PathBuf,
+        #[command(flatten)]
+        data: DataOption,
+        /// Where each node's log is written [default: the data directory]
+        #[arg(long, value_name = "DIRECTORY")]
+        log_directory: Option<PathBuf>,
+        /// The size at which a node's log is rotated; one older file is kept
+        #[arg(long, default_value_t = SupervisorOptions::DEFAULT_MAX_LOG_BYTES)]
+        #[arg(value_parser = value_parser!(u64).range(1..))]
+        max_log_bytes: u64,
+    },
+    /// Print each node's process and failures; fail unless all run
+    Status(DataOption),
+    /// Hand over leadership, drain the gateways, and wait until every process has exited
+    Stop(DataOption),
+}
+
+#[derive(Args)]
+pub struct DataOption {
+    /// Where the host's nodes keep their state
+    #[arg(long, env = "BUTTONWOOD_DATA_DIRECTORY", default_value = "/var/lib/buttonwood")]
+    #[arg(value_name = "DIRECTORY")]
+    data_directory: PathBuf,
+}
+
+impl DataOption {
+    fn get_lock(&self) -> SupervisorLock<'_> {
+        SupervisorLock { directory: &self.data_directory, busy_code: "HOST_BUSY" }
+    }
+}
+
+pub async fn run_command(command: HostCommand, printer: Printer) -> Result<(), Failure> {
+    match command {
+        HostCommand::Run { bundle, data, log_directory, max_log_bytes } => {
+            let mut signals = StopSignals::install()?;
+            Deployment::open(&bundle)?;
+            let executable = std::env::current_exe().with_action("find this executable")?;
+            let mut supervisor = Supervisor::new(SupervisorOptions {
+                data_directory: data.data_directory.clone(),
+                log_directory: log_directory.unwrap_or_else(|| data.data_directory.clone()),
+                max_log_bytes,
+                ..SupervisorOptions::new(NodeCommand::new(executable), &bundle)
+            })?;
+            data.get_lock().acquire()?;
+            let status_path = data.data_directory.join(STATUS_FILE);
+            // Only a signal ends it.
+            _ = signals.run_until_signal(supervise(&mut supervisor, &status_path)).await;
+            print_notice("stopping");
+            supervisor.stop_nodes().await;
+            Ok(())
+        }
+        HostCommand::Status(data) => printer.print_report(&get_status(&data)?),
+        HostCommand::Stop(data) => {
+            let was_running = data.get_lock().stop_holder().await?;
+            printer.print_report(&json!({ "state": "stopped", "was_running": was_running }))
+        }
+    }
+}
+
+async fn supervise(supervisor: &mut Supervisor, status_path: &Path) -> Result<(), Failure> {
+    loop {
+        let nodes = supervisor.get_nodes().iter().map(|(node, state)| {
+            json!({
+                "node": node.to_string(),
+                "pid": state.get_process_id(),
+                "failure_count": state.failure_count,
+                "last_failure": state.last_failure,
+            })
+        });
+        let status =
+            json!({ "supervisor_pid": std::process::id(), "nodes": Vec::from_iter(nodes) });
+        // It is not synced: a slow disk must not delay a restart, and no later supervisor reads it.
+        let temporary_path = status_path.with_extension("tmp");
+        let result = fs::write(&temporary_path, status.to_string())
+            .and_then(|()| fs::rename(&temporary_path, status_path));
+        if let Err(error) = result {
+            print_notice(&format!("cannot write {}: {error}", status_path.display()));
+        }
+        let events = supervisor.wait_for_events().await;
+        events.iter().map(SupervisorEvent::to_string).for_each(|text| print_notice(&text));
+    }
+}
+
+fn get_status(data: &DataOption) -> Result<Value, Failure> {
+    let directory = data.data_directory.display();
+    let supervisor = data.get_lock().find_holder()?.ok_or_else(|| {
+        let message =
+            format!("no supervisor uses {directory}; start one with `buttonwood host run`");
+        Failure::new(FailureClass::Local, "HOST_STOPPED", message)
+    })?;
+    let text = read_text_file(&data.data_directory.join(STATUS_FILE)).unwrap_or_default();
+    let status: Value = serde_json::from_str(&text).unwrap_or_default();
+    let refuse = |message: String| Failure::new(FailureClass::Retriable, "NODES_DOWN", message);
+    let nodes = status["nodes"].as_array().filter(|nodes| !nodes.is_empty());
+    let nodes = nodes.filter(|_| status["supervisor_pid"] == supervisor.as_raw_nonzero().get());
+    let nodes = nodes.ok_or_else(|| refuse("the supervisor has started no node".to_owned()))?;
+    match nodes.iter().filter(|node| node["pid"].is_null()).count() {
+        0 => Ok(status),
+        down_count => {
+            let message = format!("{down_count} of {} nodes wait for a restart", nodes.len());
+            Err(refuse(message).with_partial_report(status))
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! [`HostSpec`]: one machine of a deployment, and the addresses of its nodes.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use buttonwood_protocol::{GroupId, NodeId};
+use serde::Deserialize;
+
+use crate::NodeAddresses;
+use crate::spec::has_public_api;
+
+const DEFAULT_CORE_COUNT: u16 = 8;
+const DEFAULT_FIRST_PORT: u16 = 7_000;
+const DEFAULT_FIRST_PUBLIC_PORT: u16 = 10_000;
+const DEFAULT_FIRST_MONITORING_PORT: u16 = 13_000;
+const MAX_NAME_BYTES: usize = 253;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum HostRole {
+    Aggregator,
+    Checker,
+    Relayer,
+    Gateway,
+    Chain,
+}
+
+impl HostRole {
+    pub const ALL: [Self; 5] =
+        [Self::Aggregator, Self::Checker, Self::Relayer, Self::Gateway, Self::Chain];
+
+    pub(crate) fn from_node(node: NodeId) -> Self {
+        match node {
+            NodeId::Replica { group: GroupId::Aggregator, .. } => Self::Aggregator,
+            NodeId::Replica { group: GroupId::Chain(_), .. } => Self::Chain,
+            NodeId::Checker(_) => Self::Checker,
+            NodeId::Relayer(_) => Self::Relayer,
+            NodeId::Gateway(_) => Self::Gateway,
+            NodeId::Operator => unreachable!("the operator does not run on a host"),
+        }
+    }
+
+    pub(crate) fn get_name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+/// `docs/deployment.md` describes each key.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostSpec {
+    /// Names the directory of the host's bundle.
+    pub name: String,
+    /// The host name or IP address at which other hosts reach this one.
+    pub address: String,
+    pub zone: String,
+    /// Sets the host's share of the load.
+    #[serde(default = "get_default_core_count")]
+    pub cores: u16,
+    #[serde(default = "list_all_roles")]
+    pub roles: Vec<HostRole>,
+    /// Where clients reach this host, if not at `address`.
+    pub public_address: Option<String>,
+    /// `None` stands for every interface.
+    pub listen_address: Option<IpAddr>,
+    #[serde(default = "get_default_first_port")]
+    pub first_port: u16,
+    #[serde(default = "get_default_first_public_port")]
+    pub first_public_port: u16,
+    #[serde(default = "get_default_first_monitoring_port")]
+    pub first_monitoring_port: u16,
+}
+
+fn get_default_core_count() -> u16 {
+    DEFAULT_CORE_COUNT
+}
+
+fn list_all_roles() -> Vec<HostRole> {
+    HostRole::ALL.to_vec()
+}
+
+fn get_default_first_port() -> u16 {
+    DEFAULT_FIRST_PORT
+}
+
+fn get_default_first_public_port() -> u16 {
+    DEFAULT_FIRST_PUBLIC_PORT
+}
+
+fn get_default_first_monitoring_port() -> u16 {
+    DEFAULT_FIRST_MONITORING_PORT
+}
+
+/// Accepts a DNS name, an IPv4 address or the name of a directory.
+pub(crate) fn check_name(key: &str, name: &str) -> Result<(), String> {
+    let is_valid = name.len() <= MAX_NAME_BYTES
+        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    is_valid.then_some(()).ok_or_else(|| {
+        format!(
+            "{key} is {name:?}; expected up to {MAX_NAME_BYTES} letters, digits, dots, hyphens or \
+             underscores that start with a letter or digit"
+        )
+    })
+}
+
+/// The addresses of a machine, without ports.
+#[derive(Clone, Debug)]
+pub struct HostAddresses {
+    pub address: String,
+    /// `None` stands for `address`.
+    pub public_address: Option<String>,
+    /// `None` stands for every interface.
+    pub listen_address: Option<IpAddr>,
+}
+
+impl HostAddresses {
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        let public_address = self.public_address.iter().map(|value| ("public_address", value));
+        for (key, address) in public_address.chain([("address", &self.address)]) {
+            let is_valid = match address.parse::<IpAddr>() {
+                Ok(address) => !address.is_unspecified(),
+                Err(_) => check_name(key, address).is_ok(),
+            };
+            if !is_valid {
+                return Err(format!(
+                    "{key} is {address:?}; expected the host's name or IP address, without a port"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn add_ports(
+        &self,
+        port: u16,
+        public_port: Option<u16>,
+        monitoring_port: Option<u16>,
+    ) -> NodeAddresses {
+        let is_ipv6 = |host: &str| host.parse::<Ipv6Addr>().is_ok();
+        let join_port = |host: &str, port| match is_ipv6(host) {
+            true => format!("[{host}]:{port}"),
+            false => format!("{host}:{port}"),
+        };
+        let build_listen_address = |host, port| {
+            let any_address = match is_ipv6(host) {
+                true => IpAddr::from(Ipv6Addr::UNSPECIFIED),
+                false => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+            };
+            join_port(&self.listen_address.unwrap_or(any_address).to_string(), port)
+        };
+        let public_host = self.public_address.as_ref().unwrap_or(&self.address);
+        NodeAddresses {
+            address: join_port(&self.address, port),
+            listen_address: build_listen_address(&self.address, port),
+            monitoring_address: monitoring_port
+                .map(|port| build_listen_address(&self.address, port)),
+            public_address: public_port.map(|port| join_port(public_host, port)),
+            public_listen_address: public_port.map(|port| build_listen_address(public_host, port)),
+        }
+    }
+}
+
+impl HostSpec {
+    /// Returns a host with the defaults of a topology file.
+    pub fn new(name: &str, address: &str, zone: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            address: address.to_owned(),
+            zone: zone.to_owned(),
+            cores: DEFAULT_CORE_COUNT,
+            roles: list_all_roles(),
+            public_address: None,
+            listen_address: None,
+            first_port: DEFAULT_FIRST_PORT,
+            first_public_port: DEFAULT_FIRST_PUBLIC_PORT,
+            first_monitoring_port: DEFAULT_FIRST_MONITORING_PORT,
+        }
+    }
+
+    fn get_addresses(&self) -> HostAddresses {
+        HostAddresses {
+            address: self.address.clone(),
+            public_address: self.public_address.clone(),
+            listen_address: self.listen_address,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        check_name("name", &self.name)?;
+        check_name("zone", &self.zone)?;
+        if self.cores == 0 || self.roles.is_empty() {
+            return Err("cores must be at least 1, and roles must not be empty".to_owned());
+        }
+        self.get_addresses().validate()
+    }
+
+    /// Gives `nodes` consecutive ports, in their order.
+    pub(crate) fn assign_addresses(&self, nodes: &[NodeId]) -> Result<Vec<NodeAddresses>, String> {
+        let public_count = nodes.iter().filter(|node| has_public_api(**node)).count();
+        let mut port_ranges = [
+            (usize::from(self.first_port), nodes.len(), "first_port"),
+            (usize::from(self.first_public_port), public_count, "first_public_port"),
+            (usize::from(self.first_monitoring_port), nodes.len(), "first_monitoring_port"),
+        ];
+        port_ranges.sort();
+        let mut next_free_port = 1;
+        for (first_port, port_count, key) in port_ranges {
+            if first_port < next_free_port || first_port + port_count > 1 << 16 {
+                return Err(format!(
+                    "the {port_count} ports from {key} = {first_port} overlap the host's other \
+                     ports or lie outside 1 to 65535"
+                ));
+            }
+            next_free_port = first_port + port_count;
+        }
+        let addresses = self.get_addresses();
+        let mut public_ports = self.first_public_port..=u16::MAX;
+        Ok(Vec::from_iter(nodes.iter().zip(0..).map(|(node, index)| {
+            let public_port = has_public_api(*node).then(|| public_ports.next()).flatten();
+            addresses.add_ports(
+                self.first_port + index,
+                public_port,
+                Some(self.first_monitoring_port + index),
+            )
+        })))
+    }
+}

@@ -1,0 +1,231 @@
+//! Assigns nodes to hosts. It does no IO.
+//!
+//! A group's replicas are on three hosts, in as many zones as possible. Each chain has a preferred
+//! sequencer, and the replica with the next index takes over when that one's host is gone.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
+
+use crate::{HostRole, HostSpec, NetworkSpec, list_replicas};
+
+/// Rough CPU costs, relative to a follower of a chain of weight 1. A hub role's cost is for each
+/// unit of the network's total weight, and its nodes share it.
+const SEQUENCER_COST: f64 = 3.0;
+const AGGREGATOR_COST: f64 = 0.3;
+const POOL_COST: f64 = 0.6;
+
+/// Returns the index of the replica that a chain starts with, and prefers, as its sequencer.
+pub(crate) fn get_preferred_leader(chain: ChainId) -> u8 {
+    (chain.0 % u32::from(REPLICA_COUNT)) as u8
+}
+
+struct Placer<'a> {
+    hosts: &'a [HostSpec],
+    /// The cost of each host's nodes.
+    loads: Vec<f64>,
+    host_indexes: BTreeMap<NodeId, usize>,
+}
+
+impl Placer<'_> {
+    /// Among the hosts with `role`, prefers those with the fewest `peers`, then those whose zone has
+    /// the fewest, then the lowest `get_load` for each core.
+    fn choose_host(
+        &self,
+        role: HostRole,
+        peers: &[usize],
+        get_load: impl Fn(usize) -> f64,
+    ) -> usize {
+        let hosts = self.hosts;
+        let get_rank = |index: usize| {
+            let on_host = peers.iter().filter(|peer| **peer == index).count();
+            let in_zone = peers.iter().filter(|peer| hosts[**peer].zone == hosts[index].zone);
+            // The bits of positive floats are ordered as their values.
+            let get_share = |load: f64| (load / f64::from(hosts[index].cores)).to_bits();
+            (on_host, in_zone.count(), get_share(get_load(index)), get_share(self.loads[index]))
+        };
+        let candidates = (0..hosts.len()).filter(|index| hosts[*index].roles.contains(&role));
+        candidates.min_by_key(|index| get_rank(*index)).expect("a host has the role")
+    }
+
+    fn assign_node(&mut self, node: NodeId, host: usize, cost: f64) {
+        self.host_indexes.insert(node, host);
+        self.loads[host] += cost;
+    }
+
+    fn place_hub_role(&mut self, nodes: &[NodeId], total_cost: f64) {
+        let (mut peers, cost) = (Vec::new(), total_cost / nodes.len() as f64);
+        for &node in nodes {
+            let role = HostRole::from_node(node);
+            let host = self.choose_host(role, &peers, |host| self.loads[host] + cost);
+            self.assign_node(node, host, cost);
+            peers.push(host);
+        }
+    }
+
+    /// `chains` are in descending order of their weights.
+    fn place_chains(&mut self, chains: &[(ChainId, f64)]) {
+        let get_replica = |chain, rank| NodeId::Replica {
+            group: GroupId::Chain(chain),
+            index: (get_preferred_leader(chain) + rank) % REPLICA_COUNT,
+        };
+        let host_count = self.hosts.len();
+        let mut sequencer_weights = vec![0.0; host_count];
+        for &(chain, weight) in chains {
+            let host =
+                self.choose_host(HostRole::Chain, &[], |host| sequencer_weights[host] + weight);
+            sequencer_weights[host] += weight;
+            self.assign_node(get_replica(chain, 0), host, weight * SEQUENCER_COST);
+        }
+        // By the sequencer's host and another host: the weight that the other host follows, and the
+        // weight that it takes over.
+        let mut followed_weights = vec![vec![0.0; host_count]; host_count];
+        let mut failover_weights = followed_weights.clone();
+        for &(chain, weight) in chains {
+            let leader = self.host_indexes[&get_replica(chain, 0)];
+            let (followed, failover) =
+                (&mut followed_weights[leader], &mut failover_weights[leader]);
+            let mut group = vec![leader];
+            for _ in 1..REPLICA_COUNT {
+                let get_load = |host| self.loads[host] + SEQUENCER_COST * (followed[host] + weight);
+                group.push(self.choose_host(HostRole::Chain, &group, get_load));
+            }
+            let get_share = |host: usize| (failover[host] + weight) / self.get_core_count(host);
+            group[1..].sort_by(|left, right| get_share(*left).total_cmp(&get_share(*right)));
+            failover[group[1]] += weight;
+            for (&host, rank) in group.iter().zip(0..).skip(1) {
+                followed[host] += weight;
+                self.assign_node(get_replica(chain, rank), host, weight);
+            }
+        }
+    }
+
+    fn get_core_count(&self, host: usize) -> f64 {
+        f64::from(self.hosts[host].cores)
+    }
+}
+
+/// Returns the index in `hosts` for each node of `spec` that is not in `external_nodes`.
+pub(crate) fn place_nodes(
+    hosts: &[HostSpec],
+    spec: &NetworkSpec,
+    external_nodes: &BTreeSet<NodeId>,
+) -> Result<BTreeMap<NodeId, usize>, String> {
+    let mut nodes = spec.list_nodes();
+    nodes.retain(|node| !external_nodes.contains(node));
+    let mut chains = Vec::from_iter(spec.chains.iter().zip(0..).filter_map(|(chain, id)| {
+        let mut replicas = list_replicas(GroupId::Chain(ChainId(id)));
+        let is_placed = replicas.any(|replica| !external_nodes.contains(&replica));
+        is_placed.then_some((ChainId(id), f64::from(chain.weight)))
+    }));
+    chains.sort_by_key(|(_, weight)| Reverse(weight.to_bits()));
+    let total_weight: f64 = chains.iter().map(|(_, weight)| weight).sum();
+
+    let mut placer = Placer { hosts, loads: vec![0.0; hosts.len()], host_indexes: BTreeMap::new() };
+    for role in HostRole::ALL {
+        let is_group = matches!(role, HostRole::Aggregator | HostRole::Chain);
+        let expected = if is_group { usize::from(REPLICA_COUNT) } else { 1 };
+        let host_count = hosts.iter().filter(|host| host.roles.contains(&role)).count();
+        if host_count < expected {
+            let name = role.get_name();
+            return Err(format!(
+                "{host_count} hosts have the role {name:?}; expected at least {expected}"
+            ));
+        }
+        let members = nodes.iter().copied().filter(|node| HostRole::from_node(*node) == role);
+        let members = Vec::from_iter(members);
+        match role {
+            HostRole::Chain => placer.place_chains(&chains),
+            HostRole::Aggregator => placer.place_hub_role(&members, AGGREGATOR_COST * total_weight),
+            _ => placer.place_hub_role(&members, POOL_COST * total_weight),
+        }
+    }
+    placer.host_indexes.retain(|node, _| !external_nodes.contains(node));
+    Ok(placer.host_indexes)
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::SecretKey;
+
+    use super::*;
+    use crate::{ChainSpec, Topology};
+
+    fn build_topology(host_count: usize, zone_count: usize, chain_count: usize) -> Topology {
+        let hosts = (0..host_count).map(|index| {
+            let name = format!("host{index}");
+            HostSpec::new(&name, &name, &format!("zone{}", index % zone_count))
+        });
+        let chain = ChainSpec::new(SecretKey::from_seed([1; 32]).get_public_key().into(), vec![]);
+        Topology::new(hosts.collect(), NetworkSpec::new(vec![chain; chain_count]))
+    }
+
+    /// Returns each chain's hosts in the order of preference.
+    fn list_groups(topology: &Topology) -> Vec<[usize; 3]> {
+        let hosts = place_nodes(&topology.hosts, &topology.spec, &BTreeSet::new()).unwrap();
+        let chains = (0..topology.spec.chains.len() as u32).map(ChainId);
+        Vec::from_iter(chains.map(|chain| {
+            let group = GroupId::Chain(chain);
+            let indexes = [0, 1, 2].map(|rank| (get_preferred_leader(chain) + rank) % 3);
+            indexes.map(|index| hosts[&NodeId::Replica { group, index }])
+        }))
+    }
+
+    fn count_by_host(host_count: usize, hosts: impl Iterator<Item = usize>) -> Vec<usize> {
+        let mut counts = vec![0; host_count];
+        hosts.for_each(|host| counts[host] += 1);
+        counts
+    }
+
+    #[test]
+    fn groups_and_pools_spread_over_hosts_and_zones() {
+        for (host_count, zone_count) in [(3, 1), (3, 2), (4, 3), (5, 2), (8, 3), (32, 3), (9, 9)] {
+            let topology = build_topology(host_count, zone_count, 100);
+            let hosts = place_nodes(&topology.hosts, &topology.spec, &BTreeSet::new()).unwrap();
+            let mut groups = BTreeMap::<_, Vec<usize>>::new();
+            for (node, host) in hosts {
+                let key = (HostRole::from_node(node).get_name(), node.get_chain());
+                groups.entry(key).or_default().push(host);
+            }
+            assert_eq!(groups.len(), 104);
+            for (key, hosts) in groups {
+                assert_eq!(BTreeSet::from_iter(&hosts).len(), hosts.len(), "{key:?}");
+                let zones = BTreeSet::from_iter(hosts.iter().map(|host| host % zone_count));
+                assert_eq!(zones.len(), zone_count.min(hosts.len()), "{key:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn sequencers_are_even_and_a_lost_hosts_spread_over_the_other_zones() {
+        let groups = list_groups(&build_topology(24, 3, 960));
+        assert_eq!(count_by_host(24, groups.iter().map(|group| group[0])), [40; 24]);
+        let replica_counts = count_by_host(24, groups.iter().flatten().copied());
+        assert!(
+            replica_counts.iter().all(|count| (90..=135).contains(count)),
+            "{replica_counts:?}"
+        );
+        for lost in 0..24 {
+            let successors = groups.iter().filter(|group| group[0] == lost).map(|group| group[1]);
+            let counts = count_by_host(24, successors);
+            assert!(counts.iter().all(|count| *count <= 6), "host {lost}: {counts:?}");
+        }
+    }
+
+    #[test]
+    fn weights_cores_and_roles_are_respected() {
+        let mut topology = build_topology(7, 3, 121);
+        topology.hosts[6].roles = vec![HostRole::Aggregator, HostRole::Gateway];
+        topology.hosts[5].cores *= 2;
+        topology.spec.chains[7].weight = 100;
+        let groups = list_groups(&topology);
+        assert!(!groups.iter().flatten().any(|host| *host == 6));
+        let counts = count_by_host(7, groups.iter().map(|group| group[0]));
+        assert_eq!((groups[7][0], counts), (5, vec![24, 24, 24, 24, 24, 1, 0]));
+
+        topology.hosts.truncate(2);
+        let error = place_nodes(&topology.hosts, &topology.spec, &BTreeSet::new()).unwrap_err();
+        assert_eq!(error, "2 hosts have the role \"aggregator\"; expected at least 3");
+    }
+}

@@ -1,0 +1,96 @@
+//! [`Topology`]: a network and the hosts that run it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use buttonwood_protocol::{NodeId, SecretKey};
+
+use crate::generate::{NodeLocation, generate_files, refuse_spec};
+use crate::placement::place_nodes;
+use crate::{Deployment, DeploymentError, HostRole, HostSpec, NetworkSpec, NodeAddresses};
+
+const MAX_HOSTS: usize = 1_024;
+/// A checker or gateway has at most four threads, so a large host runs several.
+const CORES_PER_POOL_NODE: usize = 16;
+/// Every relayer subscribes to every chain, so there are few.
+const CORES_PER_RELAYER: usize = 32;
+
+#[derive(Clone, Debug)]
+pub struct Topology {
+    pub hosts: Vec<HostSpec>,
+    pub spec: NetworkSpec,
+    /// Nodes that are in no host's bundle. Their directories are in `nodes/`, as in a local network.
+    pub external_nodes: BTreeMap<NodeId, NodeAddresses>,
+    /// A token authority that was generated for this network. It is saved with the operator's keys.
+    pub(crate) token_authority_key: Option<SecretKey>,
+}
+
+impl Topology {
+    /// Enlarges the pools of `spec` to suit `hosts`.
+    pub fn new(hosts: Vec<HostSpec>, mut spec: NetworkSpec) -> Self {
+        let list_hosts = |role| hosts.iter().filter(move |host| host.roles.contains(&role));
+        let count_pool_nodes = |role| {
+            list_hosts(role).map(|host| usize::from(host.cores).div_ceil(CORES_PER_POOL_NODE)).sum()
+        };
+        let core_count: usize = hosts.iter().map(|host| usize::from(host.cores)).sum();
+        let zones = BTreeSet::from_iter(list_hosts(HostRole::Relayer).map(|host| &host.zone));
+        for (pool_size, size_for_hosts) in [
+            (&mut spec.checker_count, count_pool_nodes(HostRole::Checker)),
+            (&mut spec.gateway_count, count_pool_nodes(HostRole::Gateway)),
+            (&mut spec.relayer_count, core_count.div_ceil(CORES_PER_RELAYER).max(zones.len())),
+        ] {
+            *pool_size = u16::try_from(size_for_hosts).unwrap_or(u16::MAX).max(*pool_size);
+        }
+        Self { hosts, spec, external_nodes: BTreeMap::new(), token_authority_key: None }
+    }
+
+    /// Writes a new network into `root`, with a bundle for each host in `hosts/`. An invalid topology
+    /// writes nothing, and no existing file is overwritten.
+    pub fn generate(self, root: &Path) -> Result<Deployment, DeploymentError> {
+        let mut locations = self.locate_nodes().map_err(refuse_spec)?;
+        generate_files(root, self.spec, self.token_authority_key, |node| {
+            Ok(locations.remove(&node).expect("every node has a location"))
+        })
+    }
+
+    pub(crate) fn locate_nodes(&self) -> Result<BTreeMap<NodeId, NodeLocation>, String> {
+        self.check_hosts()?;
+        let external_nodes = self.external_nodes.keys().copied().collect();
+        let mut nodes_by_host = vec![Vec::new(); self.hosts.len()];
+        for (node, host_index) in place_nodes(&self.hosts, &self.spec, &external_nodes)? {
+            nodes_by_host[host_index].push(node);
+        }
+        let mut locations = BTreeMap::new();
+        for (node, addresses) in self.external_nodes.clone() {
+            locations.insert(node, NodeLocation { addresses, host: None });
+        }
+        for (host, mut nodes) in self.hosts.iter().zip(nodes_by_host) {
+            // A gateway then has `first_public_port`.
+            nodes.sort_by_key(|node| node.get_chain().is_some());
+            let addresses = host.assign_addresses(&nodes);
+            let addresses = addresses.map_err(|cause| format!("host {:?}: {cause}", host.name))?;
+            for (node, addresses) in nodes.into_iter().zip(addresses) {
+                locations.insert(node, NodeLocation { addresses, host: Some(host.name.clone()) });
+            }
+        }
+        Ok(locations)
+    }
+
+    fn check_hosts(&self) -> Result<(), String> {
+        let host_count = self.hosts.len();
+        if host_count > MAX_HOSTS {
+            return Err(format!("it has {host_count} hosts; the limit is {MAX_HOSTS}"));
+        }
+        let mut owners = BTreeMap::new();
+        for host in &self.hosts {
+            let name = &host.name;
+            host.validate().map_err(|cause| format!("host {name:?}: {cause}"))?;
+            for (key, value) in [("name", name), ("address", &host.address)] {
+                if let Some(owner) = owners.insert((key, value.to_lowercase()), name) {
+                    return Err(format!("hosts {owner:?} and {name:?} have the {key} {value:?}"));
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,138 @@
+//! The TOML file that describes a [`Topology`]. `docs/deployment.md` describes each key.
+
+use std::collections::BTreeMap;
+use std::num::{NonZeroU16, NonZeroU32};
+use std::path::{Path, PathBuf};
+
+use buttonwood_protocol::limits::MAX_CHAINS;
+use buttonwood_protocol::{Address, Amount, ChainId, Quota, TokenId, TokenListing};
+use serde::Deserialize;
+use serde_with::{As, DisplayFromStr, Same};
+
+use crate::allocations_file::read_allocations;
+use crate::files::read_toml_file;
+use crate::generate::generate_key;
+use crate::{
+    ChainSpec, ConfigError, ConfigErrorCode, HostSpec, NetworkSpec, RoleSettings, Topology,
+};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TopologyFile {
+    chain_count: usize,
+    hosts: Vec<HostSpec>,
+    #[serde(default, with = "As::<Option<DisplayFromStr>>")]
+    token_authority: Option<Address>,
+    allocations_file: Option<PathBuf>,
+    #[serde(default, with = "As::<BTreeMap<DisplayFromStr, Same>>")]
+    tokens: BTreeMap<TokenId, TokenTable>,
+    #[serde(default)]
+    quota: QuotaTable,
+    #[serde(default, with = "As::<BTreeMap<DisplayFromStr, Same>>")]
+    chains: BTreeMap<ChainId, ChainTable>,
+    checker_count: Option<NonZeroU16>,
+    relayer_count: Option<NonZeroU16>,
+    gateway_count: Option<NonZeroU16>,
+    attestation_threshold: Option<u8>,
+    #[serde(default)]
+    settings: RoleSettings,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChainTable {
+    weight: Option<NonZeroU32>,
+    #[serde(default, with = "As::<Option<DisplayFromStr>>")]
+    token_authority: Option<Address>,
+    #[serde(default)]
+    quota: QuotaTable,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TokenTable {
+    symbol: String,
+    decimals: u8,
+    #[serde(default, with = "As::<Option<DisplayFromStr>>")]
+    supply_cap_base_units: Option<Amount>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct QuotaTable {
+    exits_per_second: Option<NonZeroU32>,
+    burst_seconds: Option<NonZeroU32>,
+}
+
+fn replace_if_set<T>(value: &mut T, replacement: Option<impl Into<T>>) {
+    if let Some(replacement) = replacement {
+        *value = replacement.into();
+    }
+}
+
+impl QuotaTable {
+    fn apply_to(&self, quota: &mut Quota) {
+        replace_if_set(&mut quota.exits_per_second, self.exits_per_second);
+        replace_if_set(&mut quota.burst_seconds, self.burst_seconds);
+    }
+}
+
+impl Topology {
+    /// Parses and validates the file at `path`, and the allocations that it names.
+    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        let refuse = |key: &str, cause: String| {
+            ConfigError::new(ConfigErrorCode::InvalidValue, path, cause).with_key(key)
+        };
+        let file: TopologyFile = read_toml_file(path)?;
+        let chain_count = file.chain_count;
+        if !(1..=MAX_CHAINS).contains(&chain_count) {
+            let cause = format!("it is {chain_count}; expected 1 to {MAX_CHAINS}");
+            return Err(refuse("chain_count", cause));
+        }
+        file.settings
+            .validate()
+            .map_err(|(key, cause)| refuse(&format!("settings.{key}"), cause))?;
+
+        let key = generate_key();
+        let token_authority = file.token_authority.unwrap_or(key.get_public_key().into());
+        let mut default_chain = ChainSpec::new(token_authority, Vec::new());
+        file.quota.apply_to(&mut default_chain.quota);
+        let mut chains = vec![default_chain; chain_count];
+        for (id, table) in file.chains {
+            let chain = chains.get_mut(id.0 as usize).ok_or_else(|| {
+                refuse(&format!("chains.{id}"), format!("chain_count is only {chain_count}"))
+            })?;
+            replace_if_set(&mut chain.weight, table.weight);
+            replace_if_set(&mut chain.token_authority, table.token_authority);
+            table.quota.apply_to(&mut chain.quota);
+        }
+
+        let mut topology = Self::new(file.hosts, NetworkSpec::new(chains));
+        topology.token_authority_key = file.token_authority.is_none().then_some(key);
+        let spec = &mut topology.spec;
+        spec.settings = file.settings;
+        for (&token, table) in &file.tokens {
+            let (symbol, decimals) = (table.symbol.clone(), table.decimals);
+            spec.token_listings.push(TokenListing { token, symbol, decimals });
+            spec.supply_caps.extend(table.supply_cap_base_units.map(|cap| (token, cap)));
+        }
+        replace_if_set(&mut spec.checker_count, file.checker_count);
+        replace_if_set(&mut spec.relayer_count, file.relayer_count);
+        replace_if_set(&mut spec.gateway_count, file.gateway_count);
+        replace_if_set(&mut spec.attestation_threshold, file.attestation_threshold);
+        topology.locate_nodes().map_err(|cause| refuse("hosts", cause))?;
+        if let Some(allocations_file) = file.allocations_file {
+            let directory = path.parent().unwrap_or(Path::new(""));
+            read_allocations(&directory.join(allocations_file), &mut topology.spec.chains)?;
+        }
+        // A listing cannot be changed, so no token gets a default one.
+        let mut allocations = topology.spec.chains.iter().flat_map(|chain| &chain.allocations);
+        if let Some(allocation) = allocations.find(|entry| !file.tokens.contains_key(&entry.token))
+        {
+            let cause = "allocations_file has this token, so it needs a symbol and decimals";
+            let error = ConfigError::new(ConfigErrorCode::MissingKey, path, cause);
+            return Err(error.with_key(&format!("tokens.\"{}\"", allocation.token)));
+        }
+        Ok(topology)
+    }
+}
