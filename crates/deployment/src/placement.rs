@@ -13,8 +13,8 @@ use crate::{HostRole, HostSpec, NetworkSpec, list_replicas};
 /// Rough CPU costs, relative to a follower of a chain of weight 1. A hub role's cost is for each
 /// unit of the network's total weight, and its nodes share it.
 const SEQUENCER_COST: f64 = 3.0;
-const AGGREGATOR_COST: f64 = 0.3;
-const POOL_COST: f64 = 0.6;
+const AGGREGATOR_COST: f64 = 0.15;
+const POOL_COST: f64 = 0.4;
 
 /// Returns the index of the replica that a chain starts with, and prefers, as its sequencer.
 pub(crate) fn get_preferred_leader(chain: ChainId) -> u8 {
@@ -199,13 +199,14 @@ mod tests {
 
     #[test]
     fn sequencers_are_even_and_a_lost_hosts_spread_over_the_other_zones() {
-        let groups = list_groups(&build_topology(24, 3, 960));
+        let mut topology = build_topology(24, 3, 960);
+        topology.spec.relayer_count = 24;
+        let groups = list_groups(&topology);
         assert_eq!(count_by_host(24, groups.iter().map(|group| group[0])), [40; 24]);
-        let replica_counts = count_by_host(24, groups.iter().flatten().copied());
-        assert!(
-            replica_counts.iter().all(|count| (90..=135).contains(count)),
-            "{replica_counts:?}"
-        );
+        // The first three hosts have fewer followers, because they run the aggregator.
+        let counts = count_by_host(24, groups.iter().flatten().copied());
+        assert!(counts[..3].iter().all(|count| *count < 115), "{counts:?}");
+        assert!(counts[3..].iter().all(|count| (120..=130).contains(count)), "{counts:?}");
         for lost in 0..24 {
             let successors = groups.iter().filter(|group| group[0] == lost).map(|group| group[1]);
             let counts = count_by_host(24, successors);
