@@ -17,7 +17,7 @@ use foldhash::{HashMap, HashSet};
 use super::claim_selection::ClaimAdmission;
 use super::job::{ClaimDecisions, ClaimOrigin, Job, OperationJob, VerifiedJob};
 use crate::state::tables::{self, ItemLocation};
-use crate::state::{DraftLedger, EpochEntry, State};
+use crate::state::{BalanceCache, DraftLedger, EpochEntry, State};
 
 /// The range of the `max_epoch_bytes` setting. The largest operation or bundle fits the smallest.
 pub const MIN_EPOCH_BYTES: usize = 1 << 20;
@@ -97,7 +97,12 @@ impl Answer {
 
 impl Draft {
     /// Starts the epoch that follows the applied `state`.
-    pub fn new(state: &State, checkpoint_time_ms: u64, max_bytes: usize) -> Self {
+    pub fn new(
+        state: &State,
+        cache: BalanceCache,
+        checkpoint_time_ms: u64,
+        max_bytes: usize,
+    ) -> Self {
         let parent = state.machine.get_header();
         Self {
             parent_hash: state.machine.get_header_hash(),
@@ -109,7 +114,7 @@ impl Draft {
             is_full: false,
             byte_count: 0,
             tokens: HashSet::default(),
-            ledger: DraftLedger::default(),
+            ledger: DraftLedger::new(cache, &state.store),
             answers: Vec::new(),
             operations: Vec::new(),
             operation_indexes: HashMap::default(),
@@ -241,12 +246,13 @@ impl Draft {
         Ok(())
     }
 
-    /// Returns the entry to commit and the answers to send once it is applied.
+    /// Returns the entry to commit, and the answers and balances that hold once it is applied.
     pub fn seal(
         self,
         registry_version: RegistryVersion,
         inclusions: Vec<CheckpointInclusion>,
-    ) -> (EpochEntry, Vec<Answer>) {
+    ) -> (EpochEntry, Vec<Answer>, BalanceCache) {
+        let (ledger_changes, cache) = self.ledger.into_changes();
         let entry = EpochEntry {
             parent_hash: self.parent_hash,
             timestamp_ms: self.timestamp_ms,
@@ -255,9 +261,9 @@ impl Draft {
             delivery_cursors: self.delivery_cursors.into_iter().collect(),
             claims: merge_claims(self.bundles),
             operations: self.operations,
-            ledger_changes: self.ledger.into_changes(),
+            ledger_changes,
         };
-        (entry, self.answers)
+        (entry, self.answers, cache)
     }
 }
 

@@ -18,6 +18,7 @@ use super::draft::{Answer, Draft, ExitAllowance};
 use super::job::{Job, VerifiedJob};
 use super::schedule::Schedule;
 use super::{Interruption, Sequencer};
+use crate::state::BalanceCache;
 
 /// How often deliveries that wait for their source's budget are tried again.
 const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,6 +32,8 @@ struct Workspace {
     draft: Option<Draft>,
     jobs: VecDeque<VerifiedJob>,
     budgets: ClaimBudgets,
+    /// The draft holds it while there is one.
+    balances: BalanceCache,
 }
 
 pub async fn run_sealer(
@@ -96,14 +99,18 @@ async fn fill_draft(
         Job::Operations(job) => job.operations.len(),
         Job::Claims(job) => job.bundle.exits.len(),
     });
-    let (cost, now) = (ITEM_COST * item_count.sum::<usize>() as u32, Instant::now());
+    let cost =
+        ITEM_COST * item_count.sum::<usize>() as u32 + workspace.balances.estimate_load_cost();
+    let now = Instant::now();
     let filled = sequencer.chain.access_state(cost, move |state| {
         if state.machine.get_header().height != committed_height {
             return Err(report_foreign_epoch());
         }
-        let Workspace { draft, jobs, budgets } = &mut *workspace;
+        let Workspace { draft, jobs, budgets, balances } = &mut *workspace;
         let max_bytes = chain.settings.max_epoch_bytes;
-        let draft = draft.get_or_insert_with(|| Draft::new(state, checkpoint_time_ms, max_bytes));
+        let draft = draft.get_or_insert_with(|| {
+            Draft::new(state, std::mem::take(balances), checkpoint_time_ms, max_bytes)
+        });
         let mut admission =
             ClaimAdmission { filter: &chain.filter, registry: &registry, budgets, now };
         draft.add_jobs(jobs, state, allowance, &mut admission);
@@ -124,15 +131,16 @@ async fn commit_draft(
     let registry_version = chain.context.registry.get().get_version();
     let inclusions = sequencer.certification.borrow().list_unstored_inclusions();
     let cost = Duration::from_nanos(draft.byte_count as u64 / 2);
-    let (command, answers) = (chain.context.get_host())
+    let (command, answers, balances) = (chain.context.get_host())
         .run_computation(cost, move || {
-            let (entry, answers) = draft.seal(registry_version, inclusions);
-            (encode(&entry), answers)
+            let (entry, answers, balances) = draft.seal(registry_version, inclusions);
+            (encode(&entry), answers, balances)
         })
         .await;
     let epoch = chain.replica.propose(command.into()).await?.ok_or_else(report_foreign_epoch)?;
     chain.metrics.record_commit(&epoch);
     sequencer.certification.send_modify(|certification| certification.add_committed(epoch));
+    workspace.balances = balances;
     answers.into_iter().for_each(Answer::send);
     Ok(workspace)
 }

@@ -5,6 +5,7 @@ use buttonwood_protocol::{Address, Amount, LedgerState, TokenId, TokenSupply};
 use buttonwood_storage::Store;
 use foldhash::HashMap;
 
+use super::BalanceCache;
 use super::tables::{BALANCES, SUPPLIES};
 
 /// The new value of each balance and supply that an epoch changes, in key order. With them a replica
@@ -34,19 +35,26 @@ impl LedgerChanges {
 pub struct DraftLedger {
     balances: HashMap<(Address, TokenId), Amount>,
     supplies: HashMap<u32, TokenSupply>,
+    cache: BalanceCache,
 }
 
 impl DraftLedger {
+    /// Starts without changes. `cache` agrees with `store`.
+    pub fn new(mut cache: BalanceCache, store: &Store) -> Self {
+        cache.load_rows(store);
+        Self { cache, ..Self::default() }
+    }
+
     /// Returns the ledger state that `store` has with these changes.
     pub fn overlay_store<'a>(&'a mut self, store: &'a Store) -> impl LedgerState {
         Overlay { changes: self, store }
     }
 
-    pub fn into_changes(self) -> LedgerChanges {
-        LedgerChanges {
-            balances: sort_entries(self.balances),
-            supplies: sort_entries(self.supplies),
-        }
+    /// Also returns the cache, as it is once the changes are applied.
+    pub fn into_changes(mut self) -> (LedgerChanges, BalanceCache) {
+        let (balances, supplies) = (sort_entries(self.balances), sort_entries(self.supplies));
+        balances.iter().for_each(|(key, amount)| self.cache.set_balance(*key, *amount));
+        (LedgerChanges { balances, supplies }, self.cache)
     }
 }
 
@@ -64,7 +72,7 @@ struct Overlay<'a> {
 impl LedgerState for Overlay<'_> {
     fn get_balance(&mut self, wallet: Address, token: TokenId) -> Amount {
         let changed = self.changes.balances.get(&(wallet, token)).copied();
-        changed.or_else(|| BALANCES.get(self.store, &(wallet, token))).unwrap_or_default()
+        changed.unwrap_or_else(|| self.changes.cache.get_balance(self.store, (wallet, token)))
     }
 
     fn set_balance(&mut self, wallet: Address, token: TokenId, amount: Amount) {

@@ -66,7 +66,7 @@ impl ChainMachine {
         let state = genesis.build_state().expect("the genesis was validated");
         let mut ledger = DraftLedger::default();
         Ledger::from_genesis(genesis, ledger.overlay_store(store));
-        ledger.into_changes().write_to(store);
+        ledger.into_changes().0.write_to(store);
         let bytes = encode(genesis);
         let mut machine = Self {
             header_hash: state.get_header().compute_hash(),

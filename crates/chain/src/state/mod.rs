@@ -1,11 +1,13 @@
 //! The replicated state of a chain, and how a committed entry changes it. No sockets or clocks.
 
+mod balance_cache;
 mod entry;
 mod epoch;
 mod ledger;
 mod machine;
 pub mod tables;
 
+pub use balance_cache::BalanceCache;
 pub use entry::EpochEntry;
 pub use epoch::Epoch;
 pub use ledger::DraftLedger;

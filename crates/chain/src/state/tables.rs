@@ -64,12 +64,23 @@ pub fn find_claim(store: &Store, source: ChainId, position: Position) -> Option<
 pub fn list_balances(store: &Store, wallet: Address, limit: usize) -> Vec<(TokenId, Amount)> {
     let build_key = |issuer| BALANCES.build_key(&(wallet, TokenId { issuer, index: 0 }));
     let rows = store.scan(&build_key(ChainId(0)), &build_key(ChainId(u32::MAX)), limit);
-    let decode_row = |key: &[u8], value: &[u8]| {
-        let token = u64::from_be_bytes(*key.last_chunk().expect("the key ends with a token"));
-        let token = TokenId { issuer: ChainId((token >> 32) as u32), index: token as u32 };
-        (token, decode_value(value))
-    };
-    rows.iter().map(|(key, value)| decode_row(key, value)).collect()
+    rows.iter().map(|(key, value)| (decode_balance_key(key).1, decode_value(value))).collect()
+}
+
+/// Returns up to `limit` nonzero balances of all wallets, in key order from `first`.
+pub fn list_balances_from(
+    store: &Store,
+    first: (Address, TokenId),
+    limit: usize,
+) -> Vec<((Address, TokenId), Amount)> {
+    let rows = store.scan(&BALANCES.build_key(&first), &[BALANCES.prefix + 1], limit);
+    rows.iter().map(|(key, value)| (decode_balance_key(key), decode_value(value))).collect()
+}
+
+fn decode_balance_key(key: &[u8]) -> (Address, TokenId) {
+    let wallet = *key[1..].first_chunk().expect("a wallet follows the prefix");
+    let token = u64::from_be_bytes(*key.last_chunk().expect("the key ends with a token"));
+    (Address(wallet), TokenId { issuer: ChainId((token >> 32) as u32), index: token as u32 })
 }
 
 /// Loads the Merkle maps' nodes from the store.
