@@ -93,4 +93,4 @@ pub trait ClaimSink: Send + Sync + 'static {
 /// The credit that one bundle takes from its source's window, beside one for each exit.
 pub const BUNDLE_CREDIT_OVERHEAD: u64 = 8;
 /// The most credit that a destination has outstanding for one source on each path.
-pub const CREDIT_WINDOW: u64 = 8192;
+pub const CREDIT_WINDOW: u64 = 32_768;

@@ -32,8 +32,10 @@ fn each_exit_arrives_once_and_in_order_without_history_lookups() {
 fn stalled_destination_gets_one_credit_window_and_delays_no_other() {
     let mut cluster = Cluster::start();
     cluster.get_chain(DESTINATION).lock_state().is_stalled = true;
+    // Together, two and a half credit windows.
+    let epoch_exit_count = CREDIT_WINDOW as usize * 5 / 8;
     for _ in 0..4 {
-        let mut withdrawals = vec![build_withdrawal(DESTINATION, 5); 5000];
+        let mut withdrawals = vec![build_withdrawal(DESTINATION, 5); epoch_exit_count];
         withdrawals.push(build_withdrawal(OTHER_CHAIN, 5));
         cluster.publish_epoch(SOURCE, withdrawals);
     }
@@ -44,8 +46,8 @@ fn stalled_destination_gets_one_credit_window_and_delays_no_other() {
     assert_eq!(credits.sum::<u64>(), CREDIT_WINDOW);
     state.is_stalled = false;
     drop(state);
-    cluster.wait_for_credits(DESTINATION, 20_000, SUBSCRIPTION_TIMEOUT);
-    assert_eq!(cluster.list_arrivals(SOURCE, Subscription).len(), 20_000);
+    cluster.wait_for_credits(DESTINATION, 4 * epoch_exit_count, SUBSCRIPTION_TIMEOUT);
+    assert_eq!(cluster.list_arrivals(SOURCE, Subscription).len(), 4 * epoch_exit_count);
 }
 
 #[test]
