@@ -30,7 +30,9 @@ mod reads;
 mod retry;
 mod routes;
 mod server;
+mod shared_certificate;
 mod submit_stream;
+mod submitter;
 mod transfer_stream;
 mod verifier;
 mod wallet;
@@ -48,6 +50,7 @@ pub use messages::aggregator::NetworkStatus;
 pub use messages::chain::{Balances, ClaimProof, GetClaimProof, PolicyHold, ReplicaStatus};
 pub use messages::{ApiError, ErrorCode};
 pub use retry::{FailedAttempt, RetryPolicy};
+pub use submitter::{Answer, Submitter};
 pub use transfer_stream::TransferStream;
 pub use wallet::{DEFAULT_OPERATION_LIFETIME, Wallet, generate_transfer_id};
 

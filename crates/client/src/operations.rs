@@ -1,6 +1,6 @@
 //! Submits wallet operations and follows their status.
 
-use buttonwood_api::field::{check_length, decode_field, encode_field};
+use buttonwood_api::field::{check_length, encode_field};
 use buttonwood_api::{OutputStatus, TransferQuery, TransferStatus};
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
@@ -8,24 +8,26 @@ use buttonwood_protocol::{
     Action, Address, Amount, ChainId, Exit, OperationReceipt, Output, SignedOperation, TokenId,
     TokenOperation,
 };
+use bytes::Bytes;
 
 use crate::failure::{Failure, accept_field, check_match};
 use crate::server::Server;
 use crate::{Client, Wallet};
 
+pub(crate) fn encode_operation(signed: &SignedOperation) -> Result<Bytes, ApiError> {
+    // An oversized message would end the stream that other operations share.
+    check_length("outputs", signed.operation.get_outputs().len(), MAX_WITHDRAWAL_OUTPUTS)?;
+    Ok(encode_field(signed))
+}
+
 impl Client {
     /// Returns the operation's verified receipt, once its epoch is certified. Every attempt sends
     /// the same bytes. Concurrent calls are batched onto one stream.
     pub async fn submit(&self, operation: SignedOperation) -> Result<OperationReceipt, ApiError> {
-        // An oversized message would end the stream that other operations share.
-        check_length("outputs", operation.operation.get_outputs().len(), MAX_WITHDRAWAL_OUTPUTS)?;
-        let (operation, encoded) = (&operation, &encode_field(&operation));
+        let (encoded, operation) = (&encode_operation(&operation)?, &operation);
         let call = self.caller.call(Some(operation.operation.chain), |server| async move {
-            let bytes = server.submit_stream.submit(encoded.clone()).await?;
-            let receipt: OperationReceipt = accept_field(decode_field("receipt", &bytes))?;
-            check_match(receipt.is_for(operation), "the receipt")?;
-            self.verifier.verify(&server, |keys, cache| receipt.verify(keys, cache)).await?;
-            Ok(receipt)
+            let receipt = server.submit_stream.submit(encoded.clone()).await?;
+            receipt.verify(operation, &self.verifier, &server).await
         });
         call.await
     }

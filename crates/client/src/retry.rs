@@ -7,6 +7,7 @@ use std::time::Duration;
 use buttonwood_messages::chain::CALL_TIMEOUT;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::failure::Failure;
@@ -66,7 +67,29 @@ pub(crate) struct Caller {
     pub observer: Option<Observer>,
 }
 
+pub(crate) fn report_timeout(server: &Server, limit: Duration) -> Failure {
+    let message = format!("{} did not answer within {limit:.1?}", server.url);
+    Failure::new(ErrorCode::Unavailable, message)
+}
+
 impl Caller {
+    pub fn select_server(&self, chain: Option<ChainId>) -> Arc<Server> {
+        self.routes.select_server(chain, self.policy.allows_retries())
+    }
+
+    pub fn observe_failure(
+        &self,
+        chain: Option<ChainId>,
+        server: &Server,
+        started_at: Instant,
+        Failure { error, .. }: &Failure,
+    ) {
+        if let Some(observer) = &self.observer {
+            let started_at = started_at.into_std();
+            observer(&FailedAttempt { url: &server.url, chain, started_at, error });
+        }
+    }
+
     /// Runs `attempt` on the server for `chain` until it succeeds or fails for good.
     pub async fn call<T, F: Future<Output = Result<T, Failure>>>(
         &self,
@@ -95,6 +118,8 @@ pub(crate) struct Retry<'a> {
     redirecting_url: Option<String>,
     /// Explains more than the timeout of an attempt that the deadline cut short.
     last_error: Option<ApiError>,
+    /// Held from the first `OVERLOADED` until the call ends.
+    overload_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl<'a> Retry<'a> {
@@ -108,11 +133,12 @@ impl<'a> Retry<'a> {
             wrong_chain_urls: BTreeSet::new(),
             redirecting_url: None,
             last_error: None,
+            overload_permit: None,
         }
     }
 
     pub fn select_server(&self) -> Arc<Server> {
-        self.caller.routes.select_server(self.chain, self.caller.policy.allows_retries())
+        self.caller.select_server(self.chain)
     }
 
     fn get_remaining_time(&self) -> Duration {
@@ -125,8 +151,8 @@ impl<'a> Retry<'a> {
         server: &Arc<Server>,
         attempt: impl Future<Output = Result<T, Failure>>,
     ) -> Result<Option<T>, ApiError> {
-        let Caller { routes, policy, observer } = self.caller;
-        let started_at = Instant::now().into_std();
+        let Caller { routes, policy, .. } = self.caller;
+        let started_at = Instant::now();
         let limit = match policy.allows_retries() {
             true => policy.attempt_timeout.min(self.get_remaining_time()),
             false => policy.attempt_timeout,
@@ -134,15 +160,9 @@ impl<'a> Retry<'a> {
         let (failure, is_cut_short) = match timeout(limit, attempt).await {
             Ok(Ok(output)) => return Ok(Some(output)),
             Ok(Err(failure)) => (failure, false),
-            Err(_) => {
-                let message = format!("{} did not answer within {limit:.1?}", server.url);
-                (Failure::new(ErrorCode::Unavailable, message), limit < policy.attempt_timeout)
-            }
+            Err(_) => (report_timeout(server, limit), limit < policy.attempt_timeout),
         };
-        if let Some(observer) = observer {
-            let (url, chain, error) = (&server.url, self.chain, &failure.error);
-            observer(&FailedAttempt { url, chain, started_at, error });
-        }
+        self.caller.observe_failure(self.chain, server, started_at, &failure);
         if is_cut_short {
             let error = self.last_error.take().unwrap_or(failure.error);
             return Err(self.describe_deadline(error));
@@ -170,6 +190,11 @@ impl<'a> Retry<'a> {
             }
         } else if !error.is_retriable() {
             return Err(error);
+        }
+        if error.code == ErrorCode::Overloaded && self.overload_permit.is_none() {
+            let permit = routes.get_retry_window(self.chain).acquire_owned();
+            let permit = timeout(self.get_remaining_time(), permit).await;
+            self.overload_permit = permit.ok().and_then(Result::ok);
         }
         let delay = self.backoff.mul_f64(rand::random_range(0.5..1.0));
         sleep(delay.min(self.get_remaining_time())).await;

@@ -7,10 +7,15 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
 use buttonwood_protocol::limits::MAX_CHAINS;
 use foldhash::HashMap;
+use tokio::sync::Semaphore;
 
 use crate::failure::Failure;
 use crate::lock_mutex;
 use crate::server::Server;
+
+/// Further calls to an overloaded chain wait their turn in the client. Otherwise the rate of retries
+/// grows with the backlog, until refusing them is all that the servers do.
+const MAX_OVERLOAD_RETRIES: usize = 8_192;
 
 pub(crate) struct Routes {
     /// Never empty.
@@ -24,6 +29,8 @@ struct State {
     default_index: usize,
     /// The key `None` stands for the calls that concern no chain.
     by_chain: HashMap<Option<ChainId>, Route>,
+    /// Only for chains that have answered `OVERLOADED`.
+    retry_windows: HashMap<Option<ChainId>, Arc<Semaphore>>,
 }
 
 #[derive(Clone)]
@@ -57,6 +64,13 @@ impl Routes {
         let route = lock_mutex(&self.state).get_route(chain);
         let redirect = route.redirect.filter(|_| follows_redirects);
         redirect.unwrap_or_else(|| self.servers[route.server_index].clone())
+    }
+
+    /// Returns the permits for the calls to `chain` that are retried after `OVERLOADED`.
+    pub fn get_retry_window(&self, chain: Option<ChainId>) -> Arc<Semaphore> {
+        let chain = chain.filter(|chain| (chain.0 as usize) < MAX_CHAINS);
+        let build_window = || Arc::new(Semaphore::new(MAX_OVERLOAD_RETRIES));
+        lock_mutex(&self.state).retry_windows.entry(chain).or_insert_with(build_window).clone()
     }
 
     /// Moves the route only if it still leads to `server`, so that concurrent failures move it once.

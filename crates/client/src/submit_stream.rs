@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::failure::Failure;
 use crate::lock_mutex;
 use crate::server::Stub;
+use crate::shared_certificate::{SharedCertificate, UnverifiedReceipt};
 
 /// Further callers wait for space in the queue.
 const MAX_QUEUED_OPERATIONS: usize = 16_384;
@@ -26,8 +27,29 @@ const TARGET_MESSAGE_BYTES: usize = 1 << 20;
 /// An unused stream is closed, because an open one costs keepalive pings.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Takes the encoded receipt.
-type Reply = oneshot::Sender<Result<Bytes, Failure>>;
+pub(crate) type SubmitResult = Result<UnverifiedReceipt, Failure>;
+
+/// Where an operation's result goes.
+pub(crate) enum Reply {
+    Single(oneshot::Sender<SubmitResult>),
+    Keyed(u64, mpsc::UnboundedSender<(u64, SubmitResult)>),
+}
+
+impl Reply {
+    pub fn send(self, result: SubmitResult) {
+        match self {
+            Self::Single(sender) => drop(sender.send(result)),
+            Self::Keyed(key, sender) => drop(sender.send((key, result))),
+        }
+    }
+
+    fn is_closed(&self) -> bool {
+        match self {
+            Self::Single(sender) => sender.is_closed(),
+            Self::Keyed(_, sender) => sender.is_closed(),
+        }
+    }
+}
 
 struct Submission {
     encoded: Bytes,
@@ -45,17 +67,21 @@ impl SubmitStream {
         Self { stub, queue: OnceLock::new() }
     }
 
-    /// Sends an encoded `SignedOperation`, and returns its encoded, unverified receipt.
-    pub async fn submit(&self, encoded: Bytes) -> Result<Bytes, Failure> {
+    /// Sends an encoded `SignedOperation`, and waits for its result.
+    pub async fn submit(&self, encoded: Bytes) -> SubmitResult {
+        let (reply, result) = oneshot::channel();
+        self.queue_operation(encoded, Reply::Single(reply)).await;
+        result.await.map_err(|_| Failure::from_lost_connection("the submit task has stopped"))?
+    }
+
+    /// If the stream's task is gone, `reply` is dropped.
+    pub async fn queue_operation(&self, encoded: Bytes, reply: Reply) {
         let queue = self.queue.get_or_init(|| {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_OPERATIONS);
             tokio::spawn(run_streams(self.stub.clone(), receiver));
             sender
         });
-        let (reply, result) = oneshot::channel();
-        // If the task is gone, the submission is dropped, and with it `reply`.
         queue.send(Submission { encoded, reply }).await.ok();
-        result.await.map_err(|_| Failure::from_lost_connection("the submit task has stopped"))?
     }
 }
 
@@ -70,7 +96,7 @@ async fn run_streams(stub: Stub, mut queue: mpsc::Receiver<Submission>) {
         let unanswered = std::mem::take(&mut *lock_mutex(&session.unanswered)).into_values();
         let queued = (0..queue.len()).filter_map(|_| queue.try_recv().ok());
         for reply in unanswered.chain(queued.map(|submission| submission.reply)) {
-            reply.send(Err(failure.clone())).ok();
+            reply.send(Err(failure.clone()));
         }
     }
 }
@@ -144,7 +170,7 @@ impl Session {
         for Submission { encoded, reply } in std::iter::once(first).chain(queued) {
             if unanswered.len() >= MAX_UNANSWERED_OPERATIONS {
                 let message = format!("{MAX_UNANSWERED_OPERATIONS} operations are unanswered");
-                reply.send(Err(Failure::new(ErrorCode::Overloaded, message))).ok();
+                reply.send(Err(Failure::new(ErrorCode::Overloaded, message)));
             } else if !reply.is_closed() {
                 unanswered.insert(first_id + operations.len() as u64, reply);
                 byte_count += encoded.len();
@@ -154,18 +180,26 @@ impl Session {
                 break;
             }
         }
-        proto::SubmitBatchRequest { operations, first_id, encoded_only: true }
+        proto::SubmitBatchRequest { operations, first_id, encoded_only: true, group_receipts: true }
     }
 
     fn deliver_results(&self, response: proto::SubmitBatchResponse) {
         let mut unanswered = lock_mutex(&self.unanswered);
         for result in response.results {
             let Some(reply) = result.id.and_then(|id| unanswered.remove(&id)) else { continue };
-            let result = match result.error.into_option() {
-                Some(error) => Err(error.into()),
-                None => Ok(result.receipt.into_option().unwrap_or_default().encoded),
-            };
-            reply.send(result).ok();
+            let failure = result.error.into_option().map(Failure::from);
+            let missing = || Failure::from_invalid_response("a result has no error");
+            reply.send(Err(failure.unwrap_or_else(missing)));
+        }
+        for group in response.receipt_groups {
+            let certificate = SharedCertificate::decode(&group.certificate);
+            for (id, inclusion) in group.ids.into_iter().zip(group.inclusions) {
+                let Some(reply) = unanswered.remove(&id) else { continue };
+                let certificate = certificate.clone();
+                reply.send(
+                    certificate.map(|certificate| UnverifiedReceipt { certificate, inclusion }),
+                );
+            }
         }
     }
 }

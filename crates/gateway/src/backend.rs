@@ -20,9 +20,9 @@ pub trait Backend: Send + Sync + 'static {
         request: ClientRequest,
     ) -> BoxFuture<'_, Result<ChainReply, ApiError>>;
 
-    /// Returns a batching `interval`, lengthened while the machine is congested.
-    fn stretch_interval(&self, interval: Duration) -> Duration {
-        interval
+    /// Returns how long calls wait to share a message while the machine is congested.
+    fn get_collection_delay(&self) -> Duration {
+        Duration::ZERO
     }
 
     fn get_genesis(&self) -> &Genesis;

@@ -6,8 +6,10 @@ use buttonwood_api::proto;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, ClientRequest};
 use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
+use tokio::time::Instant;
 
 use crate::admission::{Admission, Permit};
+use crate::dispatch_clock::DispatchClock;
 use crate::network::StatusFetch;
 use crate::replica_survey::ReplicaSurvey;
 use crate::subscription::Polls;
@@ -23,6 +25,7 @@ pub(crate) type CallResult<T> = Result<T, proto::Error>;
 pub(crate) struct Gateway {
     pub backend: Arc<dyn Backend>,
     pub admission: Admission,
+    dispatch_clock: DispatchClock,
     pub polls: Mutex<Polls>,
     /// Held during a fetch.
     pub last_status: tokio::sync::Mutex<Option<StatusFetch>>,
@@ -45,10 +48,16 @@ impl Gateway {
         Self {
             backend,
             admission,
+            dispatch_clock: DispatchClock::default(),
             polls: Mutex::default(),
             last_status: Default::default(),
             replica_survey: ReplicaSurvey::default(),
         }
+    }
+
+    /// Returns when a submission that is ready `now` is passed on to its sequencer.
+    pub fn get_dispatch_time(&self, now: Instant) -> Instant {
+        self.dispatch_clock.get_dispatch_time(now, self.backend.get_collection_delay())
     }
 
     /// Admits `call` as `item_count` items and sends it to the sequencer of `chain`.

@@ -4,12 +4,14 @@
 mod admission;
 mod backend;
 mod claims;
+mod dispatch_clock;
 mod gateway;
 mod http;
 mod metrics;
 mod network;
 mod node_backend;
 mod reads;
+mod receipts;
 mod replica_survey;
 mod service;
 mod settings;

@@ -18,6 +18,9 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::admission::Permit;
 use crate::gateway::{CallResult, Gateway, refuse_reply};
+use crate::receipts::{
+    ReceiptFormat, append_response, build_failure, build_response, count_results,
+};
 
 /// A stream's operations are passed on at most this often. Each call wakes a sequencer, and
 /// signatures verify faster in larger batches.
@@ -37,7 +40,7 @@ struct Group {
 
 /// The permit is held until the results are read, which bounds what a slow reader leaves behind.
 struct GroupResults {
-    results: Vec<proto::OperationResult>,
+    response: proto::SubmitBatchResponse,
     _permit: Permit,
 }
 
@@ -54,10 +57,6 @@ fn count_items(signed: &SignedOperation) -> usize {
     signed.operation.get_outputs().len().max(1)
 }
 
-fn build_failure(id: u64, error: proto::Error) -> proto::OperationResult {
-    proto::OperationResult { id: Some(id), error: error.into(), ..Default::default() }
-}
-
 fn check_request(request: &proto::SubmitBatchRequest) -> Result<(), ApiError> {
     let count = request.operations.len();
     check_length("operations", count, MAX_REQUEST_OPERATIONS)?;
@@ -71,7 +70,7 @@ fn check_request(request: &proto::SubmitBatchRequest) -> Result<(), ApiError> {
 /// Collects operations into groups, and then starts one task for each group.
 #[derive(Default)]
 struct Dispatch {
-    groups: BTreeMap<(ChainId, Detail), Vec<Group>>,
+    groups: BTreeMap<(ChainId, ReceiptFormat), Vec<Group>>,
     refusals: Vec<proto::OperationResult>,
     /// In `groups` and `refusals`.
     item_count: usize,
@@ -80,10 +79,10 @@ struct Dispatch {
 impl Dispatch {
     fn add_request(&mut self, request: &proto::SubmitBatchRequest) -> Result<(), ApiError> {
         check_request(request)?;
-        let detail = Detail::from_encoded_only(request.encoded_only);
+        let format = ReceiptFormat::from_request(request);
         for (operation, id) in request.operations.iter().zip(request.first_id..) {
             match parse_operation(operation) {
-                Ok(signed) => self.add_operation(id, signed, detail),
+                Ok(signed) => self.add_operation(id, signed, format),
                 Err(error) => {
                     self.refusals.push(build_failure(id, error.into()));
                     self.item_count += 1;
@@ -93,9 +92,9 @@ impl Dispatch {
         Ok(())
     }
 
-    fn add_operation(&mut self, id: u64, signed: SignedOperation, detail: Detail) {
+    fn add_operation(&mut self, id: u64, signed: SignedOperation, format: ReceiptFormat) {
         let item_count = count_items(&signed);
-        let groups = self.groups.entry((signed.operation.chain, detail)).or_default();
+        let groups = self.groups.entry((signed.operation.chain, format)).or_default();
         if groups.last().is_none_or(|group| {
             group.ids.len() == MAX_BATCH_OPERATIONS
                 || group.item_count + item_count > MAX_BATCH_OUTPUTS
@@ -116,8 +115,8 @@ impl Dispatch {
         gateway: &Arc<Gateway>,
         client: ClientId,
         sender: &mpsc::UnboundedSender<GroupResults>,
-    ) -> Vec<proto::OperationResult> {
-        for ((chain, detail), groups) in self.groups {
+    ) -> proto::SubmitBatchResponse {
+        for ((chain, format), groups) in self.groups {
             for group in groups {
                 let permit = match gateway.admission.try_acquire(client, chain, group.item_count) {
                     Ok(permit) => permit,
@@ -130,12 +129,12 @@ impl Dispatch {
                 // A task of its own, so that a slow reader never suspends a call midway.
                 let (gateway, sender) = (gateway.clone(), sender.clone());
                 tokio::spawn(async move {
-                    let results = gateway.submit_group(&permit, group, detail).await;
-                    sender.send(GroupResults { results, _permit: permit }).ok();
+                    let response = gateway.submit_group(&permit, group, format).await;
+                    sender.send(GroupResults { response, _permit: permit }).ok();
                 });
             }
         }
-        self.refusals
+        proto::SubmitBatchResponse { results: self.refusals, ..Default::default() }
     }
 }
 
@@ -144,24 +143,18 @@ impl Gateway {
         &self,
         permit: &Permit,
         Group { ids, operations, .. }: Group,
-        detail: Detail,
-    ) -> Vec<proto::OperationResult> {
+        format: ReceiptFormat,
+    ) -> proto::SubmitBatchResponse {
         let error = match self.call_admitted(permit, None, SubmitOperations { operations }).await {
             Ok(results) if results.len() == ids.len() => {
-                let results = ids.into_iter().zip(results).map(|(id, result)| match result {
-                    Ok(receipt) => proto::OperationResult {
-                        id: Some(id),
-                        receipt: proto::OperationReceipt::new(&receipt, detail).into(),
-                        ..Default::default()
-                    },
-                    Err(error) => build_failure(id, self.describe_error(permit.chain, error)),
-                });
-                return results.collect();
+                let describe = |error| self.describe_error(permit.chain, error);
+                let results = results.into_iter().map(|result| result.map_err(describe));
+                return build_response(ids.into_iter().zip(results), format);
             }
             Ok(_) => refuse_reply(permit.chain),
             Err(error) => error,
         };
-        ids.into_iter().map(|id| build_failure(id, error.clone())).collect()
+        build_response(ids.into_iter().map(|id| (id, Err(error.clone()))), format)
     }
 
     /// Submits a request of any of the single-operation types.
@@ -187,13 +180,13 @@ impl Gateway {
         let mut dispatch = Dispatch::default();
         dispatch.add_request(&request)?;
         let (sender, mut receiver) = mpsc::unbounded_channel();
-        let mut results = dispatch.start_calls(self, client, &sender);
+        let mut response = dispatch.start_calls(self, client, &sender);
         drop(sender);
         while let Some(group) = receiver.recv().await {
-            results.extend(group.results);
+            append_response(&mut response, group.response);
         }
-        results.sort_unstable_by_key(|result| result.id);
-        Ok(proto::SubmitBatchResponse { results })
+        response.results.sort_unstable_by_key(|result| result.id);
+        Ok(response)
     }
 
     /// Reads requests only while the responses are read. It ends after the last request's results,
@@ -218,8 +211,7 @@ impl Gateway {
             receiver,
         };
         futures::stream::try_unfold(stream, |mut stream| async move {
-            let results = stream.receive_results().await?;
-            Ok(results.map(|results| (proto::SubmitBatchResponse { results }, stream)))
+            Ok(stream.receive_results().await?.map(|response| (response, stream)))
         })
     }
 }
@@ -237,12 +229,12 @@ struct SubmitStream<S> {
 }
 
 impl<S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin> SubmitStream<S> {
-    async fn receive_results(&mut self) -> CallResult<Option<Vec<proto::OperationResult>>> {
+    async fn receive_results(&mut self) -> CallResult<Option<proto::SubmitBatchResponse>> {
         loop {
             let mut has_ended = false;
             tokio::select! {
                 group = self.receiver.recv() => {
-                    return Ok(group.map(|group| self.append_ready_results(group.results)));
+                    return Ok(group.map(|group| self.append_ready_results(group.response)));
                 }
                 request = self.requests.next(), if self.sender.is_some() => match request {
                     Some(request) => self.collected.add_request(&request?)?,
@@ -256,11 +248,11 @@ impl<S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin> SubmitStre
             let Some(sender) = self.sender.as_ref().filter(|_| is_due || has_ended) else {
                 continue;
             };
-            self.dispatch_at = now + self.gateway.backend.stretch_interval(DISPATCH_INTERVAL);
+            self.dispatch_at = self.gateway.get_dispatch_time(now).max(now + DISPATCH_INTERVAL);
             let collected = std::mem::take(&mut self.collected);
             let refusals = collected.start_calls(&self.gateway, self.client, sender);
             self.sender.take_if(|_| has_ended);
-            if !refusals.is_empty() {
+            if !refusals.results.is_empty() {
                 return Ok(Some(refusals));
             }
         }
@@ -268,13 +260,15 @@ impl<S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin> SubmitStre
 
     fn append_ready_results(
         &mut self,
-        mut results: Vec<proto::OperationResult>,
-    ) -> Vec<proto::OperationResult> {
-        while results.len() < TARGET_RESPONSE_RESULTS
+        mut response: proto::SubmitBatchResponse,
+    ) -> proto::SubmitBatchResponse {
+        let mut result_count = count_results(&response);
+        while result_count < TARGET_RESPONSE_RESULTS
             && let Ok(group) = self.receiver.try_recv()
         {
-            results.extend(group.results);
+            result_count += count_results(&group.response);
+            append_response(&mut response, group.response);
         }
-        results
+        response
     }
 }

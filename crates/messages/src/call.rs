@@ -10,7 +10,7 @@ pub trait Call<Request, Reply>: Into<Request> + Send {
 
 /// Defines a service's request and reply enums, with one variant and one [`Call`] for each type.
 macro_rules! define_calls {
-    ($request:ident, $reply:ident: $($call:ident -> $output:ty,)*) => {
+    ($request:ident, $reply:ident: $($call:ident -> $(#[$encoding:meta])? $output:ty,)*) => {
         #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
         #[allow(clippy::large_enum_variant, reason = "a value lives for one call")]
         pub enum $request {
@@ -20,7 +20,7 @@ macro_rules! define_calls {
         #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
         #[allow(clippy::large_enum_variant, reason = "a value lives for one call")]
         pub enum $reply {
-            $($call($output),)*
+            $($call($(#[$encoding])? $output),)*
         }
 
         $(

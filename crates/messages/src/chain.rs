@@ -62,7 +62,10 @@ pub struct ClientRequest {
 
 define_calls! {
     ChainRequest, ChainReply:
-    SubmitOperations -> Vec<Result<OperationReceipt, ApiError>>,
+    SubmitOperations -> #[borsh(
+        serialize_with = "crate::shared_certificates::write_results",
+        deserialize_with = "crate::shared_certificates::read_results"
+    )] Vec<Result<OperationReceipt, ApiError>>,
     SubmitClaim -> Vec<Result<ClaimReceipt, ApiError>>,
     GetOperation -> OperationStatus,
     GetExitStatus -> ExitStatus,

@@ -5,6 +5,7 @@ mod call;
 pub mod chain;
 pub mod checker;
 mod error;
+mod shared_certificates;
 
 pub use call::Call;
 pub use error::{ApiError, ErrorCode};

@@ -77,8 +77,13 @@ impl OperationReceipt {
 
     /// Checks that the receipt's contents are in a certified epoch. See also [`Self::is_for`].
     pub fn verify(&self, registry: &Registry, cache: &CheckpointCache) -> Result<(), ReceiptError> {
+        verify_inclusion(self.is_in_header(), &self.certificate, registry, cache)
+    }
+
+    /// The part of [`Self::verify`] that remains for a certificate that has been verified.
+    pub fn is_in_header(&self) -> bool {
         let header = &self.certificate.header;
-        let is_included = match &self.inclusion {
+        match &self.inclusion {
             OperationInclusion::Exits { proof, .. } => {
                 compute_root_from_proof(header.exit_count.into(), &self.list_exit_leaves(), proof)
                     == Ok(header.epoch_exit_root)
@@ -95,8 +100,7 @@ impl OperationReceipt {
                     hash_ledger(*count, &root, authorizations_hash) == header.ledger_hash
                 })
             }
-        };
-        verify_inclusion(is_included, &self.certificate, registry, cache)
+        }
     }
 
     /// Returns whether the receipt's contents are those of `signed`.

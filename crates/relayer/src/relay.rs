@@ -78,7 +78,7 @@ impl Relay {
         loop {
             self.linger_wakeup.notified().await;
             if !linger.is_zero() {
-                sleep(self.context.get_host().stretch_interval(linger)).await;
+                sleep(linger + self.context.get_host().get_collection_delay()).await;
             }
             let wakeups = {
                 let mut state = self.lock_state();

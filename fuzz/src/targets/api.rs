@@ -82,7 +82,12 @@ impl ApiMessage for proto::SubmitBatchRequest {
     fn list_seeds() -> Vec<Self> {
         let seeds = FIXTURE.iterate_operations().map(|signed| {
             let encoded = proto::Operation { encoded: encode_field(signed), ..Default::default() };
-            Self { operations: vec![signed.into(), encoded], first_id: 1, encoded_only: true }
+            Self {
+                operations: vec![signed.into(), encoded],
+                first_id: 1,
+                encoded_only: true,
+                group_receipts: false,
+            }
         });
         seeds.collect()
     }

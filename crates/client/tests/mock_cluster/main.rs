@@ -4,4 +4,5 @@ mod calls;
 mod failures;
 mod mock_chains;
 mod mock_server;
+mod submitter;
 mod wire;

@@ -196,7 +196,7 @@ async fn submit_stream_answers_everything_before_it_ends() {
     let mut stream = stub.submit_stream().await.unwrap();
     for (source, first_id) in [(0, 70), (1, 7)] {
         let operations = vec![describe_withdrawal(&server, source, 5).await];
-        let request = proto::SubmitBatchRequest { operations, first_id, encoded_only: false };
+        let request = proto::SubmitBatchRequest { operations, first_id, ..Default::default() };
         stream.send(request).await.unwrap();
     }
     stream.close_send();

@@ -1,0 +1,51 @@
+//! A receipt as the submit stream delivers it: its certificate is decoded and verified once for all
+//! receipts that share it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use buttonwood_api::field::decode_field;
+use buttonwood_protocol::{Certificate, OperationReceipt, SignedOperation};
+use bytes::Bytes;
+
+use crate::failure::{Failure, accept_field, check_match};
+use crate::server::Server;
+use crate::verifier::Verifier;
+
+pub(crate) struct SharedCertificate {
+    certificate: Arc<Certificate>,
+    is_verified: AtomicBool,
+}
+
+pub(crate) struct UnverifiedReceipt {
+    pub certificate: Arc<SharedCertificate>,
+    /// An encoded `OperationInclusion`.
+    pub inclusion: Bytes,
+}
+
+impl SharedCertificate {
+    pub fn decode(encoded: &[u8]) -> Result<Arc<Self>, Failure> {
+        let certificate = accept_field(decode_field("certificate", encoded))?;
+        Ok(Arc::new(Self { certificate, is_verified: AtomicBool::new(false) }))
+    }
+}
+
+impl UnverifiedReceipt {
+    /// Returns the receipt if it proves that `operation` is in a certified epoch.
+    pub async fn verify(
+        self,
+        operation: &SignedOperation,
+        verifier: &Verifier,
+        server: &Server,
+    ) -> Result<OperationReceipt, Failure> {
+        let SharedCertificate { certificate, is_verified } = &*self.certificate;
+        let inclusion = accept_field(decode_field("inclusions", &self.inclusion))?;
+        let receipt = OperationReceipt { certificate: certificate.clone(), inclusion };
+        check_match(receipt.is_for(operation) && receipt.is_in_header(), "the receipt")?;
+        if !is_verified.load(Ordering::Relaxed) {
+            verifier.verify(server, |keys, cache| certificate.verify(keys, cache)).await?;
+            is_verified.store(true, Ordering::Relaxed);
+        }
+        Ok(receipt)
+    }
+}

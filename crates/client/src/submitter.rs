@@ -1,0 +1,118 @@
+//! `Submitter`: many operations in flight from one task, without a future or a timer for each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_messages::ApiError;
+use buttonwood_protocol::{OperationReceipt, SignedOperation};
+use foldhash::HashMap;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
+
+use crate::Client;
+use crate::failure::Failure;
+use crate::operations::encode_operation;
+use crate::retry::report_timeout;
+use crate::server::Server;
+use crate::submit_stream::{Reply, SubmitResult};
+
+/// An attempt times out up to this much later than its policy says.
+const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Makes **one** attempt for each operation. After a retriable error the outcome is unknown: pass
+/// the operation to [`Client::submit`], which retries.
+pub struct Submitter<T> {
+    client: Client,
+    pending: HashMap<u64, Attempt<T>>,
+    next_key: u64,
+    /// Holds at most two results for each operation that was sent: its answer and its timeout.
+    sender: mpsc::UnboundedSender<(u64, SubmitResult)>,
+    receiver: mpsc::UnboundedReceiver<(u64, SubmitResult)>,
+    timeout_checks: Interval,
+}
+
+struct Attempt<T> {
+    tag: T,
+    operation: SignedOperation,
+    server: Arc<Server>,
+    started_at: Instant,
+}
+
+/// The unverified answer to one attempt.
+pub struct Answer<T> {
+    attempt: Attempt<T>,
+    result: SubmitResult,
+}
+
+impl Client {
+    /// Returns a submitter whose results carry the caller's tags of type `T`.
+    pub fn open_submitter<T>(&self) -> Submitter<T> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let mut timeout_checks = interval(TIMEOUT_CHECK_INTERVAL);
+        timeout_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (client, pending) = (self.clone(), HashMap::default());
+        Submitter { client, pending, next_key: 0, sender, receiver, timeout_checks }
+    }
+}
+
+impl<T> Submitter<T> {
+    /// Queues `operation`. It waits only while the server's send queue is full.
+    pub async fn send_operation(&mut self, tag: T, operation: SignedOperation) {
+        let key = self.next_key;
+        self.next_key += 1;
+        let server = self.client.caller.select_server(Some(operation.operation.chain));
+        let (encoded, reply) =
+            (encode_operation(&operation), Reply::Keyed(key, self.sender.clone()));
+        let attempt = Attempt { tag, operation, server, started_at: Instant::now() };
+        let attempt = self.pending.entry(key).insert_entry(attempt);
+        match encoded {
+            Ok(encoded) => attempt.get().server.submit_stream.queue_operation(encoded, reply).await,
+            Err(error) => reply.send(Err(Failure::from_error(error))),
+        }
+    }
+
+    /// Returns the number of operations that [`Self::receive_answer`] has yet to return.
+    pub fn count_pending(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Waits for the next answer or timeout, in any order. Cancel-safe.
+    pub async fn receive_answer(&mut self) -> Answer<T> {
+        loop {
+            tokio::select! {
+                biased;
+                now = self.timeout_checks.tick() => self.queue_timeouts(now),
+                Some((key, result)) = self.receiver.recv() => {
+                    if let Some(attempt) = self.pending.remove(&key) {
+                        return Answer { attempt, result };
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the answer's tag and operation, with the verified receipt or the attempt's error.
+    pub async fn verify_answer(
+        &self,
+        Answer { attempt, result }: Answer<T>,
+    ) -> (T, SignedOperation, Result<OperationReceipt, ApiError>) {
+        let Attempt { tag, operation, server, started_at } = attempt;
+        let result = async { result?.verify(&operation, &self.client.verifier, &server).await };
+        let result = result.await.map_err(|failure| {
+            let (caller, chain) = (&self.client.caller, Some(operation.operation.chain));
+            caller.observe_failure(chain, &server, started_at, &failure);
+            caller.routes.record_failure(chain, &server, &failure);
+            failure.error
+        });
+        (tag, operation, result)
+    }
+
+    fn queue_timeouts(&self, now: Instant) {
+        let limit = self.client.caller.policy.attempt_timeout;
+        for (key, attempt) in &self.pending {
+            if now.saturating_duration_since(attempt.started_at) >= limit {
+                self.sender.send((*key, Err(report_timeout(&attempt.server, limit)))).ok();
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The submitter, and receipts that share a certificate.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_client::messages::chain::ChainReply;
+use buttonwood_client::protocol::*;
+use buttonwood_client::*;
+
+use crate::mock_server::*;
+
+/// Sends one withdrawal from each of `sources`, and returns the results in that order.
+async fn submit_once(client: &Client, sources: &[u32]) -> Vec<Result<OperationReceipt, ErrorCode>> {
+    let mut operations = Vec::new();
+    for source in sources {
+        operations.push(sign_withdrawal(client, *source, &[build_output(2, 5)]).await);
+    }
+    let mut submitter = client.open_submitter();
+    for (index, operation) in operations.iter().enumerate() {
+        submitter.send_operation(index, operation.clone()).await;
+    }
+    let mut results = BTreeMap::new();
+    while submitter.count_pending() > 0 {
+        let answer = submitter.receive_answer().await;
+        let (index, operation, result) = submitter.verify_answer(answer).await;
+        assert_eq!(operation, operations[index]);
+        assert!(result.iter().all(|receipt| receipt.is_for(&operation)));
+        results.insert(index, result.map_err(|error| error.code));
+    }
+    results.into_values().collect()
+}
+
+#[tokio::test]
+async fn stalled_chain_times_out_without_holding_up_other_results() {
+    let server = MockServer::start().await;
+    let policy = RetryPolicy { attempt_timeout: Duration::from_secs(3), ..RetryPolicy::default() };
+    let (client, codes) = observe_codes(&server.connect().await.with_retry_policy(policy));
+    server.lock_state().stalled_chains.insert(ChainId(1));
+    let results = submit_once(&client, &[0, 1, 0]).await;
+    let errors = Vec::from_iter(results.into_iter().map(Result::err));
+    assert_eq!(errors, [None, Some(ErrorCode::Unavailable), None]);
+    assert_eq!(*codes.lock().unwrap(), [ErrorCode::Unavailable]);
+}
+
+#[tokio::test]
+async fn forged_certificate_fails_every_receipt_that_shares_it() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    server.rewrite_replies(|_, mut reply| {
+        let Ok(ChainReply::SubmitOperations(results)) = &mut reply else { return reply };
+        let mut forged = results[0].as_ref().unwrap().certificate.clone();
+        Arc::make_mut(&mut forged).inclusion.checkpoint.signature.0[0] ^= 1;
+        results.iter_mut().flatten().for_each(|receipt| receipt.certificate = forged.clone());
+        reply
+    });
+    assert_eq!(submit_once(&client, &[0; 5]).await, vec![Err(ErrorCode::InvalidResponse); 5]);
+}
+
+#[tokio::test]
+async fn reply_with_shared_certificates_decodes_to_the_same_results() {
+    let server = MockServer::start().await;
+    let receipts = submit_once(&server.connect().await, &[0, 1]).await;
+    let [first, second] = [0, 1].map(|index| Ok(receipts[index].clone().unwrap()));
+    let error = Err(ApiError::new(ErrorCode::Expired, "injected"));
+    let results = vec![error.clone(), first.clone(), error, first.clone(), second, first];
+    let encoded = encode(&ChainReply::SubmitOperations(results.clone()));
+    assert!(encoded.len() < encode(&results).len());
+    let Ok(ChainReply::SubmitOperations(decoded)) = decode(&encoded) else { unreachable!() };
+    assert_eq!(decoded, results);
+}

@@ -1,0 +1,43 @@
+//! Encodes a list of operation results with each certificate written once for a run of receipts.
+//!
+//! A certificate is more than half of a receipt, and the operations of one call mostly share one.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{Certificate, OperationInclusion, OperationReceipt};
+
+use crate::ApiError;
+
+type Results = Vec<Result<OperationReceipt, ApiError>>;
+/// Without a certificate, a receipt has that of the previous receipt.
+type Entry<C, I, E> = Result<(Option<C>, I), E>;
+
+pub(crate) fn write_results<W: Write>(results: &Results, writer: &mut W) -> io::Result<()> {
+    let mut previous = None;
+    let entries = results.iter().map(|result| {
+        let OperationReceipt { certificate, inclusion } = result.as_ref()?;
+        let is_repeat =
+            previous.replace(certificate).is_some_and(|it| Arc::ptr_eq(it, certificate));
+        Ok(((!is_repeat).then_some(certificate), inclusion))
+    });
+    Vec::<Entry<_, _, &ApiError>>::from_iter(entries).serialize(writer)
+}
+
+pub(crate) fn read_results<R: Read>(reader: &mut R) -> io::Result<Results> {
+    let entries =
+        Vec::<Entry<Arc<Certificate>, OperationInclusion, ApiError>>::deserialize_reader(reader)?;
+    let mut previous = None;
+    let results = entries.into_iter().map(|entry| match entry {
+        Ok((certificate, inclusion)) => {
+            previous = certificate.or(previous.take());
+            let certificate = previous.clone().ok_or_else(|| {
+                io::Error::new(io::ErrorKind::InvalidData, "the first receipt has no certificate")
+            })?;
+            Ok(Ok(OperationReceipt { certificate, inclusion }))
+        }
+        Err(error) => Ok(Err(error)),
+    });
+    results.collect()
+}
