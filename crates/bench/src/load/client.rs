@@ -28,6 +28,7 @@ const CREDIT_STREAMS_PER_CONNECTION: u32 = 64;
 pub struct RecordingClient {
     table: TransferTable,
     recorder: Arc<Recorder>,
+    gateway_urls: Vec<String>,
     /// Each prefers another gateway. A chain always uses the same one, so its operations batch.
     gateway_clients: Vec<Client>,
     stream_clients: Vec<Client>,
@@ -78,6 +79,7 @@ impl RecordingClient {
             stream_clients: open_connections(
                 stream_connection_count.next_multiple_of(gateway_urls.len()),
             )?,
+            gateway_urls: gateway_urls.to_vec(),
             replica_addresses,
             replica_clients: Mutex::default(),
             table,
@@ -157,7 +159,7 @@ impl RecordingClient {
         Receipt { header: (&certificate.header).into(), exit: self.table.match_exit(exit) }
     }
 
-    fn build_exit_receipt(&self, receipt: &OperationReceipt) -> Receipt {
+    pub(super) fn build_exit_receipt(&self, receipt: &OperationReceipt) -> Receipt {
         let exit = receipt.get_exits().first().expect("the SDK matches a receipt with its request");
         self.build_receipt(&receipt.certificate, exit)
     }
@@ -180,10 +182,30 @@ impl RecordingClient {
         let result = self
             .record_call(route, transfer.source, Request::Withdraw(index), send, build_reply)
             .await;
-        if !result.as_ref().is_err_and(ApiError::is_retriable) {
-            self.table.mark_answered(index, result.is_ok() && transfer.get_due_time_ms().is_some());
-        }
+        self.mark_answered(index, &result);
         result
+    }
+
+    pub(super) fn mark_answered(
+        &self,
+        index: TransferIndex,
+        result: &Result<OperationReceipt, ApiError>,
+    ) {
+        if !result.as_ref().is_err_and(ApiError::is_retriable) {
+            let is_due = self.table.get_transfer(index).get_due_time_ms().is_some();
+            self.table.mark_answered(index, result.is_ok() && is_due);
+        }
+    }
+
+    /// Returns a client with a connection of its own, which prefers gateway `index` modulo their count.
+    pub(super) fn open_connection(&self, index: usize) -> Client {
+        let mut urls = self.gateway_urls.clone();
+        urls.rotate_left(index % self.gateway_urls.len());
+        self.gateway_clients[0].with_urls(&urls).expect("the URLs have been accepted before")
+    }
+
+    pub(super) fn get_gateway_count(&self) -> usize {
+        self.gateway_urls.len()
     }
 
     /// Sends a claim to `bundle.destination`. With `is_valid`, a final error is a violation.

@@ -2,6 +2,7 @@
 
 mod client;
 mod final_state;
+mod lane;
 mod prober;
 mod replay;
 mod shard;

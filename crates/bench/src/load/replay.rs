@@ -1,10 +1,12 @@
 //! [`Load`]: sends each row at its time, makes its claim if it needs one, and follows the credit
 //! stream of each of its shard's chains.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock, RwLock};
 use std::time::Duration;
 
 use anyhow::Context;
+use buttonwood_client::RetryPolicy;
 use buttonwood_protocol::{ChainId, Height, OperationReceipt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -13,12 +15,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::RecordingClient;
+use super::lane::{Lane, assign_rows};
 use super::prober::{ProbeTargets, run_prober};
 use crate::history::{Call, Epoch, Event, Failure, Request, Route};
 use crate::trace::TransferIndex;
 
-/// Tasks that take the rows in turn, so that no single core has to start every row's task.
-const DISPATCHER_COUNT: usize = 4;
 const STREAM_START_TIMEOUT: Duration = Duration::from_secs(60);
 /// The pause after a credit stream's final error.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,7 +35,7 @@ struct TaskGroup {
 
 impl TaskGroup {
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        // `run_until_cancelled_owned` would hold `task` twice, and there is one task for each row.
+        // `run_until_cancelled_owned` would hold `task` twice, and each manual claim is a task.
         self.tracker.spawn(task.with_cancellation_token_owned(self.cancellation.clone()));
     }
 
@@ -52,6 +53,7 @@ type ReceiptObserver = Box<dyn Fn(&Arc<Load>, TransferIndex, &OperationReceipt) 
 
 pub struct Load {
     client: RecordingClient,
+    rows_by_lane: Vec<Vec<TransferIndex>>,
     started_at: OnceLock<Instant>,
     /// By chain: the height of the last epoch that its credit stream delivered.
     streamed_heights: Vec<watch::Sender<Height>>,
@@ -66,6 +68,7 @@ impl Load {
     pub async fn prepare(client: RecordingClient) -> anyhow::Result<Arc<Self>> {
         let chains = (0..client.get_table().get_trace().chain_count).map(ChainId);
         let load = Arc::new(Self {
+            rows_by_lane: assign_rows(&client),
             client,
             started_at: OnceLock::new(),
             streamed_heights: chains.map(|_| watch::Sender::new(Height(0))).collect(),
@@ -114,8 +117,8 @@ impl Load {
         let recorder = self.client.get_recorder();
         self.started_at.set(recorder.convert_to_instant(time_us).into()).expect("it starts once");
         recorder.record_event(&Event::LoadStarted { time_us });
-        for first_index in 0..DISPATCHER_COUNT {
-            self.spawn_task(self.clone().dispatch_rows(first_index));
+        for lane_index in 0..self.rows_by_lane.len() {
+            self.spawn_task(self.clone().run_lane(lane_index));
         }
     }
 
@@ -144,38 +147,60 @@ impl Load {
         self.requests.cancel_after(DRAIN_TIMEOUT).await;
     }
 
-    async fn dispatch_rows(self: Arc<Self>, first_index: usize) {
-        let (table, mut previous_time_ms) = (self.client.get_table(), None);
-        let rows = (0..).zip(&table.get_trace().transfers);
-        let rows = rows.filter(|(_, row)| table.get_shard().has_row(row));
-        for (index, row) in rows.skip(first_index).step_by(DISPATCHER_COUNT) {
-            if Some(row.time_ms) > previous_time_ms {
-                sleep_until(self.convert_to_instant(row.time_ms.into())).await;
-                previous_time_ms = Some(row.time_ms);
-                self.probe_targets.set_sent_row(index);
+    async fn run_lane(self: Arc<Self>, lane_index: usize) {
+        let rows = &self.rows_by_lane[lane_index];
+        let (table, mut lane) = (self.client.get_table(), Lane::new(&self.client, lane_index));
+        let get_time_ms = |index: TransferIndex| table.get_transfer(index).time_ms;
+        let mut batches = rows.chunk_by(|left, right| get_time_ms(*left) == get_time_ms(*right));
+        let mut batch = batches.next();
+        let get_send_time = |rows: &[_]| self.convert_to_instant(get_time_ms(rows[0]).into());
+        let mut timer = pin!(sleep_until(batch.map_or_else(Instant::now, get_send_time)));
+        while batch.is_some() || !lane.is_idle() {
+            tokio::select! {
+                biased;
+                () = &mut timer, if batch.is_some() => {
+                    let rows = std::mem::replace(&mut batch, batches.next()).unwrap_or_default();
+                    self.probe_targets.set_sent_row(rows[0]);
+                    for index in rows {
+                        lane.send_row(*index).await;
+                    }
+                    timer.as_mut().reset(batch.map_or_else(Instant::now, get_send_time));
+                }
+                answer = lane.receive_answer() => match lane.record_answer(answer).await {
+                    (index, Ok(receipt)) => self.follow_receipt(index, receipt),
+                    (index, Err(error)) if error.is_retriable() => {
+                        self.spawn_task(self.clone().retry_row(index));
+                    }
+                    (_, Err(_)) => {}
+                },
             }
-            self.spawn_task(self.clone().replay_row(index));
         }
     }
 
-    async fn replay_row(self: Arc<Self>, index: TransferIndex) {
-        let Ok(receipt) = self.client.withdraw(Route::Gateways, index).await else { return };
+    async fn retry_row(self: Arc<Self>, index: TransferIndex) {
+        sleep(RetryPolicy::default().initial_backoff).await;
+        if let Ok(receipt) = self.client.withdraw(Route::Gateways, index).await {
+            self.follow_receipt(index, receipt);
+        }
+    }
+
+    /// Shows a row's receipt to the observers, and schedules its claim if it needs one.
+    fn follow_receipt(self: &Arc<Self>, index: TransferIndex, receipt: OperationReceipt) {
         let row = self.client.get_table().get_transfer(index);
         self.probe_targets.set_withdrawn_row(index, receipt.get_exits()[0].position);
         for observer in self.receipt_observers.read().expect("no observer panics").iter() {
-            observer(&self, index, &receipt);
+            observer(self, index, &receipt);
         }
         let needs_claim =
             row.claim_delay_ms.is_some() || receipt.certificate.inclusion.is_over_quota;
         let Some(due_time_ms) = row.get_due_time_ms().filter(|_| needs_claim) else { return };
-        // Boxed, so that the many rows with an automatic claim do not reserve memory for it.
-        Box::pin(async move {
-            let bundle = receipt.build_claim_bundle(0).expect("the SDK has verified the receipt");
-            sleep_until(self.convert_to_instant(due_time_ms)).await;
+        let bundle = receipt.build_claim_bundle(0).expect("the SDK has verified the receipt");
+        let load = self.clone();
+        self.spawn_task(async move {
+            sleep_until(load.convert_to_instant(due_time_ms)).await;
             // The history holds the result, and the credit stream finishes the row.
-            let _ = self.client.claim(Route::Gateways, &bundle, true).await;
-        })
-        .await;
+            let _ = load.client.claim(Route::Gateways, &bundle, true).await;
+        });
     }
 
     async fn follow_credits(self: Arc<Self>, chain: ChainId) {
