@@ -59,7 +59,7 @@ class Registry:
         self._operator_key = genesis.operator_key
         self._aggregator_keys = [AggregatorKey(genesis.aggregator_key, first_sequence=1)]
         self._threshold = genesis.attestation_threshold
-        self._checker_keys: set[bytes] = set()
+        self._checker_keys: list[bytes] = []
         self._active_checkers: set[int] = set()
         self._chains: list[_Chain] = []
         self._listed_tokens: set[TokenId] = set()
@@ -132,8 +132,7 @@ class Registry:
             case types.AddChecker(key):
                 self._add_checker(key)
             case types.RemoveChecker(checker):
-                if checker not in self._active_checkers:
-                    raise VerificationError(f"checker {checker} is not active")
+                self._check_checker_active(checker)
                 _check_threshold(self._threshold, len(self._active_checkers) - 1)
                 self._active_checkers.remove(checker)
             case types.SetAttestationThreshold(threshold):
@@ -144,6 +143,10 @@ class Registry:
             case types.RotateOperatorKey(key):
                 _check_public_key(key)
                 self._operator_key = key
+            case types.RotateCheckerKey(checker, key):
+                self._check_checker_active(checker)
+                self._check_new_checker_key(key)
+                self._checker_keys[checker] = key
             case _:
                 assert_never(entry.change)
 
@@ -165,14 +168,21 @@ class Registry:
         self._listed_tokens.add(listing.token)
         self._symbols.add(listing.symbol)
 
-    def _add_checker(self, key: bytes) -> None:
+    def _check_checker_active(self, checker: int) -> None:
+        if checker not in self._active_checkers:
+            raise VerificationError(f"checker {checker} is not active")
+
+    def _check_new_checker_key(self, key: bytes) -> None:
         _check_public_key(key)
         if key in self._checker_keys:
             raise VerificationError(f"checker key {key.hex()} is already registered")
+
+    def _add_checker(self, key: bytes) -> None:
+        self._check_new_checker_key(key)
         if len(self._checker_keys) >= MAX_ID_COUNT:
             raise VerificationError(f"all {MAX_ID_COUNT} checker ids are in use")
         self._active_checkers.add(len(self._checker_keys))
-        self._checker_keys.add(key)
+        self._checker_keys.append(key)
 
     def _rotate_aggregator_key(self, key: bytes, entry: types.RegistryEntry) -> None:
         _check_public_key(key)

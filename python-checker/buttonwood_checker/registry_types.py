@@ -126,6 +126,12 @@ class RotateOperatorKey:
     key: bytes
 
 
+@dataclass(frozen=True, slots=True)
+class RotateCheckerKey:
+    checker: int
+    key: bytes
+
+
 RegistryChange = (
     AdmitChain
     | SetChainActive
@@ -137,11 +143,12 @@ RegistryChange = (
     | SetAttestationThreshold
     | RotateAggregatorKey
     | RotateOperatorKey
+    | RotateCheckerKey
 )
 
 
 def _decode_change(reader: Reader) -> RegistryChange:
-    match reader.read_variant("RegistryChange", 10):
+    match reader.read_variant("RegistryChange", 11):
         case 0:
             return AdmitChain(reader.read_public_key(), Quota.decode(reader), reader.read_hash())
         case 1:
@@ -160,8 +167,10 @@ def _decode_change(reader: Reader) -> RegistryChange:
             return SetAttestationThreshold(reader.read_uint(8))
         case 8:
             return RotateAggregatorKey(reader.read_public_key())
-        case _:
+        case 9:
             return RotateOperatorKey(reader.read_public_key())
+        case _:
+            return RotateCheckerKey(reader.read_uint(16), reader.read_public_key())
 
 
 @dataclass(frozen=True, slots=True)

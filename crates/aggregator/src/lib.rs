@@ -21,8 +21,8 @@ mod verifier;
 
 use std::sync::Arc;
 
-use buttonwood_node::NodeContext;
-use buttonwood_protocol::{GroupId, NodeId, SecretKey};
+use buttonwood_node::{Keyring, NodeContext};
+use buttonwood_protocol::{GroupId, NodeId};
 use buttonwood_replication::{Replica, ReplicationError};
 use buttonwood_storage::DataDirectory;
 use tokio::sync::mpsc;
@@ -60,7 +60,7 @@ impl AggregatorHandle {
 pub async fn start(
     context: NodeContext,
     directory: DataDirectory,
-    keys: Vec<SecretKey>,
+    keys: impl Into<Keyring>,
     settings: AggregatorSettings,
 ) -> Result<AggregatorHandle, AggregatorStartError> {
     settings.validate().map_err(AggregatorStartError::InvalidSettings)?;
@@ -69,11 +69,12 @@ pub async fn start(
     let NodeId::Replica { group: GroupId::Aggregator, index } = node else {
         return Err(AggregatorStartError::WrongNode(node));
     };
+    let keys = keys.into();
     if keys.is_empty() {
         return Err(AggregatorStartError::MissingKey);
     }
-    let genesis = genesis.clone();
-    let load = move |store: &mut _| Machine::load(&genesis, store);
+    let (genesis, registry) = (genesis.clone(), context.registry.clone());
+    let load = move |store: &mut _| Machine::load(&genesis, store, registry.clone());
     let replica = Replica::start(endpoint, directory, settings.replication.clone(), load).await?;
 
     let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);

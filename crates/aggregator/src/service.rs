@@ -9,10 +9,8 @@ use buttonwood_messages::aggregator::{
     Certifications,
 };
 use buttonwood_metrics::LabeledCounter;
-use buttonwood_node::NodeContext;
-use buttonwood_protocol::{
-    ChainId, NodeId, NodeRecord, RegistryUpdate, RegistryVersion, SecretKey,
-};
+use buttonwood_node::{Keyring, NodeContext};
+use buttonwood_protocol::{ChainId, NodeId, NodeRecord, RegistryUpdate, RegistryVersion};
 use buttonwood_replication::{NotLeader, Replica, ReplicatedState, Role};
 use buttonwood_runtime::RateLimiter;
 use buttonwood_transport::{Endpoint, serve_rpc};
@@ -77,7 +75,7 @@ impl Aggregator {
     pub fn new(
         context: &NodeContext,
         replica: Replica<Machine>,
-        keys: Vec<SecretKey>,
+        keys: Keyring,
         settings: AggregatorSettings,
         requests: mpsc::Sender<Request>,
     ) -> Self {

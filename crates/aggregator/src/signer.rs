@@ -1,28 +1,26 @@
 //! This replica's aggregator keys. They sign only what is in the applied state, and so committed.
 
-use std::collections::BTreeMap;
 use std::sync::Mutex;
 
+use buttonwood_node::Keyring;
 use buttonwood_protocol::{
-    KeyRetirement, PublicKey, RegistryChange, RegistryEntry, RegistryUpdate, SecretKey,
-    SignedCheckpoint,
+    KeyRetirement, RegistryChange, RegistryEntry, RegistryUpdate, SignedCheckpoint,
 };
 
 use crate::state::AggregatorState;
 
 pub struct Signer {
-    keys: BTreeMap<PublicKey, SecretKey>,
+    keys: Keyring,
     last_signed: Mutex<Option<SignedCheckpoint>>,
 }
 
 impl Signer {
-    pub fn new(keys: Vec<SecretKey>) -> Self {
-        let keys = keys.into_iter().map(|key| (key.get_public_key(), key)).collect();
-        Self { keys, last_signed: Mutex::default() }
+    pub fn new(keys: impl Into<Keyring>) -> Self {
+        Self { keys: keys.into(), last_signed: Mutex::default() }
     }
 
     pub fn has_current_key(&self, state: &AggregatorState) -> bool {
-        self.keys.contains_key(&state.get_registry().get_aggregator_key().0)
+        self.keys.get_key(state.get_registry().get_aggregator_key().0).is_some()
     }
 
     /// Returns `None` before the first checkpoint, or if this replica lacks the current key.
@@ -30,8 +28,8 @@ impl Signer {
         let (checkpoint, registry) = (state.get_latest_checkpoint()?, state.get_registry());
         let mut last_signed = self.last_signed.lock().expect("no holder of the lock panics");
         if last_signed.is_none_or(|signed| signed.checkpoint != checkpoint) {
-            let key = self.keys.get(&registry.get_aggregator_key().0)?;
-            *last_signed = Some(checkpoint.sign(registry.get_network(), key));
+            let key = self.keys.get_key(registry.get_aggregator_key().0)?;
+            *last_signed = Some(checkpoint.sign(registry.get_network(), &key));
         }
         *last_signed
     }
@@ -45,12 +43,12 @@ impl Signer {
         let registry = state.get_registry();
         let mut entry = RegistryEntry { update: update.clone(), retirement: None };
         if let RegistryChange::RotateAggregatorKey { key } = update.change {
-            let new_key = self.keys.get(&key).ok_or_else(|| {
+            let new_key = self.keys.get_key(key).ok_or_else(|| {
                 format!("the aggregator's leader lacks the secret key of aggregator key {key}")
             })?;
             let ((count, root), network) = (state.compute_key_log_root(), registry.get_network());
             entry.retirement =
-                Some(KeyRetirement::sign(update.version, count, root, network, new_key));
+                Some(KeyRetirement::sign(update.version, count, root, network, &new_key));
         }
         registry.as_ref().clone().apply_entry(entry.clone()).map_err(|error| error.to_string())?;
         Ok(entry)

@@ -21,6 +21,16 @@ pub struct ChainOrigin {
     pub chain_genesis: ChainGenesis,
 }
 
+impl ChainOrigin {
+    pub(crate) fn build_registry(&self) -> Result<Registry, AuditError> {
+        let mut registry = Registry::from_genesis(&self.genesis)?;
+        for entry in &self.registry_entries {
+            registry.apply_entry(entry.clone())?;
+        }
+        Ok(registry)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EpochFigures {
     pub height: Height,
@@ -57,10 +67,7 @@ pub struct Auditor {
 
 impl Auditor {
     pub fn new(origin: &ChainOrigin) -> Result<Self, AuditError> {
-        let mut registry = Registry::from_genesis(&origin.genesis)?;
-        for entry in &origin.registry_entries {
-            registry.apply_entry(entry.clone())?;
-        }
+        let registry = origin.build_registry()?;
         let chain = origin.chain_genesis.chain;
         let record = registry.get_chain(chain).ok_or(AuditError::UnknownChain(chain))?;
         let header = origin.chain_genesis.build_state()?.get_header().clone();

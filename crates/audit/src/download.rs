@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use buttonwood_client::{ApiError, Client};
-use buttonwood_protocol::{CertifiedEpoch, ChainId, Height};
+use buttonwood_protocol::{CertifiedEpoch, ChainId, Height, Registry};
 use tokio::task::spawn_blocking;
 
 use crate::{AuditError, Auditor, ChainOrigin, EpochFigures, ExportWriter};
@@ -23,6 +23,8 @@ pub enum DownloadError {
 struct Download<'a> {
     client: &'a Client,
     chain: ChainId,
+    /// The version of the origin, under which the epochs are verified.
+    registry: Registry,
     fetched_height: Height,
     last_height: Height,
 }
@@ -37,7 +39,8 @@ impl<'a> Download<'a> {
             registry_entries: network.registry_entries,
             chain_genesis: client.get_chain_genesis(chain).await?,
         };
-        Ok((Self { client, chain, fetched_height: Height(0), last_height }, origin))
+        let registry = origin.build_registry().expect("the client has verified the registry");
+        Ok((Self { client, chain, registry, fetched_height: Height(0), last_height }, origin))
     }
 
     /// Returns no epochs after the last.
@@ -48,10 +51,24 @@ impl<'a> Download<'a> {
             return Ok(Vec::new());
         }
         let from_height = self.fetched_height.next();
-        let epochs = self.client.read_epochs(self.chain, from_height, max_count).await?;
+        let mut epochs = self.client.read_epochs(self.chain, from_height, max_count).await?;
+        epochs.iter_mut().for_each(|epoch| remove_later_proofs(epoch, &self.registry));
         self.fetched_height.0 += epochs.len() as u64;
         Ok(epochs)
     }
+}
+
+/// Removes the retirement proofs of an aggregator key that is still current in `registry`. They
+/// appear if the key is rotated during a download.
+fn remove_later_proofs(epoch: &mut CertifiedEpoch, registry: &Registry) {
+    let (inclusion, witness) = (&mut epoch.certificate.inclusion, &mut epoch.record.witness);
+    if !registry.is_checkpoint_key_retired(inclusion.get_checkpoint().sequence) {
+        inclusion.retirement_proof.clear();
+    }
+    // A witness's checkpoints ascend by sequence, so those of earlier keys come first.
+    let sequences = witness.input.claims.iter().map(|claims| claims.checkpoint.checkpoint.sequence);
+    let count = sequences.filter(|sequence| registry.is_checkpoint_key_retired(*sequence)).count();
+    witness.retirement_proofs.truncate(count);
 }
 
 /// Audits `chain` up to its latest certified epoch. `observe_epoch` sees each verified epoch in order.

@@ -11,8 +11,8 @@ use buttonwood_messages::chain::{
 };
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_metrics::{Monitored, Scrape};
-use buttonwood_node::NodeContext;
-use buttonwood_protocol::{ChainGenesis, ChainId, Height, NodeId, SecretKey};
+use buttonwood_node::{Keyring, NodeContext};
+use buttonwood_protocol::{ChainGenesis, ChainId, Height, NodeId};
 use buttonwood_replication::{Replica, ReplicationError, Role};
 use buttonwood_runtime::BoxFuture;
 use buttonwood_storage::{DataDirectory, Store};
@@ -33,7 +33,7 @@ const ANSWER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_sub(Duration::from_mill
 
 pub struct ChainConfig {
     pub directory: DataDirectory,
-    pub chain_key: SecretKey,
+    pub chain_keys: Keyring,
     /// A function, so that a large genesis is in memory only while it is needed.
     pub read_genesis: Arc<dyn Fn() -> Result<ChainGenesis, String> + Send + Sync>,
     pub settings: ChainSettings,
@@ -62,7 +62,7 @@ pub async fn start(
     context: NodeContext,
     config: ChainConfig,
 ) -> Result<ChainHandle, ChainStartError> {
-    let ChainConfig { directory, chain_key, read_genesis, settings } = config;
+    let ChainConfig { directory, chain_keys, read_genesis, settings } = config;
     settings.validate().map_err(ChainStartError::Settings)?;
     let filter = settings.policy.build_filter().map_err(ChainStartError::Settings)?;
     let id = check_genesis(&context, &read_genesis().map_err(ChainStartError::Genesis)?).await?;
@@ -81,7 +81,7 @@ pub async fn start(
         id,
         context,
         replica,
-        key: chain_key,
+        keys: chain_keys,
         settings,
         filter,
         publisher,

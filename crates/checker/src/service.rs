@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
 use buttonwood_metrics::{Monitored, Scrape};
-use buttonwood_node::NodeContext;
+use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{
-    Attestation, ChainId, CheckerId, CheckpointCache, NodeRecord, PublicKey, Registry,
-    RegistryVersion, SecretKey, Witness, WitnessError, verify_witness_cached,
+    Attestation, ChainId, CheckerId, CheckpointCache, NodeRecord, Registry, RegistryVersion,
+    SecretKey, Witness, WitnessError, verify_witness_cached,
 };
 use buttonwood_runtime::BoxFuture;
 use buttonwood_transport::serve_rpc;
@@ -34,27 +34,25 @@ const MIN_JOB_BYTES: u64 = 2 << 10;
 
 struct Checker {
     context: NodeContext,
-    key: SecretKey,
-    public_key: PublicKey,
+    keys: Keyring,
     checkpoint_cache: CheckpointCache,
     metrics: CheckerMetrics,
     small_witness_pool: WorkerPool,
     large_witness_pool: WorkerPool,
 }
 
-/// Serves on the current runtime, and signs as the registry's checker whose key is `checker_key`.
+/// Serves on the current runtime, and signs as the registry's checker whose key is in `keys`.
 /// `settings` must have passed [`CheckerSettings::validate`].
 pub fn start(
     context: NodeContext,
-    checker_key: SecretKey,
+    keys: impl Into<Keyring>,
     settings: CheckerSettings,
 ) -> Arc<dyn Monitored> {
     let worker_count = settings.get_worker_count();
     let endpoint = context.endpoint.clone();
     let checker = Arc::new(Checker {
         context,
-        public_key: checker_key.get_public_key(),
-        key: checker_key,
+        keys: keys.into(),
         checkpoint_cache: CheckpointCache::default(),
         metrics: CheckerMetrics::new(),
         small_witness_pool: WorkerPool::new(SMALL_WITNESS_LIMITS),
@@ -82,7 +80,7 @@ impl Monitored for Checker {
     fn check_readiness(&self) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async {
             self.refresh_registry_if_inactive().await;
-            let id = self.find_checker_id(&self.context.registry.get());
+            let id = self.find_signer(&self.context.registry.get());
             id.map(drop).map_err(|error| error.to_string())
         })
     }
@@ -102,7 +100,7 @@ impl Checker {
 
     /// A checker that was added after the genesis learns its id from the aggregator.
     async fn refresh_registry_if_inactive(&self) {
-        if self.find_checker_id(&self.context.registry.get()).is_err() {
+        if self.find_signer(&self.context.registry.get()).is_err() {
             self.context.registry.fetch_latest().await;
         }
     }
@@ -155,7 +153,7 @@ impl Checker {
 
     fn attest_witness(&self, chain: ChainId, witness: &[u8]) -> Result<Attestation, CheckError> {
         let registry = self.context.registry.get();
-        let checker = self.find_checker_id(&registry)?;
+        let (key, checker) = self.find_signer(&registry)?;
         let registry_version = registry.get_version();
         let convert_error = |error| match error {
             WitnessError::UnknownRegistryVersion(version) => {
@@ -172,12 +170,15 @@ impl Checker {
         let epoch = verify_witness_cached(&registry, &witness, &self.checkpoint_cache);
         let header_hash = epoch.map_err(convert_error)?.header.compute_hash();
         let network = registry.get_network();
-        Ok(Attestation::sign(&header_hash, checker, registry_version, network, &self.key))
+        Ok(Attestation::sign(&header_hash, checker, registry_version, network, &key))
     }
 
-    fn find_checker_id(&self, registry: &Registry) -> Result<CheckerId, CheckError> {
-        let mut checkers = registry.get_checkers().iter();
-        let index = checkers.position(|record| record.is_active && record.key == self.public_key);
-        index.map(|index| CheckerId(index as u16)).ok_or(CheckError::InactiveChecker)
+    fn find_signer(&self, registry: &Registry) -> Result<(SecretKey, CheckerId), CheckError> {
+        let find_id = |key| {
+            let mut checkers = registry.get_checkers().iter();
+            let index = checkers.position(|record| record.is_active && record.key == key)?;
+            Some(CheckerId(index as u16))
+        };
+        self.keys.find_key(find_id).ok_or(CheckError::InactiveChecker)
     }
 }

@@ -199,7 +199,7 @@ async fn start_chain(
     let read_genesis = node.build_chain_genesis_reader();
     let chain_config = ChainConfig {
         directory: node.open_data_directory(context.get_host())?,
-        chain_key: node.signing_keys[0].clone(),
+        chain_keys: node.signing_keys.clone().into(),
         read_genesis: Arc::new(move || read_genesis().map_err(|error| error.to_string())),
         settings: node.config.chain.clone().unwrap_or_default(),
     };

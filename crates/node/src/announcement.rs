@@ -1,7 +1,7 @@
 //! Tells running nodes the record of a replacement, which may have a new address.
 //!
-//! A node reads its file of records only when it starts, and otherwise learns a record only from a
-//! handshake. So a replacement connects once to each node that dials it.
+//! A handshake carries a record, so a replacement connects once to each node that dials it. That is
+//! sooner than their next pull of the membership, and needs neither operator nor aggregator.
 
 use std::time::Duration;
 

@@ -2,6 +2,9 @@
 
 mod aggregator_client;
 mod announcement;
+mod keyring;
+mod membership;
+mod membership_sync;
 mod registry_cache;
 
 use std::sync::Arc;
@@ -11,6 +14,9 @@ pub use announcement::{FIRST_INCARNATION, start_announcements};
 use buttonwood_protocol::{Genesis, Registry, RegistryError};
 use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
+pub use keyring::Keyring;
+pub use membership::{MembershipDigest, MembershipUpdate};
+pub use membership_sync::{NodeReport, PushClient, start_membership_sync};
 pub use registry_cache::RegistryCache;
 
 #[derive(Clone)]
@@ -24,9 +30,15 @@ pub struct NodeContext {
 
 impl NodeContext {
     pub fn new(endpoint: Endpoint, genesis: Genesis) -> Result<Self, RegistryError> {
+        let registry = Registry::from_genesis(&genesis)?;
+        Ok(Self::from_registry(endpoint, genesis, registry))
+    }
+
+    /// `registry` is any version of the network of `genesis`.
+    pub fn from_registry(endpoint: Endpoint, genesis: Genesis, registry: Registry) -> Self {
         let aggregator = AggregatorClient::new(&endpoint);
-        let registry = RegistryCache::new(Registry::from_genesis(&genesis)?, aggregator.clone());
-        Ok(Self { endpoint, genesis: Arc::new(genesis), aggregator, registry })
+        let registry = RegistryCache::new(registry, endpoint.clone(), aggregator.clone());
+        Self { endpoint, genesis: Arc::new(genesis), aggregator, registry }
     }
 
     pub fn get_host(&self) -> &Host {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::GetRegistry;
-use buttonwood_protocol::{Registry, RegistryVersion};
+use buttonwood_protocol::{Registry, RegistryEntry, RegistryError, RegistryVersion};
+use buttonwood_transport::Endpoint;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -18,6 +19,8 @@ pub struct RegistryCache(Arc<Shared>);
 
 struct Shared {
     registry: watch::Sender<Arc<Registry>>,
+    /// Authenticates peers under the operator key of `registry`.
+    endpoint: Endpoint,
     aggregator: AggregatorClient,
     /// Held during a fetch.
     last_fetch: Mutex<Option<Fetch>>,
@@ -30,9 +33,10 @@ struct Fetch {
 }
 
 impl RegistryCache {
-    pub fn new(registry: Registry, aggregator: AggregatorClient) -> Self {
+    pub fn new(registry: Registry, endpoint: Endpoint, aggregator: AggregatorClient) -> Self {
+        endpoint.set_operator_key(registry.get_operator_key());
         let registry = watch::Sender::new(Arc::new(registry));
-        Self(Arc::new(Shared { registry, aggregator, last_fetch: Mutex::default() }))
+        Self(Arc::new(Shared { registry, endpoint, aggregator, last_fetch: Mutex::default() }))
     }
 
     /// Returns the latest version that this node knows.
@@ -42,6 +46,20 @@ impl RegistryCache {
 
     pub fn watch(&self) -> watch::Receiver<Arc<Registry>> {
         self.0.registry.subscribe()
+    }
+
+    /// Verifies and adopts those of `entries` that are new. The aggregator must have committed them.
+    pub fn extend(&self, entries: &[RegistryEntry]) -> Result<(), RegistryError> {
+        let mut result = Ok(());
+        self.0.registry.send_if_modified(|registry| {
+            let version = registry.get_version();
+            if entries.last().is_some_and(|entry| entry.update.version > version) {
+                result = Arc::make_mut(registry).apply_later_entries(entries);
+                self.0.endpoint.set_operator_key(registry.get_operator_key());
+            }
+            registry.get_version() > version
+        });
+        result
     }
 
     /// Returns a registry of at least `version`, or `None` if one fetch does not yield it.
@@ -72,14 +90,9 @@ impl RegistryCache {
         let entries = entries
             .inspect_err(|error| tracing::debug!(%error, "cannot fetch the registry"))
             .ok()?;
-        if !entries.is_empty() {
-            let mut registry = Registry::clone(&known);
-            let applied = entries.into_iter().try_for_each(|entry| registry.apply_entry(entry));
-            applied
-                .inspect_err(|error| tracing::error!(%error, "fetched an invalid registry entry"))
-                .ok()?;
-            self.0.registry.send_replace(Arc::new(registry));
-        }
+        self.extend(&entries)
+            .inspect_err(|error| tracing::error!(%error, "fetched an invalid registry entry"))
+            .ok()?;
         fetch.has_succeeded = true;
         Some(self.get())
     }

@@ -15,6 +15,7 @@ mod exit;
 mod exit_tree;
 mod genesis;
 mod header;
+mod key_holder;
 mod keys;
 mod ledger;
 pub mod limits;
@@ -51,6 +52,7 @@ pub use genesis::{
     assign_issued_amounts,
 };
 pub use header::{EpochHeader, ExitSummary};
+pub use key_holder::KeyHolder;
 pub use keys::{PublicKey, SecretKey, Signature, SignatureCheck, verify_signatures};
 pub use ledger::{Ledger, LedgerBatch, LedgerError, LedgerState};
 pub use node_record::{

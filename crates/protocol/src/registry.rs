@@ -9,8 +9,8 @@ use crate::keys::Statement;
 use crate::limits::{MAX_CHAINS, MAX_CHECKERS, MAX_SYMBOL_LENGTH, MAX_TOKEN_DECIMALS};
 use crate::token_listing::TokenList;
 use crate::{
-    ChainId, CheckerId, EpochHeader, Genesis, Hash, NetworkId, PublicKey, RegistryVersion,
-    SecretKey, Signature, TokenId, TokenListing,
+    ChainId, CheckerId, EpochHeader, Genesis, Hash, KeyHolder, NetworkId, PublicKey,
+    RegistryVersion, SecretKey, Signature, TokenId, TokenListing,
 };
 
 /// A token bucket of exits.
@@ -82,6 +82,10 @@ pub enum RegistryChange {
         key: PublicKey,
     },
     RotateOperatorKey {
+        key: PublicKey,
+    },
+    RotateCheckerKey {
+        checker: CheckerId,
         key: PublicKey,
     },
 }
@@ -211,6 +215,8 @@ impl KeyRetirement {
 pub struct Registry {
     network: NetworkId,
     entries: Vec<RegistryEntry>,
+    /// The keys that rotations have replaced, oldest first.
+    retired_keys: Vec<(KeyHolder, PublicKey)>,
     operator_key: PublicKey,
     key_periods: Vec<KeyPeriod>,
     attestation_threshold: u8,
@@ -246,6 +252,7 @@ impl Registry {
         let mut registry = Self {
             network: genesis.compute_network_id(),
             entries: Vec::new(),
+            retired_keys: Vec::new(),
             operator_key: check_key(genesis.operator_key)?,
             key_periods: vec![period],
             attestation_threshold: threshold,
@@ -277,6 +284,8 @@ impl Registry {
         if !statement.to_check(self.operator_key, *signature).is_valid() {
             return Err(RegistryError::InvalidSignature);
         }
+        let replaced_key =
+            change.get_rotation().and_then(|(holder, _)| Some((holder, self.get_key(holder)?)));
         match (change, entry.retirement) {
             (&RegistryChange::RotateAggregatorKey { key }, Some(retirement)) => {
                 self.rotate_aggregator_key(key, retirement, *version)?;
@@ -284,8 +293,16 @@ impl Registry {
             (_, Some(_)) => return Err(RegistryError::InvalidRetirement),
             (change, None) => self.apply_change(change, *version)?,
         }
+        self.retired_keys.extend(replaced_key);
         self.entries.push(entry);
         Ok(())
+    }
+
+    /// Applies those of `entries` that are above this version. An error keeps the ones before it.
+    pub fn apply_later_entries(&mut self, entries: &[RegistryEntry]) -> Result<(), RegistryError> {
+        let version = self.get_version();
+        let mut later = entries.iter().filter(|entry| entry.update.version > version);
+        later.try_for_each(|entry| self.apply_entry(entry.clone()))
     }
 
     fn apply_change(
@@ -322,6 +339,10 @@ impl Registry {
                 return Err(RegistryError::InvalidRetirement);
             }
             RegistryChange::RotateOperatorKey { key } => self.operator_key = check_key(key)?,
+            RegistryChange::RotateCheckerKey { checker, key } => {
+                self.get_checker_key(checker).ok_or(RegistryError::UnknownChecker(checker))?;
+                self.checkers[usize::from(checker.0)].key = self.check_new_checker_key(key)?;
+            }
         }
         Ok(())
     }
@@ -365,11 +386,16 @@ impl Registry {
         if self.checkers.len() >= MAX_CHECKERS {
             return Err(RegistryError::Full("checkers"));
         }
+        let key = self.check_new_checker_key(key)?;
+        self.checkers.push(CheckerRecord { key, is_active: true });
+        Ok(())
+    }
+
+    fn check_new_checker_key(&self, key: PublicKey) -> Result<PublicKey, RegistryError> {
         if self.checkers.iter().any(|checker| checker.key == key) {
             return Err(RegistryError::RepeatedCheckerKey(key));
         }
-        self.checkers.push(CheckerRecord { key: check_key(key)?, is_active: true });
-        Ok(())
+        check_key(key)
     }
 
     fn rotate_aggregator_key(
@@ -412,6 +438,22 @@ impl Registry {
     /// Returns the entries that follow `version`.
     pub fn get_entries_after(&self, version: RegistryVersion) -> &[RegistryEntry] {
         self.entries.get(version.0 as usize..).unwrap_or_default()
+    }
+
+    /// Returns the current key of `holder`, or the last key of a removed checker.
+    pub fn get_key(&self, holder: KeyHolder) -> Option<PublicKey> {
+        match holder {
+            KeyHolder::Operator => Some(self.operator_key),
+            KeyHolder::Aggregator => Some(self.get_aggregator_key().0),
+            KeyHolder::Chain(chain) => self.get_chain(chain).map(|record| record.key),
+            KeyHolder::Checker(id) => self.checkers.get(usize::from(id.0)).map(|record| record.key),
+        }
+    }
+
+    /// Returns every key that `holder` has had, the current one last.
+    pub fn list_keys(&self, holder: KeyHolder) -> Vec<PublicKey> {
+        let retired = self.retired_keys.iter().filter(|(retired, _)| *retired == holder);
+        retired.map(|(_, key)| *key).chain(self.get_key(holder)).collect()
     }
 
     pub fn get_operator_key(&self) -> PublicKey {

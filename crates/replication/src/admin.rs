@@ -45,8 +45,10 @@ impl Service for AdminService {
     const MAX_REQUEST_BYTES: usize = 1 << 10;
     const MAX_RESPONSE_BYTES: usize = 64 << 10;
 
+    /// A member initializes its own chain, with the credential of one of its replicas.
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        client == NodeId::Operator && matches!(server, NodeId::Replica { .. })
+        let is_member = client.get_chain().is_some() && client.get_chain() == server.get_chain();
+        (client == NodeId::Operator || is_member) && matches!(server, NodeId::Replica { .. })
     }
 }
 

@@ -66,7 +66,7 @@ impl NodeProgram {
                 let index = chain.0 as usize;
                 let config = ChainConfig {
                     directory: open_directory()?,
-                    chain_key: derive_key("chain", chain.0),
+                    chain_keys: derive_key("chain", chain.0).into(),
                     settings: network.configuration.chains[index].clone(),
                     read_genesis: Arc::new(move || Ok(network.chain_geneses[index].clone())),
                 };

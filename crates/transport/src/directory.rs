@@ -56,6 +56,11 @@ impl Directory {
         self.state.lock().records.get(&node).cloned()
     }
 
+    /// Calls `visit`, which must not use this directory, with each record in ascending order of node.
+    pub fn visit_records(&self, visit: impl FnMut(&SignedNodeRecord)) {
+        self.state.lock().records.values().for_each(visit);
+    }
+
     /// Returns the known nodes in ascending order.
     pub fn list_nodes(&self) -> Vec<NodeId> {
         self.state.lock().records.keys().copied().collect()

@@ -37,8 +37,8 @@ struct Shared {
     node: NodeId,
     tls: Tls,
     directory: Directory,
-    record: Mutex<SignedNodeRecord>,
-    operator_keys: Mutex<Vec<PublicKey>>,
+    record: SignedNodeRecord,
+    operator_key: Mutex<PublicKey>,
     services: Mutex<BTreeMap<u8, Registration>>,
     connections: Arc<ConnectionTable>,
     listeners: Mutex<JoinSet<()>>,
@@ -77,8 +77,8 @@ impl Endpoint {
             node: record.record.node,
             tls: Tls::new(&credential),
             directory,
-            record: Mutex::new(record),
-            operator_keys: Mutex::new(vec![operator_key]),
+            record,
+            operator_key: Mutex::new(operator_key),
             services: Mutex::default(),
             connections,
             listeners: Mutex::default(),
@@ -102,19 +102,13 @@ impl Endpoint {
     }
 
     pub fn get_record(&self) -> SignedNodeRecord {
-        self.0.record.lock().clone()
+        self.0.record.clone()
     }
 
-    /// Replaces the record that later handshakes present, with one for the same node and
-    /// credential that a new operator key has signed.
-    pub fn set_record(&self, record: SignedNodeRecord) {
-        *self.0.record.lock() = record;
-    }
-
-    /// Replaces the keys under which later handshakes verify records. During a rotation, list both
-    /// keys until every node has a new record.
-    pub fn set_operator_keys(&self, operator_keys: Vec<PublicKey>) {
-        *self.0.operator_keys.lock() = operator_keys;
+    /// Replaces the key under which later handshakes verify a record that the directory lacks, and
+    /// any record of the operator.
+    pub fn set_operator_key(&self, operator_key: PublicKey) {
+        *self.0.operator_key.lock() = operator_key;
     }
 
     /// Binds `address`, accepts connections in the background and returns the bound address.
@@ -251,8 +245,9 @@ impl Endpoint {
         identity: Identity,
         tls_key: PublicKey,
     ) -> Result<NodeRecord, Refusal> {
-        let operator_keys = self.0.operator_keys.lock().clone();
-        identity.verify(self.0.network, &operator_keys, tls_key)?;
+        let (operator_key, directory) = (*self.0.operator_key.lock(), &self.0.directory);
+        let known = directory.get_record(identity.record.record.node);
+        identity.verify(self.0.network, &operator_key, known.as_ref(), tls_key)?;
         self.0.directory.check_incarnation(&identity.record.record)?;
         self.0.directory.insert_record(identity.record.clone());
         Ok(identity.record.record)

@@ -22,7 +22,10 @@ pub fn check_hello(bytes: &[u8]) -> bool {
     // With the identity's own network and key, the check reaches the signature.
     let verify_identity = |identity: Identity| {
         let key = identity.record.record.credential;
-        identity.verify(identity.network, &[key], key).expect_err("a forged signature").to_string()
+        identity
+            .verify(identity.network, &key, None, key)
+            .expect_err("a forged signature")
+            .to_string()
     };
     [client, server].map(|result| result.map(verify_identity)).iter().any(Result::is_ok)
 }

@@ -31,19 +31,22 @@ pub(crate) struct ClientHello {
 pub(crate) type ServerHello = Result<Identity, Refusal>;
 
 impl Identity {
-    /// Checks that an operator of `network` bound this identity to `tls_key`.
+    /// Checks that an operator of `network` bound this identity to `tls_key`. A `known` record
+    /// outlives the key that signed it, unless it is the operator's own.
     pub fn verify(
         &self,
         network: NetworkId,
-        operator_keys: &[PublicKey],
+        operator_key: &PublicKey,
+        known: Option<&SignedNodeRecord>,
         tls_key: PublicKey,
     ) -> Result<(), Refusal> {
         let node = self.record.record.node;
+        let is_known = node != NodeId::Operator && known == Some(&self.record);
         if self.network != network {
             Err(Refusal::WrongNetwork { expected: network, actual: self.network })
         } else if self.record.record.credential != tls_key {
             Err(Refusal::WrongCredential { node })
-        } else if !operator_keys.iter().any(|key| self.record.verify(network, key).is_ok()) {
+        } else if !is_known && self.record.verify(network, operator_key).is_err() {
             Err(Refusal::InvalidSignature { node })
         } else {
             Ok(())

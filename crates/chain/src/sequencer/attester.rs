@@ -9,7 +9,7 @@ use buttonwood_messages::aggregator::AttestedHeader;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
 use buttonwood_protocol::{
-    Attestation, NodeId, Registry, RegistryVersion, SignedHeader, Witness, encode,
+    Attestation, NodeId, Registry, RegistryVersion, SecretKey, SignedHeader, Witness, encode,
 };
 use buttonwood_transport::RpcClient;
 use bytes::Bytes;
@@ -23,6 +23,8 @@ use crate::state::tables::decode_value;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after every checker has failed once.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Spaces the handovers of a group in which no replica has the key.
+const MISSING_KEY_DELAY: Duration = Duration::from_secs(2);
 /// The attester fetches retirement proofs as a client of its own.
 const ATTESTER_CLIENT: ClientId = ClientId(u64::MAX);
 
@@ -42,10 +44,13 @@ pub struct Attester<'a> {
 }
 
 impl<'a> Attester<'a> {
+    /// Asks the checkers that are active in the registry now.
     pub fn new(chain: &'a Chain) -> Self {
         let endpoint = &chain.context.endpoint;
-        let nodes = endpoint.get_directory().list_nodes().into_iter();
-        let checkers = nodes.filter(|node| matches!(node, NodeId::Checker(_)));
+        let registry = chain.context.registry.get();
+        let records = (0..=u16::MAX).zip(registry.get_checkers());
+        let checkers =
+            records.filter(|(_, record)| record.is_active).map(|(id, _)| NodeId::Checker(id));
         Self {
             chain,
             checkers: checkers.map(|node| RpcClient::new(endpoint, node)).collect(),
@@ -55,7 +60,7 @@ impl<'a> Attester<'a> {
 
     /// Retries until the registry's threshold of checkers has attested `epoch`, and signs it.
     pub async fn attest_epoch(&self, epoch: Arc<Epoch>) -> Result<AttestedHeader, Refusal> {
-        let mut attestations = Vec::new();
+        let (key, mut attestations) = (self.wait_for_key().await, Vec::new());
         loop {
             let registry = self.chain.context.registry.get();
             let threshold = usize::from(registry.get_attestation_threshold());
@@ -69,7 +74,7 @@ impl<'a> Attester<'a> {
             };
             if attestations.len() >= threshold {
                 let header = epoch.get_header().clone();
-                let signed = SignedHeader::sign(header, registry.get_network(), &self.chain.key);
+                let signed = SignedHeader::sign(header, registry.get_network(), &key);
                 return Ok(AttestedHeader { signed, attestations });
             }
             self.chain.report_problem(
@@ -77,6 +82,27 @@ impl<'a> Attester<'a> {
                 format!("fewer than {threshold} checkers attest: {failure}"),
             );
             tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Returns the chain's current key. Without it, this replica lets another one lead.
+    async fn wait_for_key(&self) -> SecretKey {
+        let Chain { id, context, keys, replica, .. } = self.chain;
+        loop {
+            let registry = context.registry.get();
+            let public_key = registry.get_chain(*id).expect("the chain is registered").key;
+            if let Some(key) = keys.get_key(public_key) {
+                return key;
+            }
+            self.chain.report_problem(
+                "MISSING_KEY",
+                format!("the sequencer lacks the chain's key {public_key}"),
+            );
+            tokio::time::sleep(MISSING_KEY_DELAY).await;
+            context.registry.fetch_latest().await;
+            if keys.get_key(public_key).is_none() {
+                replica.transfer_leadership().await;
+            }
         }
     }
 

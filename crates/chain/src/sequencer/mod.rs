@@ -29,8 +29,8 @@ use std::time::Duration;
 use buttonwood_delivery::{DeliveryFilter, Publisher, run_subscriber};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_node::NodeContext;
-use buttonwood_protocol::{ChainId, CheckpointCache, Height, SecretKey};
+use buttonwood_node::{Keyring, NodeContext};
+use buttonwood_protocol::{ChainId, CheckpointCache, Height};
 use buttonwood_replication::{NotLeader, Replica};
 pub use certifier::REFUSED;
 pub use claim_selection::find_policy_hold;
@@ -57,7 +57,7 @@ pub struct Chain {
     pub id: ChainId,
     pub context: NodeContext,
     pub replica: Replica<ChainMachine>,
-    pub key: SecretKey,
+    pub keys: Keyring,
     pub settings: ChainSettings,
     pub filter: DeliveryFilter,
     pub publisher: Publisher,

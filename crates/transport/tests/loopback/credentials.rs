@@ -24,10 +24,10 @@ fn build_with_wrong_key(network: &TestNetwork, node: NodeId) -> Endpoint {
 }
 
 #[tokio::test]
-async fn other_operator_is_refused_until_its_key_is_installed() {
+async fn new_record_needs_the_current_operator_key() {
     let (mut network, _, server) = start_pair().await;
     serve_echo(&server);
-    let old_key = network.operator_key.get_public_key();
+    let old_key = network.operator_key.clone();
     network.operator_key = SecretKey::from_seed([1; 32]);
     let new_key = network.operator_key.get_public_key();
     network.add_node(CLIENT, 5, "");
@@ -35,13 +35,14 @@ async fn other_operator_is_refused_until_its_key_is_installed() {
     assert_refused(&client, Refusal::InvalidSignature { node: CLIENT }).await;
     assert_eq!(server.get_directory().get_record(CLIENT).unwrap().record.incarnation, 0);
 
-    server.set_operator_keys(vec![old_key, new_key]);
-    let refusal = Refusal::InvalidSignature { node: SERVER };
-    let expected = TransportError::Unauthenticated { node: SERVER, refusal };
-    assert_eq!(call_once(&client, SERVER).await, Err(expected));
-
-    server.set_record(server.get_record().record.sign(network.network, &network.operator_key));
+    // The server's record is signed by the old key, and the client already holds it.
+    server.set_operator_key(new_key);
     assert_eq!(call_once(&client, SERVER).await, Ok(vec![1]));
+
+    network.operator_key = old_key;
+    network.add_node(CLIENT, 6, "");
+    let client = network.build_endpoint(Host::real(), CLIENT);
+    assert_refused(&client, Refusal::InvalidSignature { node: CLIENT }).await;
 }
 
 #[tokio::test]

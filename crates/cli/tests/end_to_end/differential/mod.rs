@@ -150,7 +150,7 @@ fn add_registry_cases(cases: &mut Cases, history: &History, random: &mut StdRng)
         };
         let (chain, checker) = (ChainId(u32::from(number).pow(2)), CheckerId(number.into()));
         let quota = Quota { exits_per_second: random.random_range(0..3), burst_seconds: 1 };
-        let change = match random.random_range(0..9) {
+        let change = match random.random_range(0..10) {
             0 => RegistryChange::AdmitChain { key, quota, ledger_hash: [1; 32] },
             1 => RegistryChange::SetChainActive { chain, is_active: random.random() },
             2 => RegistryChange::SetChainQuota { chain, quota },
@@ -167,6 +167,10 @@ fn add_registry_cases(cases: &mut Cases, history: &History, random: &mut StdRng)
             5 => RegistryChange::AddChecker { key },
             6 => RegistryChange::RemoveChecker { checker },
             7 => RegistryChange::SetAttestationThreshold { threshold: number },
+            8 => RegistryChange::RotateCheckerKey {
+                checker: CheckerId(random.random_range(0..4)),
+                key,
+            },
             _ => RegistryChange::RotateAggregatorKey { key },
         };
         let update = RegistryUpdate::sign(

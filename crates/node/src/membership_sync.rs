@@ -1,0 +1,254 @@
+//! Keeps a node's copy of the membership current and durable.
+//!
+//! The operator pushes each change to every node. A node that missed one gets it from an aggregator
+//! replica, which it asks when it starts and then about once a minute. Neither path needs the
+//! aggregator to have a leader, because it may be waiting for the replica that a record is about.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{
+    GroupId, KeyHolder, NodeId, NodeRecord, PublicKey, REPLICA_COUNT, RegistryVersion,
+    SignedNodeRecord,
+};
+use buttonwood_runtime::RateLimiter;
+use buttonwood_transport::{Endpoint, RpcClient, Service, TransportError, serve_rpc};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{FIRST_INCARNATION, Keyring, MembershipDigest, MembershipUpdate, NodeContext};
+
+/// The time between two pulls is random, from this to twice this.
+const MIN_PULL_INTERVAL: Duration = Duration::from_secs(40);
+/// After a failed pull the pause doubles from this up to the second.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(8);
+const PULL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The pulls that an aggregator replica answers for one node.
+const PULLS_PER_SECOND: u64 = 1;
+const PULL_BURST: u64 = 8;
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// Holds the records of the most chains that a registry can have.
+const MAX_UPDATE_BYTES: usize = 64 << 20;
+
+struct PullService;
+
+impl Service for PullService {
+    const ID: u8 = 24;
+    const NAME: &str = "membership pull";
+    type Request = MembershipDigest;
+    /// `None` above the rate limit.
+    type Response = Option<MembershipUpdate>;
+    const MAX_REQUEST_BYTES: usize = 1 << 10;
+    const MAX_RESPONSE_BYTES: usize = MAX_UPDATE_BYTES;
+    const MAX_CONNECTIONS_PER_PEER: usize = 1;
+    const MAX_IN_FLIGHT_BYTES: usize = 4 << 10;
+
+    fn is_allowed(_: NodeId, server: NodeId) -> bool {
+        matches!(server, NodeId::Replica { group: GroupId::Aggregator, .. })
+    }
+}
+
+struct PushService;
+
+impl Service for PushService {
+    const ID: u8 = 25;
+    const NAME: &str = "membership push";
+    type Request = MembershipUpdate;
+    type Response = NodeReport;
+    const MAX_REQUEST_BYTES: usize = MAX_UPDATE_BYTES;
+    const MAX_RESPONSE_BYTES: usize = 64 << 10;
+
+    fn is_allowed(client: NodeId, _: NodeId) -> bool {
+        client == NodeId::Operator
+    }
+}
+
+/// A node's answer to a push.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct NodeReport {
+    pub digest: MembershipDigest,
+    /// The public keys of the signing keys in its files, or why it cannot read them.
+    pub signing_keys: Result<Vec<PublicKey>, String>,
+}
+
+/// The operator's connection to one node.
+pub struct PushClient(RpcClient<PushService>);
+
+impl PushClient {
+    pub fn new(operator: &Endpoint, node: NodeId) -> Self {
+        Self(RpcClient::new(operator, node))
+    }
+
+    /// Returns after the node has applied `update` and tried to save it.
+    pub async fn push_update(
+        &self,
+        update: &MembershipUpdate,
+        timeout: Duration,
+    ) -> Result<NodeReport, TransportError> {
+        self.0.call(update, timeout).await
+    }
+}
+
+type Saver = Arc<dyn Fn(MembershipUpdate) -> Result<(), String> + Send + Sync>;
+
+struct MembershipSync {
+    context: NodeContext,
+    save: Saver,
+    /// What the node would know after a restart. Locked during a save.
+    saved: tokio::sync::Mutex<MembershipDigest>,
+}
+
+/// Serves and pulls on the current runtime. `save` runs on a blocking thread after each change, and
+/// durably stores what the node's other files may lack.
+pub fn start_membership_sync(
+    context: &NodeContext,
+    keyring: Keyring,
+    save: impl Fn(MembershipUpdate) -> Result<(), String> + Send + Sync + 'static,
+) {
+    let saved = tokio::sync::Mutex::new(compute_digest(context));
+    let sync = Arc::new(MembershipSync { context: context.clone(), save: Arc::new(save), saved });
+    let node = context.endpoint.get_node_id();
+    if PullService::is_allowed(node, node) {
+        serve_pulls(context.clone());
+    }
+    let server = sync.clone();
+    tokio::spawn(serve_rpc::<PushService>(&context.endpoint, move |_, update| {
+        let (sync, keyring) = (server.clone(), keyring.clone());
+        async move {
+            sync.apply_update(update, Source::Operator);
+            sync.save_changes().await;
+            NodeReport {
+                digest: compute_digest(&sync.context),
+                signing_keys: keyring.reload_keys(),
+            }
+        }
+    }));
+    tokio::spawn(async move { tokio::join!(sync.run_pulls(), sync.run_saves()) });
+}
+
+fn compute_digest(context: &NodeContext) -> MembershipDigest {
+    MembershipDigest::compute(&context.registry.get(), context.endpoint.get_directory())
+}
+
+fn serve_pulls(context: NodeContext) {
+    // The keys come from operator-signed records, which bounds them.
+    let limiters = Mutex::new(BTreeMap::new());
+    let endpoint = context.endpoint.clone();
+    let handle_pull = move |peer: Arc<NodeRecord>, digest: MembershipDigest| {
+        let (now, mut limiters) = (Instant::now(), limiters.lock());
+        let build_limiter = || RateLimiter::new(PULLS_PER_SECOND, PULL_BURST, now);
+        let is_admitted = limiters.entry(peer.node).or_insert_with(build_limiter).try_take(1, now);
+        let (registry, directory) = (context.registry.get(), context.endpoint.get_directory());
+        std::future::ready(is_admitted.then(|| digest.build_update(&registry, directory)))
+    };
+    tokio::spawn(serve_rpc::<PullService>(&endpoint, handle_pull));
+}
+
+#[derive(Clone, Copy)]
+enum Source {
+    Operator,
+    /// It may pass on a record that it accepted before the signing operator key was retired.
+    Aggregator,
+}
+
+impl MembershipSync {
+    fn apply_update(&self, update: MembershipUpdate, source: Source) {
+        let NodeContext { registry, endpoint, .. } = &self.context;
+        if let Err(error) = registry.extend(&update.registry_entries) {
+            tracing::warn!(%error, "received an invalid registry entry");
+        }
+        let (registry, directory) = (registry.get(), endpoint.get_directory());
+        let operator_keys = match source {
+            Source::Operator => vec![registry.get_operator_key()],
+            Source::Aggregator => registry.list_keys(KeyHolder::Operator),
+        };
+        for signed in update.node_records {
+            let NodeRecord { node, incarnation, .. } = signed.record;
+            let known = directory.get_record(node);
+            if known.is_none_or(|known| known.record.incarnation < incarnation)
+                && operator_keys
+                    .iter()
+                    .any(|key| signed.verify(registry.get_network(), key).is_ok())
+            {
+                directory.insert_record(signed);
+            }
+        }
+    }
+
+    async fn run_pulls(&self) {
+        let (endpoint, host) = (&self.context.endpoint, self.context.get_host());
+        let replicas =
+            (0..REPLICA_COUNT).map(|index| NodeId::Replica { group: GroupId::Aggregator, index });
+        let replicas =
+            Vec::from_iter(replicas.filter(|replica| *replica != endpoint.get_node_id()));
+        let first_index = host.get_random_u64() as usize % replicas.len();
+        let mut retry_interval = MIN_RETRY_INTERVAL;
+        for replica in replicas.iter().cycle().skip(first_index) {
+            // Dropping the client closes its connection, so a quiet node holds none.
+            let client = RpcClient::<PullService>::new(endpoint, *replica);
+            let reply = client.call(&compute_digest(&self.context), PULL_TIMEOUT).await;
+            drop(client);
+            if let Ok(Some(update)) = reply {
+                self.apply_update(update, Source::Aggregator);
+                retry_interval = MIN_RETRY_INTERVAL;
+                let jitter_ms = host.get_random_u64() % MIN_PULL_INTERVAL.as_millis() as u64;
+                sleep(MIN_PULL_INTERVAL + Duration::from_millis(jitter_ms)).await;
+            } else {
+                sleep(retry_interval).await;
+                retry_interval = MAX_RETRY_INTERVAL.min(2 * retry_interval);
+            }
+        }
+    }
+
+    /// Also saves what handshakes and registry fetches have taught the node.
+    async fn run_saves(&self) {
+        let mut records = self.context.endpoint.get_directory().watch_changes();
+        let mut registry = self.context.registry.watch();
+        loop {
+            let is_saved = self.save_changes().await;
+            let change = async {
+                tokio::select! {
+                    _ = records.changed() => {}
+                    _ = registry.changed() => {}
+                }
+            };
+            match is_saved {
+                true => change.await,
+                false => drop(timeout(SAVE_RETRY_INTERVAL, change).await),
+            }
+        }
+    }
+
+    /// A node carries on after a failure, because it can pull the membership again.
+    async fn save_changes(&self) -> bool {
+        let mut saved = self.saved.lock().await;
+        let digest = compute_digest(&self.context);
+        if *saved == digest {
+            return true;
+        }
+        let (registry, mut node_records) = (self.context.registry.get(), Vec::new());
+        self.context.endpoint.get_directory().visit_records(|signed| {
+            if !self.is_in_first_file(signed) {
+                node_records.push(signed.clone());
+            }
+        });
+        let registry_entries = registry.get_entries_after(RegistryVersion(0)).to_vec();
+        let (save, update) =
+            (self.save.clone(), MembershipUpdate { registry_entries, node_records });
+        match self.context.get_host().run_blocking(move || save(update)).await {
+            Ok(()) => *saved = digest.clone(),
+            Err(error) => tracing::warn!(error, "cannot save the registry and the node records"),
+        }
+        *saved == digest
+    }
+
+    /// Returns whether every file of node records has `signed` or a later record of its node.
+    fn is_in_first_file(&self, SignedNodeRecord { record, .. }: &SignedNodeRecord) -> bool {
+        let genesis_chain_count = self.context.genesis.chains.len();
+        record.incarnation == FIRST_INCARNATION
+            && record.node.get_chain().is_some_and(|chain| (chain.0 as usize) < genesis_chain_count)
+    }
+}
