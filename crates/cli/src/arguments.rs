@@ -55,8 +55,12 @@ pub enum Command {
     Host(crate::host::HostCommand),
     #[command(flatten)]
     Wallet(crate::wallet::WalletCommand),
-    #[command(flatten)]
-    Operation(crate::operations::OperationCommand),
+    /// Pay wallets on this chain or others, or the rows of a file, and wait for the credits
+    #[command(visible_alias = "withdraw")]
+    Transfer(Box<crate::transfer::TransferArguments>),
+    /// List, create or mint tokens
+    #[command(subcommand)]
+    Token(crate::tokens::TokenCommand),
     #[command(flatten)]
     Claim(crate::claims::ClaimCommand),
     #[command(flatten)]
@@ -67,6 +71,8 @@ pub enum Command {
     Stream(crate::queries::StreamArguments),
     #[command(flatten)]
     Audit(crate::audit::AuditCommand),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
     /// Run one node
     Node {
         /// The node's TOML file

@@ -105,7 +105,7 @@ pub async fn get_claim_proof(
     }
     Ok(json!({
         "source_height": bundle.source.height.0,
-        "exits": Vec::from_iter(bundle.iterate_exits().map(|exit| describe_exit(&exit))),
+        "exits": Vec::from_iter(bundle.iterate_exits().map(|exit| describe_exit(&exit, &client.get_registry()))),
         "proof": output_file.is_none().then_some(proof),
     }))
 }
@@ -128,13 +128,15 @@ pub async fn claim_exits(client: &Client, arguments: ClaimArguments) -> Result<V
         for (result, exit) in results.into_iter().map(|result| (result, exits.next())) {
             claims.push(result.map_or_else(
                 |error| {
-                    let mut view = exit.as_ref().map_or(json!({}), describe_exit);
+                    let mut view = exit
+                        .as_ref()
+                        .map_or(json!({}), |exit| describe_exit(exit, &client.get_registry()));
                     let failure = Failure::from(error);
                     view["error"] = failure.to_json();
                     failures.push(failure);
                     view
                 },
-                |receipt| describe_credit(&receipt),
+                |receipt| describe_credit(&receipt, &client.get_registry()),
             ));
         }
     }
@@ -158,5 +160,6 @@ pub async fn get_claim(
         None => fetch_bundle(client, source, position, 1).await?.destination,
     };
     let receipt = client.get_claim(destination, source, position).await?;
-    Ok(json!({ "is_claimed": receipt.is_some(), "claim": receipt.as_ref().map(describe_credit) }))
+    let claim = receipt.map(|receipt| describe_credit(&receipt, &client.get_registry()));
+    Ok(json!({ "is_claimed": claim.is_some(), "claim": claim }))
 }

@@ -23,6 +23,8 @@ pub enum FailureClass {
     Configuration = 5,
     /// An audit or a check of the demo did not hold.
     Verification = 6,
+    /// Nothing was paid, because a payout could have been paid twice.
+    Duplicate = 7,
     Interrupted = 130,
 }
 
@@ -74,7 +76,8 @@ impl Failure {
     /// Rebuilds the failure of another `buttonwood` process.
     pub fn from_json(error: &Value, exit_code: Option<i32>) -> Self {
         use FailureClass::*;
-        let classes = [Local, Usage, Refused, Retriable, Configuration, Verification, Interrupted];
+        let classes =
+            [Local, Usage, Refused, Retriable, Configuration, Verification, Duplicate, Interrupted];
         let class = classes.into_iter().find(|class| Some(*class as i32) == exit_code);
         let get_text = |field| error[field].as_str().unwrap_or_default();
         Self::new(class.unwrap_or(Local), get_text("code"), get_text("message"))

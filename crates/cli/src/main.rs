@@ -1,20 +1,26 @@
 //! The `buttonwood` binary: parses the command line and runs one command.
 
+mod amounts;
 mod arguments;
 mod audit;
 mod claims;
+mod completions;
 mod connection;
 mod demo;
 mod deploy;
 mod devnet;
 mod failure;
 mod host;
-mod operations;
+mod key_file;
 mod output;
+mod payout;
 mod queries;
 mod signals;
+mod signer;
 mod status;
 mod supervisor_lock;
+mod tokens;
+mod transfer;
 mod views;
 mod wallet;
 
@@ -65,9 +71,13 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         }
         Command::Host(command) => run_async(host::run_command(command, printer)),
         Command::Wallet(command) => printer.print_report(&wallet::run_command(command)?),
-        Command::Operation(command) => {
-            printer.print_report(&run_async(operations::run_command(command, options))?)
+        Command::Transfer(arguments) => {
+            printer.print_report(&run_async(transfer::run_command(*arguments, options))?)
         }
+        Command::Token(command) => {
+            printer.print_report(&run_async(tokens::run_command(command, options))?)
+        }
+        Command::Completions { shell } => completions::print_script(shell, printer),
         Command::Claim(command) => {
             printer.print_report(&run_async(claims::run_command(command, options))?)
         }

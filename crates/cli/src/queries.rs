@@ -4,16 +4,19 @@ use std::path::{Path, PathBuf};
 
 use buttonwood_client::{Client, ErrorCode, TransferQuery, TransferStatus};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, Height, TokenId, TransferId, TransferKind, encode,
+    Address, Amount, ChainId, Height, Registry, TransferId, TransferKind, encode,
 };
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::{Value, json};
 
+use crate::amounts::parse_token;
 use crate::arguments::{GlobalOptions, parse_address};
 use crate::connection::connect;
 use crate::failure::Failure;
 use crate::output::{Printer, render_pairs, write_file};
-use crate::views::{describe_certificate, describe_exit, describe_output, describe_stage};
+use crate::views::{
+    add_amount, describe_certificate, describe_exit, describe_output, describe_stage,
+};
 
 #[derive(Subcommand)]
 pub enum QueryCommand {
@@ -25,9 +28,9 @@ pub enum QueryCommand {
         chain: ChainId,
         #[arg(required = true, value_name = "ADDRESS", value_parser = parse_address)]
         addresses: Vec<Address>,
-        /// Only this token, as ISSUER:INDEX
+        /// Only this token, as a symbol or ISSUER:INDEX
         #[arg(long)]
-        token: Option<TokenId>,
+        token: Option<String>,
     },
     /// Print a verified certificate
     Certificate {
@@ -95,7 +98,11 @@ pub async fn run_command(command: QueryCommand, options: &GlobalOptions) -> Resu
     }
 }
 
-pub fn describe_transfer(query: &TransferQuery, status: &TransferStatus) -> Value {
+pub fn describe_transfer(
+    query: &TransferQuery,
+    status: &TransferStatus,
+    registry: &Registry,
+) -> Value {
     let mut report = json!({
         "transfer_id": query.transfer_id.to_string(),
         "chain": query.source.0,
@@ -113,7 +120,7 @@ pub fn describe_transfer(query: &TransferQuery, status: &TransferStatus) -> Valu
             if !outputs.is_empty() {
                 let outputs = receipt.get_exits().iter().zip(outputs);
                 report["outputs"] =
-                    outputs.map(|(exit, status)| describe_output(exit, status)).collect();
+                    outputs.map(|(exit, status)| describe_output(exit, status, registry)).collect();
             }
         }
     }
@@ -127,26 +134,24 @@ pub async fn get_transfer_status(
     let TransferStatusArguments { chain: source, sender, id: transfer_id, valid_until_ms } =
         arguments;
     let query = TransferQuery { source, sender, transfer_id, valid_until_ms };
-    Ok(describe_transfer(&query, &client.get_transfer_status(query).await?))
+    Ok(describe_transfer(&query, &client.get_transfer_status(query).await?, &client.get_registry()))
 }
 
 pub async fn get_balances(
     client: &Client,
     chain: ChainId,
     addresses: &[Address],
-    token: Option<TokenId>,
+    token: Option<String>,
 ) -> Result<Value, Failure> {
+    let registry = &client.get_registry();
+    let token = token.map(|text| parse_token(&text, registry)).transpose()?;
     let balances = client.get_balances(chain, addresses, token).await?;
     let rows = addresses.iter().zip(balances.wallets).flat_map(|(address, mut holdings)| {
         if holdings.is_empty() {
             holdings.extend(token.map(|token| (token, Amount::ZERO)));
         }
         holdings.into_iter().map(move |(token, amount)| {
-            json!({
-                "address": address.to_string(),
-                "token": token.to_string(),
-                "amount": amount.to_string(),
-            })
+            add_amount(json!({ "address": address.to_string() }), token, amount, registry)
         })
     });
     Ok(json!({ "chain": chain.0, "height": balances.height.0, "balances": Vec::from_iter(rows) }))
@@ -208,7 +213,7 @@ pub async fn stream_transfers(
             false => error.into(),
         })?;
         for exit in &epoch.transfers {
-            let mut view = describe_exit(exit);
+            let mut view = describe_exit(exit, &client.get_registry());
             view["height"] = json!(epoch.certificate.header.height.0);
             printer.print_line(&render_pairs(&view), &view)?;
         }

@@ -1,8 +1,21 @@
 //! The JSON form of protocol values. Amounts and positions are strings, since they may pass 2^53.
 
 use buttonwood_client::{OutputStatus, Stage};
-use buttonwood_protocol::{Certificate, ClaimMode, ClaimReceipt, Exit};
+use buttonwood_protocol::{Amount, Certificate, ClaimMode, ClaimReceipt, Exit, Registry, TokenId};
 use serde_json::{Value, json};
+
+use crate::amounts::format_decimal;
+
+/// Adds a token and an amount of it to the object `view`. `amount` is in the token's decimals, and
+/// like `symbol` it is null for a token that is not listed.
+pub fn add_amount(mut view: Value, token: TokenId, amount: Amount, registry: &Registry) -> Value {
+    let listing = registry.get_token_listing(token);
+    view["token"] = json!(token.to_string());
+    view["symbol"] = json!(listing.map(|listing| &listing.symbol));
+    view["amount"] = json!(listing.map(|listing| format_decimal(amount, listing.decimals)));
+    view["base_units"] = json!(amount.to_string());
+    view
+}
 
 pub fn describe_stage(stage: Stage) -> &'static str {
     match stage {
@@ -15,32 +28,31 @@ pub fn describe_stage(stage: Stage) -> &'static str {
     }
 }
 
-pub fn describe_exit(exit: &Exit) -> Value {
+pub fn describe_exit(exit: &Exit, registry: &Registry) -> Value {
     let payment = &exit.payment;
-    json!({
+    let view = json!({
         "source": exit.source.0,
         "position": exit.position.to_string(),
         "destination": exit.destination.0,
         "sender": payment.sender.to_string(),
         "recipient": payment.recipient.to_string(),
-        "token": payment.token.to_string(),
-        "amount": payment.amount.to_string(),
         "transfer_id": payment.transfer_id.to_string(),
         "claim_mode": match payment.claim_mode {
             ClaimMode::Automatic => "automatic",
             ClaimMode::Manual => "manual",
         },
-    })
+    });
+    add_amount(view, payment.token, payment.amount, registry)
 }
 
-pub fn describe_credit(receipt: &ClaimReceipt) -> Value {
-    let mut view = describe_exit(&receipt.exit);
+pub fn describe_credit(receipt: &ClaimReceipt, registry: &Registry) -> Value {
+    let mut view = describe_exit(&receipt.exit, registry);
     view["destination_height"] = json!(receipt.certificate.header.height.0);
     view
 }
 
 /// One output of a withdrawal whose sender, source and transfer id are printed above it.
-pub fn describe_output(exit: &Exit, status: &OutputStatus) -> Value {
+pub fn describe_output(exit: &Exit, status: &OutputStatus, registry: &Registry) -> Value {
     let (height, waiting_for) = match status {
         OutputStatus::ExitCertified(wait) => (None, Some(wait.to_string())),
         OutputStatus::ClaimCommitted { height } => {
@@ -48,16 +60,15 @@ pub fn describe_output(exit: &Exit, status: &OutputStatus) -> Value {
         }
         OutputStatus::Settled(receipt) => (Some(receipt.certificate.header.height), None),
     };
-    json!({
+    let view = json!({
         "position": exit.position.to_string(),
         "destination": exit.destination.0,
         "recipient": exit.payment.recipient.to_string(),
-        "token": exit.payment.token.to_string(),
-        "amount": exit.payment.amount.to_string(),
         "stage": describe_stage(status.get_stage()),
         "destination_height": height.map(|height| height.0),
         "waiting_for": waiting_for,
-    })
+    });
+    add_amount(view, exit.payment.token, exit.payment.amount, registry)
 }
 
 pub fn describe_certificate(Certificate { header, inclusion }: &Certificate) -> Value {

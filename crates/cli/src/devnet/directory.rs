@@ -3,21 +3,24 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use buttonwood_client::Wallet;
 use buttonwood_deployment::{ChainSpec, Deployment, LoopbackPorts, NetworkSpec, generate_network};
-use buttonwood_protocol::{Allocation, Amount, ChainId, TokenId};
+use buttonwood_protocol::{Allocation, Amount, ChainId, TokenId, TokenListing};
 use rustix::process::Pid;
 use serde_json::{Value, json};
 
 use crate::failure::{Failure, FailureClass, IoContext};
+use crate::key_file::{KeyFile, create_wallet_file};
 use crate::supervisor_lock::SupervisorLock;
-use crate::wallet::{generate_key, read_wallet};
 
 const DEFAULT_CHAIN_COUNT: u32 = 3;
 /// The first is every chain's token authority.
 const WALLET_NAMES: [&str; 2] = ["alice", "bob"];
+const TOKEN_DECIMALS: u8 = 6;
+const BASE_UNITS_PER_TOKEN: u128 = 10u128.pow(TOKEN_DECIMALS as u32);
 /// What each wallet holds on chain N of the token `N:0`.
-const WALLET_BALANCE: Amount = Amount(1_000_000);
-const SUPPLY_CAP: Amount = Amount(1_000_000_000);
+const WALLET_BALANCE: Amount = Amount(1_000_000 * BASE_UNITS_PER_TOKEN);
+const SUPPLY_CAP: Amount = Amount(1_000_000_000 * BASE_UNITS_PER_TOKEN);
 
 pub struct Devnet {
     root: PathBuf,
@@ -104,9 +107,9 @@ impl Devnet {
                 let directory = path.parent().expect("a key file is in a directory");
                 fs::create_dir_all(directory)
                     .with_action(format_args!("create {}", directory.display()))?;
-                generate_key(&path)?;
+                create_wallet_file(&path, &Wallet::generate(), None)?;
             }
-            addresses.push(read_wallet(&path)?.get_address());
+            addresses.push(KeyFile::read(&path)?.get_address());
         }
         let tokens = (0..chain_count.unwrap_or(DEFAULT_CHAIN_COUNT))
             .map(|chain| TokenId { issuer: ChainId(chain), index: 0 });
@@ -115,6 +118,11 @@ impl Devnet {
             ChainSpec::new(addresses[0], addresses.iter().map(fund).collect())
         });
         let mut spec = NetworkSpec::new(chains.collect());
+        spec.token_listings = Vec::from_iter(tokens.clone().map(|token| TokenListing {
+            token,
+            symbol: format!("DEV{}", token.issuer),
+            decimals: TOKEN_DECIMALS,
+        }));
         spec.supply_caps = tokens.map(|token| (token, SUPPLY_CAP)).collect();
         Ok(generate_network(&self.root, spec, |node| ports.allocate_node_addresses(node))?)
     }
@@ -124,7 +132,7 @@ impl Devnet {
         // A user may have moved a key file, which is no reason to fail.
         let wallets = WALLET_NAMES.iter().filter_map(|name| {
             let path = self.get_key_path(name);
-            let address = read_wallet(&path).ok()?.get_address().to_string();
+            let address = KeyFile::read(&path).ok()?.get_address().to_string();
             Some(
                 json!({ "name": name, "address": address, "key_file": path.display().to_string() }),
             )
@@ -137,7 +145,7 @@ impl Devnet {
             "chain_count": deployment.get_chain_count(),
             "gateways": deployment.list_gateway_urls(),
             "wallets": Vec::from_iter(wallets),
-            "genesis_funds": format!("each wallet: {WALLET_BALANCE} of token N:0 on each chain N"),
+            "genesis_funds": format!("each wallet: {} of token N:0 (DEVN) on each chain N", WALLET_BALANCE.0 / BASE_UNITS_PER_TOKEN),
         }))
     }
 }

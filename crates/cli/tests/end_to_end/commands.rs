@@ -14,7 +14,7 @@ const ID: &str = "000102030405060708090a0b0c0d0e0f";
 fn keygen_creates_a_key_once_and_address_reads_it() {
     let directory = tempfile::tempdir().unwrap();
     let run = |arguments| run(directory.path(), arguments);
-    let created = run("keygen carol.key --json").expect_json();
+    let created = run("keygen carol.key --no-passphrase --json").expect_json();
     run("keygen carol.key --json").expect_error(1, "IO_ERROR", "carol.key");
     assert_eq!(
         run("address carol.key").expect_text(),
@@ -102,34 +102,38 @@ fn check_local_operations(network: &Network) {
     let transfer = format!("transfer --key alice.key --chain 0 --to {bob} --token 0:0 --amount 4");
     assert_eq!(network.run(&transfer).expect_json()["stage"], "settled");
     let issuance = format!("--chain 1 --index 7 --to {bob} --amount");
-    let created =
-        network.run(&format!("token create --key alice.key --cap 50 {issuance} 20")).expect_json();
+    let created = network
+        .run(&format!("token create --key alice.key --cap 50base {issuance} 20base"))
+        .expect_json();
     assert_eq!(created["token"], "1:7");
-    network.run(&format!("token mint --key alice.key {issuance} 30")).expect_json();
-    network.run(&format!("token mint --key alice.key {issuance} 1")).expect_error(
+    network.run(&format!("token mint --key alice.key {issuance} 30base")).expect_json();
+    network.run(&format!("token mint --key alice.key {issuance} 1base")).expect_error(
         3,
         "SUPPLY_CAP_EXCEEDED",
         "50",
     );
-    network.run(&format!("token create --key alice.key {issuance} 1")).expect_error(
+    network.run(&format!("token create --key alice.key {issuance} 1base")).expect_error(
         3,
         "TOKEN_EXISTS",
         "7",
     );
-    network.run(&format!("token mint --key bob.key {issuance} 1")).expect_error(
+    network.run(&format!("token mint --key bob.key {issuance} 1base")).expect_error(
         3,
         "PERMISSION_DENIED",
         "authority",
     );
 
     // Chain 0 accepts only listed tokens, so this exit stays unclaimed.
-    let unlisted = format!("withdraw --key bob.key --chain 1 --output 0,{bob},1:7,8");
+    let unlisted = format!("withdraw --key bob.key --chain 1 --output 0,{bob},1:7,8base");
     network.run(&unlisted).expect_error(3, "REFUSED_BY_POLICY", "the exits stay claimable");
     let report =
         network.run(&format!("balance --chain 1 {}", bob.to_string().to_uppercase())).expect_json();
-    let build_row =
-        |token, amount| json!({ "address": bob.to_string(), "token": token, "amount": amount });
-    assert_eq!(report["balances"], json!([build_row("0:0", "16"), build_row("1:7", "42")]));
+    let address = bob.to_string();
+    let expected = json!([
+        { "address": address, "token": "0:0", "symbol": "T0-0", "amount": "16", "base_units": "16" },
+        { "address": address, "token": "1:7", "symbol": null, "amount": null, "base_units": "42" },
+    ]);
+    assert_eq!(report["balances"], expected);
     let text = network.run_text(&format!("balance --chain 0 --token 1:7 {bob}")).expect_text();
     assert!(text.ends_with(&format!("{bob}  1:7    0\n")), "{text}");
 }
@@ -186,7 +190,7 @@ fn check_refusals(network: &Network) {
         (format!("{withdrawal} --id {ID}"), 3, "TRANSFER_ID_CONFLICT", "other contents"),
         (withdrawal.replace(&bob, &mistyped), 2, "INVALID_ADDRESS", "mistyped"),
         (
-            withdrawal.replace("--destination 1", "--destination 0"),
+            format!("withdraw --key alice.key --chain 0 --output 0,{bob},0:0,1"),
             3,
             "INVALID_DESTINATION",
             "source chain",

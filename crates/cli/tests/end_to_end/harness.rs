@@ -96,22 +96,36 @@ pub struct Network {
 }
 
 pub fn generate_deployment(root: &Path, alice: &Wallet) -> (Deployment, LoopbackPorts) {
+    generate_adjusted_deployment(root, alice, |_| {})
+}
+
+fn generate_adjusted_deployment(
+    root: &Path,
+    alice: &Wallet,
+    adjust_spec: impl FnOnce(&mut NetworkSpec),
+) -> (Deployment, LoopbackPorts) {
     let wallet = alice.get_address();
     let mut chains = vec![ChainSpec::new(wallet, Vec::new()); 2];
     chains[0].allocations.push(Allocation { wallet, token: TOKEN, amount: Amount(SUPPLY) });
     chains[0].first_position.0 = FIRST_POSITION;
     let mut ports = LoopbackPorts::new(PortRange::Temporary);
-    let spec = NetworkSpec::new(chains);
+    let mut spec = NetworkSpec::new(chains);
+    adjust_spec(&mut spec);
     (generate_network(root, spec, |node| ports.allocate_node_addresses(node)).unwrap(), ports)
 }
 
 impl Network {
     pub async fn start() -> Self {
+        Self::start_with_spec(|_| {}).await
+    }
+
+    pub async fn start_with_spec(adjust_spec: impl FnOnce(&mut NetworkSpec)) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let (alice, bob) = (Wallet::from_seed([1; 32]), Wallet::from_seed([2; 32]));
         create_key_file(&directory.path().join("alice.key"), alice.get_key()).unwrap();
         create_key_file(&directory.path().join("bob.key"), bob.get_key()).unwrap();
-        let (deployment, ports) = generate_deployment(directory.path(), &alice);
+        let (deployment, ports) =
+            generate_adjusted_deployment(directory.path(), &alice, adjust_spec);
         let urls = deployment.list_gateway_urls();
         let cluster =
             LocalCluster::start(deployment, ports, ClusterOptions::new(EXECUTABLE)).await.unwrap();

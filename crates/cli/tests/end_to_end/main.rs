@@ -6,6 +6,8 @@ mod differential;
 mod harness;
 mod input_cases;
 mod nodes;
+mod payouts;
 #[cfg(target_os = "linux")]
 mod processes;
 mod three_chains;
+mod wallets;

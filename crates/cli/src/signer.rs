@@ -1,0 +1,100 @@
+//! [`Signer`]: a wallet that signs and submits operations on one chain.
+
+use std::path::PathBuf;
+
+use buttonwood_client::{
+    ApiError, Client, DEFAULT_OPERATION_LIFETIME, ErrorCode, OutputStatus, TransferQuery,
+    TransferStatus, Wallet, generate_transfer_id,
+};
+use buttonwood_protocol::{
+    Action, ChainId, Operation, OperationReceipt, SignedOperation, TransferId,
+};
+use clap::Args;
+use serde_json::Value;
+
+use crate::arguments::GlobalOptions;
+use crate::connection::connect;
+use crate::failure::Failure;
+use crate::key_file::{KeyFile, PassphraseArguments};
+use crate::output::print_notice;
+use crate::queries::describe_transfer;
+
+#[derive(Args)]
+pub struct SignerArguments {
+    /// The key file of the wallet that signs
+    #[arg(long, env = "BUTTONWOOD_KEY", value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    passphrase: PassphraseArguments,
+    /// The chain that executes the operation
+    #[arg(long, env = "BUTTONWOOD_CHAIN")]
+    chain: ChainId,
+    /// 32 hexadecimal digits; the same id and contents never execute twice [default: random]
+    #[arg(long)]
+    pub id: Option<TransferId>,
+}
+
+pub struct Signer {
+    pub client: Client,
+    pub wallet: Wallet,
+    pub chain: ChainId,
+}
+
+impl Signer {
+    pub async fn open(
+        arguments: &SignerArguments,
+        options: &GlobalOptions,
+    ) -> Result<Self, Failure> {
+        let wallet = KeyFile::read(&arguments.key)?.unlock_wallet(&arguments.passphrase)?;
+        let (client, chain) = (connect(options).await?, arguments.chain);
+        if client.get_registry().get_chain(chain).is_none() {
+            let message = format!("chain {chain} is not in the registry");
+            return Err(Failure::from_code(ErrorCode::UnknownChain, message));
+        }
+        Ok(Self { client, wallet, chain })
+    }
+
+    pub async fn sign_action(
+        &self,
+        transfer_id: TransferId,
+        action: Action,
+    ) -> Result<SignedOperation, ApiError> {
+        let valid_until_ms = self.client.compute_valid_until_ms(DEFAULT_OPERATION_LIFETIME).await?;
+        let operation = Operation { chain: self.chain, transfer_id, valid_until_ms, action };
+        Ok(self.wallet.sign_operation(self.client.get_network_id(), operation))
+    }
+
+    pub fn build_query(&self, transfer_id: TransferId) -> TransferQuery {
+        let sender = self.wallet.get_address();
+        TransferQuery { source: self.chain, sender, transfer_id, valid_until_ms: None }
+    }
+
+    /// Submits a command's only operation, and tells the user how to repeat it safely.
+    pub async fn submit_action(
+        &self,
+        transfer_id: Option<TransferId>,
+        action: Action,
+    ) -> Result<(TransferId, OperationReceipt), Failure> {
+        let transfer_id = transfer_id.unwrap_or_else(generate_transfer_id);
+        let signed = self.sign_action(transfer_id, action).await?;
+        let advice = format!("repeat the command with --id {transfer_id}");
+        print_notice(&format!("sending; if interrupted, {advice}"));
+        match self.client.submit(signed).await {
+            Ok(receipt) => Ok((transfer_id, receipt)),
+            Err(error) if error.is_retriable() => {
+                Err(Failure::from(error).with_note(format!("the outcome is unknown: {advice}")))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub fn describe_submission(
+        &self,
+        transfer_id: TransferId,
+        receipt: OperationReceipt,
+        outputs: Vec<OutputStatus>,
+    ) -> Value {
+        let status = TransferStatus::Certified { receipt, outputs };
+        describe_transfer(&self.build_query(transfer_id), &status, &self.client.get_registry())
+    }
+}

@@ -1,0 +1,78 @@
+//! `token list`, `token create` and `token mint`.
+
+use buttonwood_protocol::{Action, Address, TokenId, TokenOperation};
+use clap::{Args, Subcommand};
+use serde_json::{Value, json};
+
+use crate::amounts::parse_amount;
+use crate::arguments::{GlobalOptions, parse_address};
+use crate::connection::connect;
+use crate::failure::Failure;
+use crate::signer::{Signer, SignerArguments};
+use crate::views::add_amount;
+
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Print the listed tokens, with their symbols and decimals
+    List,
+    /// Create the token CHAIN:INDEX with an initial supply, as its chain's token authority
+    Create {
+        #[command(flatten)]
+        issuance: IssuanceArguments,
+        /// The most that can ever be issued [default: the amount]
+        #[arg(long)]
+        cap: Option<String>,
+    },
+    /// Issue more of the token CHAIN:INDEX, up to its cap
+    Mint(IssuanceArguments),
+}
+
+#[derive(Args)]
+pub struct IssuanceArguments {
+    #[command(flatten)]
+    signer: SignerArguments,
+    /// The token's index among its chain's tokens
+    #[arg(long)]
+    index: u32,
+    /// In base units, such as 500base; once the token is listed, also in tokens, such as 12.5
+    #[arg(long)]
+    amount: String,
+    /// The wallet that receives the amount [default: the signer]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    to: Option<Address>,
+}
+
+pub async fn run_command(command: TokenCommand, options: &GlobalOptions) -> Result<Value, Failure> {
+    let (issuance, cap) = match &command {
+        TokenCommand::List => return list_tokens(options).await,
+        TokenCommand::Create { issuance, cap } => {
+            (issuance, Some(cap.as_ref().unwrap_or(&issuance.amount)))
+        }
+        TokenCommand::Mint(issuance) => (issuance, None),
+    };
+    let signer = Signer::open(&issuance.signer, options).await?;
+    let (registry, index) = (signer.client.get_registry(), issuance.index);
+    let token = TokenId { issuer: signer.chain, index };
+    let amount = parse_amount(&issuance.amount, token, &registry)?;
+    let operation = match cap {
+        Some(cap) => {
+            TokenOperation::Create { index, amount, cap: parse_amount(cap, token, &registry)? }
+        }
+        None => TokenOperation::Mint { index, amount },
+    };
+    let recipient = issuance.to.unwrap_or(signer.wallet.get_address());
+    let action = Action::Issue { recipient, operation };
+    let (transfer_id, receipt) = signer.submit_action(issuance.signer.id, action).await?;
+    let mut report = signer.describe_submission(transfer_id, receipt, Vec::new());
+    report["recipient"] = json!(recipient.to_string());
+    Ok(add_amount(report, token, amount, &registry))
+}
+
+async fn list_tokens(options: &GlobalOptions) -> Result<Value, Failure> {
+    let registry = connect(options).await?.get_registry();
+    let tokens = registry.iterate_token_listings().map(|listing| {
+        let token = listing.token.to_string();
+        json!({ "token": token, "symbol": listing.symbol, "decimals": listing.decimals })
+    });
+    Ok(json!({ "tokens": Vec::from_iter(tokens) }))
+}

@@ -1,0 +1,156 @@
+//! `transfer --file`: validation, spreadsheet formats, interruptions and repeats.
+
+use std::fs;
+use std::process::Stdio;
+
+use buttonwood_protocol::{Address, Amount, ChainId, GroupId};
+use serde_json::{Value, json};
+
+use crate::harness::{Network, SUPPLY, TIMEOUT, TOKEN, build_command};
+use crate::wallets::start_usd_network;
+
+const PAYOUT: &str = "transfer --key alice.key --chain 0 --file";
+const HEADER: &str = "destination,recipient,token,amount";
+
+fn write_file(network: &Network, name: &str, contents: impl AsRef<[u8]>) {
+    fs::write(network.directory.path().join(name), contents).unwrap();
+}
+
+/// Returns the column `name` of a results file.
+fn read_column(network: &Network, file: &str, name: &str) -> Vec<String> {
+    let mut reader = csv::Reader::from_path(network.directory.path().join(file)).unwrap();
+    let index = reader.headers().unwrap().iter().position(|cell| cell == name).unwrap();
+    reader.records().map(|record| record.unwrap()[index].to_owned()).collect()
+}
+
+fn get_counts(report: &Value) -> [u64; 3] {
+    ["settled_count", "unpaid_count", "paid_earlier_count"]
+        .map(|name| report[name].as_u64().unwrap())
+}
+
+#[tokio::test]
+async fn an_invalid_payout_reports_every_error_and_pays_nothing() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    let rows = [
+        (format!("1,{bob},USD,\"1,000\""), "ambiguous"),
+        (format!("1,{bob},USD,1.000"), "ambiguous"),
+        (format!("1,{bob},USD,1,000"), "no quotes"),
+        (format!("1,{bob},USD,1.23E+11"), "scientific"),
+        (format!("1,{bob},USD,0.001"), "never rounded"),
+        (format!("1,{bob},USD,0"), "zero"),
+        (format!("1,{bob},USD,-5"), "not a positive"),
+        (format!("1,{bob},EUR,5"), "symbol"),
+        (format!("1,{bob},0:1,5base"), "other chains refuse"),
+        (format!("2,{bob},USD,5"), "destination 2"),
+        (format!(",{bob},USD,5"), "destination is empty"),
+        ("1,bw1,USD,5".to_owned(), "address"),
+        (format!("1,{bob},USD,\"5\n1,{bob},USD,6"), "unclosed quote"),
+    ];
+    let lines = rows.each_ref().map(|(line, _)| line.as_str()).join("\n");
+    write_file(&network, "a.csv", format!("{HEADER}\n1,{bob},USD,5\n\n{lines}"));
+    let run_payout = |options: &str| network.run(&format!("{PAYOUT} a.csv{options}"));
+    let report = run_payout("").expect_error(2, "INVALID_FILE", "13 errors");
+    for (index, (_, cause)) in rows.iter().enumerate() {
+        let error = &report["errors"][index];
+        assert!(
+            error["row"] == index + 4 && error["cause"].as_str().unwrap().contains(cause),
+            "{error}"
+        );
+    }
+
+    write_file(&network, "a.csv", format!("recipient,amount\n{bob},1\n{bob},{SUPPLY}base"));
+    run_payout(" --token USD").expect_error(2, "INVALID_FILE", "--destination");
+    let options = " --token USD --destination 1";
+    run_payout(options).expect_error(3, "INSUFFICIENT_BALANCE", "need 1000000000000000001 USD");
+    run_payout(" --results-file ./a.csv").expect_error(2, "INVALID_FILE", "overwrite");
+    network.check_balances(0, 0).await;
+
+    // No refusal has used up the name.
+    write_file(&network, "a.csv", format!("recipient;amount\n{bob};1.000"));
+    run_payout(&format!("{options} --decimal-separator comma")).expect_json();
+    network.check_balances(100_000, 100_000).await;
+}
+
+#[tokio::test]
+async fn a_payout_is_paid_once_however_its_file_is_saved() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    let original =
+        format!("{HEADER},note\n1,{bob},0:0,1234.5,=1+1\n1,{bob},USD,1234.5,b\n0,{bob},usd,3,c\n");
+    write_file(&network, "a.csv", &original);
+    let report = network.run(&format!("{PAYOUT} a.csv --dry-run")).expect_json();
+    assert_eq!((get_counts(&report), &report["totals"][0]["amount"]), ([0, 3, 0], &json!("2472")));
+    network.check_balances(0, 0).await;
+    let outcome = network.run(&format!("{PAYOUT} a.csv"));
+    assert!(outcome.stderr.contains("paying 3 rows"), "{outcome:?}");
+    assert_eq!(get_counts(&outcome.expect_json()), [3, 0, 0]);
+    assert_eq!(read_column(&network, "a.default.results.csv", "status"), ["settled"; 3]);
+    assert_eq!(read_column(&network, "a.default.results.csv", "note"), ["'=1+1", "b", "c"]);
+
+    let saved = format!(
+        "\u{feff}Payouts\r\nAmount\tTOKEN\tRecipient\tDestination\r\n3,00\t00:00:00\t{bob}\t0\r\n\
+         \t\t\t\r\n\"1.234,50\"\t12:00:00 AM\t{bob}\t1\r\n1234,5\t0:00\t {bob} \t1\r\n\r\n"
+    );
+    write_file(&network, "b.txt", Vec::from_iter(saved.encode_utf16().flat_map(u16::to_le_bytes)));
+    for file in ["a.csv", "b.txt", "a.default.results.csv"] {
+        let outcome = network.run(&format!("{PAYOUT} {file}"));
+        let report = outcome.expect_error(7, "PAYOUT_REPEATED", "--name");
+        assert_eq!(get_counts(&report), [3, 0, 3]);
+    }
+    let additional = format!("{original}0,{bob},USD,1,d");
+    let single = format!("{HEADER}\n0,{bob},USD,3");
+    for edited in [original.replace(",3,", ",4,"), additional, single] {
+        write_file(&network, "c.csv", edited);
+        network.run(&format!("{PAYOUT} c.csv")).expect_error(7, "PAYOUT_CONFLICT", "other rows");
+    }
+    network.check_balances(247_200, 246_900).await;
+
+    for (name, earlier_count) in [("February", 0), ("february", 3)] {
+        let report = network.run(&format!("{PAYOUT} a.csv --name {name}")).expect_json();
+        assert_eq!(get_counts(&report), [3, 0, earlier_count]);
+    }
+    network.check_balances(2 * 247_200, 2 * 246_900).await;
+}
+
+#[tokio::test]
+async fn a_killed_payout_resumes_from_a_sorted_copy_without_paying_twice() {
+    // More local rows than are in flight at once, so a stopped process leaves some unpaid.
+    const ROW_COUNT: u128 = 24_000;
+    let network = start_usd_network().await;
+    let recipients = Vec::from_iter((0..100).map(|index| Address([index; 20])));
+    let get_payment = |index| ((index % 3 == 0) as u32, (index % 100) as usize, 1 + index % 7);
+    let mut lines =
+        Vec::from_iter((0..ROW_COUNT).map(get_payment).map(|(chain, index, amount)| {
+            format!("{chain},{},USD,{amount}base", recipients[index])
+        }));
+    write_file(&network, "a.csv", format!("{HEADER}\n{}", lines.join("\n")));
+    lines.sort();
+    write_file(&network, "sorted.csv", format!("{HEADER}\r\n{}", lines.join("\r\n")));
+
+    let arguments = format!("{PAYOUT} a.csv --name june --url {}", network.get_url());
+    let mut command = build_command(network.directory.path(), &arguments);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    while network.client.get_balance(ChainId(0), recipients[0], TOKEN).await == Ok(Amount::ZERO) {
+        assert_eq!(child.try_wait().unwrap(), None);
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let statuses = read_column(&network, "a.june.results.csv", "status");
+    assert!(statuses.iter().all(|status| status == "unknown"));
+    let sequencer = network.cluster.find_leader(GroupId::Chain(ChainId(0)), TIMEOUT).await;
+    network.cluster.kill_node(sequencer.unwrap()).unwrap();
+
+    let report = network.run(&format!("{PAYOUT} sorted.csv --name june")).expect_json();
+    let [settled_count, _, earlier_count] = get_counts(&report).map(u128::from);
+    assert!(settled_count == ROW_COUNT && (1..ROW_COUNT).contains(&earlier_count), "{report}");
+    for chain in 0..2 {
+        let mut expected = vec![vec![(TOKEN, Amount::ZERO)]; recipients.len()];
+        for (_, index, amount) in (0..ROW_COUNT).map(get_payment).filter(|row| row.0 == chain) {
+            expected[index][0].1.0 += amount;
+        }
+        let balances = network.client.get_balances(ChainId(chain), &recipients, None).await;
+        assert_eq!(balances.unwrap().wallets, expected);
+    }
+    network.check_balances((0..ROW_COUNT).map(|index| get_payment(index).2).sum(), 0).await;
+}
