@@ -29,11 +29,12 @@ def nullify_claims(nullifiers: MerkleMap, claims: SourceClaims) -> None:
 def nullify_range(nullifiers: MerkleMap, source: int, first: int, last: int) -> None:
     """Remove the positions `first` to `last`, inclusive, from the gaps of `source`."""
     base_key = build_key(KeyKind.NULLIFIER_GAP, source, 0)
-    gap = nullifiers.find_successor(base_key + last + 1)
-    if gap is not None and gap.key <= base_key + U64_MAX:
+    start, end = nullifiers.get_value(base_key + U64_MAX) or 0, U64_MAX
+    if last < start <= U64_MAX:
+        gap = nullifiers.find_successor(base_key + last + 1)
+        if gap is None or gap.key > base_key + U64_MAX:
+            raise VerificationError(f"the search for a gap of chain {source} missed its last gap")
         start, end = gap.value, gap.key - base_key
-    else:
-        start, end = 0, U64_MAX
     if start > first:
         raise VerificationError(
             f"positions {first} to {last} of chain {source} overlap a claimed range"

@@ -36,12 +36,18 @@ impl NullifierSet {
         position: Position,
         nodes: &impl NodeSource,
     ) -> Result<Gap, MapError> {
-        Ok(match self.0.find_successor(build_gap_key(source, position.next()), nodes)? {
-            Some((key, start)) if key <= build_gap_key(source, Gap::OPEN_END) => {
-                Gap { start: convert_position(start)?, end: Position(key as u64) }
-            }
-            _ => Gap { start: Position(0), end: Gap::OPEN_END },
-        })
+        // The search for a successor would add the path of the last closed gap to the witness.
+        let open_key = build_gap_key(source, Gap::OPEN_END);
+        let open_start = convert_position(self.0.get(open_key, nodes)?.unwrap_or(0))?;
+        if open_start <= position {
+            return Ok(Gap { start: open_start, end: Gap::OPEN_END });
+        }
+        let gap = self.0.find_successor(build_gap_key(source, position.next()), nodes)?;
+        // `open_key` is present, so only a trie whose keys are out of order has no such entry.
+        let (key, start) = gap
+            .filter(|(key, _)| *key <= open_key)
+            .ok_or(MapError::Malformed("the search for a gap missed the source's last gap"))?;
+        Ok(Gap { start: convert_position(start)?, end: Position(key as u64) })
     }
 
     /// Spends the positions from `first` to `last`, inclusive, which must lie in one gap.
