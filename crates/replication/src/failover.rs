@@ -10,12 +10,42 @@ use tokio::time::{sleep, timeout};
 
 use crate::member::Member;
 use crate::messages::AppendService;
-use crate::types::list_peers;
+use crate::raft_types::Raft;
+use crate::types::{Vote, list_peers};
 
 /// The time that the other follower gets to notice the same.
 const FIRST_CANDIDATE_DELAY: Duration = Duration::from_millis(20);
 /// The time that the first candidate gets to win before the second one campaigns.
 const SECOND_CANDIDATE_DELAY: Duration = Duration::from_millis(200);
+
+/// The peers of a restarted leader may still be behind their gates.
+const RESTARTED_LEADER_ATTEMPTS: u32 = 8;
+const RESTARTED_LEADER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// `vote` is for another replica. Calls to `raft` fail only if it has stopped.
+async fn drop_lease(raft: &Raft, vote: Vote) {
+    // A transfer to any other replica makes openraft drop the lease of `vote`, and nothing more.
+    let request = TransferLeaderRequest::new(vote.into(), vote.voted_for, None);
+    _ = raft.handle_transfer_leader(request).await;
+}
+
+/// Shortens the restart of a whole group. `vote` is the one with which Raft has started.
+///
+/// A follower has not heard from its leader in this process, so it holds no lease for it. The former
+/// leader campaigns at once.
+pub(crate) async fn replace_leader_after_restart(member: &Member, raft: &Raft, vote: Option<Vote>) {
+    let Some(vote) = vote.filter(|vote| vote.is_committed) else { return };
+    if vote.voted_for != member.peers.own_index {
+        return drop_lease(raft, vote).await;
+    }
+    let get_term = || member.peers.log.read_hard_state(|state| state.vote.map(|vote| vote.term));
+    for _ in 0..RESTARTED_LEADER_ATTEMPTS {
+        if get_term() == Some(vote.term) && member.may_campaign() {
+            _ = raft.trigger().elect(true).await;
+        }
+        sleep(RESTARTED_LEADER_INTERVAL).await;
+    }
+}
 
 /// Called when the append connection from replica `peer` has closed.
 pub(crate) async fn replace_leader_if_stopped(member: &Member, peer: u8) {
@@ -32,9 +62,7 @@ pub(crate) async fn replace_leader_if_stopped(member: &Member, peer: u8) {
     };
     tracing::info!(leader = peer, %error, "the leader has stopped");
 
-    // A transfer to any other replica makes openraft drop the lease of `vote`, and nothing more.
-    // Both calls fail only if Raft has stopped.
-    _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote.into(), peer, None)).await;
+    drop_lease(raft, vote).await;
     let is_first = list_peers(peer).next() == Some(peers.own_index);
     sleep(if is_first { FIRST_CANDIDATE_DELAY } else { SECOND_CANDIDATE_DELAY }).await;
     if get_vote() == Some(vote) && member.may_campaign() {

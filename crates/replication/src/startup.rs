@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use crate::Role;
 use crate::applier::Applier;
+use crate::failover::replace_leader_after_restart;
 use crate::gate::Report;
 use crate::leader_placement::follow_leader_preference;
 use crate::member::Member;
@@ -25,11 +26,13 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// Passes the gate and then runs the tasks that accompany Raft.
 pub(crate) async fn run_member(member: Arc<Member>) {
     let term_floor = pass_gate(&member).await;
+    let stored_vote = member.peers.log.read_hard_state(|state| state.vote);
     let raft = start_raft(&member, term_floor).await;
     let raft = member.raft.get_or_init(|| raft);
     tokio::join!(
         biased;
         enable_elections_after_catch_up(&member, raft),
+        replace_leader_after_restart(&member, raft, stored_vote.filter(|vote| vote.term >= term_floor)),
         publish_roles(&member, raft),
         purge_after_flushes(&member, raft),
         follow_leader_preference(&member),
