@@ -119,6 +119,30 @@ fn random_overlapping_faults_break_no_promise() {
 }
 
 #[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "fill_disk needs Linux")]
+fn spam_is_certified_throughout_random_faults_and_power_losses() {
+    let workspace = generate_trace("spam-and-random-faults", 36);
+    assert!(workspace.read_file("trace/faults.csv").contains("power_loss"));
+    // 50,000 exits a minute at this scale.
+    let report = run_trace(&workspace, "adaptive");
+    assert!(report["certified_spam_exit_count"].as_u64().unwrap() >= 30_000, "{report}");
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "measure_window needs Linux")]
+fn a_history_of_batched_claims_is_checked_and_a_window_reports_each_cost() {
+    let workspace = generate_trace("peak", 4);
+    let faults = "time_ms,action,target,duration_ms,argument
+        0,prefill_claim_history,1,0,claim_count=20001;unclaimed_percent=25
+        0,measure_window,1,4000,";
+    workspace.write_file("trace/faults.csv", faults);
+    let report = run_trace(&workspace, "adaptive");
+    assert_eq!(list_counts(&report, "prefill", "claim_count"), [20_001]);
+    let costs = report["windows"][0]["by_chain"][1].as_object().unwrap();
+    assert!(costs.values().all(|cost| cost.as_f64().unwrap() > 0.0), "{costs:?}");
+}
+
+#[test]
 fn faults_apply_to_all_chains_to_nodes_that_are_down_and_without_an_end() {
     let workspace = generate_trace("peak", 8);
     let faults = "time_ms,action,target,duration_ms,argument

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use buttonwood_client::{ApiError, ClaimResults, Client, RetryPolicy};
-use buttonwood_protocol::{ChainId, ClaimBundle, Position};
+use buttonwood_protocol::{ChainId, ClaimBundle, Position, encode};
 use buttonwood_rogue::{Forgery, forge_claim};
 use rand::seq::IndexedRandom;
 use strum::VariantArray;
@@ -27,21 +27,35 @@ const MAX_CLAIMS_IN_FLIGHT: usize = 20_000;
 /// For the certificate that forged proofs start from.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
+struct FinishedCall {
+    answer: Result<ClaimResults, ApiError>,
+    proof_bytes: usize,
+    latency: Duration,
+}
+
 #[derive(Default)]
 struct Answers {
     credited_count: u64,
     refused_count: u64,
     retriable_count: u64,
     first_wrong_answer: Option<String>,
+    /// The sums over the credited claims.
+    proof_bytes: u64,
+    latency: Duration,
 }
 
 impl Answers {
-    fn add_answer(&mut self, claim_type: ClaimType, answer: Result<ClaimResults, ApiError>) {
+    fn add_answer(&mut self, claim_type: ClaimType, call: FinishedCall) {
+        let FinishedCall { answer, proof_bytes, latency } = call;
         let answer = answer.and_then(|mut results| results.remove(0));
         match &answer {
             Err(error) if error.is_retriable() => return self.retriable_count += 1,
             Err(_) => self.refused_count += 1,
-            Ok(_) => self.credited_count += 1,
+            Ok(_) => {
+                self.credited_count += 1;
+                self.proof_bytes += proof_bytes as u64;
+                self.latency += latency;
+            }
         }
         if answer.is_ok() != (claim_type == ClaimType::ValidSpamExit) {
             let answer = answer.map(|receipt| receipt.exit);
@@ -102,16 +116,24 @@ pub(super) async fn flood_claims(
         };
         for bundle in bundles {
             let client = clients[sent_count % CLIENT_COUNT].clone();
-            calls.spawn(async move { client.claim(&bundle).await });
+            calls.spawn(async move {
+                let (proof_bytes, sent_at) = (encode(&bundle).len(), Instant::now());
+                let answer = client.claim(&bundle).await;
+                FinishedCall { answer, proof_bytes, latency: sent_at.elapsed() }
+            });
             sent_count += 1;
         }
     }
-    let Answers { credited_count, refused_count, retriable_count, first_wrong_answer } = answers;
+    let Answers { credited_count, refused_count, retriable_count, .. } = answers;
+    if let Some(mean_proof_bytes) = answers.proof_bytes.checked_div(credited_count) {
+        injection.add_count("mean_proof_bytes", mean_proof_bytes);
+        injection.add_count("mean_latency_us", answers.latency.as_micros() as u64 / credited_count);
+    }
     injection.add_note(format!(
         "sent {sent_count} of {due_count} due {claim_type} claims to chain {target}: \
          {credited_count} credited, {refused_count} refused, {retriable_count} retriable errors"
     ));
-    if let Some(answer) = first_wrong_answer {
+    if let Some(answer) = answers.first_wrong_answer {
         record_violation(
             context,
             format!("chain {target} answered a claim of type {claim_type} with {answer}"),

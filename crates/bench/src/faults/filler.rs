@@ -1,9 +1,8 @@
 //! Manual exits of `filler_token` between reserved wallets, for the actions that need claims.
 
-use anyhow::{Context, bail, ensure};
-use buttonwood_protocol::{ChainId, ClaimBundle, GroupId};
-use futures::{StreamExt, TryStreamExt, stream};
-use rand::seq::SliceRandom;
+use anyhow::{Context, ensure};
+use buttonwood_protocol::{ChainId, ClaimBundle};
+use tokio::task::JoinSet;
 use tokio::time::{Duration, timeout};
 
 use super::Injection;
@@ -11,9 +10,7 @@ use crate::history::Route;
 use crate::trace::{AccountIndex, NEVER_MS, Transfer};
 
 /// At a fixed cadence, only this many complete in 10 s.
-const MAX_CONCURRENT_CALLS: usize = 16_384;
-/// Bounds the proofs in memory. The order of the claims is random within one round.
-const MAX_CLAIMS_PER_ROUND: u32 = 250_000;
+pub(super) const MAX_CONCURRENT_CALLS: usize = 16_384;
 const CALL_TIMEOUT: Duration = Duration::from_secs(300);
 
 impl Injection<'_> {
@@ -38,12 +35,11 @@ impl Injection<'_> {
         senders.collect()
     }
 
-    /// Certifies `exit_count` exits, spread over all sources, and returns a proof of each.
-    pub(super) async fn create_filler_exits(
+    /// Returns a transfer of one unit to `destination` from each source, which nobody claims unasked.
+    pub(super) fn list_filler_transfers(
         &self,
         destination: ChainId,
-        exit_count: u32,
-    ) -> anyhow::Result<Vec<ClaimBundle>> {
+    ) -> anyhow::Result<Vec<Transfer>> {
         let (senders, token) =
             (self.list_filler_senders(destination), self.get_trace().filler_token);
         ensure!(
@@ -54,71 +50,53 @@ impl Injection<'_> {
         let recipient = recipient.with_context(|| {
             format!("reserved_wallet_by_chain has no wallet of chain {destination}")
         })?;
-        let create_exit = |(source, sender)| {
-            let claim_delay_ms = Some(NEVER_MS);
-            let transfer = Transfer {
-                time_ms: 0,
-                source,
-                sender,
-                destination,
-                recipient,
-                token,
-                amount: 1,
-                claim_delay_ms,
-            };
+        let build_transfer = |(source, sender)| Transfer {
+            time_ms: 0,
+            source,
+            sender,
+            destination,
+            recipient,
+            token,
+            amount: 1,
+            claim_delay_ms: Some(NEVER_MS),
+        };
+        Ok(senders.into_iter().map(build_transfer).collect())
+    }
+
+    /// Certifies `exit_count` exits, spread over all sources, and returns a proof of each.
+    pub(super) async fn create_filler_exits(
+        &self,
+        destination: ChainId,
+        exit_count: u32,
+    ) -> anyhow::Result<Vec<ClaimBundle>> {
+        let transfers = self.list_filler_transfers(destination)?;
+        let create_exit = |transfer| {
             let load = self.load.clone();
             let index = load.get_client().get_table().add_transfer(transfer);
-            run_call(async move {
+            async move {
                 let receipt = load.get_client().withdraw(Route::Gateways, index).await?;
                 receipt.build_claim_bundle(0).context("the receipt has no exit")
-            })
-        };
-        let exits =
-            stream::iter(senders.into_iter().cycle().take(exit_count as usize)).map(create_exit);
-        exits
-            .buffer_unordered(MAX_CONCURRENT_CALLS)
-            .try_collect()
-            .await
-            .context("cannot create a filler exit")
-    }
-
-    /// Claims every second exit of each source, so that each claim leaves a gap open.
-    pub(super) async fn prefill_claim_history(&self, claim_count: u32) -> anyhow::Result<()> {
-        for group in self.list_groups() {
-            let GroupId::Chain(destination) = group else {
-                bail!("target is aggregator; expected a chain or all");
-            };
-            for claimed_count in (0..claim_count).step_by(MAX_CLAIMS_PER_ROUND as usize) {
-                let round_count = (claim_count - claimed_count).min(MAX_CLAIMS_PER_ROUND);
-                let mut bundles = self.create_filler_exits(destination, 2 * round_count).await?;
-                bundles
-                    .sort_unstable_by_key(|bundle| (bundle.source.chain, bundle.exits[0].position));
-                let mut bundles = Vec::from_iter(bundles.into_iter().skip(1).step_by(2));
-                bundles.shuffle(&mut rand::rng());
-                self.claim_bundles(bundles).await?;
-                self.add_count("claim_count", round_count.into());
             }
-        }
-        Ok(())
-    }
-
-    async fn claim_bundles(&self, bundles: Vec<ClaimBundle>) -> anyhow::Result<()> {
-        let claim_bundle = |bundle| {
-            let load = self.load.clone();
-            run_call(async move {
-                load.get_client().claim(Route::Gateways, &bundle, true).await?.remove(0)?;
-                Ok(())
-            })
         };
-        let claims = stream::iter(bundles).map(claim_bundle).buffer_unordered(MAX_CONCURRENT_CALLS);
-        claims.try_collect().await.context("cannot claim a filler exit")
+        let calls = transfers.into_iter().cycle().take(exit_count as usize).map(create_exit);
+        run_calls(calls, MAX_CONCURRENT_CALLS).await.context("cannot create a filler exit")
     }
 }
 
-/// Runs `call` in a task of its own, so that all load threads sign and verify.
-async fn run_call<T: Send + 'static>(
-    call: impl Future<Output = anyhow::Result<T>> + Send + 'static,
-) -> anyhow::Result<T> {
-    let result = tokio::spawn(timeout(CALL_TIMEOUT, call)).await?;
-    result.with_context(|| format!("no answer within {CALL_TIMEOUT:?}"))?
+/// Runs each call in a task of its own, so that all load threads sign and verify.
+///
+/// `buffer_unordered` would poll every finished call again each time tokio's cooperative budget
+/// runs out, which is quadratic in `max_concurrent_calls`.
+pub(super) async fn run_calls<T: Send + 'static>(
+    mut calls: impl Iterator<Item = impl Future<Output = anyhow::Result<T>> + Send + 'static>,
+    max_concurrent_calls: usize,
+) -> anyhow::Result<Vec<T>> {
+    let (mut tasks, mut outputs) = (JoinSet::new(), Vec::new());
+    loop {
+        for call in calls.by_ref().take(max_concurrent_calls - tasks.len()) {
+            tasks.spawn(timeout(CALL_TIMEOUT, call));
+        }
+        let Some(result) = tasks.join_next().await else { return Ok(outputs) };
+        outputs.push(result?.with_context(|| format!("no answer within {CALL_TIMEOUT:?}"))??);
+    }
 }

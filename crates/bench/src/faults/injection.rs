@@ -77,13 +77,16 @@ impl<'a> Injection<'a> {
 
     pub async fn wait_for_start(&self) {
         sleep_until(self.load.convert_to_instant(self.fault.time_ms.into())).await;
-        // A rogue action fails if its processes are stopped, and runs late on a slow machine.
+        // A rogue action runs late on a slow machine. A window keeps its time, and spam follows the
+        // chain's previous spam at once, so that the burst allowance does not refill.
+        let keeps_time =
+            matches!(self.fault.action, FaultAction::MeasureWindow | FaultAction::StartSpam { .. });
         for (earlier, state) in self.get_trace().faults.iter().zip(&self.harness.states) {
             let is_rogue = earlier.action.is_dishonest()
                 || matches!(earlier.action, FaultAction::FloodClaims { .. });
             let has_ended =
                 earlier.get_end_time_ms().is_some_and(|end_ms| end_ms <= self.fault.time_ms.into());
-            if is_rogue && earlier.duration_ms > 0 && has_ended {
+            if is_rogue && !keeps_time && earlier.duration_ms > 0 && has_ended {
                 state.ended.cancelled().await;
             }
         }

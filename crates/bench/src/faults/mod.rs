@@ -1,6 +1,7 @@
 //! Schedules a trace's faults, dispatches each to its action, and records it in the history.
 
 mod claim_flood;
+mod claim_history;
 mod commands;
 mod disk_budget;
 mod disks;
@@ -18,6 +19,7 @@ mod recovery;
 mod replacement;
 mod rogue;
 mod selection;
+mod window;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -157,7 +159,10 @@ impl Injection<'_> {
             ReplayAcknowledgedClaims { claim_count } => {
                 self.replay_acknowledged_claims(claim_count).await
             }
-            PrefillClaimHistory { claim_count } => self.prefill_claim_history(claim_count).await,
+            PrefillClaimHistory { claim_count, unclaimed_percent } => {
+                self.prefill_claim_history(claim_count, unclaimed_percent).await
+            }
+            MeasureWindow => self.measure_window().await,
             PrefillExitTree { exit_count } => {
                 anyhow::ensure!(
                     fault.target != FaultTarget::Aggregator,
@@ -221,6 +226,7 @@ fn get_impact(fault: &Fault) -> FaultImpact {
             | DuplicateClaims { .. }
             | ReplayAcknowledgedClaims { .. }
             | SkewClocks { .. }
+            | MeasureWindow
             | PrefillExitTree { .. }
             | PrefillClaimHistory { .. },
             _,

@@ -1,7 +1,7 @@
 //! [`NodeControl`]: kills and pauses nodes for faults that may overlap. A node runs again when the
 //! last fault on it is undone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use buttonwood_deployment::{DeploymentError, LocalCluster};
@@ -24,6 +24,9 @@ pub(super) struct NodeControl {
     dishonest_chains: Vec<ChainId>,
     /// One entry for each fault that lasts. Locked while processes are signalled or started.
     conditions: Mutex<BTreeMap<NodeId, Vec<Condition>>>,
+    /// A rogue process holds its chain in memory, so a fault pauses it instead of killing it. That
+    /// is equivalent to a restart from a disk that has lost nothing.
+    rogue_processes: Mutex<BTreeSet<NodeId>>,
 }
 
 /// A node that is not running has no process to pause or resume.
@@ -36,7 +39,16 @@ fn ignore_missing_process(result: Result<(), DeploymentError>) -> Result<(), Dep
 
 impl NodeControl {
     pub fn new(recorder: Arc<Recorder>, dishonest_chains: Vec<ChainId>) -> Self {
-        Self { recorder, dishonest_chains, conditions: Mutex::default() }
+        Self {
+            recorder,
+            dishonest_chains,
+            conditions: Mutex::default(),
+            rogue_processes: Mutex::default(),
+        }
+    }
+
+    pub fn add_rogue_process(&self, node: NodeId) {
+        lock_mutex(&self.rogue_processes).insert(node);
     }
 
     pub fn is_honest_chain(&self, chain: ChainId) -> bool {
@@ -92,13 +104,14 @@ impl NodeControl {
             for node in nodes {
                 conditions.entry(*node).or_default().push(condition);
             }
-            match condition {
-                Condition::Killed => cluster.kill_nodes(nodes),
-                Condition::Paused => nodes
-                    .iter()
-                    .try_for_each(|node| ignore_missing_process(cluster.pause_node(*node))),
-                Condition::Failing => Ok(()),
-            }
+            let rogue_processes = lock_mutex(&self.rogue_processes);
+            let (paused, killed): (Vec<_>, Vec<_>) = match condition {
+                Condition::Killed => nodes.iter().partition(|node| rogue_processes.contains(node)),
+                Condition::Paused => (nodes.to_vec(), Vec::new()),
+                Condition::Failing => return Ok(()),
+            };
+            paused.iter().try_for_each(|node| ignore_missing_process(cluster.pause_node(*node)))?;
+            cluster.kill_nodes(&killed)
         })
     }
 

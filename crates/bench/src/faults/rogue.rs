@@ -2,6 +2,8 @@
 //! `start_lying_relayer`.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::symlink;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -15,7 +17,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::FaultContext;
 use super::injection::Injection;
-use crate::history::{Event, Route};
+use super::nodes::Condition;
+use crate::history::{Event, FaultImpact, Route};
 use crate::trace::{AccountIndex, Fault, FaultTarget, LyingMode, Trace, Transfer};
 
 /// A lie is repeated at this interval for the fault's duration.
@@ -23,7 +26,7 @@ const LIE_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time for which an action lasts.
 const MIN_DURATION: Duration = Duration::from_secs(1);
 const SPAM_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The spam may end this much, and a tenth of its duration, late.
+/// The spam may end this much, a tenth of its duration, and the duration of outages late.
 const SPAM_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// Covers a destination's backlog of spam that was within quota, and an epoch at a fixed cadence.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
@@ -81,9 +84,39 @@ pub(super) fn record_violation(context: &FaultContext, description: String) {
 }
 
 async fn take_over_chain(context: &FaultContext, chain: ChainId) -> anyhow::Result<RogueChain> {
-    let (takeover, command) = (context.rogue_chains.get_takeover(chain), build_rogue_command()?);
-    let take_over = || RogueChain::take_over(&context.cluster, chain, command);
+    let FaultContext { cluster, harness, .. } = context;
+    let take_over = || async {
+        let (node, other_replicas) = RogueChain::select_follower(cluster, chain).await?;
+        // A power loss unmounts the cluster's disk while this process is only paused.
+        let log_path = cluster.get_deployment().get_log_path(node);
+        let moved_path = harness.disk.get_parent().join(format!("rogue-chain-{chain}.log"));
+        fs::copy(&log_path, &moved_path)?;
+        fs::remove_file(&log_path)?;
+        symlink(&moved_path, &log_path)?;
+        harness.nodes.add_rogue_process(node);
+        let rogue = RogueChain::take_over(cluster, node, build_rogue_command()?).await?;
+        // The condition is never removed, so the end of no other fault restarts them.
+        harness.nodes.add_condition(cluster, &other_replicas, Condition::Killed)?;
+        anyhow::Ok(rogue)
+    };
+    let takeover = context.rogue_chains.get_takeover(chain);
     Ok(takeover.chain.get_or_try_init(take_over).await?.clone())
+}
+
+/// Returns the total duration of the faults during `spam` that keep its chain from certifying.
+fn compute_outage_duration(trace: &Trace, spam: &Fault, chain: ChainId) -> Duration {
+    let start = Duration::from_millis(spam.time_ms.into());
+    let end = start + compute_duration(trace, spam);
+    let outages = trace.faults.iter().filter(|fault| match super::get_impact(fault) {
+        FaultImpact::None => false,
+        FaultImpact::Chain(target) => target == chain && !fault.action.is_dishonest(),
+        FaultImpact::Network | FaultImpact::Failover => true,
+    });
+    let overlaps = outages.map(|fault| {
+        let fault_end = fault.get_end_time_ms().map_or(end, Duration::from_millis).min(end);
+        fault_end.saturating_sub(Duration::from_millis(fault.time_ms.into()).max(start))
+    });
+    overlaps.sum()
 }
 
 /// Fails unless all exits are certified in time. Then claims the first, middle and last by hand.
@@ -120,12 +153,14 @@ pub(super) async fn start_spam(
     let mut status = rogue.start_spam(plan).await?;
     injection.mark_injected();
     let (earlier_count, started_at) = (status.certified_exit_count, Instant::now());
-    let time_limit = duration + duration / 10 + SPAM_GRACE_PERIOD;
+    let time_limit =
+        duration + duration / 10 + SPAM_GRACE_PERIOD + compute_outage_duration(trace, fault, chain);
     while status.certified_exit_count - earlier_count < exit_count
         && started_at.elapsed() < time_limit
     {
         sleep(SPAM_POLL_INTERVAL).await;
-        status = rogue.get_spam_status().await?;
+        // Another fault may have paused the process.
+        status = rogue.get_spam_status().await.unwrap_or(status);
     }
     let (certified_count, elapsed) =
         (status.certified_exit_count - earlier_count, started_at.elapsed());

@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_client::{ErrorCode, Stage};
-use buttonwood_protocol::{Amount, ChainId, EpochHeader, Exit, Hash, Height, Position, TokenId};
+use buttonwood_protocol::{
+    Amount, ChainId, EpochHeader, Exit, Hash, Height, NodeId, Position, TokenId,
+};
 
 use crate::trace::{Account, AccountIndex, Allocation, Transfer, TransferIndex};
 pub use file::{Recorder, get_history_file_name, read_history};
@@ -255,6 +257,23 @@ pub struct FaultRecord {
     pub impact: FaultImpact,
     /// Why the fault was not performed.
     pub skip_reason: Option<String>,
+    /// Of a `measure_window`, from `injected_us` on.
+    pub window: Option<WindowUsage>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct WindowUsage {
+    pub duration_us: u64,
+    pub nodes: Vec<(NodeId, ProcessUsage)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ProcessUsage {
+    pub cpu_seconds: f64,
+    pub received_bytes: u64,
+    pub written_bytes: u64,
+    /// At the end of the window.
+    pub pss_bytes: u64,
 }
 
 /// Which liveness promises a fault suspends. None suspends a safety promise. The rows that it affects

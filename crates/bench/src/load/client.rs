@@ -115,7 +115,12 @@ impl RecordingClient {
     }
 
     /// Returns a client that records each attempt that it is going to retry.
-    fn observe_retries(&self, client: &Client, chain: ChainId, request: Request) -> Client {
+    pub(super) fn observe_retries(
+        &self,
+        client: &Client,
+        chain: ChainId,
+        request: Request,
+    ) -> Client {
         let recorder = self.recorder.clone();
         client.with_observer(move |attempt| {
             if attempt.error.is_retriable() {

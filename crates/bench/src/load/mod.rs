@@ -1,5 +1,6 @@
 //! The load generator: replays a trace through the SDK, and records all of it in the history.
 
+mod batch;
 mod client;
 mod final_state;
 mod lane;

@@ -101,9 +101,11 @@ async fn probe_once(load: Arc<Load>) {
             let _ = (client.get_status(index).await, client.get_status(index).await);
         }
     };
+    let credited = targets.credited.take_value();
+    let credited = credited.filter(|(index, _)| !client.get_table().is_later_output(*index));
     let chain = ChainId(rand::random_range(0..client.get_table().get_trace().chain_count));
     let _ = tokio::join!(
-        probe_exit(targets.credited.take_value()),
+        probe_exit(credited),
         probe_exit(targets.withdrawn.take_value()),
         probe_status_twice,
         client.get_latest_certificate(draw_route(), chain),

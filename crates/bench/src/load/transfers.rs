@@ -1,10 +1,11 @@
 //! [`TransferTable`]: every transfer of a run with its signature, and how far each has come.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
 
 use buttonwood_protocol::{
-    Action, Amount, Exit, Genesis, NetworkId, Operation, Output, SecretKey, Signature,
+    Action, Amount, Exit, Genesis, NetworkId, Operation, Output, Position, SecretKey, Signature,
     SignedOperation, TransferId, WalletKey,
 };
 use rayon::prelude::*;
@@ -42,6 +43,9 @@ pub struct TransferTable {
     /// By row.
     flags: Vec<AtomicU8>,
     added_transfers: RwLock<Vec<(Transfer, AtomicU8)>>,
+    /// The certified batch withdrawals, by the index of their first output, which is their transfer
+    /// id: that output's position, and the number of outputs.
+    batches: RwLock<BTreeMap<TransferIndex, (Position, u32)>>,
     unfinished_row_count: AtomicUsize,
     rows_finished: Notify,
 }
@@ -68,6 +72,7 @@ impl TransferTable {
             signatures: Vec::new(),
             flags: trace.transfers.iter().map(build_flags).collect(),
             added_transfers: RwLock::default(),
+            batches: RwLock::default(),
             unfinished_row_count: AtomicUsize::new(row_count),
             rows_finished: Notify::new(),
             trace,
@@ -138,11 +143,60 @@ impl TransferTable {
     /// Defines a transfer that is not a row. The checks account for it like a row, except that it
     /// need not finish and has no latency.
     pub fn add_transfer(&self, transfer: Transfer) -> TransferIndex {
+        self.add_copies(transfer, 1)
+    }
+
+    /// Defines `count` equal transfers, and returns the index of the first.
+    pub(super) fn add_copies(&self, transfer: Transfer, count: u32) -> TransferIndex {
         let mut added_transfers = self.added_transfers.write().expect(NO_PANIC);
+        let first_index = (self.flags.len() + added_transfers.len()) as TransferIndex;
         // Recorded under the lock, because the order of the events assigns the indexes.
-        self.recorder.record_event(&Event::Transfers(vec![transfer]));
-        added_transfers.push((transfer, AtomicU8::new(0)));
-        (self.flags.len() + added_transfers.len() - 1) as TransferIndex
+        self.recorder.record_event(&Event::Transfers(vec![transfer; count as usize]));
+        added_transfers.extend((0..count).map(|_| (transfer, AtomicU8::new(0))));
+        first_index
+    }
+
+    /// Signs one withdrawal whose outputs are the `count` copies from `first_index` on.
+    pub(super) fn build_signed_batch(
+        &self,
+        first_index: TransferIndex,
+        count: u32,
+    ) -> SignedOperation {
+        let transfer = self.get_transfer(first_index);
+        let action =
+            Action::Withdraw { outputs: vec![self.build_output(&transfer); count as usize] };
+        let operation = Operation { action, ..self.build_operation(first_index, &transfer) };
+        operation.sign(self.network, &self.derive_sender_key(&transfer))
+    }
+
+    /// From now on, each exit of the batch matches the copy that its position names.
+    pub(super) fn locate_batch(
+        &self,
+        first_index: TransferIndex,
+        first_position: Position,
+        count: u32,
+    ) {
+        self.batches.write().expect(NO_PANIC).insert(first_index, (first_position, count));
+    }
+
+    /// Returns whether the transfer is a later output of a batch, so that its index is no transfer id.
+    pub(super) fn is_later_output(&self, index: TransferIndex) -> bool {
+        let batches = self.batches.read().expect(NO_PANIC);
+        let batch = batches.range(..index).next_back();
+        batch.is_some_and(|(first_index, (_, count))| index - first_index < *count)
+    }
+
+    fn find_transfer_index(&self, id: TransferId, position: Position) -> Option<TransferIndex> {
+        let index = TransferIndex::try_from(u128::from_be_bytes(id.0)).ok()?;
+        if (index as usize) < self.flags.len() {
+            return Some(index);
+        }
+        let Some(&(first_position, count)) = self.batches.read().expect(NO_PANIC).get(&index)
+        else {
+            return Some(index);
+        };
+        let offset = u32::try_from(position.0.checked_sub(first_position.0)?).ok()?;
+        (offset < count).then(|| index + offset)
     }
 
     fn visit_entry<T>(
@@ -175,7 +229,7 @@ impl TransferTable {
     /// Compares every field of `exit` with the transfer that its transfer id names.
     pub fn match_exit(&self, exit: &Exit) -> ObservedExit {
         let Exit { source, position, range_start, destination, payment } = *exit;
-        let index = TransferIndex::try_from(u128::from_be_bytes(payment.transfer_id.0)).ok();
+        let index = self.find_transfer_index(payment.transfer_id, position);
         let is_match = |transfer: &Transfer, _: &AtomicU8| {
             let sender = self.wallets.get_address(transfer.sender);
             let expected = self.build_output(transfer).to_withdrawal(sender, payment.transfer_id);
@@ -240,7 +294,7 @@ impl TransferTable {
 
 #[cfg(test)]
 mod tests {
-    use buttonwood_protocol::{Address, ChainId, ClaimMode, Position, PublicKey};
+    use buttonwood_protocol::{Address, ChainId, ClaimMode, PublicKey};
 
     use super::*;
     use crate::scenario::{GenerateOptions, generate_trace};

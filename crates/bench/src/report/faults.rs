@@ -25,8 +25,20 @@ pub(super) struct FaultSummary {
     others_p99_ms: Option<Latency>,
     /// Of all rows that were due while it lasted, or in the window after its end.
     lasting_p99_ms: Option<Latency>,
+    /// The target's longest time without a new certificate, until 5 s after the fault is undone.
+    target_outage_ms: Option<u64>,
     pub counts: BTreeMap<String, u64>,
     notes: Vec<String>,
+}
+
+fn compute_outage_ms(facts: &Facts, fault: &FaultRecord) -> Option<u64> {
+    let FaultImpact::Chain(chain) = fault.impact else { return None };
+    let end_us = fault.ended_us + WINDOW_MS as u64 * 1000;
+    let times_us = facts.get_chain(chain).headers.values().map(|header| header.seen_us);
+    let intervals = times_us.clone().zip(times_us.skip(1));
+    let intervals =
+        intervals.filter(|(first_us, next_us)| *next_us > fault.injected_us && *first_us < end_us);
+    intervals.map(|(first_us, next_us)| (next_us - first_us) / 1000).max()
 }
 
 /// Returns the faults in the order in which they took effect.
@@ -69,6 +81,7 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
             ended_ms,
             target_p99_ms: compute_p99(true),
             others_p99_ms: compute_p99(false),
+            target_outage_ms: compute_outage_ms(facts, fault),
             counts: fault.counts.clone(),
             notes: fault.notes.clone(),
         }
@@ -87,6 +100,9 @@ impl fmt::Display for FaultSummary {
             ("lasting", self.lasting_p99_ms),
         ] {
             p99_ms.map_or(Ok(()), |p99_ms| write!(formatter, "; {name} p99 {p99_ms} ms"))?;
+        }
+        if let Some(outage_ms) = self.target_outage_ms {
+            write!(formatter, "; no certificate for {outage_ms} ms")?;
         }
         self.counts.iter().try_for_each(|(name, count)| write!(formatter, "; {name} {count}"))?;
         self.notes.iter().try_for_each(|note| write!(formatter, "; {note}"))

@@ -7,6 +7,7 @@ mod html;
 mod latency;
 mod tables;
 mod timeline;
+mod windows;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -21,6 +22,7 @@ use crate::run::{LOAD_GENERATOR_ROLE, RunMeasurements};
 use faults::{FaultSummary, summarize_faults};
 use latency::{Latency, Percentiles};
 use timeline::{Interval, compute_intervals};
+use windows::Windows;
 
 /// `report.json`. `docs/benchmark.md` describes each field.
 #[derive(Serialize)]
@@ -30,6 +32,7 @@ pub struct Report {
     violation_count: u64,
     skipped_faults: Vec<String>,
     faults: Vec<FaultSummary>,
+    windows: Windows,
     /// `None` without a power loss.
     unsynced_writes_dropped: Option<bool>,
     certified_spam_exit_count: u64,
@@ -136,6 +139,7 @@ impl Report {
         Self {
             unsynced_writes_dropped: drop_counts.map(|count| *count > 0).min(),
             faults,
+            windows: Windows::compute(facts),
             is_success: verdict.is_success(),
             violations: verdict.violations.list_descriptions(),
             violation_count: verdict.violations.get_count(),
@@ -175,6 +179,7 @@ impl fmt::Display for Report {
         for fault in &self.faults {
             writeln!(formatter, "fault {fault}")?;
         }
+        write!(formatter, "{}", self.windows)?;
         for violation in &self.violations {
             writeln!(formatter, "violation: {violation}")?;
         }

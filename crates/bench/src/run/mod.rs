@@ -28,7 +28,7 @@ use remote::{Coordinator, HostMonitor, RunPlan};
 pub use remote::{
     HostUsage, JoinOptions, MarkFaultOptions, MonitorOptions, join_run, mark_fault, monitor_host,
 };
-pub use resources::{LOAD_GENERATOR_ROLE, ResourceUsage};
+pub use resources::{LOAD_GENERATOR_ROLE, ProcessCounters, ResourceUsage, read_pss_bytes};
 
 const ADAPTIVE_CADENCE_WAIT: Duration = Duration::from_secs(20);
 const FIXED_CADENCE_WAIT: Duration = Duration::from_secs(40);

@@ -53,16 +53,36 @@ impl ResourceUsage {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Counters {
+pub struct ProcessCounters {
+    start_time: u64,
     cpu_ticks: u64,
-    written_bytes: u64,
+    pub written_bytes: u64,
+    rss_bytes: u64,
+}
+
+impl ProcessCounters {
+    pub fn read(process_id: u32) -> Option<Self> {
+        let stat = Stat::from_file(format!("/proc/{process_id}/stat")).ok()?;
+        let io = Io::from_file(format!("/proc/{process_id}/io"));
+        Some(Self {
+            start_time: stat.starttime,
+            cpu_ticks: stat.utime + stat.stime,
+            written_bytes: io.map_or(0, |io| io.write_bytes),
+            rss_bytes: stat.rss * rustix::param::page_size() as u64,
+        })
+    }
+
+    pub fn compute_cpu_seconds(&self, earlier: &Self) -> f64 {
+        self.cpu_ticks.saturating_sub(earlier.cpu_ticks) as f64
+            / rustix::param::clock_ticks_per_second() as f64
+    }
 }
 
 #[derive(Default)]
 struct Sampler {
     usage: ResourceUsage,
     /// By process id and start time.
-    previous_counters: BTreeMap<(u32, u64), Counters>,
+    previous_counters: BTreeMap<(u32, u64), ProcessCounters>,
     sample_count: u64,
     /// In ascending order.
     honest_chains: Vec<ChainId>,
@@ -81,7 +101,7 @@ fn get_role(node: NodeId, honest_chains: &[ChainId]) -> &'static str {
     }
 }
 
-fn read_pss_bytes(process_id: u32) -> Option<u64> {
+pub fn read_pss_bytes(process_id: u32) -> Option<u64> {
     let rollup = SmapsRollup::from_file(format!("/proc/{process_id}/smaps_rollup")).ok()?;
     rollup.memory_map_rollup.0.first()?.extension.map.get("Pss").copied()
 }
@@ -99,25 +119,18 @@ impl Sampler {
             processes.into_iter().map(|(node, id)| (get_role(node, &self.honest_chains), id));
         let (mut rss_bytes, mut pss_bytes) = (ByRole::default(), ByRole::default());
         for (role, process_id) in nodes.chain([(LOAD_GENERATOR_ROLE, std::process::id())]) {
-            let Ok(stat) = Stat::from_file(format!("/proc/{process_id}/stat")) else { continue };
-            let io = Io::from_file(format!("/proc/{process_id}/io"));
-            let counters = Counters {
-                cpu_ticks: stat.utime + stat.stime,
-                written_bytes: io.map_or(0, |io| io.write_bytes),
-            };
+            let Some(counters) = ProcessCounters::read(process_id) else { continue };
             // A process that appears after the first sample has started within the timed part.
-            let initial = if self.sample_count == 0 { counters } else { Counters::default() };
-            let key = (process_id, stat.starttime);
+            let initial = if self.sample_count == 0 { counters } else { Default::default() };
+            let key = (process_id, counters.start_time);
             let previous = self.previous_counters.insert(key, counters).unwrap_or(initial);
             *self.usage.cpu_seconds.entry(role.into()).or_default() +=
-                counters.cpu_ticks.saturating_sub(previous.cpu_ticks) as f64
-                    / rustix::param::clock_ticks_per_second() as f64;
+                counters.compute_cpu_seconds(&previous);
             if role != LOAD_GENERATOR_ROLE {
                 self.usage.disk_bytes_written +=
                     counters.written_bytes.saturating_sub(previous.written_bytes);
             }
-            *rss_bytes.entry(role.into()).or_default() +=
-                stat.rss * rustix::param::page_size() as u64;
+            *rss_bytes.entry(role.into()).or_default() += counters.rss_bytes;
             if reads_pss {
                 *pss_bytes.entry(role.into()).or_default() +=
                     read_pss_bytes(process_id).unwrap_or(0);

@@ -27,6 +27,7 @@ const PEAK: Workload = Workload {
     token_count: 100,
     transfers_per_second: 15_000.0,
     duration_s: 60,
+    period_count: 1,
     busiest_chain_share: 0.3,
     burst_multiplier: 2.0,
     manual_claim_share: 0.04,
@@ -44,11 +45,13 @@ pub const SCENARIOS: &[Scenario] = &[
     performance::LONG_PEAK,
     performance::SPAM,
     performance::AIMED_SPAM,
+    performance::SPAM_COST,
     performance::SPAM_RESTART,
     performance::FLOODS,
     performance::LEADER_DEATHS,
     performance::HOT_WALLETS,
     performance::HIGHEST_RATE,
+    performance::OVERLOAD,
     performance::DEEP_EXIT_TREE,
     performance::CLAIM_HISTORY,
     faults::SEQUENCER_FAILOVER,
@@ -56,6 +59,7 @@ pub const SCENARIOS: &[Scenario] = &[
     faults::PROCESS_FAILURES,
     faults::PARTITIONS,
     random_faults::RANDOM_FAULTS,
+    random_faults::SPAM_AND_RANDOM_FAULTS,
 ];
 
 #[derive(Clone, Debug, clap::Args)]

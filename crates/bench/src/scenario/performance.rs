@@ -2,17 +2,25 @@
 //! rates far above it. The spam source is the last chain, which has the least traffic of its own.
 
 use buttonwood_protocol::{ChainId, Quota};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 use super::faults::Timeline;
 use super::{PEAK, Scenario, Workload};
-use crate::trace::{Trace, Transfer};
+use crate::trace::{NEVER_MS, Trace, Transfer};
 
-const SPAM_EXITS_PER_MINUTE: u32 = 50_000_000;
+pub(super) const SPAM_EXITS_PER_MINUTE: u32 = 50_000_000;
+/// About the most that one source and two checkers certify.
+const MAX_SPAM_EXITS_PER_MINUTE: u32 = 180_000_000;
 const FLOOD_CLAIMS_PER_SECOND: u32 = 10_000;
 const HOT_SENDER_TRANSFERS: u32 = 50_000;
 const HOT_SENDER_DURATION_MS: u32 = 2_000;
 const HOT_RECIPIENT_TRANSFERS_PER_MS: u32 = 5;
 const MAX_RATE: f64 = 200_000.0;
+/// Twice the highest rate that one machine has held.
+const OVERLOAD_RATE: f64 = 160_000.0;
+/// The rows that each chain of `claim-history` receives, relative to the rate of the workload.
+const HISTORY_CHAIN_SHARE: f64 = 1.0 / 6.0;
 
 const WITH_TARGETS: Workload = Workload { min_chain_count: 5, ..PEAK };
 
@@ -20,7 +28,9 @@ pub(super) const LONG_PEAK: Scenario = Scenario {
     name: "long-peak",
     description: "The peak for 5 minutes",
     workload: Workload { duration_s: 300, ..PEAK },
-    extend_trace: None,
+    extend_trace: Some(|trace, workload, _| {
+        add_windows(&mut Timeline::new(trace, workload, 300), 10, 30_000)
+    }),
 };
 
 pub(super) const SPAM: Scenario = Scenario {
@@ -37,10 +47,17 @@ pub(super) const AIMED_SPAM: Scenario = Scenario {
     extend_trace: Some(|trace, workload, _| add_spam(trace, workload, ";destination=1")),
 };
 
+pub(super) const SPAM_COST: Scenario = Scenario {
+    name: "spam-cost",
+    description: "The same 20 s of traffic without spam, and with spread, aimed and the fastest spam",
+    workload: Workload { duration_s: 160, period_count: 8, ..WITH_TARGETS },
+    extend_trace: Some(add_spam_windows),
+};
+
 pub(super) const SPAM_RESTART: Scenario = Scenario {
     name: "spam-restart",
     description: "Chain 1 and a relayer restart before the spam, and with 250 million exits outstanding",
-    workload: Workload { duration_s: 340, ..WITH_TARGETS },
+    workload: Workload { duration_s: 180, ..WITH_TARGETS },
     extend_trace: Some(add_spam_restarts),
 };
 
@@ -72,6 +89,15 @@ pub(super) const HIGHEST_RATE: Scenario = Scenario {
     extend_trace: None,
 };
 
+pub(super) const OVERLOAD: Scenario = Scenario {
+    name: "overload",
+    description: "Twice the highest rate for 30 s, and then the time to settle the backlog",
+    workload: Workload { transfers_per_second: OVERLOAD_RATE, duration_s: 30, ..PEAK },
+    extend_trace: Some(|trace, workload, _| {
+        add_windows(&mut Timeline::new(trace, workload, 30), 7, 10_000)
+    }),
+};
+
 pub(super) const DEEP_EXIT_TREE: Scenario = Scenario {
     name: "deep-exit-tree",
     description: "On 4 chains, one certifies over 2^32 exits, and its first, middle and last are claimed",
@@ -79,7 +105,7 @@ pub(super) const DEEP_EXIT_TREE: Scenario = Scenario {
         chain_count: 4,
         wallet_count: 1_000,
         transfers_per_second: 10.0,
-        duration_s: 1_500,
+        duration_s: 2_240,
         ..PEAK
     },
     extend_trace: Some(add_deep_exit_tree),
@@ -87,40 +113,105 @@ pub(super) const DEEP_EXIT_TREE: Scenario = Scenario {
 
 pub(super) const CLAIM_HISTORY: Scenario = Scenario {
     name: "claim-history",
-    description: "The peak after chain 1 has claimed 10 million exits, with a restart of that chain",
-    workload: WITH_TARGETS,
+    description: "Four chains with 100,000 or 10 million past claims get equal traffic, and restart",
+    workload: Workload { min_chain_count: 6, ..PEAK },
     extend_trace: Some(add_claim_history),
 };
 
-fn add_deep_exit_tree(trace: &mut Trace, workload: &Workload, _seed: u64) {
-    // At 3 million exits a second, the first step gives a small tree and the second over 2^32 exits.
-    let steps = ["2000,start_spam,350", "20000,start_spam,1440000"]
-        .map(|step| format!("{step},exits_per_minute=180000000"));
-    Timeline::new(trace, workload, 1_500).add_steps(0, workload.chain_count - 1, &steps);
+fn add_windows(timeline: &mut Timeline, window_count: u32, duration_ms: u32) {
+    for index in 0..window_count {
+        timeline.add_steps(
+            index * duration_ms,
+            "all",
+            &[format!("0,measure_window,{duration_ms},")],
+        );
+    }
 }
 
-fn add_claim_history(trace: &mut Trace, workload: &Workload, _seed: u64) {
-    let claim_count = workload.wallet_count * 5;
+fn format_spam_step(
+    start_s: u32,
+    duration_s: u32,
+    exits_per_minute: u32,
+    argument: &str,
+) -> String {
+    let (start_ms, duration_ms) = (start_s * 1000, duration_s * 1000);
+    format!("{start_ms},start_spam,{duration_ms},exits_per_minute={exits_per_minute}{argument}")
+}
+
+fn add_deep_exit_tree(trace: &mut Trace, workload: &Workload, _seed: u64) {
+    let (source, mut timeline) = (workload.chain_count - 1, Timeline::new(trace, workload, 2_240));
+    // The first step certifies 2^20 exits, and the second 4.32 billion.
+    let steps =
+        [format_spam_step(2, 1, 60 << 20, ""), format_spam_step(50, 2_160, 120_000_000, "")];
+    timeline.add_steps(0, source, &steps);
+    let claims = format!(
+        "0,flood_claims,30000,source_chain={source};claim_type=valid_spam_exit;claims_per_second=20"
+    );
+    for offset_ms in [20_000, 2_210_000] {
+        timeline.add_steps(offset_ms, 1, &[&claims]);
+    }
+}
+
+/// The last four chains get the histories. Apart from that, each receives the same rows, evenly from
+/// all other chains, and nothing else.
+fn add_claim_history(trace: &mut Trace, workload: &Workload, seed: u64) {
+    let (source_count, claim_count) = (workload.chain_count - 4, workload.wallet_count * 5);
+    let histories =
+        [(claim_count / 100, 0), (claim_count, 0), (claim_count / 100, 25), (claim_count, 25)];
+    trace.transfers.retain(|row| row.source.0.max(row.destination.0) < source_count);
+    let rate = workload.transfers_per_second * HISTORY_CHAIN_SHARE;
+    for (chain, (claim_count, unclaimed_percent)) in (source_count..).zip(histories) {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        for index in 0..(rate * f64::from(workload.duration_s)) as u32 {
+            let time_ms = (f64::from(index) * 1000.0 / rate) as u32;
+            let row = build_filler_row(trace, time_ms, random.random_range(0..source_count), chain);
+            let is_unclaimed = random.random_range(0..100) < unclaimed_percent;
+            trace
+                .transfers
+                .push(Transfer { claim_delay_ms: is_unclaimed.then_some(NEVER_MS), ..row });
+        }
+        let prefill = format!("claim_count={claim_count};unclaimed_percent={unclaimed_percent}");
+        let steps = [
+            &format!("0,prefill_claim_history,0,{prefill}"),
+            "10000,measure_window,20000,",
+            "32000,kill_chain,0,",
+            "42000,kill_chain,0,",
+            "52000,kill_chain,0,",
+        ];
+        Timeline::new(trace, workload, 60).add_steps(0, chain, &steps);
+    }
+    trace.transfers.sort_by_key(|row| row.time_ms);
+}
+
+/// The burst allowance is delivered before the second window.
+fn add_spam_windows(trace: &mut Trace, workload: &Workload, _seed: u64) {
+    let mut timeline = Timeline::new(trace, workload, 160);
     let steps = [
-        format!("0,prefill_claim_history,0,claim_count={claim_count}"),
-        "30000,kill_chain,0,".to_owned(),
+        format_spam_step(40, 40, SPAM_EXITS_PER_MINUTE, ""),
+        format_spam_step(80, 20, SPAM_EXITS_PER_MINUTE, ";destination=1"),
+        format_spam_step(100, 20, MAX_SPAM_EXITS_PER_MINUTE, ";destination=1"),
     ];
-    Timeline::new(trace, workload, 60).add_steps(0, 1, &steps);
+    timeline.add_steps(0, workload.chain_count - 1, &steps);
+    for start_s in [20, 60, 80, 100, 140] {
+        timeline.add_steps(start_s * 1000, 1, &["0,measure_window,20000,"]);
+    }
 }
 
 fn add_spam(trace: &mut Trace, workload: &Workload, argument: &str) {
-    let step = format!("0,start_spam,60000,exits_per_minute={SPAM_EXITS_PER_MINUTE}{argument}");
+    let step = format_spam_step(0, 60, SPAM_EXITS_PER_MINUTE, argument);
     Timeline::new(trace, workload, 60).add_steps(0, workload.chain_count - 1, &[step]);
 }
 
 fn add_spam_restarts(trace: &mut Trace, workload: &Workload, _seed: u64) {
-    let mut timeline = Timeline::new(trace, workload, 340);
-    let spam =
-        format!("0,start_spam,320000,exits_per_minute={SPAM_EXITS_PER_MINUTE};destination=1");
-    timeline.add_steps(20_000, workload.chain_count - 1, &[spam]);
-    for offset_ms in [5_000, 325_000] {
-        timeline.add_steps(offset_ms, 1, &["0,kill_chain,0,"]);
-        timeline.add_steps(offset_ms, "all", &["7000,kill_relayer,0,"]);
+    let mut timeline = Timeline::new(trace, workload, 180);
+    let steps = [
+        format_spam_step(40, 100, 3 * SPAM_EXITS_PER_MINUTE, ";destination=1"),
+        format_spam_step(140, 40, SPAM_EXITS_PER_MINUTE, ";destination=1"),
+    ];
+    timeline.add_steps(0, workload.chain_count - 1, &steps);
+    for start_s in [4, 16, 28, 144, 156, 168] {
+        timeline.add_steps(start_s * 1000, 1, &["0,kill_chain,0,"]);
+        timeline.add_steps(start_s * 1000, "all", &["6000,kill_relayer,0,"]);
     }
 }
 
@@ -150,12 +241,11 @@ fn add_leader_deaths(trace: &mut Trace, workload: &Workload, _seed: u64) {
     timeline.add_steps(40_000, "aggregator", &["0,kill_aggregator_leader,10000,"]);
 }
 
-/// Adds rows between the reserved wallets, which hold the filler token.
-fn add_hot_wallets(trace: &mut Trace, workload: &Workload, _seed: u64) {
-    let duration_ms = workload.duration_s * 1000;
+/// Returns a row between two reserved wallets, which hold the filler token.
+fn build_filler_row(trace: &Trace, time_ms: u32, source: u32, destination: u32) -> Transfer {
     let get_wallet =
         |chain: u32| trace.reserved_accounts[chain as usize].expect("each chain has one");
-    let build_row = |time_ms, source, destination| Transfer {
+    Transfer {
         time_ms,
         source: ChainId(source),
         sender: get_wallet(source),
@@ -164,7 +254,13 @@ fn add_hot_wallets(trace: &mut Trace, workload: &Workload, _seed: u64) {
         token: trace.filler_token,
         amount: 1,
         claim_delay_ms: None,
-    };
+    }
+}
+
+fn add_hot_wallets(trace: &mut Trace, workload: &Workload, _seed: u64) {
+    let duration_ms = workload.duration_s * 1000;
+    let build_row =
+        |time_ms, source, destination| build_filler_row(trace, time_ms, source, destination);
     // Chain 0 has the sender and chain 1 the recipient.
     let pick_other_chain = |index| 2 + index % (workload.chain_count - 2);
     let sent = (0..HOT_SENDER_TRANSFERS).map(|index| {

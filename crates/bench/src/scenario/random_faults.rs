@@ -8,8 +8,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::faults::Timeline;
+use super::performance::SPAM_EXITS_PER_MINUTE;
 use super::{PEAK, Scenario, Workload};
-use crate::trace::Trace;
+use crate::trace::{FaultAction, Trace};
 
 const MEAN_INTERVAL_MS: u32 = 1_000;
 const MAX_DURATION_MS: u32 = 4_000;
@@ -23,6 +24,13 @@ pub(super) const RANDOM_FAULTS: Scenario = Scenario {
     description: "Every fault action, about one a second, drawn from the seed",
     workload: Workload { min_chain_count: 6, duration_s: 120, ..PEAK },
     extend_trace: Some(add_random_faults),
+};
+
+pub(super) const SPAM_AND_RANDOM_FAULTS: Scenario = Scenario {
+    name: "spam-and-random-faults",
+    description: "The same faults while one chain certifies 50 million exits a minute",
+    workload: RANDOM_FAULTS.workload,
+    extend_trace: Some(add_spam_and_random_faults),
 };
 
 #[derive(Clone, Copy)]
@@ -115,5 +123,17 @@ fn add_random_faults(trace: &mut Trace, workload: &Workload, seed: u64) {
         let duration_ms = random.random_range(1..=MAX_DURATION_MS);
         timeline.add_steps(time_ms, target, &draw_step(action, duration_ms, arguments, random));
         time_ms += random.random_range(0..2 * MEAN_INTERVAL_MS);
+    }
+}
+
+/// The short spam of `random-faults` lasts for the whole trace, at a rate that follows the scale.
+fn add_spam_and_random_faults(trace: &mut Trace, workload: &Workload, seed: u64) {
+    add_random_faults(trace, workload, seed);
+    let scale = f64::from(workload.wallet_count) / f64::from(PEAK.wallet_count);
+    for fault in &mut trace.faults {
+        if let FaultAction::StartSpam { exits_per_minute, .. } = &mut fault.action {
+            *exits_per_minute = (f64::from(SPAM_EXITS_PER_MINUTE) * scale) as u64;
+            fault.duration_ms = 0;
+        }
     }
 }

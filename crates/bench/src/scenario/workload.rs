@@ -34,6 +34,8 @@ pub struct Workload {
     /// The average over the whole duration, bursts included.
     pub transfers_per_second: f64,
     pub duration_s: u32,
+    /// The same rows are sent this many times, so that windows of one run can be compared.
+    pub period_count: u32,
     /// The share of the transfers that chain 0 sends, unless Zipf's law gives it more.
     pub busiest_chain_share: f64,
     /// The rate in a burst, relative to the rate between bursts.
@@ -98,7 +100,16 @@ impl Workload {
         let shares = self.compute_source_shares();
         let mut trace = Trace { chain_count: self.chain_count, ..Trace::default() };
         let wallets = self.add_wallets(&mut trace, &shares);
-        trace.transfers = self.generate_transfers(&shares, &wallets, &mut random);
+        let period = Self { duration_s: self.duration_s.div_ceil(self.period_count), ..*self };
+        trace.transfers = period.generate_transfers(&shares, &wallets, &mut random);
+        let period_row_count = trace.transfers.len();
+        for offset_s in (0..self.duration_s).step_by(period.duration_s as usize).skip(1) {
+            let first_index = trace.transfers.len();
+            trace.transfers.extend_from_within(..period_row_count);
+            trace.transfers[first_index..]
+                .iter_mut()
+                .for_each(|row| row.time_ms += offset_s * 1000);
+        }
         self.add_allocations(&mut trace, &mut random);
         let busiest_rate = shares[0] * self.transfers_per_second * self.burst_multiplier;
         trace.exit_quota = Some(busiest_rate.ceil() as u32)

@@ -49,13 +49,16 @@ pub enum FaultAction {
     StartLying { mode: LyingMode },
     StartLyingRelayer { mode: Distortion },
     PrefillExitTree { exit_count: u64 },
-    PrefillClaimHistory { claim_count: u32 },
+    PrefillClaimHistory { claim_count: u32, unclaimed_percent: u8 },
     KillFollower,
     ReplaceReplica { role: ReplicaRole },
     DamageLog { role: ReplicaRole, damage: LogDamage },
     FillDisk { role: ReplicaRole },
     SkewClocks { offset_ms: i64 },
+    MeasureWindow,
 }
+
+const DEFAULT_UNCLAIMED_PERCENT: u8 = 50;
 
 macro_rules! define_choices {
     ($($name:ident { $($variant:ident),* })*) => {$(
@@ -129,6 +132,14 @@ impl<'a> Arguments<'a> {
         }
     }
 
+    fn take_unclaimed_percent(&mut self) -> Result<u8, String> {
+        let Some(field) = self.take_optional("unclaimed_percent") else {
+            return Ok(DEFAULT_UNCLAIMED_PERCENT);
+        };
+        let percent = Some(field.parse()?).filter(|percent| *percent < 100);
+        percent.ok_or_else(|| field.build_error("expected 0 to 99"))
+    }
+
     fn take_percent(&mut self) -> Result<f64, String> {
         let field = self.take("percent")?;
         let percent = Some(field.parse()?).filter(|percent| (0.0..=100.0).contains(percent));
@@ -190,9 +201,11 @@ impl FaultAction {
             "prefill_exit_tree" => {
                 Self::PrefillExitTree { exit_count: arguments.take("exit_count")?.parse()? }
             }
-            "prefill_claim_history" => {
-                Self::PrefillClaimHistory { claim_count: arguments.take("claim_count")?.parse()? }
-            }
+            "prefill_claim_history" => Self::PrefillClaimHistory {
+                claim_count: arguments.take("claim_count")?.parse()?,
+                unclaimed_percent: arguments.take_unclaimed_percent()?,
+            },
+            "measure_window" => Self::MeasureWindow,
             "kill_follower" => Self::KillFollower,
             "replace_replica" => Self::ReplaceReplica { role: arguments.take_choice("role")? },
             "damage_log" => Self::DamageLog {
@@ -243,7 +256,13 @@ impl FaultAction {
                 format!("percent={percent};maximum_delay_ms={maximum_delay_ms}")
             }
             Self::ReplayAcknowledgedClaims { claim_count }
-            | Self::PrefillClaimHistory { claim_count } => format!("claim_count={claim_count}"),
+            | Self::PrefillClaimHistory {
+                claim_count,
+                unclaimed_percent: DEFAULT_UNCLAIMED_PERCENT,
+            } => format!("claim_count={claim_count}"),
+            Self::PrefillClaimHistory { claim_count, unclaimed_percent } => {
+                format!("claim_count={claim_count};unclaimed_percent={unclaimed_percent}")
+            }
             Self::StartSpam { exits_per_minute, destination } => {
                 let destination = destination.map(|chain| format!(";destination={chain}"));
                 format!("exits_per_minute={exits_per_minute}{}", destination.unwrap_or_default())
@@ -256,6 +275,7 @@ impl FaultAction {
             Self::KillSequencer { claims_in_flight: None, .. }
             | Self::PauseSequencer { claims_in_flight: None, .. }
             | Self::KillFollower
+            | Self::MeasureWindow
             | Self::KillChain
             | Self::PauseChain
             | Self::KillAggregatorLeader

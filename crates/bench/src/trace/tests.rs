@@ -41,6 +41,7 @@ const FAULT_ROWS: &str = "\
 20,damage_log,0,5,role=follower;damage=torn_tail
 20,fill_disk,all,5,role=follower
 20,skew_clocks,all,0,offset_ms=-7200000
+20,measure_window,all,5,
 ";
 
 /// Reads the clean trace after replacing some of its files.

@@ -65,17 +65,24 @@ impl Service for ControlService {
 pub struct RogueChain(RpcClient<ControlService>);
 
 impl RogueChain {
-    /// Replaces a follower of `chain` with `command`, which runs [`crate::run_rogue_node`], and
-    /// kills the other replicas once that process has taken the chain over. They never return.
-    pub async fn take_over(
+    /// Returns the follower of `chain` to replace, and the other replicas.
+    pub async fn select_follower(
         cluster: &LocalCluster,
         chain: ChainId,
-        command: NodeCommand,
-    ) -> Result<Self, RogueError> {
+    ) -> Result<(NodeId, Vec<NodeId>), RogueError> {
         let group = GroupId::Chain(chain);
         let leader = cluster.find_leader(group, TAKEOVER_TIMEOUT).await?;
         let mut replicas = Vec::from_iter(list_replicas(group));
-        let node = replicas.remove(usize::from(replicas[0] == leader));
+        Ok((replicas.remove(usize::from(replicas[0] == leader)), replicas))
+    }
+
+    /// Replaces the follower `node` with `command`, which runs [`crate::run_rogue_node`], and returns
+    /// once that process has taken the chain over. The caller then ends the other replicas for good.
+    pub async fn take_over(
+        cluster: &LocalCluster,
+        node: NodeId,
+        command: NodeCommand,
+    ) -> Result<Self, RogueError> {
         cluster.set_node_command(node, Some(command));
         cluster.restart_node(node)?;
         let rogue = Self(RpcClient::new(cluster.get_operator().get_endpoint(), node));
@@ -89,7 +96,6 @@ impl RogueChain {
             }
             sleep(RETRY_INTERVAL).await;
         }
-        cluster.kill_nodes(&replicas)?;
         Ok(rogue)
     }
 
