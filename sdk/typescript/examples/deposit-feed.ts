@@ -1,0 +1,125 @@
+// An exchange's deposit feed. It appends the verified deposits of some wallets to a journal, and
+// resumes after a crash without a gap or repeat.
+//
+// One line of the journal holds one epoch: its deposits and its height, which is the cursor. They
+// become durable together, so a crash leaves either both or an incomplete line, which the next start
+// discards. With a database, credit the deposits and store the height in one transaction.
+
+import { constants } from "node:fs";
+import { type FileHandle, open, readFile } from "node:fs/promises";
+import { dirname } from "node:path";
+import { parseArgs } from "node:util";
+import { ButtonwoodError, Client, type Deposit, normalizeAddress } from "@buttonwood/sdk";
+
+const USAGE =
+  "usage: deposit-feed --url URL... --network ID --chain N --wallets-file FILE --journal-file FILE";
+/** Every such epoch gets a line even without deposits, which bounds the replay after a restart. */
+const CURSOR_INTERVAL_EPOCHS = 1000n;
+const NEWLINE = 0x0a;
+
+/** Amounts, positions and heights are decimal strings in the file. */
+interface JournalLine {
+  network: string;
+  chain: number;
+  height: bigint;
+  deposits: Deposit[];
+}
+
+function readOptions() {
+  const { values } = parseArgs({
+    options: {
+      url: { type: "string", multiple: true },
+      network: { type: "string" },
+      chain: { type: "string" },
+      "wallets-file": { type: "string" },
+      "journal-file": { type: "string" },
+    },
+  });
+  const { url: urls, network, chain = "" } = values;
+  const { "wallets-file": walletsFile, "journal-file": journalFile } = values;
+  if (!urls || !network || !/^\d+$/.test(chain) || !walletsFile || !journalFile) {
+    throw new Error(USAGE);
+  }
+  return { urls, network, chain: Number(chain), walletsFile, journalFile };
+}
+
+/** Reads one address a line. */
+async function readWallets(path: string): Promise<Set<string>> {
+  const lines = (await readFile(path, "utf8")).split(/[\r\n]+/).filter((line) => line.trim());
+  if (lines.length === 0) throw new Error(`${path} holds no address`);
+  return new Set(lines.map(normalizeAddress));
+}
+
+async function openJournal(path: string): Promise<FileHandle> {
+  const journal = await open(path, constants.O_RDWR | constants.O_CREAT | constants.O_APPEND);
+  const directory = await open(dirname(path));
+  await directory.sync();
+  await directory.close();
+  return journal;
+}
+
+/** Returns the offset after the last newline before `end`, or 0. */
+async function findLineStart(journal: FileHandle, end: number): Promise<number> {
+  const buffer = Buffer.alloc(64 * 1024);
+  while (end > 0) {
+    const start = Math.max(0, end - buffer.length);
+    const { bytesRead } = await journal.read(buffer, 0, end - start, start);
+    const index = buffer.subarray(0, bytesRead).lastIndexOf(NEWLINE);
+    if (index >= 0) return start + index + 1;
+    end = start;
+  }
+  return 0;
+}
+
+/** Discards an incomplete last line, and returns the first height that the journal lacks. */
+async function recoverJournal(journal: FileHandle, prefix: string): Promise<bigint> {
+  const { size } = await journal.stat();
+  const head = Buffer.alloc(Math.min(size, prefix.length));
+  await journal.read(head, 0, head.length, 0);
+  if (!prefix.startsWith(head.toString())) {
+    throw new Error("--journal-file is not a journal of this network and chain");
+  }
+  const end = await findLineStart(journal, size);
+  await journal.truncate(end);
+  if (end === 0) return 0n;
+  const start = await findLineStart(journal, end - 1);
+  const { buffer } = await journal.read(Buffer.alloc(end - start), 0, end - start, start);
+  return BigInt((JSON.parse(buffer.toString()) as { height: string }).height) + 1n;
+}
+
+function formatJson(value: Partial<JournalLine>): string {
+  return JSON.stringify(value, (_, item: unknown) =>
+    typeof item === "bigint" ? String(item) : item,
+  );
+}
+
+async function runFeed(): Promise<never> {
+  const { urls, network: networkId, chain, walletsFile, journalFile } = readOptions();
+  const wallets = await readWallets(walletsFile);
+  const client = await Client.connect({ urls, networkId });
+  const network = client.registry.networkId;
+  const journal = await openJournal(journalFile);
+  let fromHeight = await recoverJournal(journal, `${formatJson({ network, chain }).slice(0, -1)},`);
+  for (;;) {
+    console.error(`following chain ${chain} from height ${fromHeight}`);
+    try {
+      for await (const epoch of client.subscribeDeposits({ chain, fromHeight })) {
+        const { height } = epoch;
+        const deposits = epoch.deposits.filter(({ recipient }) => wallets.has(recipient));
+        if (deposits.length > 0 || height % CURSOR_INTERVAL_EPOCHS === 0n) {
+          await journal.appendFile(`${formatJson({ network, chain, height, deposits })}\n`);
+          await journal.datasync();
+        }
+        fromHeight = height + 1n;
+      }
+    } catch (error) {
+      if (!(error instanceof ButtonwoodError && error.retriable)) throw error;
+      console.error(error.message);
+    }
+  }
+}
+
+await runFeed().catch((error: unknown) => {
+  console.error(error instanceof Error ? error.message : error);
+  process.exit(1);
+});

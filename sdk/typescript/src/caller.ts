@@ -1,0 +1,125 @@
+// Runs a call as a series of attempts, with timeouts, backoff, failover and a deadline.
+
+import { type Client as ConnectClient, createClient } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-web";
+import { ButtonwoodError, classifyAttemptError, createUnavailableError } from "./error.js";
+import { Buttonwood } from "./proto.js";
+
+const DEFAULT_TIMEOUT_MS = 60_000;
+/** `setTimeout` fires at once above this. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+/** A server waits 16 s for a chain. */
+export const ATTEMPT_TIMEOUT_MS = 21_000;
+const INITIAL_BACKOFF_MS = 10;
+const MAX_BACKOFF_MS = 250;
+
+/** The generated client of one server. It neither retries nor verifies. */
+export type Service = ConnectClient<typeof Buttonwood>;
+
+export interface CallerOptions {
+  /** Gateways of one network. A failed attempt moves to the next. */
+  urls: string[];
+  /** How long each call is retried. Default: 60,000. */
+  timeoutMs?: number;
+  /** Sees every failed attempt that will be retried. */
+  onRetry?: (error: ButtonwoodError, url: string) => void;
+}
+
+export interface CallOptions {
+  /** Ends the call with the signal's reason. The outcome of an operation is then unknown. */
+  signal?: AbortSignal | undefined;
+}
+
+/** `signal` aborts when the attempt is given up, but never after it has succeeded. */
+export type Attempt<T> = (service: Service, signal: AbortSignal) => Promise<T>;
+
+function createService(url: string): Service {
+  if (!/^https?:\/\//i.test(url) || !URL.canParse(url)) {
+    const reason = `url ${JSON.stringify(url)} is not an absolute http or https URL`;
+    throw new ButtonwoodError("INVALID_ARGUMENT", reason);
+  }
+  return createClient(Buttonwood, createConnectTransport({ baseUrl: url, useBinaryFormat: true }));
+}
+
+export class Caller {
+  readonly #servers: { url: string; service: Service }[];
+  readonly #timeoutMs: number;
+  readonly #onRetry: CallerOptions["onRetry"];
+  #serverIndex = 0;
+
+  constructor({ urls, timeoutMs = DEFAULT_TIMEOUT_MS, onRetry }: CallerOptions) {
+    if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
+      const reason = `timeoutMs is ${timeoutMs}; expected 1 to ${MAX_TIMEOUT_MS}`;
+      throw new ButtonwoodError("INVALID_ARGUMENT", reason);
+    }
+    this.#servers = urls.map((url) => ({ url, service: createService(url) }));
+    this.#timeoutMs = timeoutMs;
+    this.#onRetry = onRetry;
+  }
+
+  /** Runs `attempt` until it succeeds, fails with a final error, or the timeout has passed. */
+  async call<T>(attempt: Attempt<T>, { signal }: CallOptions = {}): Promise<T> {
+    const deadlineMs = performance.now() + this.#timeoutMs;
+    let lastError: ButtonwoodError | undefined;
+    for (
+      let backoffMs = INITIAL_BACKOFF_MS;
+      ;
+      backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)
+    ) {
+      signal?.throwIfAborted();
+      const serverIndex = this.#serverIndex;
+      const server = this.#servers[serverIndex];
+      if (!server) throw new ButtonwoodError("INVALID_ARGUMENT", "urls is empty");
+      const timeoutMs = Math.min(ATTEMPT_TIMEOUT_MS, deadlineMs - performance.now());
+      let error: ButtonwoodError;
+      try {
+        const outcome = await runAttempt(attempt, server.service, timeoutMs, signal);
+        if (outcome) return outcome.value;
+        // An earlier error explains more than an attempt that the deadline cut short.
+        const earlierError = timeoutMs < ATTEMPT_TIMEOUT_MS ? lastError : undefined;
+        error = earlierError ?? createUnavailableError(`${server.url} did not answer in time`);
+      } catch (thrown) {
+        error = classifyAttemptError(thrown, server.url);
+      }
+      signal?.throwIfAborted();
+      if (!error.retriable) throw error;
+      if (this.#serverIndex === serverIndex && error.code !== "NOT_CERTIFIED") {
+        this.#serverIndex = (serverIndex + 1) % this.#servers.length;
+      }
+      const delayMs = backoffMs * (0.5 + Math.random() / 2);
+      if (performance.now() + delayMs >= deadlineMs) {
+        const reason = `the outcome is unknown after ${this.#timeoutMs} ms: ${error.reason}`;
+        throw new ButtonwoodError(error.code, reason, { retriable: true, cause: error });
+      }
+      lastError = error;
+      this.#onRetry?.(error, server.url);
+      await new Promise((resolve) => setTimeout(resolve, delayMs));
+    }
+  }
+}
+
+/** Returns `undefined` if `timeoutMs` passes or `signal` aborts first. */
+function runAttempt<T>(
+  attempt: Attempt<T>,
+  service: Service,
+  timeoutMs: number,
+  signal: AbortSignal | undefined,
+): Promise<{ value: T } | undefined> {
+  const controller = new AbortController();
+  let cancelAttempt: () => void;
+  let timer: ReturnType<typeof setTimeout>;
+  return new Promise<{ value: T } | undefined>((resolve, reject) => {
+    cancelAttempt = () => {
+      resolve(undefined);
+      controller.abort();
+    };
+    timer = setTimeout(cancelAttempt, timeoutMs);
+    signal?.addEventListener("abort", cancelAttempt);
+    attempt(service, controller.signal).then((value) => {
+      resolve({ value });
+    }, reject);
+  }).finally(() => {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", cancelAttempt);
+  });
+}

@@ -1,0 +1,357 @@
+// The client of one pinned network. Its calls retry, fail over and verify.
+
+import { readAmount } from "./amount.js";
+import {
+  type Attempt,
+  Caller,
+  type CallerOptions,
+  type CallOptions,
+  type Service,
+} from "./caller.js";
+import { ButtonwoodError, checkProof, readErrorMessage } from "./error.js";
+import { WaitingFor } from "./proto.js";
+import {
+  type ClaimReceipt,
+  type EpochTransfers,
+  type OperationReceipt,
+  type TransferKind,
+  verifyClaimReceipt,
+  verifyOperationReceipt,
+} from "./protocol/receipts.js";
+import { Registry } from "./protocol/registry.js";
+import {
+  type Action,
+  type Certificate,
+  certificateCoder,
+  type ChainGenesis,
+  type SignedOperation,
+} from "./protocol/schema.js";
+import {
+  checkBigint,
+  decodeValue,
+  normalizeAddress,
+  normalizeToken,
+  parseHex,
+} from "./protocol/values.js";
+import { type TransferQuery, type TransferStatus, verifyTransferStatus } from "./status.js";
+import { type EpochDeposits, EpochReader, type SubscribeOptions } from "./streams.js";
+import { SubmitQueue } from "./submit-queue.js";
+import { Verifier } from "./verifier.js";
+import { encodeSignedOperation, generateTransferId, type Signer, signOperation } from "./wallet.js";
+
+const DEFAULT_LIFETIME_MS = 300_000;
+/** For each chain. An operation's timeout starts only when it enters this window. */
+const MAX_BATCH_OPERATIONS_IN_FLIGHT = 4000;
+
+export interface ClientOptions extends CallerOptions {
+  /** The hash of the genesis. Get it from the operator, never from the server that it is to check. */
+  networkId: string;
+}
+
+export interface SignOptions extends CallOptions {
+  /** 32 hexadecimal digits. One id of one sender executes at most once. Default: random. */
+  transferId?: string;
+  /** How long the operation may execute, in checkpoint time. Default: 300,000. */
+  lifetimeMs?: number;
+}
+
+export interface ExitId {
+  source: number;
+  position: bigint;
+}
+
+export interface Balances {
+  /** The certified height at which the balances held. */
+  height: bigint;
+  /** In request order, each wallet's nonzero balances by token id. */
+  wallets: Map<string, bigint>[];
+}
+
+export class Client {
+  readonly #caller: Caller;
+  readonly #verifier: Verifier;
+  readonly #epochReader: EpochReader;
+  readonly #submitQueues = new Map<Service, Map<number, SubmitQueue>>();
+
+  private constructor(caller: Caller, verifier: Verifier) {
+    this.#caller = caller;
+    this.#verifier = verifier;
+    this.#epochReader = new EpochReader(caller, verifier);
+  }
+
+  /** Throws `WRONG_NETWORK` if the server that answers is not in `options.networkId`. */
+  static async connect(options: ClientOptions & CallOptions): Promise<Client> {
+    parseHex("networkId", options.networkId, 32);
+    const caller = new Caller(options);
+    return caller.call(async (service, signal) => {
+      const info = await service.getNetworkInfo({}, { signal });
+      const verifier = new Verifier(new Registry(options.networkId, info.encodedGenesis));
+      verifier.acceptNetworkInfo(info);
+      return new Client(caller, verifier);
+    }, options);
+  }
+
+  /** It advances whenever a response names a later version, and on `refreshRegistry`. */
+  get registry(): Registry {
+    return this.#verifier.registry;
+  }
+
+  refreshRegistry(options?: CallOptions): Promise<void> {
+    return this.#caller.call((service) => this.#verifier.refreshNetworkInfo(service), options);
+  }
+
+  /** Runs any call of the generated service with retries and failover, but without verification. */
+  callUnverified<T>(attempt: Attempt<T>, options?: CallOptions): Promise<T> {
+    return this.#caller.call(attempt, options);
+  }
+
+  #callVerified<Response, T>(
+    request: Attempt<Response>,
+    check: (registry: Registry, response: Response) => T,
+    options: CallOptions | undefined,
+  ): Promise<T> {
+    return this.#caller.call(async (service, signal) => {
+      const response = await request(service, signal);
+      return this.#verifier.verify(service, (registry) => check(registry, response));
+    }, options);
+  }
+
+  /** Signs `action` for `chain`, and sends nothing. Keep the result until its outcome is known. */
+  async signAction(
+    wallet: Signer,
+    chain: number,
+    action: Action,
+    options: SignOptions = {},
+  ): Promise<SignedOperation> {
+    const { transferId = generateTransferId(), lifetimeMs = DEFAULT_LIFETIME_MS } = options;
+    if (!Number.isSafeInteger(lifetimeMs) || lifetimeMs < 1) {
+      const reason = `lifetimeMs is ${lifetimeMs}; expected a positive integer`;
+      throw new ButtonwoodError("INVALID_ARGUMENT", reason);
+    }
+    const timeMs =
+      this.#verifier.estimateTimeMs() ??
+      (await this.#caller.call((service) => this.#verifier.fetchTimeMs(service), options));
+    const operation = { chain, transferId, validUntilMs: timeMs + BigInt(lifetimeMs), action };
+    return signOperation(this.registry.networkId, wallet, operation);
+  }
+
+  /**
+   * Returns the verified receipt once the operation's epoch is certified. Every attempt sends the
+   * same bytes. Concurrent calls share requests.
+   */
+  async submit(signed: SignedOperation, options?: CallOptions): Promise<OperationReceipt> {
+    const encoded = encodeSignedOperation(signed);
+    return this.#callVerified(
+      async (service, signal) => {
+        const queue = this.#getSubmitQueue(service, signed.operation.chain);
+        const result = await queue.submit(encoded, signal);
+        if (result?.error) throw readErrorMessage(result.error);
+        checkProof(result?.receipt !== undefined, "the result has neither a receipt nor an error");
+        // A copy, so that a stored receipt does not keep its whole response in memory.
+        return result.receipt.encoded.slice();
+      },
+      (registry, receipt) => verifyOperationReceipt(registry, receipt, signed),
+      options,
+    );
+  }
+
+  #getSubmitQueue(service: Service, chain: number): SubmitQueue {
+    const queues = this.#submitQueues.get(service) ?? new Map<number, SubmitQueue>();
+    const queue = queues.get(chain) ?? new SubmitQueue(service);
+    this.#submitQueues.set(service, queues.set(chain, queue));
+    return queue;
+  }
+
+  /**
+   * Submits any number of operations, and returns a receipt or an error for each, in order. They may
+   * execute in any order.
+   */
+  async submitBatch(
+    operations: SignedOperation[],
+    options?: CallOptions,
+  ): Promise<(OperationReceipt | ButtonwoodError)[]> {
+    const results = new Array<OperationReceipt | ButtonwoodError>(operations.length);
+    const entriesByChain = new Map<number, [number, SignedOperation][]>();
+    for (const entry of operations.entries()) {
+      const { chain } = entry[1].operation;
+      const entries = entriesByChain.get(chain) ?? [];
+      entries.push(entry);
+      entriesByChain.set(chain, entries);
+    }
+    const submitEntries = async (entries: Iterable<[number, SignedOperation]>) => {
+      for (const [index, signed] of entries) {
+        results[index] = await this.submit(signed, options).catch((error: unknown) => {
+          if (error instanceof ButtonwoodError) return error;
+          throw error;
+        });
+      }
+    };
+    const workers = [...entriesByChain.values()].flatMap((entries) => {
+      const sharedIterator = entries.values();
+      const length = Math.min(entries.length, MAX_BATCH_OPERATIONS_IN_FLIGHT);
+      return Array.from({ length }, () => submitEntries(sharedIterator));
+    });
+    await Promise.all(workers);
+    return results;
+  }
+
+  async getTransferStatus(query: TransferQuery, options?: CallOptions): Promise<TransferStatus> {
+    const sender = normalizeAddress(query.sender);
+    const request = { ...query, sender, transferId: query.transferId.trim().toLowerCase() };
+    return this.#callVerified(
+      (service, signal) => service.getTransferStatus(request, { signal }),
+      (registry, response) => verifyTransferStatus(registry, request, response),
+      options,
+    );
+  }
+
+  /**
+   * Polls until every exit of `receipt` is credited, and returns the credits in output order. It
+   * claims nothing itself. At the timeout it fails with `NOT_CERTIFIED` and what the transfer awaits.
+   */
+  async waitForSettlement(
+    { exits }: OperationReceipt,
+    options?: CallOptions,
+  ): Promise<ClaimReceipt[]> {
+    const [firstExit] = exits;
+    if (!firstExit) return [];
+    const { sender, transferId } = firstExit.payment;
+    const query = { source: firstExit.source, sender, transferId };
+    return this.#callVerified(
+      async (service, signal) => {
+        const response = await service.getTransferStatus(query, { signal });
+        if (response.waitingFor === WaitingFor.UNSPECIFIED) return response;
+        const reason = `transfer ${transferId} waits for ${WaitingFor[response.waitingFor]}`;
+        throw new ButtonwoodError("NOT_CERTIFIED", reason, { retriable: true });
+      },
+      (registry, response) => {
+        const { outputs } = verifyTransferStatus(registry, query, response);
+        return exits.map(({ position }, index) => {
+          const credit = outputs[index]?.receipt;
+          checkProof(credit?.exit.position === position, `output ${index} has no claim receipt`);
+          return credit;
+        });
+      },
+      options,
+    );
+  }
+
+  /** Credits an exit on its destination. It needs no key, and a repeat gets the first receipt. */
+  async claimExit({ source, position }: ExitId, options?: CallOptions): Promise<ClaimReceipt> {
+    checkBigint("position", position);
+    return this.#callVerified(
+      async (service, signal) => {
+        const { proof } = await service.getClaimProof({ source, position }, { signal });
+        const { results } = await service.claim({ proof, encodedOnly: true }, { signal });
+        if (results[0]?.error) throw readErrorMessage(results[0].error);
+        return results[0]?.receipt;
+      },
+      (registry, receipt) => verifyCreditOf(registry, { source, position }, receipt?.encoded),
+      options,
+    );
+  }
+
+  /** Returns the receipt if the exit is credited on `destination`. */
+  async getClaim(
+    { source, position, destination }: ExitId & { destination: number },
+    options?: CallOptions,
+  ): Promise<ClaimReceipt | undefined> {
+    checkBigint("position", position);
+    return this.#callVerified(
+      (service, signal) => service.isClaimed({ source, position, destination }, { signal }),
+      (registry, { claimed, receipt }) => {
+        if (claimed === false) return undefined;
+        const credit = verifyCreditOf(registry, { source, position }, receipt?.encoded);
+        checkProof(credit.exit.destination === destination, `the credit is not on ${destination}`);
+        return credit;
+      },
+      options,
+    );
+  }
+
+  /** Reads up to 10,000 wallets at one certified height. No proof covers a wallet's balance. */
+  getBalances(chain: number, wallets: string[], options?: CallOptions): Promise<Balances> {
+    return this.#caller.call(async (service, signal) => {
+      const response = await service.getBalances({ chain, wallets }, { signal });
+      checkProof(
+        response.height !== undefined && response.wallets.length === wallets.length,
+        `expected a height and the balances of ${wallets.length} wallets`,
+      );
+      return {
+        height: response.height,
+        wallets: response.wallets.map(
+          ({ balances }) =>
+            new Map(balances.map(({ token, amount }) => [token, readAmount(amount)])),
+        ),
+      };
+    }, options);
+  }
+
+  async getBalance(
+    chain: number,
+    wallet: string,
+    token: string,
+    options?: CallOptions,
+  ): Promise<bigint> {
+    const tokenId = normalizeToken(token);
+    const { wallets } = await this.getBalances(chain, [wallet], options);
+    return wallets[0]?.get(tokenId) ?? 0n;
+  }
+
+  /** Returns the certificate at `height`, by default the latest that the server reports. */
+  async getCertificate(
+    chain: number,
+    height?: bigint,
+    options?: CallOptions,
+  ): Promise<Certificate> {
+    checkBigint("height", height ?? 0n);
+    return this.#callVerified(
+      (service, signal) => service.getCertificate({ chain, height }, { signal }),
+      (registry, { encoded }) => {
+        const certificate = decodeValue(certificateCoder, encoded);
+        const { header } = certificate;
+        checkProof(
+          header.chain === chain && header.height === (height ?? header.height),
+          `the certificate is of epoch ${header.height} of chain ${header.chain}`,
+        );
+        registry.verifyCertificate(certificate);
+        return certificate;
+      },
+      options,
+    );
+  }
+
+  getChainGenesis(chain: number, options?: CallOptions): Promise<ChainGenesis> {
+    return this.#epochReader.getChainGenesis(chain, options);
+  }
+
+  /** Yields every certified epoch from `fromHeight` (at least 1) once and in order. */
+  async *subscribeTransfers(
+    kind: TransferKind,
+    options: SubscribeOptions,
+  ): AsyncGenerator<EpochTransfers, void> {
+    for await (const page of this.#epochReader.readPages(kind, options)) yield* page;
+  }
+
+  /**
+   * Yields every epoch from `fromHeight` once and in order, with every increase of any wallet's
+   * balance in it. Height 0 holds the genesis allocations.
+   */
+  subscribeDeposits(options: SubscribeOptions): AsyncGenerator<EpochDeposits, void> {
+    return this.#epochReader.readDeposits(options);
+  }
+}
+
+function verifyCreditOf(
+  registry: Registry,
+  { source, position }: ExitId,
+  encoded: Uint8Array | undefined,
+): ClaimReceipt {
+  checkProof(encoded !== undefined, "the claim receipt is missing");
+  const receipt = verifyClaimReceipt(registry, encoded);
+  checkProof(
+    receipt.exit.source === source && receipt.exit.position === position,
+    `the claim receipt is not for position ${position} of chain ${source}`,
+  );
+  return receipt;
+}

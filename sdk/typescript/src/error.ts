@@ -1,0 +1,59 @@
+// The SDK's one error class, and conversions to it.
+
+import { ConnectError } from "@connectrpc/connect";
+import { type Error as ErrorMessage, ErrorSchema } from "./generated/buttonwood/v1/types_pb.js";
+
+export class ButtonwoodError extends Error {
+  override readonly name = "ButtonwoodError";
+  /** A stable name, such as `INSUFFICIENT_BALANCE`. */
+  readonly code: string;
+  /** If true, the outcome of an operation is unknown: submit the same operation again. */
+  readonly retriable: boolean;
+  /** The message without the code. */
+  readonly reason: string;
+
+  constructor(code: string, reason: string, options: ErrorOptions & { retriable?: boolean } = {}) {
+    super(`${code}: ${reason}`, options);
+    this.code = code;
+    this.reason = reason;
+    this.retriable = options.retriable ?? false;
+  }
+}
+
+export function describeError(error: unknown): string {
+  if (error instanceof ButtonwoodError) return error.reason;
+  return error instanceof Error ? error.message : String(error);
+}
+
+export function createUnavailableError(reason: string, cause?: unknown): ButtonwoodError {
+  return new ButtonwoodError("UNAVAILABLE", reason, { retriable: true, cause });
+}
+
+/** Throws `VERIFICATION_FAILED` with `reason` unless `isValid`. */
+export function checkProof(isValid: boolean, reason: string): asserts isValid {
+  if (!isValid) throw new ButtonwoodError("VERIFICATION_FAILED", reason);
+}
+
+/** An error is final only if the server says so. */
+export function readErrorMessage({ code, message, retriable }: ErrorMessage): ButtonwoodError {
+  return new ButtonwoodError(code, message, { retriable: retriable !== false });
+}
+
+/**
+ * Classifies what an attempt threw. Neither a transport failure nor an invalid response says whether
+ * the request executed, so both are retriable.
+ */
+export function classifyAttemptError(error: unknown, url: string): ButtonwoodError {
+  if (error instanceof ConnectError) {
+    const [detail] = error.findDetails(ErrorSchema);
+    if (detail) return readErrorMessage(detail);
+    // Connect marks a request that does not fit the schema, and was never sent, only by this prefix.
+    if (error.rawMessage.startsWith("serialize binary:")) {
+      return new ButtonwoodError("INVALID_ARGUMENT", error.rawMessage, { cause: error });
+    }
+    return createUnavailableError(`no answer from ${url}: ${error.rawMessage}`, error);
+  }
+  if (error instanceof ButtonwoodError && error.code !== "VERIFICATION_FAILED") return error;
+  const reason = `the response of ${url} is invalid: ${describeError(error)}`;
+  return new ButtonwoodError("INVALID_RESPONSE", reason, { retriable: true, cause: error });
+}

@@ -1,0 +1,47 @@
+// The package's public interface.
+
+export { formatAmount, MAX_AMOUNT, parseAmount } from "./amount.js";
+export type { Attempt, CallOptions, Service } from "./caller.js";
+export {
+  type Balances,
+  Client,
+  type ClientOptions,
+  type ExitId,
+  type SignOptions,
+} from "./client.js";
+export { ButtonwoodError } from "./error.js";
+export { Stage, WaitingFor } from "./proto.js";
+export {
+  type ClaimReceipt,
+  type EpochTransfers,
+  type OperationReceipt,
+  type TransferKind,
+  verifyClaimReceipt,
+  verifyOperationReceipt,
+} from "./protocol/receipts.js";
+export { Registry } from "./protocol/registry.js";
+export type {
+  Action,
+  Certificate,
+  ChainGenesis,
+  EpochHeader,
+  Exit,
+  Operation,
+  Output,
+  Payment,
+  SignedOperation,
+  TokenListing,
+} from "./protocol/schema.js";
+export { type ClaimMode, normalizeAddress } from "./protocol/values.js";
+export type { OutputStatus, TransferQuery, TransferStatus } from "./status.js";
+export type { Deposit, EpochDeposits, SubscribeOptions } from "./streams.js";
+export {
+  decodeSignedOperation,
+  encodeSignedOperation,
+  generateSecretKey,
+  generateTransferId,
+  getAddress,
+  type Signer,
+  signOperation,
+  Wallet,
+} from "./wallet.js";

@@ -1,0 +1,5 @@
+// The generated protobuf messages and service descriptor, exported as "@buttonwood/sdk/proto".
+
+export * from "./generated/buttonwood/v1/history_pb.js";
+export * from "./generated/buttonwood/v1/service_pb.js";
+export * from "./generated/buttonwood/v1/types_pb.js";

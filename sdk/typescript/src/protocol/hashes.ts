@@ -1,0 +1,88 @@
+// Domain-separated hashes, and the statements that signatures cover.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { U64LE } from "micro-packed";
+import {
+  type EpochHeader,
+  type Exit,
+  exitCoder,
+  exitSummaryCoder,
+  headerStateCoder,
+  type Operation,
+  operationContentCoder,
+  type WalletKey,
+  walletKeyCoder,
+} from "./schema.js";
+import { encodeValue, formatAddress } from "./values.js";
+
+export const Domain = {
+  logLeaf: 0x00,
+  logNode: 0x01,
+  exit: 0x10,
+  headerState: 0x12,
+  header: 0x13,
+  checkpointHeader: 0x14,
+  checkpoint: 0x15,
+  retiredCheckpoint: 0x17,
+  genesis: 0x18,
+  registryUpdate: 0x19,
+  address: 0x1a,
+  operation: 0x1b,
+  ledger: 0x1c,
+  chainGenesis: 0x1d,
+  keyRetirement: 0x20,
+  ledgerOperation: 0x21,
+  authorization: 0x22,
+  ledgerAuthorizations: 0x23,
+} as const;
+type Domain = (typeof Domain)[keyof typeof Domain];
+
+const STATEMENT_PREFIX = utf8ToBytes("buttonwood");
+
+export function hashParts(domain: Domain, ...parts: Uint8Array[]): Uint8Array {
+  return sha256(concatBytes(Uint8Array.of(domain), ...parts));
+}
+
+export function hashLeaf(domain: Domain, ...parts: Uint8Array[]): Uint8Array {
+  return hashParts(Domain.logLeaf, Uint8Array.of(domain), ...parts);
+}
+
+export function hashExit(exit: Exit): Uint8Array {
+  return hashLeaf(Domain.exit, exitCoder.encode(exit));
+}
+
+export function hashHeader(header: EpochHeader): Uint8Array {
+  const stateHash = hashParts(Domain.headerState, headerStateCoder.encode(header));
+  return hashParts(Domain.header, exitSummaryCoder.encode({ ...header, stateHash }));
+}
+
+/** The content hash leaves out `validUntilMs`, so signing again does not change it. */
+export function hashContent(signer: WalletKey, operation: Operation): Uint8Array {
+  return hashParts(Domain.operation, encodeValue(operationContentCoder, { ...operation, signer }));
+}
+
+export function computeAddress(key: WalletKey): string {
+  return formatAddress(hashParts(Domain.address, encodeValue(walletKeyCoder, key)));
+}
+
+/** Returns the bytes that are signed to vouch for `encoded` in one network. */
+export function buildStatement(domain: Domain, networkId: Uint8Array, encoded: Uint8Array) {
+  const hash = hashParts(domain, encoded);
+  return concatBytes(STATEMENT_PREFIX, Uint8Array.of(domain), networkId, hash);
+}
+
+export function buildAuthorization(networkId: Uint8Array, signer: WalletKey, operation: Operation) {
+  const validUntilMs = encodeValue(U64LE, operation.validUntilMs);
+  const encoded = concatBytes(hashContent(signer, operation), validUntilMs);
+  return buildStatement(Domain.authorization, networkId, encoded);
+}
+
+/** Verifies under ZIP-215, and refuses a key of small order. */
+export function isSignatureValid(key: Uint8Array, statement: Uint8Array, signature: Uint8Array) {
+  return (
+    ed25519.verify(signature, statement, key, { zip215: true }) &&
+    !ed25519.Point.fromBytes(key, true).isSmallOrder()
+  );
+}

@@ -1,0 +1,53 @@
+// Roots and multiproofs of the RFC 6962 Merkle log.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { checkProof } from "../error.js";
+import { Domain, hashParts } from "./hashes.js";
+
+export interface IndexedLeaf {
+  index: bigint;
+  hash: Uint8Array;
+}
+
+/** Returns the root of the log that holds exactly `hashes`. */
+export function computeRoot(hashes: Uint8Array[]): Uint8Array {
+  if (hashes.length === 0) return sha256(new Uint8Array());
+  const leaves = hashes.map((hash, index) => ({ index: BigInt(index), hash }));
+  return computeRootFromProof(BigInt(hashes.length), leaves, []);
+}
+
+/** Returns the root that `proof` implies. `size` must come from signed data. */
+export function computeRootFromProof(
+  size: bigint,
+  leaves: IndexedLeaf[],
+  proof: Uint8Array[],
+): Uint8Array {
+  const isAscending = leaves.every(
+    ({ index }, offset) => index > (leaves[offset - 1]?.index ?? -1n) && index < size,
+  );
+  checkProof(
+    leaves.length > 0 && isAscending,
+    `a Merkle proof needs one or more strictly ascending leaf indexes below ${size}`,
+  );
+  let leafOffset = 0;
+  let proofOffset = 0;
+  function foldSubtree(start: bigint, end: bigint): Uint8Array {
+    const leaf = leaves[leafOffset];
+    if (!leaf || leaf.index >= end) {
+      const hash = proof[proofOffset++];
+      checkProof(hash !== undefined, "a Merkle proof has too few hashes");
+      return hash;
+    }
+    if (end - start === 1n) {
+      leafOffset++;
+      return leaf.hash;
+    }
+    let leftSize = 1n;
+    while (2n * leftSize < end - start) leftSize *= 2n;
+    const left = foldSubtree(start, start + leftSize);
+    return hashParts(Domain.logNode, left, foldSubtree(start + leftSize, end));
+  }
+  const root = foldSubtree(0n, size);
+  checkProof(proofOffset === proof.length, "a Merkle proof has unused hashes");
+  return root;
+}

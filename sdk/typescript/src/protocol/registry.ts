@@ -1,0 +1,208 @@
+// The keys, chains and tokens of a pinned network, and the checkpoints and certificates they vouch for.
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { hex } from "@scure/base";
+import { bool } from "micro-packed";
+import { ButtonwoodError, checkProof } from "../error.js";
+import {
+  buildStatement,
+  Domain,
+  hashHeader,
+  hashLeaf,
+  hashParts,
+  isSignatureValid,
+} from "./hashes.js";
+import { computeRootFromProof } from "./merkle.js";
+import {
+  type Certificate,
+  type ChainGenesis,
+  chainGenesisCoder,
+  checkpointCoder,
+  genesisCoder,
+  type RegistryEntry,
+  registryEntryCoder,
+  registryUpdateCoder,
+  retirementStatementCoder,
+  type SignedCheckpoint,
+  type TokenListing,
+} from "./schema.js";
+import { decodeValue, parseHex } from "./values.js";
+
+const MAX_CACHED_SIGNATURES = 4096;
+
+/** An aggregator key and the checkpoints that it may sign. */
+interface KeyPeriod {
+  key: Uint8Array;
+  firstSequence: bigint;
+  retirement?: RegistryEntry["retirement"];
+}
+
+/** Verifies without any network access. Every value in it follows from the pinned network id. */
+export class Registry {
+  /** In lowercase hexadecimal. */
+  readonly networkId: string;
+  readonly encodedGenesis: Uint8Array;
+  readonly #networkId: Uint8Array;
+  readonly #encodedEntries: Uint8Array[] = [];
+  #operatorKey: Uint8Array;
+  readonly #retiredPeriods: KeyPeriod[] = [];
+  #currentPeriod: KeyPeriod;
+  /** The `ledger_hash` of each chain's first header, by chain id. */
+  readonly #chainGenesisHashes: Uint8Array[];
+  readonly #tokens: Map<string, TokenListing>;
+  readonly #verifiedSignatures = new Set<string>();
+
+  /** Throws `WRONG_NETWORK` unless `encodedGenesis` hashes to `networkId`. */
+  constructor(networkId: string, encodedGenesis: Uint8Array, encodedEntries: Uint8Array[] = []) {
+    this.#networkId = parseHex("networkId", networkId, 32);
+    this.networkId = hex.encode(this.#networkId);
+    const foundId = hex.encode(hashParts(Domain.genesis, encodedGenesis));
+    if (foundId !== this.networkId) {
+      const reason = `the genesis is of network ${foundId}, not ${this.networkId}`;
+      throw new ButtonwoodError("WRONG_NETWORK", reason);
+    }
+    this.encodedGenesis = Uint8Array.from(encodedGenesis);
+    const genesis = decodeValue(genesisCoder, this.encodedGenesis);
+    this.#operatorKey = genesis.operatorKey;
+    this.#currentPeriod = { key: genesis.aggregatorKey, firstSequence: 1n };
+    this.#chainGenesisHashes = genesis.chains.map((chain) => chain.firstHeader.ledgerHash);
+    this.#tokens = new Map(genesis.listedTokens.map((listing) => [listing.token, listing]));
+    this.applyEntries(encodedEntries);
+  }
+
+  get version(): number {
+    return this.#encodedEntries.length;
+  }
+
+  get chainCount(): number {
+    return this.#chainGenesisHashes.length;
+  }
+
+  /** With `encodedGenesis`, all that is needed to construct this registry again. */
+  get encodedEntries(): Uint8Array[] {
+    return [...this.#encodedEntries];
+  }
+
+  /** The listed tokens, by token id. */
+  get tokens(): ReadonlyMap<string, TokenListing> {
+    return this.#tokens;
+  }
+
+  /** Takes a symbol or a token id. Throws `UNKNOWN_TOKEN` if this version does not list it. */
+  getTokenListing(name: string): TokenListing {
+    const listing =
+      this.#tokens.get(name) ?? [...this.#tokens.values()].find(({ symbol }) => symbol === name);
+    if (listing) return listing;
+    const reason = `registry version ${this.version} lists no token ${JSON.stringify(name)}`;
+    throw new ButtonwoodError("UNKNOWN_TOKEN", reason);
+  }
+
+  /** Takes the entries from version 1 on, and verifies and applies those that are new. */
+  applyEntries(encodedEntries: Uint8Array[]): void {
+    for (const [index, encoded] of encodedEntries.entries()) {
+      const known = this.#encodedEntries[index];
+      if (known) {
+        checkProof(equalBytes(known, encoded), `registry entry ${index + 1} has changed`);
+      } else {
+        const copy = Uint8Array.from(encoded);
+        this.#applyEntry(decodeValue(registryEntryCoder, copy));
+        this.#encodedEntries.push(copy);
+      }
+    }
+  }
+
+  #applyEntry(entry: RegistryEntry): void {
+    const { version, change, signature, retirement } = entry;
+    checkProof(
+      version === this.version + 1,
+      `registry entry ${version} does not follow version ${this.version}`,
+    );
+    const update = registryUpdateCoder.encode(entry);
+    const statement = buildStatement(Domain.registryUpdate, this.#networkId, update);
+    checkProof(
+      isSignatureValid(this.#operatorKey, statement, signature),
+      `registry entry ${version} is not signed by the operator key`,
+    );
+    if (change.kind === "rotateAggregatorKey") {
+      this.#rotateAggregatorKey(change.key, entry);
+      return;
+    }
+    checkProof(!retirement, `registry entry ${version} has a retirement but rotates no key`);
+    if (change.kind === "rotateOperatorKey") this.#operatorKey = change.key;
+    if (change.kind === "admitChain") this.#chainGenesisHashes.push(change.ledgerHash);
+    if (change.kind === "listToken") this.#tokens.set(change.listing.token, change.listing);
+  }
+
+  #rotateAggregatorKey(key: Uint8Array, { version, retirement }: RegistryEntry): void {
+    checkProof(retirement !== undefined, `registry entry ${version} lacks its retirement`);
+    const encoded = retirementStatementCoder.encode({ version, ...retirement });
+    const statement = buildStatement(Domain.keyRetirement, this.#networkId, encoded);
+    checkProof(
+      isSignatureValid(key, statement, retirement.signature),
+      `the retirement in registry entry ${version} is not signed by the new aggregator key`,
+    );
+    this.#retiredPeriods.push({ ...this.#currentPeriod, retirement });
+    const firstSequence = this.#currentPeriod.firstSequence + retirement.checkpointCount;
+    this.#currentPeriod = { key, firstSequence };
+  }
+
+  verifyCheckpoint(signed: SignedCheckpoint, retirementProof: Uint8Array[]): void {
+    const { sequence, registryVersion } = signed.checkpoint;
+    checkProof(
+      registryVersion <= this.version,
+      `checkpoint ${sequence} needs registry version ${registryVersion}, not ${this.version}`,
+    );
+    const period = [...this.#retiredPeriods, this.#currentPeriod].findLast(
+      ({ firstSequence }) => firstSequence <= sequence,
+    );
+    const encoded = checkpointCoder.encode(signed.checkpoint);
+    checkProof(
+      period !== undefined && this.#isCheckpointSigned(period.key, encoded, signed.signature),
+      `checkpoint ${sequence} is not signed by the aggregator of network ${this.networkId}`,
+    );
+    if (!period.retirement) {
+      const reason = `checkpoint ${sequence} has a retirement proof, but its key is not retired`;
+      checkProof(retirementProof.length === 0, reason);
+      return;
+    }
+    const { checkpointCount, checkpointsRoot } = period.retirement;
+    const reason = `checkpoint ${sequence} has a retired key and no valid path to its pinned root`;
+    checkProof(retirementProof.length > 0 || checkpointCount === 1n, reason);
+    const hash = hashLeaf(Domain.retiredCheckpoint, hashParts(Domain.checkpoint, encoded));
+    const leaf = { index: sequence - period.firstSequence, hash };
+    const root = computeRootFromProof(checkpointCount, [leaf], retirementProof);
+    checkProof(equalBytes(root, checkpointsRoot), reason);
+  }
+
+  #isCheckpointSigned(key: Uint8Array, encoded: Uint8Array, signature: Uint8Array): boolean {
+    const statement = buildStatement(Domain.checkpoint, this.#networkId, encoded);
+    const cacheKey = [key, statement, signature].map((part) => hex.encode(part)).join();
+    if (this.#verifiedSignatures.has(cacheKey)) return true;
+    if (!isSignatureValid(key, statement, signature)) return false;
+    if (this.#verifiedSignatures.size >= MAX_CACHED_SIGNATURES) this.#verifiedSignatures.clear();
+    this.#verifiedSignatures.add(cacheKey);
+    return true;
+  }
+
+  verifyCertificate({ header, inclusion }: Certificate): void {
+    const { headerCount, headersRoot, sequence } = inclusion.checkpoint.checkpoint;
+    const isOverQuota = bool.encode(inclusion.isOverQuota);
+    const hash = hashLeaf(Domain.checkpointHeader, hashHeader(header), isOverQuota);
+    const leaf = { index: BigInt(inclusion.leafIndex), hash };
+    checkProof(
+      equalBytes(computeRootFromProof(BigInt(headerCount), [leaf], inclusion.proof), headersRoot),
+      `epoch ${header.height} of chain ${header.chain} is not in checkpoint ${sequence}`,
+    );
+    this.verifyCheckpoint(inclusion.checkpoint, inclusion.retirementProof);
+  }
+
+  verifyChainGenesis(chain: number, encoded: Uint8Array): ChainGenesis {
+    const expectedHash = this.#chainGenesisHashes[chain];
+    checkProof(
+      expectedHash !== undefined &&
+        equalBytes(hashParts(Domain.chainGenesis, encoded), expectedHash),
+      `the genesis of chain ${chain} does not match its first header in the registry`,
+    );
+    return decodeValue(chainGenesisCoder, encoded);
+  }
+}

@@ -1,0 +1,275 @@
+// The canonical encodings of docs/protocol.md, and the types that they decode to.
+
+import { bool, optional, string, U8, U16LE, U32LE, U64LE, U128LE } from "micro-packed";
+import {
+  addressCoder,
+  amountCoder,
+  claimModeCoder,
+  createEnumCoder,
+  createListCoder,
+  createStructCoder as struct,
+  type Decoded,
+  hashCoder,
+  proofCoder,
+  publicKeyCoder,
+  signatureCoder,
+  tokenCoder,
+  transferIdCoder,
+} from "./values.js";
+
+// Exits, headers and checkpoints
+
+export const paymentCoder = struct({
+  sender: addressCoder,
+  recipient: addressCoder,
+  token: tokenCoder,
+  amount: amountCoder,
+  transferId: transferIdCoder,
+  claimMode: claimModeCoder,
+});
+export type Payment = Decoded<typeof paymentCoder>;
+
+export const exitCoder = struct({
+  source: U32LE,
+  position: U64LE,
+  rangeStart: U64LE,
+  destination: U32LE,
+  payment: paymentCoder,
+});
+export type Exit = Decoded<typeof exitCoder>;
+
+const exitFields = {
+  chain: U32LE,
+  height: U64LE,
+  firstPosition: U64LE,
+  exitCount: U32LE,
+  epochExitRoot: hashCoder,
+};
+const stateFields = {
+  previousHash: hashCoder,
+  timestampMs: U64LE,
+  registryVersion: U32LE,
+  storedHeight: U64LE,
+  balanceRoot: hashCoder,
+  nullifierRoot: hashCoder,
+  exitCursorRoot: hashCoder,
+  exitRoot: hashCoder,
+  claimCount: U32LE,
+  claimRoot: hashCoder,
+  ledgerHash: hashCoder,
+};
+export const headerStateCoder = struct(stateFields);
+export const exitSummaryCoder = struct({ ...exitFields, stateHash: hashCoder });
+const headerCoder = struct({ ...exitFields, ...stateFields });
+export type EpochHeader = Decoded<typeof headerCoder>;
+
+export const checkpointCoder = struct({
+  sequence: U64LE,
+  timeMs: U64LE,
+  previousHash: hashCoder,
+  registryVersion: U32LE,
+  headerCount: U32LE,
+  headersRoot: hashCoder,
+  chainCount: U32LE,
+  networkRoot: hashCoder,
+});
+export const signedCheckpointCoder = struct({
+  checkpoint: checkpointCoder,
+  signature: signatureCoder,
+});
+export type SignedCheckpoint = Decoded<typeof signedCheckpointCoder>;
+
+export const certificateCoder = struct({
+  header: headerCoder,
+  inclusion: struct({
+    checkpoint: signedCheckpointCoder,
+    leafIndex: U32LE,
+    isOverQuota: bool,
+    proof: proofCoder,
+    retirementProof: proofCoder,
+  }),
+});
+export type Certificate = Decoded<typeof certificateCoder>;
+
+// Genesis and registry
+
+const quotaCoder = struct({ exitsPerSecond: U32LE, burstSeconds: U32LE });
+
+const tokenListingCoder = struct({ token: tokenCoder, symbol: string(U32LE), decimals: U8 });
+export type TokenListing = Decoded<typeof tokenListingCoder>;
+
+export const genesisCoder = struct({
+  timeMs: U64LE,
+  operatorKey: publicKeyCoder,
+  aggregatorKey: publicKeyCoder,
+  attestationThreshold: U8,
+  checkerKeys: createListCoder(publicKeyCoder),
+  chains: createListCoder(
+    struct({ key: publicKeyCoder, quota: quotaCoder, firstHeader: headerCoder }),
+  ),
+  listedTokens: createListCoder(tokenListingCoder),
+});
+
+const updateFields = {
+  version: U32LE,
+  change: createEnumCoder({
+    admitChain: struct({ key: publicKeyCoder, quota: quotaCoder, ledgerHash: hashCoder }),
+    setChainActive: struct({ chain: U32LE, isActive: bool }),
+    setChainQuota: struct({ chain: U32LE, quota: quotaCoder }),
+    rotateChainKey: struct({ chain: U32LE, key: publicKeyCoder }),
+    listToken: struct({ listing: tokenListingCoder }),
+    addChecker: struct({ key: publicKeyCoder }),
+    removeChecker: struct({ checker: U16LE }),
+    setAttestationThreshold: struct({ threshold: U8 }),
+    rotateAggregatorKey: struct({ key: publicKeyCoder }),
+    rotateOperatorKey: struct({ key: publicKeyCoder }),
+    rotateCheckerKey: struct({ checker: U16LE, key: publicKeyCoder }),
+  }),
+};
+const retirementFields = { checkpointCount: U64LE, checkpointsRoot: hashCoder };
+export const registryUpdateCoder = struct(updateFields);
+export const retirementStatementCoder = struct({ version: U32LE, ...retirementFields });
+export const registryEntryCoder = struct({
+  ...updateFields,
+  signature: signatureCoder,
+  retirement: optional(bool, struct({ ...retirementFields, signature: signatureCoder })),
+});
+export type RegistryEntry = Decoded<typeof registryEntryCoder>;
+
+// Wallet ledger
+
+const outputCoder = struct({
+  destination: U32LE,
+  recipient: addressCoder,
+  token: tokenCoder,
+  amount: amountCoder,
+  claimMode: claimModeCoder,
+});
+export type Output = Decoded<typeof outputCoder>;
+
+const tokenOperationCoder = createEnumCoder({
+  create: struct({ index: U32LE, amount: amountCoder, cap: amountCoder }),
+  mint: struct({ index: U32LE, amount: amountCoder }),
+});
+
+const actionCoder = createEnumCoder({
+  withdraw: struct({ outputs: createListCoder(outputCoder) }),
+  transfer: struct({ recipient: addressCoder, token: tokenCoder, amount: amountCoder }),
+  issue: struct({ recipient: addressCoder, operation: tokenOperationCoder }),
+});
+export type Action = Decoded<typeof actionCoder>;
+
+export const walletKeyCoder = createEnumCoder({ ed25519: struct({ key: publicKeyCoder }) });
+export type WalletKey = Decoded<typeof walletKeyCoder>;
+
+export const operationContentCoder = struct({
+  signer: walletKeyCoder,
+  chain: U32LE,
+  transferId: transferIdCoder,
+  action: actionCoder,
+});
+
+const operationCoder = struct({
+  chain: U32LE,
+  transferId: transferIdCoder,
+  validUntilMs: U64LE,
+  action: actionCoder,
+});
+export type Operation = Decoded<typeof operationCoder>;
+
+export const signedOperationCoder = struct({
+  signer: walletKeyCoder,
+  operation: operationCoder,
+  signature: signatureCoder,
+});
+export type SignedOperation = Decoded<typeof signedOperationCoder>;
+
+export const chainGenesisCoder = struct({
+  chain: U32LE,
+  tokenAuthority: addressCoder,
+  firstPosition: U64LE,
+  tokens: createListCoder(struct({ index: U32LE, issued: amountCoder, cap: amountCoder })),
+  allocations: createListCoder(
+    struct({ wallet: addressCoder, token: tokenCoder, amount: amountCoder }),
+  ),
+});
+export type ChainGenesis = Decoded<typeof chainGenesisCoder>;
+
+// Receipts and epochs
+
+export const operationReceiptCoder = struct({
+  certificate: certificateCoder,
+  inclusion: createEnumCoder({
+    exits: struct({ exits: createListCoder(exitCoder), proof: proofCoder }),
+    ledger: struct({
+      contentHash: hashCoder,
+      index: U32LE,
+      count: U32LE,
+      authorizationsHash: hashCoder,
+      proof: proofCoder,
+    }),
+  }),
+});
+
+export const claimReceiptCoder = struct({
+  certificate: certificateCoder,
+  exit: exitCoder,
+  claimIndex: U32LE,
+  proof: proofCoder,
+});
+
+export const epochTransfersCoder = struct({
+  certificate: certificateCoder,
+  transfers: createListCoder(exitCoder),
+  witnessBytes: U32LE,
+});
+
+const prunedMapCoder = createListCoder(
+  createEnumCoder({
+    hash: struct({ hash: hashCoder }),
+    leaf: struct({ key: U128LE, value: U128LE }),
+    branch: struct({ split: U128LE }),
+  }),
+);
+
+const sourceClaimsCoder = struct({
+  leafIndex: U32LE,
+  isOverQuota: bool,
+  source: exitSummaryCoder,
+  exits: createListCoder(struct({ position: U64LE, rangeStart: U64LE, payment: paymentCoder })),
+  exitProof: proofCoder,
+});
+
+/** Decoded only to reach the operations that follow it. */
+const witnessCoder = struct({
+  version: U8,
+  previous: struct({
+    header: headerCoder,
+    frontier: proofCoder,
+    balances: prunedMapCoder,
+    nullifiers: prunedMapCoder,
+    exitCursors: prunedMapCoder,
+  }),
+  input: struct({
+    timestampMs: U64LE,
+    registryVersion: U32LE,
+    storedHeight: U64LE,
+    ledgerHash: hashCoder,
+    claims: createListCoder(
+      struct({
+        checkpoint: signedCheckpointCoder,
+        sources: createListCoder(sourceClaimsCoder),
+        headerProof: proofCoder,
+      }),
+    ),
+    tokenOperations: createListCoder(tokenOperationCoder),
+    withdrawals: createListCoder(struct({ destination: U32LE, payment: paymentCoder })),
+  }),
+  retirementProofs: createListCoder(proofCoder),
+});
+
+export const certifiedEpochCoder = struct({
+  certificate: certificateCoder,
+  witness: witnessCoder,
+  operations: createListCoder(signedOperationCoder),
+});

@@ -1,0 +1,75 @@
+// Reads a transfer's status, and verifies the receipts in it.
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { checkProof } from "./error.js";
+import { type GetTransferStatusResponse, Stage, type WaitingFor } from "./proto.js";
+import { hashExit } from "./protocol/hashes.js";
+import {
+  type ClaimReceipt,
+  type OperationReceipt,
+  verifyClaimReceipt,
+  verifyOperationInclusion,
+} from "./protocol/receipts.js";
+import type { Registry } from "./protocol/registry.js";
+
+export interface TransferQuery {
+  source: number;
+  sender: string;
+  transferId: string;
+  /** The latest that the transfer was signed with. Without it the stage is never `EXPIRED`. */
+  validUntilMs?: bigint;
+}
+
+export interface OutputStatus {
+  stage: Stage;
+  waitingFor: WaitingFor;
+  /** Present exactly at `Stage.SETTLED`. */
+  receipt: ClaimReceipt | undefined;
+}
+
+export interface TransferStatus {
+  /** That of the least advanced output. */
+  stage: Stage;
+  waitingFor: WaitingFor;
+  /**
+   * Present from `Stage.EXIT_CERTIFIED` on. That of a local operation holds only a content hash:
+   * tie it to the operation with `verifyOperationReceipt`.
+   */
+  receipt: OperationReceipt | undefined;
+  /** One for each of the receipt's exits. */
+  outputs: OutputStatus[];
+}
+
+/** `query` is in normalized form. A stage that implies a receipt is accepted only with it. */
+export function verifyTransferStatus(
+  registry: Registry,
+  query: TransferQuery,
+  response: GetTransferStatusResponse,
+): TransferStatus {
+  const { stage, waitingFor } = response;
+  if (stage < Stage.EXIT_CERTIFIED) return { stage, waitingFor, receipt: undefined, outputs: [] };
+  checkProof(response.receipt !== undefined, `stage ${Stage[stage]} lacks its receipt`);
+  const receipt = verifyOperationInclusion(registry, response.receipt.encoded);
+  const isQueried = receipt.exits.every(
+    ({ payment }) => payment.sender === query.sender && payment.transferId === query.transferId,
+  );
+  checkProof(
+    isQueried && receipt.certificate.header.chain === query.source,
+    `the receipt is not for transferId ${query.transferId} on chain ${query.source}`,
+  );
+  const outputs = receipt.exits.map((exit, index): OutputStatus => {
+    const output = response.outputs[index];
+    checkProof(
+      output !== undefined && output.stage >= stage,
+      `output ${index} is missing or behind stage ${Stage[stage]}`,
+    );
+    const status = { stage: output.stage, waitingFor: output.waitingFor, receipt: undefined };
+    if (output.stage < Stage.SETTLED) return status;
+    checkProof(output.receipt !== undefined, `settled output ${index} lacks its receipt`);
+    const credit = verifyClaimReceipt(registry, output.receipt.encoded);
+    const reason = `the claim receipt of output ${index} is for another exit`;
+    checkProof(equalBytes(hashExit(credit.exit), hashExit(exit)), reason);
+    return { ...status, receipt: credit };
+  });
+  return { stage, waitingFor, receipt, outputs };
+}

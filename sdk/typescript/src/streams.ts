@@ -1,0 +1,235 @@
+// Verified streams of a chain's epochs that resume by themselves: exits, credits and deposits.
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { concatBytes } from "@noble/hashes/utils.js";
+import type { Caller, CallOptions, Service } from "./caller.js";
+import { checkProof, createUnavailableError } from "./error.js";
+import type { SubscribeResponse } from "./proto.js";
+import { computeAddress, hashHeader } from "./protocol/hashes.js";
+import {
+  type EpochTransfers,
+  hasOperations,
+  type TransferKind,
+  verifyEpochOperations,
+  verifyEpochTransfers,
+} from "./protocol/receipts.js";
+import {
+  certifiedEpochCoder,
+  type ChainGenesis,
+  type EpochHeader,
+  type SignedOperation,
+} from "./protocol/schema.js";
+import { checkBigint, decodeValue } from "./protocol/values.js";
+import type { Verifier } from "./verifier.js";
+
+const MAX_GENESIS_BYTES = 2 ** 30;
+
+export interface SubscribeOptions extends CallOptions {
+  chain: number;
+  fromHeight: bigint;
+}
+
+/** One increase of a wallet's balance. */
+export type Deposit = {
+  /** `chain:height:index`. It is unique in the network, and the same on every replay. */
+  id: string;
+  recipient: string;
+  token: string;
+  amount: bigint;
+} & DepositOrigin;
+
+type DepositOrigin =
+  | { kind: "genesis" }
+  | { kind: "credit"; sender: string; transferId: string; source: number; position: bigint }
+  | { kind: "transfer" | "issue"; sender: string; transferId: string };
+
+/** All deposits of one epoch, in execution order. Height 0 is the chain's genesis. */
+export interface EpochDeposits {
+  height: bigint;
+  deposits: Deposit[];
+}
+
+interface Subscription {
+  service: Service;
+  responses: AsyncIterator<SubscribeResponse>;
+  controller: AbortController;
+}
+
+export class EpochReader {
+  readonly #caller: Caller;
+  readonly #verifier: Verifier;
+
+  constructor(caller: Caller, verifier: Verifier) {
+    this.#caller = caller;
+    this.#verifier = verifier;
+  }
+
+  /** Yields the verified epochs of each response, consecutive from `fromHeight`. */
+  async *readPages(
+    kind: TransferKind,
+    options: SubscribeOptions,
+  ): AsyncGenerator<EpochTransfers[]> {
+    const { chain } = options;
+    checkBigint("fromHeight", options.fromHeight);
+    let previous: EpochHeader | undefined;
+    let subscription: Subscription | undefined;
+    const receivePage = async (service: Service, signal: AbortSignal) => {
+      const fromHeight = previous ? previous.height + 1n : options.fromHeight;
+      if (subscription?.service !== service || subscription.controller.signal.aborted) {
+        subscription?.controller.abort();
+        subscription = openSubscription(service, kind, chain, fromHeight);
+      }
+      const { responses, controller } = subscription;
+      signal.addEventListener("abort", () => {
+        controller.abort();
+      });
+      try {
+        const response = await responses.next();
+        if (response.done) throw createUnavailableError("the subscription ended");
+        const page = await this.#verifier.verify(service, (registry) =>
+          response.value.epochs.map(({ encoded }) => verifyEpochTransfers(registry, kind, encoded)),
+        );
+        checkConsecutive(page, chain, fromHeight, previous);
+        return page;
+      } catch (error) {
+        controller.abort();
+        throw error;
+      }
+    };
+    try {
+      for (;;) {
+        const page = await this.#caller.call(receivePage, options);
+        previous = page.at(-1)?.certificate.header ?? previous;
+        yield page;
+      }
+    } finally {
+      subscription?.controller.abort();
+    }
+  }
+
+  async *readDeposits(options: SubscribeOptions): AsyncGenerator<EpochDeposits, void> {
+    const { chain } = options;
+    let { fromHeight } = options;
+    if (fromHeight === 0n) {
+      const { allocations } = await this.getChainGenesis(chain, options);
+      const deposits = allocations.map(({ wallet, token, amount }) => {
+        return { kind: "genesis", recipient: wallet, token, amount } as const;
+      });
+      yield numberDeposits(chain, 0n, deposits);
+      fromHeight = 1n;
+    }
+    for await (const page of this.readPages("credits", { ...options, fromHeight })) {
+      const headers = page.map(({ certificate }) => certificate.header);
+      const endIndex = headers.findLastIndex(hasOperations) + 1;
+      // The operations of the epochs from the current one on, as far as they are fetched.
+      let operationLists: SignedOperation[][] = [];
+      for (const [index, { certificate, transfers }] of page.entries()) {
+        if (operationLists.length === 0 && hasOperations(certificate.header)) {
+          operationLists = await this.#readOperations(headers.slice(index, endIndex), options);
+        }
+        const credits = transfers.map(({ source, position, payment }) => {
+          const { sender, recipient, token, amount, transferId } = payment;
+          const origin = { kind: "credit", sender, transferId, source, position } as const;
+          return { ...origin, recipient, token, amount };
+        });
+        const localDeposits = (operationLists.shift() ?? []).flatMap(listLocalDeposits);
+        yield numberDeposits(chain, certificate.header.height, [...credits, ...localDeposits]);
+      }
+    }
+  }
+
+  /** Returns the verified operations of one or more of the first of the consecutive `headers`. */
+  #readOperations(headers: EpochHeader[], options: SubscribeOptions): Promise<SignedOperation[][]> {
+    const fromHeight = headers[0]?.height;
+    const request = { chain: options.chain, fromHeight, maxCount: headers.length };
+    return this.#caller.call(async (service, signal) => {
+      const { epochs } = await service.readEpochs(request, { signal });
+      checkProof(epochs.length > 0, "ReadEpochs returned no epochs");
+      return epochs.map(({ encoded }, index) => {
+        const header = headers[index];
+        checkProof(header !== undefined, `ReadEpochs returned over ${headers.length} epochs`);
+        const { operations } = decodeValue(certifiedEpochCoder, encoded);
+        verifyEpochOperations(header, operations);
+        return operations;
+      });
+    }, options);
+  }
+
+  getChainGenesis(chain: number, options?: CallOptions): Promise<ChainGenesis> {
+    return this.#caller.call(async (service, signal) => {
+      const chunks = [];
+      let byteCount = 0;
+      for (let chunkCount = 1; chunks.length < chunkCount;) {
+        const chunkIndex: number = chunks.length;
+        const response = await service.getChainGenesis({ chain, chunkIndex }, { signal });
+        chunks.push(response.chunk);
+        chunkCount = response.chunkCount ?? 0;
+        byteCount += response.chunk.length;
+        checkProof(
+          byteCount <= MAX_GENESIS_BYTES,
+          `the genesis exceeds ${MAX_GENESIS_BYTES} bytes`,
+        );
+      }
+      const encoded = concatBytes(...chunks);
+      return this.#verifier.verify(service, (registry) =>
+        registry.verifyChainGenesis(chain, encoded),
+      );
+    }, options);
+  }
+}
+
+function openSubscription(
+  service: Service,
+  kind: TransferKind,
+  chain: number,
+  fromHeight: bigint,
+): Subscription {
+  const controller = new AbortController();
+  const subscribe = kind === "exits" ? service.subscribeExits : service.subscribeCredits;
+  const stream = subscribe({ chain, fromHeight, encodedOnly: true }, { signal: controller.signal });
+  return { service, responses: stream[Symbol.asyncIterator](), controller };
+}
+
+function checkConsecutive(
+  page: EpochTransfers[],
+  chain: number,
+  fromHeight: bigint,
+  previous: EpochHeader | undefined,
+): void {
+  for (const [index, { certificate }] of page.entries()) {
+    const { header } = certificate;
+    const height = fromHeight + BigInt(index);
+    checkProof(
+      header.chain === chain &&
+        header.height === height &&
+        (!previous || equalBytes(header.previousHash, hashHeader(previous))),
+      `expected the next epoch, ${height} of chain ${chain}; found ${header.height} of chain ${header.chain}`,
+    );
+    previous = header;
+  }
+}
+
+type UnnumberedDeposit = Pick<Deposit, "recipient" | "token" | "amount"> & DepositOrigin;
+
+function listLocalDeposits({ signer, operation }: SignedOperation): UnnumberedDeposit[] {
+  const { chain, transferId, action } = operation;
+  if (action.kind === "withdraw") return [];
+  const origin = { sender: computeAddress(signer), transferId };
+  if (action.kind === "transfer") return [{ ...action, ...origin }];
+  const { index, amount } = action.operation;
+  if (amount === 0n) return [];
+  const token = `${chain}:${index}`;
+  return [{ kind: "issue", ...origin, recipient: action.recipient, token, amount }];
+}
+
+function numberDeposits(
+  chain: number,
+  height: bigint,
+  deposits: UnnumberedDeposit[],
+): EpochDeposits {
+  const prefix = `${chain}:${height}`;
+  return {
+    height,
+    deposits: deposits.map((deposit, index) => ({ id: `${prefix}:${index}`, ...deposit })),
+  };
+}

@@ -1,0 +1,296 @@
+// The client against a real devnet, directly and through a proxy that loses or alters responses.
+
+import assert from "node:assert/strict";
+import { after, test, type TestContext } from "node:test";
+import { startDevnet } from "@buttonwood/test-support/devnet";
+import {
+  type Action,
+  ButtonwoodError,
+  Client,
+  generateTransferId,
+  parseAmount,
+  Registry,
+  signOperation,
+  Stage,
+  verifyClaimReceipt,
+  verifyOperationReceipt,
+  WaitingFor,
+  Wallet,
+} from "../src/index.js";
+import { certifiedEpochCoder, epochTransfersCoder } from "../src/protocol/schema.js";
+import {
+  buildWithdrawal,
+  createProxyHandler,
+  generateAddress,
+  iterateMutations,
+  type Overrides,
+  readAliceSecretKey,
+  requireReceipts,
+  startServer,
+} from "./support.js";
+
+/** Long enough for several attempts on a busy machine, in calls that are expected to time out. */
+const SHORT_TIMEOUT_MS = 3000;
+const VERIFICATION_FAILED = { code: "VERIFICATION_FAILED" };
+const INVALID_RESPONSE = { code: "INVALID_RESPONSE", retriable: true };
+
+const devnet = await startDevnet(2);
+after(devnet.stop);
+const client = await Client.connect(devnet);
+const alice = await Wallet.fromSecretKey(await readAliceSecretKey(devnet));
+
+function buildTransfer(recipient: string, amount: bigint, token = "0:0"): Action {
+  return { kind: "transfer", recipient, token, amount };
+}
+
+async function executeAction(action: Action, chain = 0) {
+  const signed = await client.signAction(alice, chain, action);
+  return { signed, receipt: await client.submit(signed) };
+}
+
+async function connectThroughProxy(context: TestContext, override: Overrides) {
+  const url = await startServer(context, createProxyHandler(devnet, override));
+  return Client.connect({ ...devnet, urls: [url], timeoutMs: SHORT_TIMEOUT_MS });
+}
+
+test("a withdrawal in a listed token's decimals settles", async () => {
+  const recipient = await generateAddress();
+  const listing = client.registry.getTokenListing("0:0");
+  assert.equal(client.registry.getTokenListing(listing.symbol), listing);
+  assert.throws(() => client.registry.getTokenListing("NONE"), { code: "UNKNOWN_TOKEN" });
+  const amount = parseAmount("2", listing.decimals);
+  const { receipt } = await executeAction(buildWithdrawal(recipient.toUpperCase(), [amount, 3n]));
+  const credits = await client.waitForSettlement(receipt);
+  assert.deepEqual(
+    credits.map(({ exit }) => exit),
+    receipt.exits,
+  );
+  assert.equal(await client.getBalance(1, recipient, "0:0"), amount + 3n);
+  const { certificate } = receipt;
+  assert.deepEqual(await client.getCertificate(0, certificate.header.height), certificate);
+});
+
+test("a manual exit waits for its claim, and a second claim gets the first receipt", async () => {
+  const recipient = await generateAddress();
+  const { signed, receipt } = await executeAction(buildWithdrawal(recipient, [7n], "manual"));
+  const [exit] = receipt.exits;
+  assert.ok(exit);
+  const query = { source: 0, sender: alice.address, transferId: signed.operation.transferId };
+  const { stage, waitingFor } = await client.getTransferStatus(query);
+  assert.deepEqual([stage, waitingFor], [Stage.EXIT_CERTIFIED, WaitingFor.MANUAL_CLAIM]);
+  assert.equal(await client.getClaim(exit), undefined);
+  const timedClient = await Client.connect({ ...devnet, timeoutMs: SHORT_TIMEOUT_MS });
+  await assert.rejects(timedClient.waitForSettlement(receipt), /NOT_CERTIFIED.*MANUAL_CLAIM/);
+
+  const credit = await client.claimExit(exit);
+  assert.deepEqual(await client.claimExit(exit), credit);
+  assert.deepEqual(await client.getClaim(exit), credit);
+  assert.equal(await client.getBalance(1, recipient, "0:0"), 7n);
+});
+
+test("a batch has one result for each operation, in order", async () => {
+  const recipient = await generateAddress();
+  const amounts = Array.from({ length: 1500 }, (_, index) => (index === 700 ? 2n ** 100n : 1n));
+  const operations = await Promise.all(
+    amounts.map((amount, index) => {
+      const chain = index % 2;
+      return client.signAction(alice, chain, buildTransfer(recipient, amount, `${chain}:0`));
+    }),
+  );
+  const results = await client.submitBatch(operations);
+  const [refusal] = results.splice(700, 1);
+  assert.ok(refusal instanceof ButtonwoodError);
+  assert.deepEqual([refusal.code, refusal.retriable], ["INSUFFICIENT_BALANCE", false]);
+  assert.equal(requireReceipts(results).length, 1499);
+  assert.equal(await client.getBalance(0, recipient, "0:0"), 749n);
+  assert.equal(await client.getBalance(1, recipient, "1:0"), 750n);
+});
+
+test("a transfer id pays once, also when it is signed again", async () => {
+  const recipient = await generateAddress();
+  const options = { transferId: generateTransferId() };
+  const submitAmount = async (amount: bigint) =>
+    client.submit(await client.signAction(alice, 0, buildTransfer(recipient, amount), options));
+  assert.deepEqual(await submitAmount(5n), await submitAmount(5n));
+  await assert.rejects(submitAmount(6n), { code: "TRANSFER_ID_CONFLICT", retriable: false });
+  assert.equal(await client.getBalance(0, recipient, "0:0"), 5n);
+});
+
+test("a lost response is retried on the next server without a second payment", async (context) => {
+  const recipient = await generateAddress();
+  const handler = createProxyHandler(devnet, (upstream) => ({
+    async submitBatch(request) {
+      await upstream.submitBatch(request);
+      throw new Error("the response is lost");
+    },
+  }));
+  const url = await startServer(context, handler);
+  const signed = await client.signAction(alice, 0, buildTransfer(recipient, 9n));
+
+  const isolated = await Client.connect({ ...devnet, urls: [url], timeoutMs: SHORT_TIMEOUT_MS });
+  await assert.rejects(isolated.submit(signed), { retriable: true, message: /outcome is unknown/ });
+
+  const failedUrls: string[] = [];
+  const onRetry = (_: ButtonwoodError, failedUrl: string) => failedUrls.push(failedUrl);
+  await (await Client.connect({ ...devnet, urls: [url, ...devnet.urls], onRetry })).submit(signed);
+  assert.equal(failedUrls[0], url);
+  assert.equal(await client.getBalance(0, recipient, "0:0"), 9n);
+});
+
+test("bad arguments fail without a retry", async () => {
+  const onRetry = (error: ButtonwoodError) => assert.fail(error);
+  const strict = await Client.connect({ ...devnet, onRetry });
+  const invalidArgument = { code: "INVALID_ARGUMENT" };
+  await assert.rejects(strict.getCertificate(-1), invalidArgument);
+  await assert.rejects(strict.getCertificate(0, 1 as unknown as bigint), invalidArgument);
+  await assert.rejects(strict.getCertificate(99), { code: "UNKNOWN_CHAIN" });
+  await assert.rejects(strict.getBalance(0, "bw1", "0:0"), { code: "INVALID_ADDRESS" });
+  await assert.rejects(
+    strict.subscribeDeposits({ chain: 0, fromHeight: -1n }).next(),
+    invalidArgument,
+  );
+  for (const options of [{ urls: [] }, { urls: ["127.0.0.1"] }, { networkId: "" }]) {
+    await assert.rejects(Client.connect({ ...devnet, ...options }), invalidArgument);
+  }
+});
+
+test("an abort signal ends a stream that waits for an epoch", async () => {
+  const signal = AbortSignal.timeout(100);
+  const stream = client.subscribeDeposits({ chain: 0, fromHeight: 2n ** 40n, signal });
+  await assert.rejects(stream.next(), { name: "TimeoutError" });
+});
+
+test("a change to any byte of a receipt is refused", async () => {
+  const recipient = await generateAddress();
+  const { registry } = client;
+  const withdrawal = await executeAction(buildWithdrawal(recipient, [1n, 2n]));
+  const transfer = await executeAction(buildTransfer(recipient, 1n));
+  for (const { signed, receipt } of [withdrawal, transfer]) {
+    assert.deepEqual(verifyOperationReceipt(registry, receipt.encoded, signed), receipt);
+    const resized = [receipt.encoded.subarray(0, -1), Uint8Array.of(...receipt.encoded, 0)];
+    for (const altered of [...iterateMutations(receipt.encoded), ...resized]) {
+      assert.throws(() => verifyOperationReceipt(registry, altered, signed), VERIFICATION_FAILED);
+    }
+  }
+  const [credit] = await client.waitForSettlement(withdrawal.receipt);
+  assert.ok(credit);
+  assert.deepEqual(verifyClaimReceipt(registry, credit.encoded), credit);
+  for (const altered of iterateMutations(credit.encoded)) {
+    assert.throws(() => verifyClaimReceipt(registry, altered), VERIFICATION_FAILED);
+  }
+});
+
+test("a valid receipt of another operation is refused", async (context) => {
+  const recipient = await generateAddress();
+  for (const action of [buildWithdrawal(recipient, [1n]), buildTransfer(recipient, 1n)]) {
+    const { receipt } = await executeAction(action);
+    const proxied = await connectThroughProxy(context, () => ({
+      submitBatch: () => ({ results: [{ receipt: { encoded: receipt.encoded } }] }),
+    }));
+    await assert.rejects(proxied.submit(await client.signAction(alice, 0, action)), {
+      ...INVALID_RESPONSE,
+      message: /not for the operation/,
+    });
+  }
+});
+
+test("a settled status without its receipts is refused", async (context) => {
+  const action = buildWithdrawal(await generateAddress(), [1n], "manual");
+  const { receipt } = await executeAction(action);
+  const proxied = await connectThroughProxy(context, () => ({
+    getTransferStatus: () => ({
+      stage: Stage.SETTLED,
+      receipt: { encoded: receipt.encoded },
+      outputs: [{ stage: Stage.SETTLED }],
+    }),
+  }));
+  await assert.rejects(proxied.waitForSettlement(receipt), INVALID_RESPONSE);
+});
+
+test("the deposit stream refuses an omitted credit, operation or epoch", async (context) => {
+  const recipient = await generateAddress();
+  const { receipt } = await executeAction(buildWithdrawal(recipient, [1n]));
+  const [credit] = await client.waitForSettlement(receipt);
+  assert.ok(credit);
+  const creditHeight = credit.certificate.header.height;
+  const transfer = await executeAction(buildTransfer(recipient, 1n, "1:0"), 1);
+  const omitCredits: Overrides = (upstream) => ({
+    async *subscribeCredits(request, { signal }) {
+      for await (const { epochs } of upstream.subscribeCredits(request, { signal })) {
+        const decoded = epochs.map(({ encoded }) => epochTransfersCoder.decode(encoded));
+        const emptied = decoded.map((epoch) =>
+          epochTransfersCoder.encode({ ...epoch, transfers: [] }),
+        );
+        yield { epochs: emptied.map((encoded) => ({ encoded })) };
+      }
+    },
+  });
+  const omitOperations: Overrides = (upstream) => ({
+    async readEpochs(request) {
+      const { epochs } = await upstream.readEpochs(request);
+      const decoded = epochs.map(({ encoded }) => certifiedEpochCoder.decode(encoded));
+      const emptied = decoded.map((epoch) =>
+        certifiedEpochCoder.encode({ ...epoch, operations: [] }),
+      );
+      return { epochs: emptied.map((encoded) => ({ encoded })) };
+    },
+  });
+  const skipEpoch: Overrides = (upstream) => ({
+    subscribeCredits: (request, { signal }) =>
+      upstream.subscribeCredits({ ...request, fromHeight: creditHeight + 1n }, { signal }),
+  });
+  const swapGenesis: Overrides = (upstream) => ({
+    getChainGenesis: () => upstream.getChainGenesis({ chain: 0 }),
+  });
+  const cases: [Overrides, bigint, RegExp][] = [
+    [omitCredits, creditHeight, /claimRoot/],
+    [omitOperations, transfer.receipt.certificate.header.height, /ledgerHash/],
+    [skipEpoch, creditHeight, /expected the next epoch/],
+    [swapGenesis, 0n, /first header/],
+  ];
+  await Promise.all(
+    cases.map(async ([override, fromHeight, message]) => {
+      const proxied = await connectThroughProxy(context, override);
+      const stream = proxied.subscribeDeposits({ chain: 1, fromHeight });
+      await assert.rejects(stream.next(), { ...INVALID_RESPONSE, message });
+    }),
+  );
+});
+
+test("a stream whose connection breaks resumes without a gap or repeat", async (context) => {
+  const handler = createProxyHandler(devnet, (upstream) => ({
+    async *subscribeExits(request, { signal }) {
+      for await (const { epochs } of upstream.subscribeExits(request, { signal })) {
+        yield { epochs: epochs.slice(0, 2) };
+        throw new Error("the connection breaks");
+      }
+    },
+  }));
+  const proxied = await Client.connect({ ...devnet, urls: [await startServer(context, handler)] });
+  const { header } = await client.getCertificate(0);
+  let [height, position] = [1n, 0n];
+  for await (const epoch of proxied.subscribeTransfers("exits", { chain: 0, fromHeight: 1n })) {
+    assert.equal(epoch.certificate.header.height, height);
+    for (const exit of epoch.transfers) assert.equal(exit.position, position++);
+    if (height++ === header.height) break;
+  }
+  assert.equal(position, header.firstPosition + BigInt(header.exitCount));
+});
+
+test("another network's server, receipts and signatures are refused", async (context) => {
+  const other = await startDevnet(1);
+  context.after(other.stop);
+  const wrongNetwork = { code: "WRONG_NETWORK", retriable: false };
+  await assert.rejects(Client.connect({ ...devnet, urls: other.urls }), wrongNetwork);
+  const { registry } = await Client.connect(other);
+  assert.throws(() => new Registry(devnet.networkId, registry.encodedGenesis), wrongNetwork);
+
+  const { signed, receipt } = await executeAction(buildTransfer(await generateAddress(), 1n));
+  assert.throws(() => verifyOperationReceipt(registry, receipt.encoded, signed), {
+    ...VERIFICATION_FAILED,
+    message: /not signed by the aggregator/,
+  });
+  const operation = { ...signed.operation, transferId: generateTransferId() };
+  const foreign = await signOperation(other.networkId, alice, operation);
+  await assert.rejects(client.submit(foreign), { code: "INVALID_SIGNATURE" });
+});

@@ -1,0 +1,148 @@
+// Kills the example deposit feed under load, and compares its journal with what was paid.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { appendFile, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { runProgram, startDevnet } from "@buttonwood/test-support/devnet";
+import { waitUntil } from "@buttonwood/test-support/wait";
+import { type Action, Client, type OperationReceipt, Wallet } from "../src/index.js";
+import {
+  buildWithdrawal,
+  generateAddress,
+  readAliceSecretKey,
+  requireReceipts,
+} from "./support.js";
+
+const KILL_COUNT = 8;
+const ACTIONS_PER_KIND = 20;
+const FEED_SCRIPT = join(import.meta.dirname, "../dist/examples/deposit-feed.js");
+
+type JournalDeposit = Record<"id" | "kind" | "recipient" | "token" | "amount", string> & {
+  transferId?: string;
+};
+
+const devnet = await startDevnet(2);
+after(devnet.stop);
+const client = await Client.connect(devnet);
+const alice = await Wallet.fromSecretKey(await readAliceSecretKey(devnet));
+const walletsFile = join(devnet.temporaryDirectory, "wallets.txt");
+const journalFile = join(devnet.temporaryDirectory, "deposits.jsonl");
+
+function listFeedArguments(chain: number): string[] {
+  return [
+    ...[FEED_SCRIPT, "--network", devnet.networkId, "--chain", String(chain)],
+    ...devnet.urls.flatMap((url) => ["--url", url]),
+    ...["--wallets-file", walletsFile, "--journal-file", journalFile],
+  ];
+}
+
+async function readCompleteLines(): Promise<string[]> {
+  return (await readFile(journalFile, "utf8")).split("\n").slice(0, -1);
+}
+
+async function readDeposits(): Promise<JournalDeposit[]> {
+  const lines = await readCompleteLines();
+  return lines.flatMap((line) => (JSON.parse(line) as { deposits: JournalDeposit[] }).deposits);
+}
+
+/** Runs the feed until `isDone`, and then sends it SIGKILL. */
+async function runFeedUntil(description: string, isDone: () => Promise<boolean>): Promise<void> {
+  const feed = spawn(process.execPath, listFeedArguments(1), { stdio: "inherit" });
+  const exited = once(feed, "exit");
+  try {
+    await waitUntil(description, async () => feed.exitCode !== null || isDone());
+  } finally {
+    feed.kill("SIGKILL");
+  }
+  assert.deepEqual(await exited, [null, "SIGKILL"]);
+}
+
+test("the feed records every kind of deposit exactly once across SIGKILLs", async () => {
+  const [customer, unwatched] = [await generateAddress(), await generateAddress()];
+  const { allocations } = await client.getChainGenesis(1);
+  const genesisAllocation = allocations.find(({ wallet }) => wallet !== alice.address);
+  assert.ok(genesisAllocation);
+  const wallets = [customer, genesisAllocation.wallet];
+  await writeFile(walletsFile, `\ufeff${wallets.join("\r\n").toUpperCase()}\r\n\r\n`);
+  await writeFile(journalFile, "");
+
+  const expected = [`genesis undefined ${genesisAllocation.amount}`];
+  async function payCustomer(chain: number, kind: string, actions: Action[], amounts: bigint[]) {
+    const operations = await Promise.all(
+      actions.map((action) => client.signAction(alice, chain, action)),
+    );
+    for (const { operation } of operations) {
+      expected.push(...amounts.map((amount) => `${kind} ${operation.transferId} ${amount}`));
+    }
+    return requireReceipts(await client.submitBatch(operations));
+  }
+  const repeatAction = (action: Action) => Array<Action>(ACTIONS_PER_KIND).fill(action);
+  const claimExits = (receipts: OperationReceipt[]) =>
+    Promise.all(receipts.flatMap(({ exits }) => exits.map((exit) => client.claimExit(exit))));
+  const waitForCredits = (receipts: OperationReceipt[]) =>
+    Promise.all(receipts.map((receipt) => client.waitForSettlement(receipt)));
+  const transfer = { kind: "transfer", recipient: customer, token: "1:0", amount: 3n } as const;
+  const issue = { kind: "issue", recipient: customer } as const;
+  const creation = { kind: "create", index: 9, amount: 2n ** 100n, cap: 2n ** 120n } as const;
+  const mint = { kind: "mint", index: 9, amount: 5n } as const;
+  await payCustomer(1, "issue", [{ ...issue, operation: creation }], [creation.amount]);
+
+  const stopLoad = new AbortController();
+  async function generateLoad(): Promise<void> {
+    const automatic = repeatAction(buildWithdrawal(customer, [1n, 1n, 2n]));
+    while (!stopLoad.signal.aborted) {
+      await Promise.all([
+        payCustomer(0, "credit", automatic, [1n, 1n, 2n]).then(waitForCredits),
+        payCustomer(0, "credit", [buildWithdrawal(customer, [4n], "manual")], [4n]).then(
+          claimExits,
+        ),
+        payCustomer(1, "transfer", repeatAction(transfer), [transfer.amount]),
+        payCustomer(1, "issue", [{ ...issue, operation: mint }], [mint.amount]),
+        payCustomer(1, "transfer", repeatAction({ ...transfer, recipient: unwatched }), []),
+        // An exit that nobody claims is no deposit.
+        payCustomer(0, "credit", [buildWithdrawal(customer, [6n], "manual")], []),
+      ]);
+    }
+  }
+  async function killFeedRepeatedly(): Promise<void> {
+    for (let killIndex = 0; killIndex < KILL_COUNT; killIndex++) {
+      const earlierLines = await readCompleteLines();
+      const lineCount = earlierLines.length + 1 + (killIndex % 3);
+      await runFeedUntil("more lines", async () => (await readCompleteLines()).length >= lineCount);
+      const lines = await readCompleteLines();
+      assert.deepEqual(lines.slice(0, earlierLines.length), earlierLines);
+      // What a power loss in the middle of a write leaves behind.
+      if (killIndex % 2 === 0) await appendFile(journalFile, lines.at(-1)?.slice(0, -9) ?? "");
+    }
+  }
+  await Promise.all([generateLoad(), killFeedRepeatedly().finally(() => stopLoad.abort())]);
+
+  await payCustomer(1, "transfer", [transfer], [transfer.amount]);
+  const describeDeposit = ({ kind, transferId, amount }: JournalDeposit) =>
+    `${kind} ${String(transferId)} ${amount}`;
+  await runFeedUntil("the last deposit", async () =>
+    (await readDeposits()).some((deposit) => describeDeposit(deposit) === expected.at(-1)),
+  );
+  const deposits = await readDeposits();
+  assert.deepEqual(deposits.map(describeDeposit).sort(), expected.sort());
+  assert.equal(new Set(deposits.map(({ id }) => id)).size, deposits.length);
+  const sums = wallets.map((wallet) => {
+    const sumsByToken = new Map<string, bigint>();
+    for (const { token, amount } of deposits.filter(({ recipient }) => recipient === wallet)) {
+      sumsByToken.set(token, (sumsByToken.get(token) ?? 0n) + BigInt(amount));
+    }
+    return sumsByToken;
+  });
+  assert.deepEqual(sums, (await client.getBalances(1, wallets)).wallets);
+});
+
+test("the feed refuses another chain's journal, and leaves it unchanged", async () => {
+  const contents = `{"network":"${devnet.networkId}","chain":10,"height":"0","deposits":[]}\n{"net`;
+  await writeFile(journalFile, contents);
+  await writeFile(walletsFile, alice.address);
+  await assert.rejects(runProgram(process.execPath, listFeedArguments(1)), /not a journal/);
+  assert.equal(await readFile(journalFile, "utf8"), contents);
+});

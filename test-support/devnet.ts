@@ -1,0 +1,60 @@
+// Starts a real devnet in a temporary directory, and runs the command line against it.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { promisify } from "node:util";
+
+export const REPOSITORY_DIRECTORY = resolve(import.meta.dirname, "..");
+const TARGET_DIRECTORY = resolve(REPOSITORY_DIRECTORY, process.env.CARGO_TARGET_DIR ?? "target");
+const EXECUTABLE = process.env.BUTTONWOOD_EXECUTABLE ?? join(TARGET_DIRECTORY, "debug/buttonwood");
+
+export const runProgram = promisify(execFile);
+
+export interface Devnet {
+  networkId: string;
+  urls: string[];
+  directory: string;
+  /** A scratch directory that `stop` removes. */
+  temporaryDirectory: string;
+  /** Runs `buttonwood --json` against this devnet, and returns its last line of output. */
+  runCommand: (...args: string[]) => Promise<unknown>;
+  stop: () => Promise<void>;
+}
+
+/** Needs `cargo build`. The nodes end with their supervisor, which is a child of this process. */
+export async function startDevnet(chainCount: number): Promise<Devnet> {
+  const temporaryDirectory = await mkdtemp(join(tmpdir(), "buttonwood-node-test-"));
+  const directory = join(temporaryDirectory, "devnet");
+  const globalArguments = ["--json", "--devnet", directory];
+  const supervisor = spawn(
+    EXECUTABLE,
+    [...globalArguments, "devnet", "up", "--foreground", "--chains", String(chainCount)],
+    { stdio: ["ignore", "pipe", "inherit"] },
+  );
+  await once(supervisor, "spawn");
+  const exited = once(supervisor, "exit");
+  const stopSupervisor = () => supervisor.kill("SIGINT");
+  process.once("exit", stopSupervisor);
+  async function stop(): Promise<void> {
+    stopSupervisor();
+    await exited;
+    await rm(temporaryDirectory, { recursive: true });
+  }
+  async function runCommand(...args: string[]): Promise<unknown> {
+    const options = { cwd: temporaryDirectory };
+    const { stdout } = await runProgram(EXECUTABLE, [...globalArguments, ...args], options);
+    return JSON.parse(stdout.trim().split("\n").at(-1) ?? "");
+  }
+  let line = "{}";
+  for await (line of createInterface(supervisor.stdout)) break;
+  const { network, gateways } = JSON.parse(line) as { network?: string; gateways: string[] };
+  if (network === undefined) {
+    await stop();
+    throw new Error(`the devnet did not start: ${line}`);
+  }
+  return { networkId: network, urls: gateways, directory, temporaryDirectory, runCommand, stop };
+}
