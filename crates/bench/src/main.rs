@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use buttonwood_bench::check::check_history;
 use buttonwood_bench::faults::{SkewedNodeOptions, run_skewed_node};
 use buttonwood_bench::run::{
-    JoinOptions, MarkFaultOptions, MonitorOptions, RunOptions, join_run, mark_fault, monitor_host,
-    run_benchmark,
+    JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, RunOptions, join_run,
+    mark_fault, monitor_host, prepare_deployment, run_benchmark,
 };
 use buttonwood_bench::scenario::{GenerateOptions, generate_trace};
 use clap::Parser;
@@ -29,6 +29,8 @@ enum Command {
         #[arg(long)]
         output_directory: PathBuf,
     },
+    /// Writes the hosts' bundles for a run on other hosts.
+    Prepare(PrepareOptions),
     /// Starts a cluster, replays a trace, and checks every promise.
     Run(RunOptions),
     /// Sends a part of the load of a `run` on another machine.
@@ -75,6 +77,12 @@ fn execute_command(command: Command) -> anyhow::Result<bool> {
             let report = run_benchmark(&options)?;
             println!("{report}");
             Ok(report.is_success)
+        }
+        Command::Prepare(options) => {
+            let deployment = prepare_deployment(&options)?;
+            let (node_count, root) = (deployment.list_nodes().len(), deployment.get_root());
+            println!("wrote {node_count} nodes to {}", root.display());
+            Ok(true)
         }
         Command::Join(options) => join_run(options).map(|()| true),
         Command::Monitor(options) => monitor_host(options).map(|()| true),

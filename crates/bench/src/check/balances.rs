@@ -9,6 +9,7 @@ use std::num::Wrapping;
 
 use buttonwood_protocol::{ChainId, Height, TokenId};
 use foldhash::HashMap;
+use rayon::prelude::*;
 
 use super::facts::BalanceRead;
 use super::{Facts, Violations, add_violation};
@@ -29,18 +30,19 @@ struct Movement {
 }
 
 /// Returns the movements on honest chains.
-fn iterate_movements(facts: &Facts) -> impl Iterator<Item = Movement> {
-    let debits = facts.iterate_transfers().filter_map(|(_, transfer, progress)| {
-        Some(Movement {
-            chain: transfer.source,
-            account: Some(transfer.sender),
-            other_chain: transfer.destination,
-            height: progress.execution?.height,
-            token: facts.get_token_id(transfer.token),
-            change: -Wrapping(transfer.amount),
-        })
-    });
-    let credits = facts.credits.iter().map(|credit| {
+fn iterate_movements(facts: &Facts) -> impl ParallelIterator<Item = Movement> {
+    let debits =
+        facts.transfers.par_iter().zip(&facts.progress).filter_map(|(transfer, progress)| {
+            Some(Movement {
+                chain: transfer.source,
+                account: Some(transfer.sender),
+                other_chain: transfer.destination,
+                height: progress.execution?.height,
+                token: facts.get_token_id(transfer.token),
+                change: -Wrapping(transfer.amount),
+            })
+        });
+    let credits = facts.credits.par_iter().map(|credit| {
         let (account, token, amount) = match &credit.exit {
             ObservedExit::Matched { transfer, .. } => {
                 let transfer = &facts.transfers[*transfer as usize];
@@ -66,7 +68,7 @@ struct ReadIndex<'a> {
 impl<'a> ReadIndex<'a> {
     fn new(facts: &'a Facts) -> Self {
         let reads = &facts.balance_reads;
-        let accounts = 0..=facts.setup.accounts.len();
+        let accounts = (0..=facts.setup.accounts.len()).into_par_iter();
         let starts =
             accounts.map(|account| reads.partition_point(|read| (read.account as usize) < account));
         Self { reads, starts: starts.collect() }
@@ -88,29 +90,61 @@ pub(super) fn check_balances(facts: &Facts, violations: &mut Violations) {
     check_conservation(facts, &index, violations);
 }
 
-fn check_reads(facts: &Facts, index: &ReadIndex, violations: &mut Violations) {
-    // By read and token: the expected and the observed amount.
-    let mut amounts = HashMap::<(usize, TokenId), [Sum; 2]>::default();
-    for allocation in &facts.setup.allocations {
-        for (read_index, _) in index.iterate_reads(allocation.account) {
-            let token = facts.get_token_id(allocation.token);
-            amounts.entry((read_index, token)).or_default()[0] += allocation.amount;
+/// Returns each read's index and token for which the amounts differ, with the expected and the
+/// observed one. `changes` are one account's, with their heights.
+fn compare_reads<'a>(
+    reads: impl Iterator<Item = (usize, &'a BalanceRead)>,
+    changes: &[Change],
+) -> Vec<(usize, TokenId, [Sum; 2])> {
+    let mut mismatches = Vec::new();
+    for (read_index, read) in reads {
+        let mut amounts = BTreeMap::<TokenId, [Sum; 2]>::new();
+        for change in changes.iter().filter(|change| change.height <= read.height) {
+            amounts.entry(change.token).or_default()[0] += change.amount;
         }
-    }
-    for movement in iterate_movements(facts) {
-        let reads = movement.account.into_iter().flat_map(|account| index.iterate_reads(account));
-        for (read_index, _) in reads.filter(|(_, read)| movement.height <= read.height) {
-            amounts.entry((read_index, movement.token)).or_default()[0] += movement.change;
-        }
-    }
-    for (read_index, read) in index.reads.iter().enumerate() {
         for (token, amount) in &read.balances {
-            amounts.entry((read_index, *token)).or_default()[1] += amount.0;
+            amounts.entry(*token).or_default()[1] += amount.0;
         }
+        let different = amounts.into_iter().filter(|(_, pair)| pair[0] != pair[1]);
+        mismatches.extend(different.map(|(token, pair)| (read_index, token, pair)));
     }
-    let mut mismatches = Vec::from_iter(amounts.into_iter().filter(|(_, pair)| pair[0] != pair[1]));
-    mismatches.sort_unstable();
-    for ((read_index, token), [expected, observed]) in mismatches {
+    mismatches
+}
+
+/// An allocation or a movement of one account.
+struct Change {
+    account: AccountIndex,
+    height: Height,
+    token: TokenId,
+    amount: Sum,
+}
+
+/// Returns them in order of account.
+fn list_changes(facts: &Facts) -> Vec<Change> {
+    let allocations = facts.setup.allocations.par_iter().map(|allocation| Change {
+        account: allocation.account,
+        height: Height(0),
+        token: facts.get_token_id(allocation.token),
+        amount: Wrapping(allocation.amount),
+    });
+    let movements = iterate_movements(facts).filter_map(|movement| {
+        let Movement { account, height, token, change, .. } = movement;
+        Some(Change { account: account?, height, token, amount: change })
+    });
+    let mut changes = Vec::from_par_iter(allocations.chain(movements));
+    changes.par_sort_unstable_by_key(|change| change.account);
+    changes
+}
+
+fn check_reads(facts: &Facts, index: &ReadIndex, violations: &mut Violations) {
+    let changes = list_changes(facts);
+    let accounts = (0..facts.setup.accounts.len() as AccountIndex).into_par_iter();
+    let mismatches = Vec::from_par_iter(accounts.flat_map_iter(|account| {
+        let first = changes.partition_point(|change| change.account < account);
+        let count = changes[first..].iter().take_while(|change| change.account == account).count();
+        compare_reads(index.iterate_reads(account), &changes[first..first + count])
+    }));
+    for (read_index, token, [expected, observed]) in mismatches {
         let BalanceRead { account, height, .. } = index.reads[read_index];
         let Account { chain, wallet } = facts.setup.accounts[account as usize];
         if facts.is_honest(chain) {
@@ -166,10 +200,10 @@ fn check_conservation(facts: &Facts, index: &ReadIndex, violations: &mut Violati
             tokens.entry(*token).or_default().on_honest_chains += amount.0;
         }
     }
-    for movement in iterate_movements(facts) {
+    let add_movement = |mut tokens: HashMap<TokenId, TokenTotals>, movement: Movement| {
         let totals = tokens.entry(movement.token).or_default();
         match movement.account {
-            Some(account) if movement.height > final_heights[account as usize] => continue,
+            Some(account) if movement.height > final_heights[account as usize] => return tokens,
             Some(_) => {}
             None => totals.on_honest_chains += movement.change,
         }
@@ -178,6 +212,14 @@ fn check_conservation(facts: &Facts, index: &ReadIndex, violations: &mut Violati
         } else {
             totals.on_dishonest_chains -= movement.change;
         }
+        tokens
+    };
+    let parts = Vec::from_par_iter(iterate_movements(facts).fold(HashMap::default, add_movement));
+    for (token, part) in parts.into_iter().flatten() {
+        let totals = tokens.entry(token).or_default();
+        totals.on_honest_chains += part.on_honest_chains;
+        totals.unclaimed += part.unclaimed;
+        totals.on_dishonest_chains += part.on_dishonest_chains;
     }
     for (token, TokenTotals { issued, on_honest_chains, unclaimed, on_dishonest_chains }) in tokens
     {

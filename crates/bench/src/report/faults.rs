@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use rayon::slice::ParallelSliceMut;
 use serde::Serialize;
 
 use super::iterate_latencies;
@@ -49,7 +50,7 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
     let mut rows = Vec::from_iter(iterate_latencies(facts).map(|(row, latency)| {
         (row.get_due_time_ms().unwrap_or(row.time_ms.into()) as i64, row, latency)
     }));
-    rows.sort_by_key(|(due_ms, ..)| *due_ms);
+    rows.par_sort_unstable_by_key(|(due_ms, ..)| *due_ms);
     let summarize_fault = |fault: &FaultRecord| {
         let injected_ms = facts.convert_to_trace_ms(fault.injected_us);
         let find_row = |time_ms| rows.partition_point(|(due_ms, ..)| *due_ms < time_ms);

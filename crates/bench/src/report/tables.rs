@@ -3,6 +3,8 @@
 use std::io::Write;
 use std::path::Path;
 
+use rayon::slice::ParallelSliceMut;
+
 use super::latency::Latency;
 use crate::check::{Facts, Outcome};
 use crate::output_file::{OptionalField, write_csv};
@@ -24,7 +26,7 @@ pub(super) fn write_tables(directory: &Path, facts: &Facts) -> anyhow::Result<()
     })?;
 
     let mut reads = Vec::from_iter(facts.balance_reads.iter().filter(|read| read.is_final));
-    reads.sort_by_key(|read| facts.setup.accounts[read.account as usize]);
+    reads.par_sort_by_key(|read| facts.setup.accounts[read.account as usize]);
     write_csv(&directory.join("balances.csv"), &["chain", "wallet", "token", "amount"], |file| {
         reads.iter().try_for_each(|read| {
             let Account { chain, wallet } = facts.setup.accounts[read.account as usize];

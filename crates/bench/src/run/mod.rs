@@ -26,7 +26,8 @@ use crate::report::{Report, write_outputs};
 use crate::trace::Trace;
 use remote::{Coordinator, HostMonitor, RunPlan};
 pub use remote::{
-    HostUsage, JoinOptions, MarkFaultOptions, MonitorOptions, join_run, mark_fault, monitor_host,
+    HostUsage, JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, join_run, mark_fault,
+    monitor_host, prepare_deployment,
 };
 pub use resources::{LOAD_GENERATOR_ROLE, ProcessCounters, ResourceUsage, read_pss_bytes};
 

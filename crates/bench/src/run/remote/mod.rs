@@ -13,6 +13,7 @@ mod deployment;
 mod external_faults;
 mod load_machine;
 mod monitor;
+mod prepare;
 
 pub(super) use coordinator::Coordinator;
 pub(super) use deployment::check_network_is_unused;
@@ -22,3 +23,4 @@ pub(super) use load_machine::RunPlan;
 pub use load_machine::{JoinOptions, join_run};
 pub(super) use monitor::HostMonitor;
 pub use monitor::{HostUsage, MonitorOptions, monitor_host};
+pub use prepare::{PrepareOptions, prepare_deployment};

@@ -1,0 +1,80 @@
+//! `prepare`: writes the hosts' bundles for a topology, with a trace's wallets and quotas.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use buttonwood_deployment::{Deployment, NodeAddresses, Topology};
+
+use super::deployment::{check_faults, list_local_nodes};
+use crate::history::Cadence;
+use crate::load::{Shard, Wallets};
+use crate::run::network;
+use crate::trace::Trace;
+
+/// The exits and credits a second that cost a chain about as much CPU as its epochs do.
+const RATE_PER_WEIGHT: u64 = 600;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct PrepareOptions {
+    /// The trace's directory.
+    #[arg(long)]
+    trace: PathBuf,
+    /// A topology file, as for `buttonwood deploy generate`.
+    #[arg(long)]
+    topology: PathBuf,
+    /// The directory to write.
+    #[arg(long)]
+    deployment: PathBuf,
+    #[arg(long, value_enum, default_value_t)]
+    epoch_cadence: Cadence,
+    /// The name or IPv4 address of the machine of `run`, which runs the dishonest chains.
+    #[arg(long)]
+    coordinator_host: Option<String>,
+    /// The first of that machine's ports. A dishonest chain takes six.
+    #[arg(long, default_value_t = 6_000)]
+    coordinator_first_port: u16,
+}
+
+/// Returns each chain's weight for the placement on hosts.
+fn compute_weights(trace: &Trace) -> impl Iterator<Item = u32> {
+    let mut counts = vec![0u64; trace.chain_count as usize];
+    for chain in trace.transfers.iter().flat_map(|row| [row.source, row.destination]) {
+        counts[chain.0 as usize] += 1;
+    }
+    let duration_s = trace.transfers.last().map_or(0, |row| u64::from(row.time_ms) / 1000) + 1;
+    counts.into_iter().map(move |count| 1 + (count / duration_s / RATE_PER_WEIGHT) as u32)
+}
+
+pub fn prepare_deployment(options: &PrepareOptions) -> anyhow::Result<Deployment> {
+    let mut topology = Topology::read(&options.topology)?;
+    let trace = Trace::read(&options.trace)?;
+    check_faults(&trace)?;
+    let (found, expected) = (topology.spec.chains.len(), trace.chain_count as usize);
+    ensure!(found == expected, "the topology's chain_count is {found}; the trace's is {expected}");
+
+    let mut ports = options.coordinator_first_port..=u16::MAX;
+    for node in list_local_nodes(&trace) {
+        let host = options.coordinator_host.as_ref();
+        let host =
+            host.context("the trace has a dishonest chain, so it needs --coordinator-host")?;
+        let (port, public_port) =
+            ports.next().zip(ports.next()).context("--coordinator-first-port is too high")?;
+        let addresses = NodeAddresses {
+            listen_address: format!("0.0.0.0:{port}"),
+            public_listen_address: Some(format!("0.0.0.0:{public_port}")),
+            ..NodeAddresses::new(format!("{host}:{port}"), Some(format!("{host}:{public_port}")))
+        };
+        topology.external_nodes.insert(node, addresses);
+    }
+
+    let spec = &mut topology.spec;
+    spec.chains =
+        network::build_chains(&trace, &Wallets::derive(&trace, &Shard::from_trace(&trace)));
+    for (chain, weight) in spec.chains.iter_mut().zip(compute_weights(&trace)) {
+        chain.weight = weight;
+    }
+    spec.token_listings.clear();
+    network::apply_settings(spec, &trace, options.epoch_cadence);
+    drop(trace);
+    Ok(topology.generate(&options.deployment)?)
+}
