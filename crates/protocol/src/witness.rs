@@ -1,9 +1,9 @@
 //! The witness of an epoch, and [`verify_witness`], which stands in for a zero-knowledge proof.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use buttonwood_merkle::map::{MerkleMap, NoSource, PrunedMap};
 
-use crate::limits::MAX_WITNESS_BYTES;
+use crate::limits::{MAX_EPOCH_CHECKPOINTS, MAX_WITNESS_BYTES};
 use crate::{
     CertificateError, ChainId, ChainState, CheckpointCache, ClaimError, DecodeError, EpochError,
     EpochHeader, EpochInput, ExecutedEpoch, Hash, Registry, RegistryVersion, decode,
@@ -29,7 +29,20 @@ pub struct Witness {
     pub input: EpochInput,
     /// One path for each checkpoint in `input.claims` whose key is retired, in order. They do not
     /// affect the header, so a committed epoch survives a key rotation.
+    #[borsh(deserialize_with = "decode_retirement_proofs")]
     pub retirement_proofs: Vec<Vec<Hash>>,
+}
+
+/// An empty proof takes six times as much memory as encoding, so the count is checked first.
+fn decode_retirement_proofs(reader: &mut impl io::Read) -> io::Result<Vec<Vec<Hash>>> {
+    let count = u32::deserialize_reader(reader)?;
+    if count as usize > MAX_EPOCH_CHECKPOINTS {
+        let message = format!(
+            "the witness has {count} retirement proofs; the limit is {MAX_EPOCH_CHECKPOINTS}"
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    (0..count).map(|_| Vec::deserialize_reader(reader)).collect()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -53,6 +53,16 @@ fn positions_work_past_2_to_the_32_and_amounts_past_2_to_the_64() {
 }
 
 #[test]
+fn decoding_refuses_more_retirement_proofs_than_an_epoch_has_checkpoints() {
+    let mut witness = build_busy_witness(&mut start_network());
+    witness.retirement_proofs = vec![Vec::new(); limits::MAX_EPOCH_CHECKPOINTS];
+    assert!(Witness::from_bytes(&encode(&witness)).is_ok());
+    witness.retirement_proofs.push(Vec::new());
+    let error = Witness::from_bytes(&encode(&witness)).unwrap_err();
+    assert!(error.to_string().contains("1025 retirement proofs"), "{error}");
+}
+
+#[test]
 fn changing_any_byte_fails_or_changes_the_header() {
     let mut network = start_network();
     let bytes = encode(&build_busy_witness(&mut network));
