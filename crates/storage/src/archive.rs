@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use buttonwood_runtime::{File, FileSystem};
 
 use crate::error::{IoContext, Result, StorageError};
-use crate::record::{HEADER_BYTES, MAX_RECORD_BYTES, RecordLocation};
+use crate::record::{BLOCK_BYTES, HEADER_BYTES, MAX_RECORD_BYTES, RecordLocation};
 
 const SEGMENT_PREFIX: &str = "archive-";
 const SEGMENT_BYTES: u64 = 256 << 20;
@@ -91,25 +91,52 @@ impl Archive {
         assert!(length <= MAX_RECORD_BYTES, "record length {length} exceeds {MAX_RECORD_BYTES}");
         let mut tail = self.lock_tail();
         let location = RecordLocation { offset: tail.get_length(), length: length as u32 };
-        tail.buffer.extend_from_slice(&location.build_header(payload));
-        self.append_to_tail(&mut tail, payload)?;
+        tail.buffer.reserve(length + HEADER_BYTES * (length / BLOCK_BYTES + 1));
+        for block in location.list_blocks(0..length) {
+            let payload = &payload[block.payload_start..][..block.length];
+            tail.buffer.extend_from_slice(&block.build_header(payload));
+            tail.buffer.extend_from_slice(payload);
+        }
+        if tail.buffer.len() > WRITE_BUFFER_BYTES {
+            self.write_buffer(&mut tail)?;
+        }
         Ok(location)
     }
 
     /// Appends a piece of another archive's byte sequence.
     pub fn append_bytes(&self, bytes: &[u8]) -> Result<()> {
-        self.append_to_tail(&mut self.lock_tail(), bytes)
+        let mut tail = self.lock_tail();
+        self.write_buffer(&mut tail)?;
+        self.write_to_segments(&mut tail, bytes)
     }
 
     pub fn read_record(&self, location: RecordLocation) -> Result<Vec<u8>> {
-        let mut record = self.read_bytes(location.offset, HEADER_BYTES + location.get_length())?;
-        let (header, payload) = record.split_at(HEADER_BYTES);
-        if header != location.build_header(payload) {
-            let path = self.get_segment_path(location.offset / self.segment_bytes);
-            return Err(StorageError::corrupt(&path, format!("checksum mismatch at {location:?}")));
+        self.read_range(location, 0..location.get_length())
+    }
+
+    /// Reads `range` of a record's payload, and verifies the blocks that hold it.
+    pub fn read_range(&self, location: RecordLocation, range: Range<usize>) -> Result<Vec<u8>> {
+        assert!(range.end <= location.get_length(), "range {range:?} exceeds {location:?}");
+        let blocks = location.list_blocks(range.clone());
+        let start = blocks.clone().next().map_or(0, |block| block.offset);
+        let end = blocks.clone().last().map_or(0, |block| block.get_end_offset());
+        let mut bytes = self.read_bytes(start, (end - start) as usize)?;
+        let mut length = 0;
+        for block in blocks {
+            let payload_index = (block.offset - start) as usize + HEADER_BYTES;
+            let header = block.build_header(&bytes[payload_index..][..block.length]);
+            if bytes[payload_index - HEADER_BYTES..payload_index] != header {
+                let path = self.get_segment_path(block.offset / self.segment_bytes);
+                let cause = format!("checksum mismatch at offset {}", block.offset);
+                return Err(StorageError::corrupt(&path, cause));
+            }
+            let first = range.start.saturating_sub(block.payload_start);
+            let end = block.length.min(range.end - block.payload_start);
+            bytes.copy_within(payload_index + first..payload_index + end, length);
+            length += end - first;
         }
-        record.drain(..HEADER_BYTES);
-        Ok(record)
+        bytes.truncate(length);
+        Ok(bytes)
     }
 
     pub fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
@@ -147,17 +174,6 @@ impl Archive {
             self.file_system.sync_directory(&self.directory).with_path("sync", &self.directory)?;
         }
         self.lock_tail().synced_length = end;
-        Ok(())
-    }
-
-    fn append_to_tail(&self, tail: &mut Tail, bytes: &[u8]) -> Result<()> {
-        if tail.buffer.len() + bytes.len() > WRITE_BUFFER_BYTES {
-            self.write_buffer(tail)?;
-        }
-        if bytes.len() > WRITE_BUFFER_BYTES {
-            return self.write_to_segments(tail, bytes);
-        }
-        tail.buffer.extend_from_slice(bytes);
         Ok(())
     }
 
@@ -271,6 +287,24 @@ mod tests {
         assert!(matches!(open_archive(&disk, 251), Err(StorageError::Corrupt { .. })));
         disk.remove(&archive.get_segment_path(1)).unwrap();
         assert!(matches!(open_archive(&disk, 250), Err(StorageError::Corrupt { .. })));
+    }
+
+    #[test]
+    fn any_range_of_a_record_is_read_from_its_own_blocks() {
+        let disk = SimulatedDisk::default();
+        let archive = Archive::new(Arc::new(disk.clone()), Path::new("/"));
+        let payload = Vec::from_iter((0..3 * BLOCK_BYTES).map(|index| (index % 251) as u8));
+        let location = archive.append_record(&payload).unwrap();
+        archive.sync().unwrap();
+        let bounds = [0, 1, BLOCK_BYTES - 1, BLOCK_BYTES, BLOCK_BYTES + 1, payload.len()];
+        for (start, end) in itertools::iproduct!(bounds, bounds).filter(|pair| pair.0 <= pair.1) {
+            assert_eq!(archive.read_range(location, start..end).unwrap(), payload[start..end]);
+        }
+        let file = disk.open(&archive.get_segment_path(0)).unwrap();
+        file.write_at(BLOCK_BYTES as u64 + 100, &[255]).unwrap();
+        assert!(archive.read_range(location, 0..BLOCK_BYTES).is_ok());
+        let result = archive.read_range(location, 0..BLOCK_BYTES + 1);
+        assert!(matches!(result, Err(StorageError::Corrupt { .. })));
     }
 
     #[test]

@@ -13,15 +13,19 @@
 
 mod archive;
 mod data_directory;
+mod direction;
 mod error;
 mod generation;
+mod posting_index;
 mod record;
 mod snapshot;
 mod store;
 mod tables;
 
 pub use data_directory::{DataDirectory, DirectoryIdentity, FORMAT_VERSION};
+pub use direction::Direction;
 pub use error::StorageError;
+pub use posting_index::{PostingIndex, PostingMatches, PostingQuery};
 pub use record::{MAX_RECORD_BYTES, RecordLocation};
 pub use snapshot::{ImportedSnapshot, SnapshotExporter, SnapshotImporter, StoreSnapshot};
 pub use store::{ArchiveReader, FlushJob, Store, StoreSettings};

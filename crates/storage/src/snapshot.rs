@@ -10,7 +10,7 @@ use crate::error::{Result, StorageError, panic_on_failure};
 use crate::generation::{Generation, StateDirectory};
 use crate::record::RecordVerifier;
 use crate::tables::{EntryIterator, TableView};
-use crate::{Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Store, Value};
+use crate::{Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Store, Value};
 
 /// The two length prefixes of an encoded entry.
 const ENTRY_FRAMING_BYTES: usize = 8;
@@ -40,7 +40,10 @@ impl StoreSnapshot {
     /// Starts an export from the beginning.
     pub fn begin_export(&self) -> SnapshotExporter {
         SnapshotExporter {
-            entries: Some(self.tables.iterate_range((Bound::Unbounded, Bound::Unbounded))),
+            entries: Some(
+                self.tables
+                    .iterate_range((Bound::Unbounded, Bound::Unbounded), Direction::Ascending),
+            ),
             entry_count: 0,
             archive_offset: 0,
             is_finished: false,
@@ -148,7 +151,7 @@ impl SnapshotImporter {
             Chunk::Entries(entries) => self.add_entries(&generation, entries)?,
             Chunk::Archive(bytes) => {
                 self.verifier.verify_bytes(&bytes).or_else(|offset| {
-                    reject_snapshot(format!("the archive record at offset {offset} is corrupt"))
+                    reject_snapshot(format!("the archive block at offset {offset} is corrupt"))
                 })?;
                 generation.archive.append_bytes(&bytes)?;
             }

@@ -1,7 +1,7 @@
 //! `Store`: an in-memory write-back overlay over durable tables, and an append-only archive.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::{Arc, RwLock};
 
 use itertools::{EitherOrBoth, Itertools};
@@ -10,8 +10,8 @@ use crate::error::{Result, panic_on_failure};
 use crate::generation::{ARCHIVE_LENGTH_KEY, Generation, StateDirectory};
 use crate::tables::TableView;
 use crate::{
-    DataDirectory, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordLocation, SnapshotImporter,
-    StoreSnapshot, Value,
+    DataDirectory, Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordLocation,
+    SnapshotImporter, StoreSnapshot, Value,
 };
 
 /// The memory of one overlay entry apart from its value's bytes, in a B-tree that is 2/3 full.
@@ -92,21 +92,35 @@ impl Store {
 
     /// Returns the first `limit` entries of the range in ascending key order.
     pub fn scan(&self, start: &[u8], end_exclusive: &[u8], limit: usize) -> Vec<(Key, Value)> {
+        self.read_range(start, end_exclusive, Direction::Ascending, |entries| {
+            entries.take(limit).collect()
+        })
+    }
+
+    /// Passes the entries of the range to `read`, which loads only as many as it consumes.
+    pub fn read_range<T>(
+        &self,
+        start: &[u8],
+        end_exclusive: &[u8],
+        direction: Direction,
+        read: impl FnOnce(&mut dyn Iterator<Item = (Key, Value)>) -> T,
+    ) -> T {
         if start >= end_exclusive {
-            return Vec::new();
+            return read(&mut std::iter::empty());
         }
         let range = (Bound::Included(start), Bound::Excluded(end_exclusive));
         let layers = self.lower_layers.read().expect(LOCK_IS_NOT_POISONED);
         let clone_entry = |(key, value): (&Key, &Option<Value>)| (key.clone(), value.clone());
-        let overlay = self.overlay.range::<[u8], _>(range).map(clone_entry);
+        let overlay = direction.orient(self.overlay.range::<[u8], _>(range)).map(clone_entry);
         let frozen = layers.frozen.iter().flat_map(|frozen| frozen.range::<[u8], _>(range));
-        let flushed = layers.tables.iterate_range(range).map(panic_on_failure);
+        let frozen = direction.orient(frozen).map(clone_entry);
+        let flushed = layers.tables.iterate_range(range, direction).map(panic_on_failure);
         let flushed = flushed.map(|(key, value)| (Key::from_slice(&key), Some(value)));
-        merge_layers(overlay, merge_layers(frozen.map(clone_entry), flushed))
-            .filter(|(key, _)| key[..] != *ARCHIVE_LENGTH_KEY)
-            .filter_map(|(key, value)| Some((key, value?)))
-            .take(limit)
-            .collect()
+        let mut entries =
+            merge_layers(overlay, merge_layers(frozen, flushed, direction), direction)
+                .filter(|(key, _)| key[..] != *ARCHIVE_LENGTH_KEY)
+                .filter_map(|(key, value)| Some((key, value?)));
+        read(&mut entries)
     }
 
     /// Appends `bytes`, at most `MAX_RECORD_BYTES`, to the archive.
@@ -182,12 +196,15 @@ impl Store {
     }
 }
 
-/// Merges two ascending layers. Where both have a key, `newer` wins.
+/// Merges two layers that are sorted in `direction`. Where both have a key, `newer` wins.
 fn merge_layers<T>(
     newer: impl Iterator<Item = (Key, T)>,
     older: impl Iterator<Item = (Key, T)>,
+    direction: Direction,
 ) -> impl Iterator<Item = (Key, T)> {
-    newer.merge_join_by(older, |newer, older| newer.0.cmp(&older.0)).map(EitherOrBoth::into_left)
+    newer
+        .merge_join_by(older, move |newer, older| direction.compare(&newer.0, &older.0))
+        .map(EitherOrBoth::into_left)
 }
 
 #[must_use = "the frozen writes become durable only when the job runs"]
@@ -237,5 +254,10 @@ impl ArchiveReader {
     /// Returns the record's bytes. Panics if the read fails or the checksum does not match.
     pub fn read_record(&self, location: RecordLocation) -> Vec<u8> {
         panic_on_failure(self.generation.archive.read_record(location))
+    }
+
+    /// Returns `range` of the record's bytes, at a cost that follows the range. Panics likewise.
+    pub fn read_range(&self, location: RecordLocation, range: Range<usize>) -> Vec<u8> {
+        panic_on_failure(self.generation.archive.read_range(location, range))
     }
 }

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Batch, EntryIterator, KeyRange, TableView, Tables};
 use crate::error::{IoContext, Result, StorageError};
-use crate::{StoreSettings, Value};
+use crate::{Direction, StoreSettings, Value};
 
 const TABLE_TARGET_BYTES: u64 = 16 << 20;
 const MAX_OPEN_TABLES: usize = 128;
@@ -138,11 +138,11 @@ impl Tables for LsmTables {
         };
         let version = self.tree.get_version_history_lock().latest_version();
         let path = self.path.clone();
-        let iterate_range = move |range: KeyRange| -> EntryIterator {
+        let iterate_range = move |range: KeyRange, direction: Direction| -> EntryIterator {
             let (range, path) = ((range.0.map(Value::new), range.1.map(Value::new)), path.clone());
             let entries =
                 Tree::create_internal_range::<Value, _>(version.clone(), &range, LATEST, None);
-            Box::new(entries.map(move |entry| match entry {
+            Box::new(direction.orient(entries).map(move |entry| match entry {
                 Ok(entry) => Ok((entry.key.user_key, entry.value)),
                 Err(error) => Err(convert_error(&path, error)),
             }))
@@ -154,13 +154,13 @@ impl Tables for LsmTables {
 impl<Get, Iterate> TableView for LsmView<Get, Iterate>
 where
     Get: Fn(&[u8]) -> Result<Option<Value>> + Send + Sync,
-    Iterate: Fn(KeyRange) -> EntryIterator + Send + Sync,
+    Iterate: Fn(KeyRange, Direction) -> EntryIterator + Send + Sync,
 {
     fn get(&self, key: &[u8]) -> Result<Option<Value>> {
         (self.get)(key)
     }
 
-    fn iterate_range(&self, range: KeyRange) -> EntryIterator {
-        (self.iterate_range)(range)
+    fn iterate_range(&self, range: KeyRange, direction: Direction) -> EntryIterator {
+        (self.iterate_range)(range, direction)
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use buttonwood_runtime::FileSystem;
 
 use crate::error::Result;
-use crate::{StoreSettings, Value};
+use crate::{Direction, StoreSettings, Value};
 
 pub(crate) type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 pub(crate) type EntryIterator = Box<dyn Iterator<Item = Result<(Value, Value)>> + Send>;
@@ -20,8 +20,7 @@ pub(crate) type Batch<'a> = &'a mut dyn Iterator<Item = (&'a [u8], Option<&'a Va
 /// The contents after one batch. Later batches neither change it nor block its readers.
 pub(crate) trait TableView: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Value>>;
-    /// Returns the entries of `range` in ascending order.
-    fn iterate_range(&self, range: KeyRange) -> EntryIterator;
+    fn iterate_range(&self, range: KeyRange, direction: Direction) -> EntryIterator;
 }
 
 pub(crate) trait Tables: Send {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use buttonwood_runtime::FileSystem;
 
 use super::{Batch, EntryIterator, KeyRange, TableView, Tables};
-use crate::Value;
 use crate::error::{IoContext, Result, StorageError};
+use crate::{Direction, Value};
 
 pub(super) type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -62,12 +62,16 @@ impl TableView for Arc<Entries> {
         Ok(Entries::get(self, key).map(|value| Value::new(value)))
     }
 
-    fn iterate_range(&self, (start, end): KeyRange) -> EntryIterator {
-        let (entries, mut start, end) = (self.clone(), start.map(Vec::from), end.map(Vec::from));
+    fn iterate_range(&self, (start, end): KeyRange, direction: Direction) -> EntryIterator {
+        let (entries, mut start, mut end) =
+            (self.clone(), start.map(Vec::from), end.map(Vec::from));
         Box::new(std::iter::from_fn(move || {
-            let (key, value) =
-                entries.range::<Vec<u8>, _>((start.as_ref(), end.as_ref())).next()?;
-            start = Bound::Excluded(key.clone());
+            let range = entries.range::<Vec<u8>, _>((start.as_ref(), end.as_ref()));
+            let (key, value) = direction.orient(range).next()?;
+            match direction {
+                Direction::Ascending => start = Bound::Excluded(key.clone()),
+                Direction::Descending => end = Bound::Excluded(key.clone()),
+            }
             Some(Ok((Value::new(key), Value::new(value))))
         }))
     }

@@ -3,6 +3,7 @@
 mod data_directory;
 mod faults;
 mod model;
+mod posting_index;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_storage::{FlushJob, RecordLocation};
+use buttonwood_storage::{Direction, FlushJob, RecordLocation};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -99,7 +99,10 @@ fn run_process(
             Operation::Scan(start, end, limit) => {
                 let keys = store.scan(&start, &end, limit).into_iter().map(|(key, _)| key.to_vec());
                 let expected = model.entries.keys().filter(|key| **key >= start && **key < end);
-                assert!(keys.eq(expected.take(limit).cloned()));
+                assert!(keys.eq(expected.clone().take(limit).cloned()));
+                store.read_range(&start, &end, Direction::Descending, |entries| {
+                    assert!(entries.map(|(key, _)| key.to_vec()).eq(expected.rev().cloned()));
+                });
             }
             Operation::Append { length, byte } => {
                 let bytes = vec![byte; length];

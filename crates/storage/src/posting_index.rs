@@ -1,0 +1,252 @@
+//! An append-only index from a key to ascending numbers, which writes far fewer rows than postings.
+//!
+//! Postings collect in memory. A full *batch* is sorted and written as one row for each *bucket* of
+//! keys, so a search reads one row of each batch. A key with many postings in a batch gets a row of
+//! its own, so that it does not slow the others in its bucket. See `journal/history-index.md`.
+//!
+//! ```text
+//! prefix 0 bucket last_item   the bucket's postings of the batch that ends with last_item
+//! prefix 1 tag    last_item   the items of one frequent key in that batch
+//! prefix 2 0      chunk       a chunk of the batch that is not full yet, as of the last flush
+//! ```
+
+use std::ops::Range;
+
+use crate::{Direction, Store};
+
+const BUCKET_BITS: u32 = 10;
+const BATCH_POSTINGS: usize = 16 << BUCKET_BITS;
+/// A key with more postings than this in one batch has its own row.
+const MAX_SHARED_POSTINGS: usize = 32;
+const CHUNK_POSTINGS: usize = 256;
+const POSTING_BYTES: usize = 12;
+/// The item in a bucket's row that stands for a key's own row.
+const OWN_ROW_MARKER: u64 = u64::MAX;
+/// One search stops after about this many bytes, which take about a millisecond.
+const MAX_SEARCH_BYTES: usize = 256 << 10;
+/// What a row costs a search beside its postings.
+const ROW_COST_BYTES: usize = 64;
+
+#[derive(Clone, Copy)]
+enum RowKind {
+    Bucket = 0,
+    Own = 1,
+    Chunk = 2,
+}
+
+/// The key's tag and then the item, big-endian.
+#[derive(Clone, Copy)]
+struct Posting([u8; POSTING_BYTES]);
+
+impl Posting {
+    fn new(tag: u32, item: u64) -> Self {
+        let number = u128::from(tag) << 64 | u128::from(item);
+        Self(*number.to_be_bytes().last_chunk().expect("a posting is shorter than a u128"))
+    }
+
+    fn get_tag(self) -> u32 {
+        u32::from_be_bytes(*self.0.first_chunk().expect("a posting starts with its tag"))
+    }
+
+    fn get_item(self) -> u64 {
+        read_trailing_number(&self.0)
+    }
+}
+
+fn read_trailing_number(bytes: &[u8]) -> u64 {
+    u64::from_be_bytes(*bytes.last_chunk().expect("the bytes end with a number"))
+}
+
+fn compute_tag(key: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(key) as u32
+}
+
+fn get_bucket(tag: u32) -> u32 {
+    tag >> (u32::BITS - BUCKET_BITS)
+}
+
+fn encode_postings(postings: &[Posting]) -> Vec<u8> {
+    postings.iter().flat_map(|posting| posting.0).collect()
+}
+
+fn decode_postings(row: &[u8]) -> impl DoubleEndedIterator<Item = Posting> {
+    row.as_chunks().0.iter().copied().map(Posting)
+}
+
+pub struct PostingQuery<'a> {
+    pub key: &'a [u8],
+    pub items: Range<u64>,
+    pub direction: Direction,
+    /// At least 1.
+    pub max_count: usize,
+    pub is_selected: &'a dyn Fn(u64) -> bool,
+}
+
+/// Keys are stored as 32-bit hashes, so `items` may include those of another key.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct PostingMatches {
+    pub items: Vec<u64>,
+    /// Set if the search stopped early. It continues with the items past this one in its direction.
+    pub stopped_at: Option<u64>,
+}
+
+/// Owns the store's keys that start with `prefix`.
+pub struct PostingIndex {
+    prefix: u8,
+    /// The batch that is not full yet, in order of item.
+    pending: Vec<Posting>,
+    /// The store's chunks hold this many of `pending`.
+    stored_count: usize,
+}
+
+impl PostingIndex {
+    /// Restores the index of the last flush. It is empty in an empty store.
+    pub fn load(store: &Store, prefix: u8) -> Self {
+        let mut index = Self { prefix, pending: Vec::new(), stored_count: 0 };
+        let [start, end] = [0, u64::MAX].map(|chunk| index.build_key(RowKind::Chunk, 0, chunk));
+        for (_, row) in store.scan(&start, &end, usize::MAX) {
+            index.pending.extend(decode_postings(&row));
+        }
+        index.stored_count = index.pending.len();
+        index
+    }
+
+    /// Posts `item` under each of a few `keys`. It is below `u64::MAX` and above all earlier items.
+    pub fn add_item(&mut self, store: &mut Store, item: u64, keys: &[&[u8]]) {
+        if self.pending.len() + keys.len() > BATCH_POSTINGS {
+            self.write_batch(store);
+        }
+        let first_index = self.pending.len();
+        for tag in keys.iter().map(|key| compute_tag(key)) {
+            if self.pending[first_index..].iter().all(|posting| posting.get_tag() != tag) {
+                self.pending.push(Posting::new(tag, item));
+            }
+        }
+    }
+
+    /// Writes the postings that are only in memory. Call it before each `Store::freeze`.
+    pub fn prepare_flush(&mut self, store: &mut Store) {
+        if self.stored_count == self.pending.len() {
+            return;
+        }
+        let chunks = (0..).zip(self.pending.chunks(CHUNK_POSTINGS));
+        for (chunk, postings) in chunks.skip(self.stored_count / CHUNK_POSTINGS) {
+            store.put(&self.build_key(RowKind::Chunk, 0, chunk), &encode_postings(postings));
+        }
+        self.stored_count = self.pending.len();
+    }
+
+    fn write_batch(&mut self, store: &mut Store) {
+        for chunk in 0..std::mem::take(&mut self.stored_count).div_ceil(CHUNK_POSTINGS) {
+            store.delete(&self.build_key(RowKind::Chunk, 0, chunk as u64));
+        }
+        let mut postings = std::mem::take(&mut self.pending);
+        let last_item = postings.last().expect("the batch is full").get_item();
+        postings.sort_by_key(|posting| posting.get_tag());
+        let mut row = Vec::new();
+        for bucket in postings
+            .chunk_by(|left, right| get_bucket(left.get_tag()) == get_bucket(right.get_tag()))
+        {
+            row.clear();
+            for group in bucket.chunk_by(|left, right| left.get_tag() == right.get_tag()) {
+                if group.len() <= MAX_SHARED_POSTINGS {
+                    row.extend_from_slice(group);
+                    continue;
+                }
+                let tag = group[0].get_tag();
+                row.push(Posting::new(tag, OWN_ROW_MARKER));
+                store.put(&self.build_key(RowKind::Own, tag, last_item), &encode_postings(group));
+            }
+            let key = self.build_key(RowKind::Bucket, get_bucket(bucket[0].get_tag()), last_item);
+            store.put(&key, &encode_postings(&row));
+        }
+    }
+
+    /// Returns the first matches of `query`, as many as a bounded amount of work finds.
+    pub fn search(&self, store: &Store, query: &PostingQuery) -> PostingMatches {
+        let mut search =
+            Search { query, tag: compute_tag(query.key), matches: PostingMatches::default() };
+        let pending = self.pending.iter().copied();
+        match query.direction {
+            Direction::Ascending => {
+                self.search_batches(store, &mut search);
+                search.add_postings(pending);
+            }
+            Direction::Descending => {
+                search.add_postings(pending);
+                self.search_batches(store, &mut search);
+            }
+        }
+        search.matches
+    }
+
+    fn search_batches(&self, store: &Store, search: &mut Search) {
+        let (tag, PostingQuery { items, direction, .. }) = (search.tag, search.query);
+        if items.is_empty() || search.matches.stopped_at.is_some() {
+            return;
+        }
+        let build_key = |last_item| self.build_key(RowKind::Bucket, get_bucket(tag), last_item);
+        // The range ends inside the first batch whose last item is not below the range's last.
+        let last_rows = store.scan(&build_key(items.end - 1), &build_key(u64::MAX), 1);
+        let end = last_rows.first().map_or(items.end, |(key, _)| read_trailing_number(key) + 1);
+        store.read_range(&build_key(items.start), &build_key(end), *direction, |rows| {
+            let (mut byte_count, mut previous_last_item) = (0, 0);
+            for (key, row) in rows {
+                let last_item = read_trailing_number(&key);
+                if byte_count >= MAX_SEARCH_BYTES {
+                    search.matches.stopped_at = Some(match direction {
+                        Direction::Ascending => previous_last_item,
+                        Direction::Descending => last_item + 1,
+                    });
+                    return;
+                }
+                byte_count += ROW_COST_BYTES + row.len();
+                let marker = Posting::new(tag, OWN_ROW_MARKER);
+                if decode_postings(&row).any(|posting| posting.0 == marker.0) {
+                    let own_row = store.get(&self.build_key(RowKind::Own, tag, last_item));
+                    let own_row = own_row.expect("a marker and its row are written together");
+                    byte_count += own_row.len();
+                    search.add_postings(decode_postings(&own_row));
+                } else {
+                    search.add_postings(decode_postings(&row));
+                }
+                if search.matches.stopped_at.is_some() {
+                    return;
+                }
+                previous_last_item = last_item;
+            }
+        });
+    }
+
+    fn build_key(&self, kind: RowKind, group: u32, number: u64) -> [u8; 2 + POSTING_BYTES] {
+        let mut key = [self.prefix; 2 + POSTING_BYTES];
+        key[1] = kind as u8;
+        key[2..].copy_from_slice(&Posting::new(group, number).0);
+        key
+    }
+}
+
+struct Search<'a> {
+    query: &'a PostingQuery<'a>,
+    tag: u32,
+    matches: PostingMatches,
+}
+
+impl Search<'_> {
+    /// The key's `postings` are ascending, and follow all earlier ones in the query's direction.
+    fn add_postings(&mut self, postings: impl DoubleEndedIterator<Item = Posting>) {
+        let (query, PostingMatches { items, stopped_at }) = (self.query, &mut self.matches);
+        let own = query.direction.orient(postings).filter(|posting| posting.get_tag() == self.tag);
+        for item in own.map(Posting::get_item) {
+            if stopped_at.is_some() {
+                return;
+            }
+            if query.items.contains(&item) && (query.is_selected)(item) {
+                match items.len() < query.max_count {
+                    true => items.push(item),
+                    false => *stopped_at = items.last().copied(),
+                }
+            }
+        }
+    }
+}

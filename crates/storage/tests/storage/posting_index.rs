@@ -1,0 +1,85 @@
+//! The posting index agrees with a list of its postings, across batches, flushes and restarts.
+
+use buttonwood_storage::{Direction, PostingIndex, PostingQuery};
+
+use super::*;
+
+const PREFIX: u8 = 7;
+const ITEM_COUNT: u64 = 120_000;
+
+/// Key 0 has every other item, keys 1 to 999 share the rest, and key 1,000 has a few.
+fn list_keys(item: u64) -> Vec<u32> {
+    let key = if item.is_multiple_of(2) { 0 } else { 1 + (item % 999) as u32 };
+    [key, key].into_iter().chain((item % 50_000 == 7).then_some(1_000)).collect()
+}
+
+fn add_items(index: &mut PostingIndex, store: &mut Store, items: std::ops::Range<u64>) {
+    for item in items {
+        let keys = Vec::from_iter(list_keys(item).into_iter().map(u32::to_be_bytes));
+        index.add_item(store, item, &Vec::from_iter(keys.iter().map(|key| &key[..])));
+    }
+}
+
+/// Returns all matches, and the number of searches that found them.
+fn search_to_end(index: &PostingIndex, store: &Store, mut query: PostingQuery) -> (Vec<u64>, u32) {
+    let (mut items, mut search_count) = (Vec::new(), 0);
+    loop {
+        let matches = index.search(store, &query);
+        assert!(matches.items.len() <= query.max_count);
+        items.extend(matches.items);
+        search_count += 1;
+        match (matches.stopped_at, query.direction) {
+            (None, _) => return (items, search_count),
+            (Some(item), Direction::Ascending) => query.items.start = item + 1,
+            (Some(item), Direction::Descending) => query.items.end = item,
+        }
+    }
+}
+
+#[test]
+fn searches_find_each_posting_once_in_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open_native_store(directory.path());
+    let mut index = PostingIndex::load(&store, PREFIX);
+    for items in [0..300, 300..16_000, 16_000..17_000, 17_000..100_000] {
+        add_items(&mut index, &mut store, items.clone());
+        index.prepare_flush(&mut store);
+        store.freeze().run();
+        // The restart loses these.
+        add_items(&mut index, &mut store, items.end..items.end + 20_000);
+        drop(store);
+        store = open_native_store(directory.path());
+        index = PostingIndex::load(&store, PREFIX);
+    }
+    add_items(&mut index, &mut store, 100_000..ITEM_COUNT);
+
+    let ranges = [0..u64::MAX, 0..0, 16_383..16_386, 16_384..32_768, 50_007..115_001];
+    let directions = [Direction::Ascending, Direction::Descending];
+    for (key, items, direction) in itertools::iproduct!([0u32, 5, 1_000, 1_001], ranges, directions)
+    {
+        let expected = (items.start..items.end.min(ITEM_COUNT))
+            .filter(|item| list_keys(*item).contains(&key) && item % 3 != 0);
+        let (key, is_selected) = (&key.to_be_bytes(), &|item| item % 3 != 0);
+        let max_count = if *key == [0; 4] { 4_000 } else { 7 };
+        let query = PostingQuery { key, items, direction, max_count, is_selected };
+        assert_eq!(
+            search_to_end(&index, &store, query).0,
+            Vec::from_iter(direction.orient(expected))
+        );
+    }
+
+    for direction in directions {
+        let is_selected = &|item| item % 16_384 <= 1 || item % 16_384 >= 16_380;
+        let query = PostingQuery {
+            key: &[0; 4],
+            items: 0..u64::MAX,
+            direction,
+            max_count: 999,
+            is_selected,
+        };
+        let (items, search_count) = search_to_end(&index, &store, query);
+        let expected = (0..ITEM_COUNT).filter(|item| item % 2 == 0 && is_selected(*item));
+        assert_eq!(items, Vec::from_iter(direction.orient(expected)));
+        assert!(search_count > 1, "the work of one search is bounded");
+    }
+}
