@@ -5,6 +5,7 @@ mod error;
 pub mod field;
 mod health;
 pub mod limits;
+pub mod listing;
 mod network;
 mod network_status;
 mod operation;

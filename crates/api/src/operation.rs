@@ -20,20 +20,21 @@ pub(crate) fn describe_claim_mode(claim_mode: ClaimMode) -> EnumValue<proto::Cla
     }
 }
 
+pub(crate) fn parse_claim_mode(value: EnumValue<proto::ClaimMode>) -> Result<ClaimMode, ApiError> {
+    match value.as_known() {
+        Some(proto::ClaimMode::CLAIM_MODE_AUTOMATIC) => Ok(ClaimMode::Automatic),
+        Some(proto::ClaimMode::CLAIM_MODE_MANUAL) => Ok(ClaimMode::Manual),
+        _ => Err(refuse_field("claim_mode", "expected CLAIM_MODE_AUTOMATIC or CLAIM_MODE_MANUAL")),
+    }
+}
+
 fn parse_output(output: &proto::Output) -> Result<Output, ApiError> {
     Ok(Output {
         destination: parse_chain("destination", output.destination)?,
         recipient: parse_address("recipient", &output.recipient)?,
         token: parse_text("token", &output.token)?,
         amount: parse_amount("amount", &output.amount)?,
-        claim_mode: match output.claim_mode.as_known() {
-            Some(proto::ClaimMode::CLAIM_MODE_AUTOMATIC) => ClaimMode::Automatic,
-            Some(proto::ClaimMode::CLAIM_MODE_MANUAL) => ClaimMode::Manual,
-            _ => {
-                let cause = "expected CLAIM_MODE_AUTOMATIC or CLAIM_MODE_MANUAL";
-                return Err(refuse_field("claim_mode", cause));
-            }
-        },
+        claim_mode: parse_claim_mode(output.claim_mode)?,
     })
 }
 

@@ -6,7 +6,7 @@ use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ExitStatus, PolicyHold};
 use buttonwood_protocol::{
     Address, ChainId, ClaimMode, ClaimReceipt, Exit, Height, OperationReceipt, SignedOperation,
-    TransferId,
+    TokenId, TransferId,
 };
 
 use crate::field::{
@@ -121,6 +121,57 @@ impl TransferStatus {
     }
 }
 
+impl ClaimWait {
+    /// Combines the destination's `hold` with what the source certified about an unclaimed `exit`.
+    pub fn new(exit: &Exit, is_over_quota: bool, hold: Option<PolicyHold>) -> Self {
+        match hold {
+            // These two refuse a manual claim too.
+            Some(hold @ (PolicyHold::BlockedSource(_) | PolicyHold::UnacceptedToken(_))) => {
+                Self::DestinationPolicy(hold)
+            }
+            _ if exit.payment.claim_mode == ClaimMode::Manual => Self::ManualClaim,
+            _ if is_over_quota => Self::OverQuota,
+            Some(hold) => Self::DestinationPolicy(hold),
+            None => Self::AutomaticDelivery,
+        }
+    }
+
+    pub fn get_waiting_for(&self) -> WaitingFor {
+        match self {
+            Self::AutomaticDelivery => WAITING_FOR_AUTOMATIC_DELIVERY,
+            Self::ManualClaim => WAITING_FOR_MANUAL_CLAIM,
+            Self::OverQuota => WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA,
+            Self::DestinationPolicy(hold) => match hold {
+                PolicyHold::BlockedSource(_) => WAITING_FOR_POLICY_BLOCKED_SOURCE,
+                PolicyHold::UnacceptedToken(_) => WAITING_FOR_POLICY_UNACCEPTED_TOKEN,
+                PolicyHold::BelowMinimum(_) => WAITING_FOR_POLICY_BELOW_MINIMUM,
+            },
+        }
+    }
+
+    /// Parses what an exit of `token` from `source` waits for.
+    pub(crate) fn parse(
+        waiting_for: Option<WaitingFor>,
+        source: ChainId,
+        token: TokenId,
+    ) -> Result<Self, ApiError> {
+        Ok(Self::DestinationPolicy(match waiting_for {
+            Some(WAITING_FOR_AUTOMATIC_DELIVERY) => return Ok(Self::AutomaticDelivery),
+            Some(WAITING_FOR_MANUAL_CLAIM) => return Ok(Self::ManualClaim),
+            Some(WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA) => return Ok(Self::OverQuota),
+            Some(WAITING_FOR_POLICY_BLOCKED_SOURCE) => PolicyHold::BlockedSource(source),
+            Some(WAITING_FOR_POLICY_UNACCEPTED_TOKEN) => PolicyHold::UnacceptedToken(token),
+            Some(WAITING_FOR_POLICY_BELOW_MINIMUM) => PolicyHold::BelowMinimum(token),
+            _ => {
+                return Err(refuse_field(
+                    "waiting_for",
+                    "the value does not fit an unclaimed exit",
+                ));
+            }
+        }))
+    }
+}
+
 impl OutputStatus {
     /// Combines the destination's answer with what the source's receipt says about `exit`.
     pub fn new(exit: &Exit, is_over_quota: bool, status: ExitStatus) -> Self {
@@ -129,16 +180,7 @@ impl OutputStatus {
             ExitStatus::Committed { height } => return Self::ClaimCommitted { height },
             ExitStatus::Unclaimed { hold } => hold,
         };
-        Self::ExitCertified(match hold {
-            // These two refuse a manual claim too.
-            Some(hold @ (PolicyHold::BlockedSource(_) | PolicyHold::UnacceptedToken(_))) => {
-                ClaimWait::DestinationPolicy(hold)
-            }
-            _ if exit.payment.claim_mode == ClaimMode::Manual => ClaimWait::ManualClaim,
-            _ if is_over_quota => ClaimWait::OverQuota,
-            Some(hold) => ClaimWait::DestinationPolicy(hold),
-            None => ClaimWait::AutomaticDelivery,
-        })
+        Self::ExitCertified(ClaimWait::new(exit, is_over_quota, hold))
     }
 
     pub fn get_stage(&self) -> Stage {
@@ -151,14 +193,7 @@ impl OutputStatus {
 
     fn get_waiting_for(&self) -> WaitingFor {
         match self {
-            Self::ExitCertified(ClaimWait::AutomaticDelivery) => WAITING_FOR_AUTOMATIC_DELIVERY,
-            Self::ExitCertified(ClaimWait::ManualClaim) => WAITING_FOR_MANUAL_CLAIM,
-            Self::ExitCertified(ClaimWait::OverQuota) => WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA,
-            Self::ExitCertified(ClaimWait::DestinationPolicy(hold)) => match hold {
-                PolicyHold::BlockedSource(_) => WAITING_FOR_POLICY_BLOCKED_SOURCE,
-                PolicyHold::UnacceptedToken(_) => WAITING_FOR_POLICY_UNACCEPTED_TOKEN,
-                PolicyHold::BelowMinimum(_) => WAITING_FOR_POLICY_BELOW_MINIMUM,
-            },
+            Self::ExitCertified(wait) => wait.get_waiting_for(),
             Self::ClaimCommitted { .. } => WAITING_FOR_DESTINATION_CERTIFICATION,
             Self::Settled(_) => WAITING_FOR_UNSPECIFIED,
         }
@@ -217,30 +252,17 @@ fn describe_output(output: &OutputStatus) -> proto::OutputStatus {
 }
 
 fn parse_output(exit: &Exit, output: &proto::OutputStatus) -> Result<OutputStatus, ApiError> {
-    let token = exit.payment.token;
-    let wait = match (output.stage.as_known(), output.waiting_for.as_known()) {
-        (Some(STAGE_SETTLED), _) => {
-            return decode_field("receipt", &output.receipt.encoded).map(OutputStatus::Settled);
+    match output.stage.as_known() {
+        Some(STAGE_SETTLED) => {
+            decode_field("receipt", &output.receipt.encoded).map(OutputStatus::Settled)
         }
-        (Some(STAGE_CLAIM_COMMITTED), _) => {
+        Some(STAGE_CLAIM_COMMITTED) => {
             let height = parse_height("destination_height", output.destination_height)?;
-            return Ok(OutputStatus::ClaimCommitted { height });
+            Ok(OutputStatus::ClaimCommitted { height })
         }
-        (_, Some(WAITING_FOR_AUTOMATIC_DELIVERY)) => ClaimWait::AutomaticDelivery,
-        (_, Some(WAITING_FOR_MANUAL_CLAIM)) => ClaimWait::ManualClaim,
-        (_, Some(WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA)) => ClaimWait::OverQuota,
-        (_, Some(WAITING_FOR_POLICY_BLOCKED_SOURCE)) => {
-            ClaimWait::DestinationPolicy(PolicyHold::BlockedSource(exit.source))
-        }
-        (_, Some(WAITING_FOR_POLICY_UNACCEPTED_TOKEN)) => {
-            ClaimWait::DestinationPolicy(PolicyHold::UnacceptedToken(token))
-        }
-        (_, Some(WAITING_FOR_POLICY_BELOW_MINIMUM)) => {
-            ClaimWait::DestinationPolicy(PolicyHold::BelowMinimum(token))
-        }
-        _ => return Err(refuse_field("waiting_for", "the value does not fit an unclaimed exit")),
-    };
-    Ok(OutputStatus::ExitCertified(wait))
+        _ => ClaimWait::parse(output.waiting_for.as_known(), exit.source, exit.payment.token)
+            .map(OutputStatus::ExitCertified),
+    }
 }
 
 impl From<&TransferStatus> for proto::GetTransferStatusResponse {

@@ -24,6 +24,7 @@
 mod claims;
 mod client;
 mod failure;
+pub mod listings;
 mod network;
 mod operations;
 mod reads;

@@ -9,6 +9,7 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use tokio::time::Instant;
 
 use crate::admission::{Admission, Permit};
+use crate::chain_search::SearchBudget;
 use crate::dispatch_clock::DispatchClock;
 use crate::network::StatusFetch;
 use crate::replica_survey::ReplicaSurvey;
@@ -27,6 +28,7 @@ pub(crate) struct Gateway {
     pub admission: Admission,
     dispatch_clock: DispatchClock,
     pub polls: Mutex<Polls>,
+    pub search_budget: SearchBudget,
     /// Held during a fetch.
     pub last_status: tokio::sync::Mutex<Option<StatusFetch>>,
     pub replica_survey: ReplicaSurvey,
@@ -50,6 +52,7 @@ impl Gateway {
             admission,
             dispatch_clock: DispatchClock::default(),
             polls: Mutex::default(),
+            search_budget: SearchBudget::default(),
             last_status: Default::default(),
             replica_survey: ReplicaSurvey::default(),
         }

@@ -3,10 +3,13 @@
 
 mod admission;
 mod backend;
+mod chain_search;
 mod claims;
 mod dispatch_clock;
 mod gateway;
 mod http;
+mod listings;
+mod lookups;
 mod metrics;
 mod network;
 mod node_backend;
@@ -18,6 +21,7 @@ mod settings;
 mod status;
 mod submission;
 mod subscription;
+mod unclaimed;
 
 use std::io;
 use std::sync::Arc;

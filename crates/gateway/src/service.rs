@@ -65,6 +65,13 @@ impl proto::Buttonwood for ApiService {
         get_witness(GetWitnessRequest) -> GetWitnessResponse = get_witness;
         read_epochs(ReadEpochsRequest) -> ReadEpochsResponse = read_epochs;
         get_chain_genesis(GetChainGenesisRequest) -> GetChainGenesisResponse = get_chain_genesis;
+        list_history(ListHistoryRequest) -> ListHistoryResponse = list_history;
+        list_unclaimed_transfers(ListUnclaimedTransfersRequest) -> ListUnclaimedTransfersResponse
+            = list_unclaimed_transfers;
+        find_transfers(FindTransfersRequest) -> FindTransfersResponse = find_transfers;
+        find_wallet(FindWalletRequest) -> FindWalletResponse = find_wallet;
+        list_certificates(ListCertificatesRequest) -> ListCertificatesResponse = list_certificates;
+        get_balance_tree(GetBalanceTreeRequest) -> GetBalanceTreeResponse = get_balance_tree;
         get_network_info(GetNetworkInfoRequest) -> GetNetworkInfoResponse = get_network_info;
         get_network_status(GetNetworkStatusRequest) -> GetNetworkStatusResponse
             = get_network_status;

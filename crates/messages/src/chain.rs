@@ -16,6 +16,11 @@ use buttonwood_transport::{LeaderService, Redirect, Service};
 use bytes::Bytes;
 
 use crate::call::define_calls;
+use crate::listing::{
+    BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, FilterUnclaimed, GetBalanceTree,
+    GetPolicyHolds, HistoryPage, ListCertificates, ListHistory, ListIncomingExits, ListSenders,
+    ReadExits,
+};
 use crate::{ApiError, ErrorCode};
 
 /// The most operations in one [`SubmitOperations`].
@@ -76,6 +81,14 @@ define_calls! {
     ReadEpochs -> Vec<CertifiedEpoch>,
     ReadTransfers -> Vec<EpochTransfers>,
     GetGenesisChunk -> GenesisChunk,
+    ListHistory -> HistoryPage,
+    ListIncomingExits -> CursorPage<Position, Position>,
+    FilterUnclaimed -> CursorPage<Position, Position>,
+    ReadExits -> Vec<CertifiedExit>,
+    GetPolicyHolds -> Vec<Option<PolicyHold>>,
+    ListSenders -> CursorPage<(Address, Height), Address>,
+    ListCertificates -> CursorPage<EpochSummary, Height>,
+    GetBalanceTree -> BalanceTreePage,
     GetReplicaStatus -> ReplicaStatus,
 }
 

@@ -5,6 +5,7 @@ mod call;
 pub mod chain;
 pub mod checker;
 mod error;
+pub mod listing;
 mod shared_certificates;
 
 pub use call::Call;

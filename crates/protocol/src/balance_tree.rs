@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource};
 
 use crate::map_key::{KeyKind, build_map_key};
-use crate::{Amount, Hash, TokenId};
+use crate::{Amount, ChainId, Hash, TokenId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TokenSupply {
@@ -71,6 +71,22 @@ impl BalanceTree {
         nodes: &impl NodeSource,
     ) -> Result<Amount, MapError> {
         Ok(Amount(self.0.get(build_token_key(KeyKind::Balance, token), nodes)?.unwrap_or(0)))
+    }
+
+    /// Returns the first token from `start` on that has a balance or a supply.
+    pub fn find_token(
+        &mut self,
+        start: TokenId,
+        nodes: &impl NodeSource,
+    ) -> Result<Option<TokenId>, MapError> {
+        let mut tokens = Vec::new();
+        for kind in [KeyKind::Balance, KeyKind::IssuedAmount] {
+            if let Some((key, _)) = self.0.find_successor(build_token_key(kind, start), nodes)? {
+                let token = TokenId { issuer: ChainId((key >> 64) as u32), index: key as u32 };
+                tokens.extend((build_token_key(kind, token) == key).then_some(token));
+            }
+        }
+        Ok(tokens.into_iter().min())
     }
 
     pub fn set_balance(

@@ -1,4 +1,5 @@
-//! Access to certified epochs: recent ones from memory, older ones rebuilt from the archive.
+//! Access to certified epochs: recent ones from memory, and older ones from the archive, in part or
+//! rebuilt whole.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -12,14 +13,17 @@ use tokio::sync::OnceCell;
 
 use super::retirement::lacks_retirement_proof;
 use super::{Sequencer, lock};
-use crate::state::Epoch;
-use crate::state::tables::{self, decode_value};
+use crate::service::MAX_TURN_LOOKUPS;
+use crate::state::tables::{self, EpochLocation, decode_value};
+use crate::state::{ArchivedEpoch, Epoch, EpochReader, State};
 
 const MAX_CACHED_EPOCHS: usize = 16;
 /// An epoch in memory takes about three times its witness.
 const MAX_CACHED_WITNESS_BYTES: usize = 16 << 20;
 const ARCHIVE_READ_COST: Duration = Duration::from_micros(20);
 const ARCHIVE_BYTE_COST: Duration = Duration::from_nanos(4);
+/// What `ARCHIVE_READ_COST` reads.
+const BYTES_PER_READ: usize = 4 << 10;
 
 /// The most recently used epochs, latest last.
 #[derive(Default)]
@@ -69,13 +73,19 @@ impl PendingLoads {
 pub struct ArchivedRecord {
     pub archive: ArchiveReader,
     pub location: RecordLocation,
-    pub byte_count: u32,
 }
 
 impl ArchivedRecord {
     fn estimate_cost(&self) -> Duration {
-        ARCHIVE_READ_COST + ARCHIVE_BYTE_COST * self.byte_count
+        ARCHIVE_READ_COST + ARCHIVE_BYTE_COST * self.location.get_length() as u32
     }
+}
+
+/// The cost of opening an archived epoch and reading `item_count` of its items.
+fn estimate_partial_cost(location: &EpochLocation, item_count: usize) -> Duration {
+    let item_count = item_count.min(location.record.get_length() / BYTES_PER_READ + 1);
+    ARCHIVE_BYTE_COST * location.layout.get_length() as u32
+        + ARCHIVE_READ_COST * (1 + item_count as u32)
 }
 
 impl Sequencer {
@@ -88,7 +98,60 @@ impl Sequencer {
         let _ = certification.wait_for(|state| state.get_certified_height() >= height).await;
     }
 
-    /// Waits until the epoch at `height`, which is above 0, is certified, and returns it.
+    /// Waits until the epoch at `height`, which is above 0, is certified, and lets `read` take about
+    /// `item_count` items or proofs from it.
+    pub async fn read_certified<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        height: Height,
+        item_count: usize,
+        read: impl FnOnce(&dyn EpochReader, Arc<Certificate>) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let certificate = self.load_certificate(client, height).await?;
+        let recent = lock(&self.recent_epochs).get_epoch(height);
+        if let Some(epoch) = recent {
+            return Ok(read(&*epoch, certificate));
+        }
+        let locate = move |state: &mut State| {
+            (state.store.get_archive(), tables::locate_epoch(&state.store, height))
+        };
+        let (archive, location) = self.read_state(client, 1, locate).await?;
+        let (chain, cost) = (self.chain.id, estimate_partial_cost(&location, item_count));
+        let read = move || read(&ArchivedEpoch::open(&archive, chain, location), certificate);
+        self.run_archive_read(client, cost, read).await
+    }
+
+    /// Calls `read` on each of `items`, with the applied epoch at its height. Items of one epoch
+    /// are adjacent.
+    pub async fn read_items<I: Copy + Send + 'static, T: Send + 'static>(
+        &self,
+        client: ClientId,
+        items: &[(Height, I)],
+        read: impl Fn(&ArchivedEpoch, I) -> T + Copy + Send + 'static,
+    ) -> Result<Vec<T>, ApiError> {
+        let (chain, mut outputs) = (self.chain.id, Vec::with_capacity(items.len()));
+        for chunk in items.chunks(MAX_TURN_LOOKUPS).map(<[_]>::to_vec) {
+            let located = self.read_state(client, chunk.len(), move |state| {
+                let groups = chunk.chunk_by(|left, right| left.0 == right.0);
+                let groups = groups
+                    .map(|group| (tables::locate_epoch(&state.store, group[0].0), group.to_vec()));
+                (state.store.get_archive(), Vec::from_iter(groups))
+            });
+            let (archive, groups) = located.await?;
+            let costs = groups.iter().map(|group| estimate_partial_cost(&group.0, group.1.len()));
+            let read_groups = self.run_archive_read(client, costs.sum(), move || {
+                let read_group = |(location, items): (_, Vec<(Height, I)>)| {
+                    let epoch = ArchivedEpoch::open(&archive, chain, location);
+                    items.into_iter().map(move |(_, item)| read(&epoch, item))
+                };
+                Vec::from_iter(groups.into_iter().flat_map(read_group))
+            });
+            outputs.extend(read_groups.await?);
+        }
+        Ok(outputs)
+    }
+
+    /// Waits until the epoch at `height`, which is above 0, is certified, and returns all of it.
     pub async fn load_certified(
         &self,
         client: ClientId,
@@ -125,7 +188,8 @@ impl Sequencer {
         Ok(certificate)
     }
 
-    async fn read_certificate(
+    /// Returns the certificate of a certified `height`, without its retirement proof.
+    pub async fn read_certificate(
         &self,
         client: ClientId,
         height: Height,
@@ -163,9 +227,8 @@ impl Sequencer {
         height: Height,
     ) -> Result<ArchivedRecord, ApiError> {
         self.read_state(client, 1, move |state| {
-            let location = tables::EPOCHS.get(&state.store, &height).expect("the epoch is applied");
-            let (location, byte_count) = (location.record, location.record_bytes);
-            ArchivedRecord { archive: state.store.get_archive(), location, byte_count }
+            let location = tables::locate_epoch(&state.store, height).record;
+            ArchivedRecord { archive: state.store.get_archive(), location }
         })
         .await
     }
@@ -179,6 +242,16 @@ impl Sequencer {
     ) -> Result<T, ApiError> {
         let _turn = self.archive_readers.acquire(client, record.estimate_cost()).await?;
         Ok(self.decode_record(record, decode).await)
+    }
+
+    async fn run_archive_read<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        cost: Duration,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let _turn = self.archive_readers.acquire(client, cost).await?;
+        Ok(self.chain.context.get_host().run_computation(cost, read).await)
     }
 
     async fn decode_record<T: Send + 'static>(

@@ -1,5 +1,6 @@
 //! Reads of certified history, which never changes: claim proofs, epochs and the genesis.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_merkle::log::{compute_subtree_hash, list_proof_subtrees};
@@ -9,21 +10,20 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
-    Certificate, CertifiedEpoch, EpochRecord, EpochTransfers, ExitTreeProof, Gap, Height, Position,
-    TransferKind,
+    Certificate, CertifiedEpoch, EpochRecord, EpochTransfers, ExitTreeProof, Height, Position,
 };
 
 use super::reads::check_nonzero_height;
 use super::{Call, check_count};
 use crate::sequencer::ArchivedRecord;
-use crate::state::GENESIS_CHUNK_BYTES;
+use crate::state::EpochReader;
 use crate::state::tables::{self, decode_value};
 
 /// A page of epochs ends once it has this many, or this many bytes.
 const MAX_PAGE_EPOCHS: usize = 256;
 const MAX_PAGE_BYTES: usize = 2 << 20;
 /// A page also ends at this many retirement proofs, because each may take a call to the aggregator.
-const MAX_PAGE_RETIREMENT_PROOFS: usize = 32;
+pub(super) const MAX_PAGE_RETIREMENT_PROOFS: usize = 32;
 /// Longer than a slot of the fixed cadence, and shorter than the call's timeout.
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(12);
 
@@ -44,15 +44,19 @@ impl Call<'_> {
                 })?
             }
         };
-        let (epoch, certificate) = self.sequencer.load_certified(self.client, height).await?;
-        let first_position = certificate.header.first_position;
-        if position < first_position {
-            let message =
-                format!("position {position} is below the chain's first, {first_position}");
-            return Err(ApiError::new(ErrorCode::NotFound, message));
-        }
+        let max_count = max_exit_count.max(1) as usize;
+        let build_bundle = move |epoch: &dyn EpochReader, certificate: Arc<Certificate>| {
+            let first_position = certificate.header.first_position;
+            if position < first_position {
+                let message =
+                    format!("position {position} is below the chain's first, {first_position}");
+                return Err(ApiError::new(ErrorCode::NotFound, message));
+            }
+            Ok(epoch.build_claim_bundle(position, max_count, &certificate))
+        };
+        let item_count = 2 + max_count / 16;
         let bundle =
-            epoch.build_claim_bundle(position, max_exit_count.max(1) as usize, &certificate);
+            self.sequencer.read_certified(self.client, height, item_count, build_bundle).await??;
         let exit_tree_proof = match exit_root_height {
             Some(root_height) => Some(self.prove_epoch(height, root_height).await?),
             None => None,
@@ -61,9 +65,8 @@ impl Call<'_> {
     }
 
     async fn find_exit_height(&self, position: Position) -> Result<Option<Height>, ApiError> {
-        let find_height = move |state: &mut crate::state::State| {
-            tables::EXIT_EPOCHS.find_first(&state.store, &position, &Gap::OPEN_END)
-        };
+        let find_height =
+            move |state: &mut crate::state::State| tables::find_exit_height(&state.store, position);
         self.sequencer.read_state(self.client, 1, find_height).await
     }
 
@@ -82,8 +85,8 @@ impl Call<'_> {
         let certificate = self.sequencer.load_certificate(self.client, root_height).await?;
         let proof = self.sequencer.read_state(self.client, 2 * subtrees.len(), move |state| {
             let mut get_perfect_subtree = |level: u32, index: u64| {
-                let location = tables::EPOCHS.get(&state.store, &Height((index + 1) << level));
-                location.expect("the epoch is applied").completed_subtrees[level as usize]
+                let location = tables::locate_epoch(&state.store, Height((index + 1) << level));
+                location.completed_subtrees[level as usize]
             };
             let hashes = subtrees
                 .into_iter()
@@ -106,7 +109,7 @@ impl Call<'_> {
         {
             let certificate = self.sequencer.load_certificate(self.client, height).await?;
             let record = self.sequencer.locate_epoch(self.client, height).await?;
-            byte_count += record.byte_count as usize;
+            byte_count += record.location.get_length();
             let mut record: EpochRecord = self
                 .sequencer
                 .read_archive(self.client, record, |bytes| decode_value(&bytes))
@@ -141,18 +144,16 @@ impl Call<'_> {
         let (mut epochs, mut byte_count) = (Vec::new(), 0);
         let mut proof_count = 0;
         for height in self.list_page_heights(request.from_height) {
-            let (epoch, certificate) = self.sequencer.load_certified(self.client, height).await?;
-            let transfers = match request.kind {
-                TransferKind::Exits => epoch.executed.exits.clone(),
-                TransferKind::Credits => epoch.executed.credits.clone(),
+            let list_transfers = move |epoch: &dyn EpochReader, certificate| {
+                epoch.list_transfers(request.kind, certificate)
             };
-            proof_count += usize::from(!certificate.inclusion.retirement_proof.is_empty());
-            epochs.push(EpochTransfers {
-                certificate,
-                transfers,
-                witness_bytes: epoch.witness.len() as u32,
-            });
-            byte_count += epoch.witness.len();
+            let epoch = self
+                .sequencer
+                .read_certified(self.client, height, usize::MAX, list_transfers)
+                .await?;
+            proof_count += usize::from(!epoch.certificate.inclusion.retirement_proof.is_empty());
+            byte_count += epoch.witness_bytes as usize;
+            epochs.push(epoch);
             if byte_count >= MAX_PAGE_BYTES || proof_count >= MAX_PAGE_RETIREMENT_PROOFS {
                 break;
             }
@@ -178,7 +179,7 @@ impl Call<'_> {
             let message = format!("chunk index {index} is not below the chunk count {chunk_count}");
             ApiError::new(ErrorCode::NotFound, message)
         })?;
-        let record = ArchivedRecord { archive, location, byte_count: GENESIS_CHUNK_BYTES as u32 };
+        let record = ArchivedRecord { archive, location };
         let bytes = self.sequencer.read_archive(self.client, record, Into::into).await?;
         Ok(GenesisChunk { chunk_count, bytes })
     }

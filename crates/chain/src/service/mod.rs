@@ -1,13 +1,18 @@
 //! The sequencer's answers to the calls of the chain service.
 
 mod exports;
+mod listings;
 mod reads;
 mod submissions;
+mod wallet_history;
 
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId};
 
 use crate::sequencer::Sequencer;
+
+/// A long read releases the state after this many look-ups, so that it delays no epoch.
+pub const MAX_TURN_LOOKUPS: usize = 64;
 
 /// One client's call. The caller bounds its time and cancels it when the term ends.
 pub struct Call<'a> {
@@ -42,6 +47,22 @@ impl Call<'_> {
             Request::GetGenesisChunk(call) => {
                 self.get_genesis_chunk(call).await.map(Reply::GetGenesisChunk)
             }
+            Request::ListHistory(call) => self.list_history(call).await.map(Reply::ListHistory),
+            Request::ListIncomingExits(call) => {
+                self.list_incoming_exits(call).await.map(Reply::ListIncomingExits)
+            }
+            Request::ReadExits(call) => self.read_exits(call).await.map(Reply::ReadExits),
+            Request::FilterUnclaimed(call) => {
+                self.filter_unclaimed(call).await.map(Reply::FilterUnclaimed)
+            }
+            Request::ListSenders(call) => self.list_senders(call).await.map(Reply::ListSenders),
+            Request::ListCertificates(call) => {
+                self.list_certificates(call).await.map(Reply::ListCertificates)
+            }
+            Request::GetBalanceTree(call) => {
+                self.get_balance_tree(call).await.map(Reply::GetBalanceTree)
+            }
+            Request::GetPolicyHolds(call) => self.get_policy_holds(call).map(Reply::GetPolicyHolds),
             Request::GetReplicaStatus(_) => unreachable!("the replica answers this in any role"),
         }
     }

@@ -20,7 +20,7 @@ const MAX_REPLY_BALANCES: usize = 200_000;
 impl Call<'_> {
     /// After this, the applied state has every epoch that was committed before the call, and no other
     /// sequencer has acknowledged an epoch that this one takes for uncertified.
-    async fn confirm_recency(&self) -> Result<(), ApiError> {
+    pub(super) async fn confirm_recency(&self) -> Result<(), ApiError> {
         let chain = &self.sequencer.chain;
         let confirmed = chain.replica.confirm_leadership().await;
         confirmed.map_err(|error| {
@@ -47,9 +47,13 @@ impl Call<'_> {
                 OperationStatus::Committed { height }
             }
             Some(ItemLocation { height, index }) => {
-                let (epoch, certificate) =
-                    self.sequencer.load_certified(self.client, height).await?;
-                OperationStatus::Certified(epoch.build_operation_receipt(index, certificate))
+                let receipt = self.sequencer.read_certified(
+                    self.client,
+                    height,
+                    4,
+                    move |epoch, certificate| epoch.build_operation_receipt(index, certificate),
+                );
+                OperationStatus::Certified(receipt.await?)
             }
         })
     }
@@ -97,9 +101,12 @@ impl Call<'_> {
     }
 
     async fn load_claim_receipt(&self, location: ItemLocation) -> Result<ClaimReceipt, ApiError> {
-        let (epoch, certificate) =
-            self.sequencer.load_certified(self.client, location.height).await?;
-        Ok(epoch.build_claim_receipt(location.index, certificate))
+        let ItemLocation { height, index } = location;
+        self.sequencer
+            .read_certified(self.client, height, 4, move |epoch, certificate| {
+                epoch.build_claim_receipt(index, certificate)
+            })
+            .await
     }
 
     pub(super) async fn get_balances(

@@ -4,20 +4,22 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_messages::listing::TokenHolding;
 use buttonwood_protocol::{
     Address, Certificate, ChainGenesis, ChainId, ChainState, CheckpointInclusion, EpochHeader,
     EpochInput, EpochRecord, Exit, Gap, Hash, Height, Ledger, LedgerBatch, LedgerState, Position,
-    SignedOperation, Witness, encode,
+    SignedOperation, TokenId, Witness, encode,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_storage::{RecordLocation, Store};
 
-use super::tables::{self, ClaimRun, EpochLocation, ItemLocation, StoredNodes, decode_value};
-use super::{DraftLedger, Epoch, EpochEntry};
+use super::archived_epoch::archive_epoch;
+use super::tables::{self, ClaimRun, ItemLocation, StoredNodes, decode_value};
+use super::{DraftLedger, Epoch, EpochEntry, WalletIndex};
 
 /// A Merkle map with more nodes than this in memory drops them at the next flush.
 const MAX_LOADED_MAP_NODES: usize = 1 << 16;
-pub const GENESIS_CHUNK_BYTES: usize = 2 << 20;
+const GENESIS_CHUNK_BYTES: usize = 2 << 20;
 
 pub struct ChainMachine {
     state: ChainState,
@@ -27,6 +29,7 @@ pub struct ChainMachine {
     delivery_cursors: BTreeMap<ChainId, Position>,
     /// The epochs above `stored_height`, in order.
     unstored_epochs: VecDeque<Arc<Epoch>>,
+    wallet_index: WalletIndex,
 }
 
 /// The part of the machine that is in no other table.
@@ -46,8 +49,7 @@ impl ChainMachine {
         let archive = store.get_archive();
         let unstored_heights = snapshot.header.stored_height.0 + 1..=snapshot.header.height.0;
         let unstored_epochs = unstored_heights.map(|height| {
-            let location =
-                tables::EPOCHS.get(store, &Height(height)).expect("the epoch is applied");
+            let location = tables::locate_epoch(store, Height(height));
             Arc::new(Epoch::from_archive(&archive.read_record(location.record)))
         });
         Some(Self {
@@ -58,6 +60,7 @@ impl ChainMachine {
             token_authority: snapshot.token_authority,
             genesis_chunks: snapshot.genesis_chunks,
             delivery_cursors: snapshot.delivery_cursors,
+            wallet_index: WalletIndex::load(store),
         })
     }
 
@@ -78,6 +81,7 @@ impl ChainMachine {
                 .collect(),
             delivery_cursors: BTreeMap::new(),
             unstored_epochs: VecDeque::new(),
+            wallet_index: WalletIndex::load(store),
         };
         machine.prepare_flush(store);
         machine
@@ -101,6 +105,22 @@ impl ChainMachine {
 
     pub fn get_unstored_epochs(&self) -> &VecDeque<Arc<Epoch>> {
         &self.unstored_epochs
+    }
+
+    pub fn get_wallet_index(&self) -> &WalletIndex {
+        &self.wallet_index
+    }
+
+    /// Returns the balance tree's first entry from the token `start` on.
+    pub fn find_holding(&mut self, store: &Store, start: TokenId) -> Option<TokenHolding> {
+        const HAS_NODES: &str = "the store holds every node of the balance tree";
+        let (tree, nodes) = (&mut self.state.balances, &StoredNodes(store));
+        let token = tree.find_token(start, nodes).expect(HAS_NODES)?;
+        Some(TokenHolding {
+            token,
+            amount: tree.get_balance(token, nodes).expect(HAS_NODES),
+            supply: tree.get_supply(token, nodes).expect(HAS_NODES),
+        })
     }
 
     /// Returns the first open gap of `source` that ends after `position`.
@@ -138,11 +158,12 @@ impl ChainMachine {
         entry.ledger_changes.write_to(store);
         self.index_credits(store, &executed.credits);
         self.index_operations(store, &entry.operations);
+        self.wallet_index.add_epoch(store, &executed, &entry.operations);
 
         let record =
             EpochRecord { witness: Witness::new(previous, input), operations: entry.operations };
         let epoch = Arc::new(Epoch::new(&record, executed, batch));
-        archive_epoch(store, &epoch, &record.operations);
+        archive_epoch(store, &epoch, &record);
         self.unstored_epochs.push_back(epoch.clone());
         epoch
     }
@@ -182,22 +203,6 @@ impl ChainMachine {
     }
 }
 
-fn archive_epoch(store: &mut Store, epoch: &Epoch, operations: &[SignedOperation]) {
-    // An encoded `EpochRecord` is its witness followed by its operations.
-    let mut record = epoch.witness.to_vec();
-    operations.serialize(&mut record).expect("operations can be encoded in memory");
-    let location = EpochLocation {
-        record: store.append_record(&record),
-        record_bytes: record.len() as u32,
-        completed_subtrees: epoch.executed.completed_subtrees.clone(),
-    };
-    let height = epoch.get_header().height;
-    tables::EPOCHS.put(store, &height, &location);
-    if let Some(exit) = epoch.executed.exits.last() {
-        tables::EXIT_EPOCHS.put(store, &exit.position, &height);
-    }
-}
-
 impl StateMachine for ChainMachine {
     /// `None` for an entry that was built on another header.
     type Output = Option<Arc<Epoch>>;
@@ -214,6 +219,7 @@ impl StateMachine for ChainMachine {
                 None => tables::MAP_NODES.delete(store, hash),
             });
         }
+        self.wallet_index.prepare_flush(store);
         let snapshot = MachineSnapshot {
             header: self.get_header().clone(),
             frontier: self.state.get_frontier().to_vec(),

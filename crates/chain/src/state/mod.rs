@@ -1,16 +1,20 @@
 //! The replicated state of a chain, and how a committed entry changes it. No sockets or clocks.
 
+mod archived_epoch;
 mod balance_cache;
 mod entry;
 mod epoch;
 mod ledger;
 mod machine;
 pub mod tables;
+mod wallet_index;
 
+pub use archived_epoch::{ArchivedEpoch, EpochReader};
 pub use balance_cache::BalanceCache;
 pub use entry::EpochEntry;
 pub use epoch::Epoch;
 pub use ledger::DraftLedger;
-pub use machine::{ChainMachine, GENESIS_CHUNK_BYTES};
+pub use machine::ChainMachine;
+pub use wallet_index::{EntryLocation, WalletIndex};
 
 pub type State = buttonwood_replication::ReplicatedState<ChainMachine>;

@@ -18,7 +18,7 @@ pub const MAP_NODES: Table<Hash, StoredNode> = Table::new(2);
 pub const BALANCES: Table<(Address, TokenId), Amount> = Table::new(3);
 /// The chain's own tokens, by index.
 pub const SUPPLIES: Table<u32, TokenSupply> = Table::new(4);
-pub const OPERATIONS: Table<(Address, TransferId), ItemLocation> = Table::new(5);
+pub const OPERATIONS: Table<OperationKey, ItemLocation> = Table::new(5);
 /// By source and the last position of the run.
 pub const CLAIM_RUNS: Table<(ChainId, Position), ClaimRun> = Table::new(6);
 pub const EPOCHS: Table<Height, EpochLocation> = Table::new(7);
@@ -29,6 +29,12 @@ pub const EXIT_EPOCHS: Table<Position, Height> = Table::new(9);
 /// Each epoch up to `stored_height` that is within quota, by a destination and the position of its
 /// last automatic exit to that destination.
 pub const DELIVERY_EPOCHS: Table<(ChainId, Position), Height> = Table::new(10);
+/// The prefixes of the two posting indexes in `wallet_index.rs`.
+pub const ENTRY_INDEX_PREFIX: u8 = 11;
+pub const RECIPIENT_INDEX_PREFIX: u8 = 12;
+
+/// Stored with the transfer id first, so that one range holds every sender of an id.
+type OperationKey = (Address, TransferId);
 
 /// An operation or a credit, by its epoch and its index there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,7 +54,12 @@ pub struct ClaimRun {
 pub struct EpochLocation {
     /// An encoded `EpochRecord`.
     pub record: RecordLocation,
-    pub record_bytes: u32,
+    /// An encoded `EpochLayout`.
+    pub layout: RecordLocation,
+    pub first_position: Position,
+    pub exit_count: u32,
+    pub operation_count: u32,
+    pub witness_bytes: u32,
     /// By level, the perfect subtrees of the exit tree that end with this epoch.
     pub completed_subtrees: Vec<Hash>,
 }
@@ -58,6 +69,35 @@ pub fn find_claim(store: &Store, source: ChainId, position: Position) -> Option<
     let run = CLAIM_RUNS.find_first(store, &(source, position), &(source, Position(u64::MAX)))?;
     let offset = position.0.checked_sub(run.first_position.0)?;
     Some(ItemLocation { index: run.first_credit.index + offset as u32, ..run.first_credit })
+}
+
+/// Returns the location of the applied epoch at `height`.
+pub fn locate_epoch(store: &Store, height: Height) -> EpochLocation {
+    EPOCHS.get(store, &height).expect("the epoch is applied")
+}
+
+/// Returns the height of the first epoch with an exit at or after `position`.
+pub fn find_exit_height(store: &Store, position: Position) -> Option<Height> {
+    EXIT_EPOCHS.find_first(store, &position, &Position(u64::MAX))
+}
+
+/// Returns, in order, up to `limit` of the senders above `after` that have used `transfer_id`.
+pub fn list_senders(
+    store: &Store,
+    transfer_id: TransferId,
+    after: Option<Address>,
+    limit: usize,
+) -> Vec<(Address, Height)> {
+    let [mut start, mut end] = [after.unwrap_or(Address([0; _])), Address([u8::MAX; _])]
+        .map(|sender| OPERATIONS.build_key(&(sender, transfer_id)));
+    // A key followed by a zero byte is its successor.
+    start.extend(after.map(|_| 0));
+    end.push(0);
+    let decode_row = |key: &[u8], value: &[u8]| {
+        let sender = Address(*key.last_chunk().expect("the key ends with a sender"));
+        (sender, decode_value::<ItemLocation>(value).height)
+    };
+    store.scan(&start, &end, limit).iter().map(|(key, value)| decode_row(key, value)).collect()
 }
 
 /// Returns up to `limit` nonzero balances of `wallet`, in token order.
@@ -158,11 +198,17 @@ implement_ordered_key! {
     u32: |number| number.to_be_bytes();
     Hash: |hash| *hash;
     Address: |address| address.0;
-    TransferId: |id| id.0;
     ChainId: |chain| chain.0.to_be_bytes();
     Height: |height| height.0.to_be_bytes();
     Position: |position| position.0.to_be_bytes();
     TokenId: |token| (u64::from(token.issuer.0) << 32 | u64::from(token.index)).to_be_bytes();
+}
+
+impl OrderedKey for OperationKey {
+    fn write_key(&self, bytes: &mut Buffer) {
+        bytes.extend_from_slice(&self.1.0);
+        self.0.write_key(bytes);
+    }
 }
 
 impl<A: OrderedKey, B: OrderedKey> OrderedKey for (A, B) {

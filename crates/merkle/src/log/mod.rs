@@ -86,6 +86,11 @@ impl MerkleLog {
         &self.levels[0]
     }
 
+    /// Returns the root of each `2^level` leaves, and of the fewer that remain.
+    pub fn get_level(&self, level: usize) -> &[Hash] {
+        &self.levels[level.min(self.levels.len() - 1)]
+    }
+
     pub fn get_root(&self) -> Hash {
         compute_root(&self.levels[self.levels.len() - 1])
     }

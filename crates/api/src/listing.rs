@@ -1,0 +1,217 @@
+//! The fields and items of paged listings: page tokens, history entries, unclaimed transfers and
+//! balance tree entries.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buffa::EnumValue;
+use buttonwood_messages::ApiError;
+use buttonwood_messages::listing::{
+    BalanceTreePage, EntryKind, HistoryEntry, MAX_PAGE_ITEMS, Order, TokenHolding,
+};
+use buttonwood_protocol::{
+    Address, ChainId, Height, Payment, Position, TokenSupply, decode, encode,
+};
+
+use crate::field::{
+    parse_address, parse_amount, parse_chain, parse_height, parse_text, refuse_field, require_field,
+};
+use crate::operation::{describe_claim_mode, parse_claim_mode};
+use crate::{ClaimWait, proto};
+
+const DEFAULT_PAGE_SIZE: u32 = 100;
+
+/// A certified exit that its destination has not credited.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnclaimedTransfer {
+    pub source: ChainId,
+    pub position: Position,
+    pub destination: ChainId,
+    pub payment: Payment,
+    pub wait: ClaimWait,
+    /// Of the source's epoch.
+    pub source_height: Height,
+    pub timestamp_ms: u64,
+}
+
+/// A committed operation with a given transfer id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TransferMatch {
+    pub source: ChainId,
+    pub sender: Address,
+    pub source_height: Height,
+}
+
+pub fn parse_page_size(page_size: Option<u32>) -> Result<u32, ApiError> {
+    match page_size.unwrap_or(DEFAULT_PAGE_SIZE) {
+        size if (1..=MAX_PAGE_ITEMS).contains(&(size as usize)) => Ok(size),
+        size => {
+            let cause = format!("the value is {size}; it must be 1 to {MAX_PAGE_ITEMS}");
+            Err(refuse_field("page_size", cause))
+        }
+    }
+}
+
+/// Returns the text of `cursor`, which is empty for `None`.
+pub fn format_page_token(cursor: Option<impl BorshSerialize>) -> String {
+    cursor.map_or_else(String::new, |cursor| hex::encode(encode(&cursor)))
+}
+
+pub fn parse_page_token<T: BorshDeserialize>(text: &str) -> Result<Option<T>, ApiError> {
+    let parse = |text| decode(&hex::decode(text).ok()?).ok();
+    let refuse = || refuse_field("page_token", "the text is not a token that this call returned");
+    let text = Some(text.trim()).filter(|text| !text.is_empty());
+    text.map(|text| parse(text).ok_or_else(refuse)).transpose()
+}
+
+pub fn describe_order(order: Order) -> EnumValue<proto::Order> {
+    match order {
+        Order::NewestFirst => proto::Order::ORDER_NEWEST_FIRST.into(),
+        Order::OldestFirst => proto::Order::ORDER_OLDEST_FIRST.into(),
+    }
+}
+
+pub fn parse_order(order: EnumValue<proto::Order>) -> Result<Order, ApiError> {
+    match order.as_known() {
+        Some(proto::Order::ORDER_OLDEST_FIRST) => Ok(Order::OldestFirst),
+        Some(_) => Ok(Order::NewestFirst),
+        None => Err(refuse_field("order", "expected ORDER_NEWEST_FIRST or ORDER_OLDEST_FIRST")),
+    }
+}
+
+pub fn describe_entry_kind(kind: EntryKind) -> EnumValue<proto::EntryKind> {
+    EnumValue::from(match kind {
+        EntryKind::Sent => proto::EntryKind::ENTRY_KIND_SENT,
+        EntryKind::Received => proto::EntryKind::ENTRY_KIND_RECEIVED,
+        EntryKind::Local => proto::EntryKind::ENTRY_KIND_LOCAL,
+        EntryKind::Mint => proto::EntryKind::ENTRY_KIND_MINT,
+    })
+}
+
+pub fn parse_entry_kind(
+    name: &str,
+    value: EnumValue<proto::EntryKind>,
+) -> Result<EntryKind, ApiError> {
+    let kind = EntryKind::ALL.into_iter().find(|kind| describe_entry_kind(*kind) == value);
+    let cause =
+        "expected ENTRY_KIND_SENT, ENTRY_KIND_RECEIVED, ENTRY_KIND_LOCAL or ENTRY_KIND_MINT";
+    kind.ok_or_else(|| refuse_field(name, cause))
+}
+
+impl From<&HistoryEntry> for proto::HistoryEntry {
+    fn from(entry: &HistoryEntry) -> Self {
+        Self {
+            page_token: format_page_token(Some(entry.id)),
+            kind: describe_entry_kind(entry.kind),
+            height: Some(entry.height.0),
+            timestamp_ms: Some(entry.timestamp_ms),
+            source: Some(entry.source.0),
+            destination: Some(entry.destination.0),
+            position: entry.exit.map(|(position, _)| position.0),
+            sender: entry.sender.to_string(),
+            recipient: entry.recipient.to_string(),
+            token: entry.token.to_string(),
+            amount: entry.amount.to_string(),
+            transfer_id: entry.transfer_id.to_string(),
+            claim_mode: entry.exit.map(|(_, mode)| describe_claim_mode(mode)).unwrap_or_default(),
+        }
+    }
+}
+
+impl TryFrom<&proto::HistoryEntry> for HistoryEntry {
+    type Error = ApiError;
+
+    fn try_from(entry: &proto::HistoryEntry) -> Result<Self, ApiError> {
+        let parse_exit =
+            |position| parse_claim_mode(entry.claim_mode).map(|mode| (Position(position), mode));
+        Ok(Self {
+            id: require_field("page_token", parse_page_token(&entry.page_token)?)?,
+            kind: parse_entry_kind("kind", entry.kind)?,
+            height: parse_height("height", entry.height)?,
+            timestamp_ms: require_field("timestamp_ms", entry.timestamp_ms)?,
+            source: parse_chain("source", entry.source)?,
+            destination: parse_chain("destination", entry.destination)?,
+            exit: entry.position.map(parse_exit).transpose()?,
+            sender: parse_address("sender", &entry.sender)?,
+            recipient: parse_address("recipient", &entry.recipient)?,
+            token: parse_text("token", &entry.token)?,
+            amount: parse_amount("amount", &entry.amount)?,
+            transfer_id: parse_text("transfer_id", &entry.transfer_id)?,
+        })
+    }
+}
+
+impl TryFrom<&proto::UnclaimedTransfer> for UnclaimedTransfer {
+    type Error = ApiError;
+
+    fn try_from(transfer: &proto::UnclaimedTransfer) -> Result<Self, ApiError> {
+        let exit = &*transfer.exit;
+        let source = parse_chain("source", exit.source)?;
+        let payment = Payment {
+            sender: parse_address("sender", &exit.sender)?,
+            recipient: parse_address("recipient", &exit.recipient)?,
+            token: parse_text("token", &exit.token)?,
+            amount: parse_amount("amount", &exit.amount)?,
+            transfer_id: parse_text("transfer_id", &exit.transfer_id)?,
+            claim_mode: parse_claim_mode(exit.claim_mode)?,
+        };
+        Ok(Self {
+            source,
+            position: Position(require_field("position", exit.position)?),
+            destination: parse_chain("destination", exit.destination)?,
+            payment,
+            wait: ClaimWait::parse(transfer.waiting_for.as_known(), source, payment.token)?,
+            source_height: parse_height("source_height", transfer.source_height)?,
+            timestamp_ms: require_field("timestamp_ms", transfer.timestamp_ms)?,
+        })
+    }
+}
+
+impl TryFrom<&proto::TransferMatch> for TransferMatch {
+    type Error = ApiError;
+
+    fn try_from(found: &proto::TransferMatch) -> Result<Self, ApiError> {
+        Ok(Self {
+            source: parse_chain("source", found.source)?,
+            sender: parse_address("sender", &found.sender)?,
+            source_height: parse_height("source_height", found.source_height)?,
+        })
+    }
+}
+
+impl From<&TokenHolding> for proto::BalanceTreeEntry {
+    fn from(holding: &TokenHolding) -> Self {
+        Self {
+            token: holding.token.to_string(),
+            amount: holding.amount.to_string(),
+            issued_amount: holding.supply.map(|supply| supply.issued.to_string()),
+            supply_cap: holding.supply.map(|supply| supply.cap.to_string()),
+        }
+    }
+}
+
+impl TryFrom<&proto::BalanceTreeEntry> for TokenHolding {
+    type Error = ApiError;
+
+    fn try_from(entry: &proto::BalanceTreeEntry) -> Result<Self, ApiError> {
+        let parse_supply = |(issued, cap): (&String, &String)| -> Result<_, ApiError> {
+            let issued = parse_amount("issued_amount", issued)?;
+            Ok(TokenSupply { issued, cap: parse_amount("supply_cap", cap)? })
+        };
+        let supply = entry.issued_amount.as_ref().zip(entry.supply_cap.as_ref());
+        Ok(Self {
+            token: parse_text("token", &entry.token)?,
+            amount: parse_amount("amount", &entry.amount)?,
+            supply: supply.map(parse_supply).transpose()?,
+        })
+    }
+}
+
+impl proto::GetBalanceTreeResponse {
+    pub fn new(page: &BalanceTreePage) -> Self {
+        Self {
+            entries: page.holdings.items.iter().map(Into::into).collect(),
+            next_page_token: format_page_token(page.holdings.next),
+            height: Some(page.height.0),
+            balance_root: hex::encode(page.balance_root),
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The indexes by wallet: its history entries, and the exits that are addressed to it.
+
+use std::ops::Range;
+
+use buttonwood_messages::listing::{EntryId, EntryKind};
+use buttonwood_protocol::{Action, Address, ChainId, ExecutedEpoch, Exit, Height, SignedOperation};
+use buttonwood_storage::{Direction, PostingIndex, PostingMatches, PostingQuery, Store};
+
+use super::tables::{ENTRY_INDEX_PREFIX, RECIPIENT_INDEX_PREFIX};
+
+/// From its highest bits, an entry id is a height, a section, an index and whether it is a mint.
+const HEIGHT_SHIFT: u32 = 24;
+const SECTION_SHIFT: u32 = 22;
+const INDEX_MASK: u64 = (1 << (SECTION_SHIFT - 1)) - 1;
+const _: () = assert!(crate::sequencer::MAX_EPOCH_BYTES as u64 / 64 <= INDEX_MASK);
+
+/// Where a history entry is in the archive.
+#[derive(Clone, Copy)]
+pub struct EntryLocation {
+    pub height: Height,
+    pub kind: EntryKind,
+    /// Among the epoch's credits, operations or exits.
+    pub index: u32,
+}
+
+impl EntryLocation {
+    pub fn to_id(self) -> EntryId {
+        let section = match self.kind {
+            EntryKind::Received => 0,
+            EntryKind::Local | EntryKind::Mint => 1,
+            EntryKind::Sent => 2,
+        };
+        let suffix = u64::from(self.index) << 1 | u64::from(self.kind == EntryKind::Mint);
+        EntryId(self.height.0 << HEIGHT_SHIFT | section << SECTION_SHIFT | suffix)
+    }
+
+    pub fn from_id(EntryId(id): EntryId) -> Self {
+        let kind = match (id >> SECTION_SHIFT & 3, id & 1) {
+            (0, _) => EntryKind::Received,
+            (1, 0) => EntryKind::Local,
+            (1, _) => EntryKind::Mint,
+            _ => EntryKind::Sent,
+        };
+        Self { height: Height(id >> HEIGHT_SHIFT), kind, index: (id >> 1 & INDEX_MASK) as u32 }
+    }
+
+    /// Returns a number above the id of every entry up to `height`, and not above any later one.
+    pub fn compute_id_bound(height: Height) -> u64 {
+        height.next().0 << HEIGHT_SHIFT
+    }
+}
+
+fn build_recipient_key(destination: ChainId, recipient: Address) -> [u8; 24] {
+    let mut key = [0; 24];
+    key[..20].copy_from_slice(&recipient.0);
+    key[20..].copy_from_slice(&destination.0.to_be_bytes());
+    key
+}
+
+/// A search may also return items of other wallets, which the caller drops when it reads them.
+pub struct WalletIndex {
+    /// From an address to entry ids.
+    entries: PostingIndex,
+    /// From a destination and a recipient to exit positions.
+    recipients: PostingIndex,
+}
+
+impl WalletIndex {
+    pub fn load(store: &Store) -> Self {
+        Self {
+            entries: PostingIndex::load(store, ENTRY_INDEX_PREFIX),
+            recipients: PostingIndex::load(store, RECIPIENT_INDEX_PREFIX),
+        }
+    }
+
+    pub fn prepare_flush(&mut self, store: &mut Store) {
+        self.entries.prepare_flush(store);
+        self.recipients.prepare_flush(store);
+    }
+
+    pub fn add_epoch(
+        &mut self,
+        store: &mut Store,
+        epoch: &ExecutedEpoch,
+        operations: &[SignedOperation],
+    ) {
+        let height = epoch.header.height;
+        let build_id = |kind, index| EntryLocation { height, kind, index }.to_id().0;
+        for (index, Exit { payment, .. }) in (0..).zip(&epoch.credits) {
+            let id = build_id(EntryKind::Received, index);
+            self.entries.add_item(store, id, &[&payment.recipient.0]);
+        }
+        for (index, signed) in (0..).zip(operations) {
+            let (kind, recipient) = match signed.operation.action {
+                Action::Withdraw { .. } => continue,
+                Action::Transfer { recipient, .. } => (EntryKind::Local, recipient),
+                Action::Issue { recipient, .. } => (EntryKind::Mint, recipient),
+            };
+            let wallets: [&[u8]; 2] = [&signed.compute_sender().0, &recipient.0];
+            self.entries.add_item(store, build_id(kind, index), &wallets);
+        }
+        for (index, exit) in (0..).zip(&epoch.exits) {
+            let id = build_id(EntryKind::Sent, index);
+            self.entries.add_item(store, id, &[&exit.payment.sender.0]);
+            let key = build_recipient_key(exit.destination, exit.payment.recipient);
+            self.recipients.add_item(store, exit.position.0, &[&key]);
+        }
+    }
+
+    pub fn search_entries(
+        &self,
+        store: &Store,
+        wallet: Address,
+        kinds: &[EntryKind],
+        (ids, direction): (Range<u64>, Direction),
+        max_count: usize,
+    ) -> PostingMatches {
+        let is_selected = &|id| kinds.contains(&EntryLocation::from_id(EntryId(id)).kind);
+        let query = PostingQuery { key: &wallet.0, items: ids, direction, max_count, is_selected };
+        self.entries.search(store, &query)
+    }
+
+    pub fn search_exits(
+        &self,
+        store: &Store,
+        (destination, recipient): (ChainId, Address),
+        (positions, direction): (Range<u64>, Direction),
+        max_count: usize,
+    ) -> PostingMatches {
+        let (key, is_selected) = (&build_recipient_key(destination, recipient), &|_| true);
+        let query = PostingQuery { key, items: positions, direction, max_count, is_selected };
+        self.recipients.search(store, &query)
+    }
+}

@@ -1,0 +1,245 @@
+//! Paged reads: wallet history, unclaimed transfers, searches, certificates and the balance tree.
+//!
+//! Only certificates are verified. For a transfer's receipt, call `get_transfer_status`.
+
+use buttonwood_api::field::{decode_field, require_field};
+pub use buttonwood_api::listing::{TransferMatch, UnclaimedTransfer};
+use buttonwood_api::listing::{describe_entry_kind, describe_order, format_page_token};
+use buttonwood_api::proto;
+use buttonwood_messages::ApiError;
+pub use buttonwood_messages::listing::{
+    EntryKind, EpochSummary, HistoryEntry, MAX_PAGE_ITEMS, Order, TokenHolding,
+};
+use buttonwood_protocol::{Address, ChainId, Height, TransferId};
+
+use crate::Client;
+use crate::failure::{Failure, accept_field, check_match};
+
+/// The default asks for the first 100 items.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PageRequest {
+    /// 1 to `MAX_PAGE_ITEMS`.
+    pub size: Option<u32>,
+    pub token: Option<String>,
+}
+
+impl PageRequest {
+    /// Returns the request for the history that follows `entry`, in either order.
+    pub fn after_entry(entry: &HistoryEntry) -> Self {
+        Self { size: None, token: Some(format_page_token(Some(entry.id))) }
+    }
+
+    fn get_token(&self) -> String {
+        self.token.clone().unwrap_or_default()
+    }
+}
+
+/// A page may be short or empty. The listing is complete only when `next` is `None`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    pub next: Option<PageRequest>,
+    /// The chains whose items are missing, in a listing over many chains.
+    pub unanswered_chains: Vec<(ChainId, ApiError)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct HistoryQuery {
+    pub chain: ChainId,
+    pub wallet: Address,
+    /// Empty asks for every kind.
+    pub kinds: Vec<EntryKind>,
+    pub order: Order,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WalletRole {
+    Sender,
+    Recipient,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct UnclaimedQuery {
+    /// The source of a sender's transfers, or the destination of a recipient's.
+    pub chain: ChainId,
+    pub wallet: Address,
+    pub role: WalletRole,
+    /// The chain at the transfers' other end. `None` asks for every chain.
+    pub other_chain: Option<ChainId>,
+}
+
+fn parse_page<'a, M, T>(
+    request: &PageRequest,
+    items: &'a [M],
+    parse_item: impl Fn(&'a M) -> Result<T, ApiError>,
+    next_token: &str,
+    unanswered_chains: &[proto::UnansweredChain],
+) -> Result<Page<T>, Failure> {
+    let token = Some(next_token.to_owned()).filter(|token| !token.is_empty());
+    check_match(token.is_none() || token != request.token, "next_page_token")?;
+    let parse_chain = |unanswered: &proto::UnansweredChain| {
+        let chain = ChainId(require_field("chain", unanswered.chain)?);
+        Ok((chain, (*unanswered.error).clone().into()))
+    };
+    Ok(Page {
+        items: accept_field(items.iter().map(parse_item).collect())?,
+        next: token.map(|token| PageRequest { size: request.size, token: Some(token) }),
+        unanswered_chains: accept_field(unanswered_chains.iter().map(parse_chain).collect())?,
+    })
+}
+
+impl Client {
+    /// Lists what a wallet has sent, received and minted on one chain, in certified epochs.
+    pub async fn list_history(
+        &self,
+        query: &HistoryQuery,
+        page: &PageRequest,
+    ) -> Result<Page<HistoryEntry>, ApiError> {
+        let call = self.caller.call(Some(query.chain), |server| async move {
+            let request = proto::ListHistoryRequest {
+                chain: Some(query.chain.0),
+                wallet: query.wallet.to_string(),
+                kinds: query.kinds.iter().copied().map(describe_entry_kind).collect(),
+                order: describe_order(query.order),
+                page_size: page.size,
+                page_token: page.get_token(),
+            };
+            let response = server.stub.list_history(request).await?.into_owned();
+            parse_page(page, &response.entries, TryInto::try_into, &response.next_page_token, &[])
+        });
+        call.await
+    }
+
+    /// Lists a sender's unclaimed transfers newest first, or a recipient's by source. It needs a
+    /// gateway.
+    pub async fn list_unclaimed_transfers(
+        &self,
+        query: UnclaimedQuery,
+        page: &PageRequest,
+    ) -> Result<Page<UnclaimedTransfer>, ApiError> {
+        let call = self.caller.call(None, |server| async move {
+            let role = match query.role {
+                WalletRole::Sender => proto::WalletRole::WALLET_ROLE_SENDER,
+                WalletRole::Recipient => proto::WalletRole::WALLET_ROLE_RECIPIENT,
+            };
+            let request = proto::ListUnclaimedTransfersRequest {
+                chain: Some(query.chain.0),
+                wallet: query.wallet.to_string(),
+                role: role.into(),
+                other_chain: query.other_chain.map(|chain| chain.0),
+                page_size: page.size,
+                page_token: page.get_token(),
+            };
+            let proto::ListUnclaimedTransfersResponse {
+                transfers,
+                next_page_token,
+                unanswered_chains,
+            } = server.stub.list_unclaimed_transfers(request).await?.into_owned();
+            parse_page(page, &transfers, TryInto::try_into, &next_page_token, &unanswered_chains)
+        });
+        call.await
+    }
+
+    /// Lists the senders that have used `transfer_id` on `source`, or with `None` on any chain.
+    pub async fn find_transfers(
+        &self,
+        transfer_id: TransferId,
+        source: Option<ChainId>,
+        page: &PageRequest,
+    ) -> Result<Page<TransferMatch>, ApiError> {
+        let call = self.caller.call(source, |server| async move {
+            let request = proto::FindTransfersRequest {
+                transfer_id: transfer_id.to_string(),
+                source: source.map(|chain| chain.0),
+                page_size: page.size,
+                page_token: page.get_token(),
+            };
+            let proto::FindTransfersResponse { matches, next_page_token, unanswered_chains } =
+                server.stub.find_transfers(request).await?.into_owned();
+            parse_page(page, &matches, TryInto::try_into, &next_page_token, &unanswered_chains)
+        });
+        call.await
+    }
+
+    /// Lists the chains on which `wallet` has a balance or a history. It ignores `page.size`.
+    pub async fn find_wallet(
+        &self,
+        wallet: Address,
+        page: &PageRequest,
+    ) -> Result<Page<ChainId>, ApiError> {
+        let call = self.caller.call(None, |server| async move {
+            let request = proto::FindWalletRequest {
+                wallet: wallet.to_string(),
+                page_token: page.get_token(),
+            };
+            let proto::FindWalletResponse { chains, next_page_token, unanswered_chains } =
+                server.stub.find_wallet(request).await?.into_owned();
+            let parse_chain = |chain: &u32| Ok(ChainId(*chain));
+            parse_page(page, &chains, parse_chain, &next_page_token, &unanswered_chains)
+        });
+        call.await
+    }
+
+    /// Returns 1 to `max_count` consecutive epochs, from `from_height` or else from the newest or
+    /// oldest. It verifies their certificates.
+    pub async fn list_certificates(
+        &self,
+        chain: ChainId,
+        from_height: Option<Height>,
+        order: Order,
+        max_count: u32,
+    ) -> Result<Vec<EpochSummary>, ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::ListCertificatesRequest {
+                chain: Some(chain.0),
+                from_height: from_height.map(|height| height.0),
+                order: describe_order(order),
+                page_size: Some(max_count),
+            };
+            let messages = server.stub.list_certificates(request).await?.into_owned().epochs;
+            check_match(
+                (1..=max_count as usize).contains(&messages.len()),
+                "the number of epochs",
+            )?;
+            let mut height = from_height.or((order == Order::OldestFirst).then_some(Height(1)));
+            let mut epochs = Vec::new();
+            for message in messages {
+                let certificate = decode_field("encoded_certificate", &message.encoded_certificate);
+                let epoch = EpochSummary {
+                    certificate: accept_field(certificate)?,
+                    operation_count: message.operation_count.unwrap_or_default(),
+                    witness_bytes: message.witness_bytes.unwrap_or_default(),
+                };
+                self.verify_certificate(&server, &epoch.certificate, chain, height).await?;
+                let found = epoch.certificate.header.height;
+                height = Some(match order {
+                    Order::NewestFirst => Height(found.0.saturating_sub(1)),
+                    Order::OldestFirst => found.next(),
+                });
+                epochs.push(epoch);
+            }
+            Ok(epochs)
+        });
+        call.await
+    }
+
+    /// Returns a page of the chain's balance tree in token order, and the height at which it held.
+    pub async fn get_balance_tree(
+        &self,
+        chain: ChainId,
+        page: &PageRequest,
+    ) -> Result<(Page<TokenHolding>, Height), ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::GetBalanceTreeRequest {
+                chain: Some(chain.0),
+                page_size: page.size,
+                page_token: page.get_token(),
+            };
+            let proto::GetBalanceTreeResponse { entries, next_page_token, height, .. } =
+                server.stub.get_balance_tree(request).await?.into_owned();
+            let height = Height(accept_field(require_field("height", height))?);
+            Ok((parse_page(page, &entries, TryInto::try_into, &next_page_token, &[])?, height))
+        });
+        call.await
+    }
+}

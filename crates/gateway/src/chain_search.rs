@@ -1,0 +1,157 @@
+//! Asks many chains the same question, and pages through their answers in order of chain.
+//!
+//! A chain that does not answer in time is reported and skipped, so it delays a page by at most one
+//! timeout.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use buttonwood_api::proto;
+use buttonwood_messages::listing::CursorPage;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::ChainId;
+use buttonwood_runtime::RateLimiter;
+use futures::StreamExt;
+use tokio::time::{Instant, timeout};
+
+use crate::gateway::{CallResult, Gateway, lock_mutex};
+
+const CHAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// A page covers at most this many chains, and takes no further chain after this time.
+pub(crate) const MAX_PAGE_CHAINS: u32 = 1_024;
+const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// One request wakes every chain, so all clients together may ask only this many chains a second.
+const CHAINS_PER_SECOND: u64 = 10_000;
+
+pub(crate) struct SearchBudget(Mutex<RateLimiter>);
+
+impl Default for SearchBudget {
+    fn default() -> Self {
+        let burst = 2 * CHAINS_PER_SECOND;
+        Self(Mutex::new(RateLimiter::new(CHAINS_PER_SECOND, burst, Instant::now())))
+    }
+}
+
+/// A chain, and the cursor there after which a search continues, or `None` for its start.
+pub(crate) type SearchCursor<Cursor> = (ChainId, Option<Cursor>);
+
+pub(crate) struct Search<Cursor> {
+    /// `None` asks every chain.
+    pub only_chain: Option<ChainId>,
+    pub start: Option<SearchCursor<Cursor>>,
+    pub page_size: u32,
+    /// The most chains that are asked at once.
+    pub concurrency: u32,
+}
+
+pub(crate) struct SearchPage<Item, Cursor> {
+    pub items: Vec<Item>,
+    pub next: Option<SearchCursor<Cursor>>,
+    pub unanswered: Vec<proto::UnansweredChain>,
+}
+
+impl Gateway {
+    /// Refuses a search of `chain_count` chains while the budget is too low for it.
+    pub fn check_search_budget(&self, chain_count: usize) -> Result<(), ApiError> {
+        if lock_mutex(&self.search_budget.0).get_available(Instant::now()) >= chain_count as u64 {
+            return Ok(());
+        }
+        let message = format!("this gateway's searches ask {CHAINS_PER_SECOND} chains a second");
+        Err(ApiError::new(ErrorCode::Overloaded, message))
+    }
+
+    /// Runs the part of a search that concerns `chain`, within the timeout.
+    pub async fn ask_chain<T>(
+        &self,
+        chain: ChainId,
+        question: impl Future<Output = CallResult<T>>,
+    ) -> Result<T, proto::UnansweredChain> {
+        lock_mutex(&self.search_budget.0).take_saturating(1, Instant::now());
+        let answer = timeout(CHAIN_TIMEOUT, question).await.unwrap_or_else(|_| {
+            let message = format!("chain {chain} did not answer within {CHAIN_TIMEOUT:?}");
+            Err(ApiError::new(ErrorCode::Unavailable, message).into())
+        });
+        answer.map_err(|error| proto::UnansweredChain { chain: Some(chain.0), error: error.into() })
+    }
+
+    /// `ask` returns a chain's items after a cursor, each with the cursor that follows it.
+    pub async fn search_chains<Item, Cursor: Copy, F>(
+        &self,
+        search: Search<Cursor>,
+        ask: impl Fn(ChainId, Option<Cursor>) -> F,
+    ) -> CallResult<SearchPage<Item, Cursor>>
+    where
+        F: Future<Output = CallResult<CursorPage<(Cursor, Item), Cursor>>>,
+    {
+        let (first_chain, first_cursor) = search.start.unwrap_or((ChainId(0), None));
+        let mut page = SearchPage { items: Vec::new(), next: None, unanswered: Vec::new() };
+        if let Some(chain) = search.only_chain {
+            page.add_answer(chain, ask(chain, first_cursor).await?, search.page_size);
+            return Ok(page);
+        }
+        let chain_count = self.backend.get_registry().get_chain_count();
+        let chains = first_chain.0..chain_count.min(first_chain.0.saturating_add(MAX_PAGE_CHAINS));
+        self.check_search_budget(chains.len())?;
+        let ask_chain = |chain| {
+            self.ask_chain(chain, ask(chain, first_cursor.filter(|_| chain == first_chain)))
+        };
+        // A chain may have joined since this node last read the registry.
+        let (next_chain, _) = tokio::join!(
+            page.collect_answers(chains, &search, ask_chain),
+            timeout(CHAIN_TIMEOUT, self.backend.fetch_registry()),
+        );
+        if page.next.is_none() && next_chain.0 < self.backend.get_registry().get_chain_count() {
+            page.next = Some((next_chain, None));
+        }
+        Ok(page)
+    }
+}
+
+impl<Item, Cursor: Copy> SearchPage<Item, Cursor> {
+    /// Returns the chain after the last one whose answer was used.
+    async fn collect_answers<F>(
+        &mut self,
+        chains: Range<u32>,
+        search: &Search<Cursor>,
+        ask_chain: impl Fn(ChainId) -> F,
+    ) -> ChainId
+    where
+        F: Future<Output = Result<CursorPage<(Cursor, Item), Cursor>, proto::UnansweredChain>>,
+    {
+        let (deadline, mut chain) = (Instant::now() + PAGE_TIMEOUT, ChainId(chains.start));
+        let answers = futures::stream::iter(chains).map(|chain| ask_chain(ChainId(chain)));
+        let mut answers = pin!(answers.buffered(search.concurrency as usize));
+        while self.next.is_none()
+            && Instant::now() < deadline
+            && let Some(answer) = answers.next().await
+        {
+            match answer {
+                Ok(answer) => self.add_answer(chain, answer, search.page_size),
+                Err(unanswered) => self.unanswered.push(unanswered),
+            }
+            chain.0 += 1;
+        }
+        chain
+    }
+
+    /// Sets `next` if `chain` has items that are not in the page.
+    fn add_answer(
+        &mut self,
+        chain: ChainId,
+        answer: CursorPage<(Cursor, Item), Cursor>,
+        size: u32,
+    ) {
+        let mut last_cursor = None;
+        for (cursor, item) in answer.items {
+            if self.items.len() == size as usize {
+                self.next = Some((chain, last_cursor));
+                return;
+            }
+            self.items.push(item);
+            last_cursor = Some(cursor);
+        }
+        self.next = answer.next.map(|cursor| (chain, Some(cursor)));
+    }
+}
