@@ -73,6 +73,12 @@ pub enum Command {
     Audit(crate::audit::AuditCommand),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
+    /// Change the registry of a running network: chains, quotas, tokens, checkers and keys
+    Operator(crate::operator::OperatorArguments),
+    /// Join a running network with a new chain
+    Member(crate::member::MemberArguments),
+    /// Give a chain's, a checker's or the aggregator's nodes their next signing key
+    AddKey(crate::operator::AddKeyArguments),
     /// Run one node
     Node {
         /// The node's TOML file

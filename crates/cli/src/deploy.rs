@@ -97,7 +97,7 @@ pub async fn run_command(arguments: DeployArguments, timeout: Duration) -> Resul
     }
 }
 
-fn convert_error(error: DeploymentError) -> Failure {
+pub fn convert_error(error: DeploymentError) -> Failure {
     match error {
         DeploymentError::Timeout { .. } => {
             Failure::new(FailureClass::Retriable, "NOT_READY", error)
@@ -105,6 +105,10 @@ fn convert_error(error: DeploymentError) -> Failure {
         DeploymentError::InvalidSpec(_) | DeploymentError::UnknownHost { .. } => {
             Failure::new(FailureClass::Usage, "INVALID_ARGUMENT", error)
         }
+        DeploymentError::ChangeRefused(_) => {
+            Failure::new(FailureClass::Refused, "CHANGE_REFUSED", error)
+        }
+        DeploymentError::Locked(_) => Failure::new(FailureClass::Retriable, "OPERATOR_BUSY", error),
         _ => error.into(),
     }
 }

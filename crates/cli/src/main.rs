@@ -12,6 +12,8 @@ mod devnet;
 mod failure;
 mod host;
 mod key_file;
+mod member;
+mod operator;
 mod output;
 mod payout;
 mod queries;
@@ -55,10 +57,7 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
                 true => NodeLifetime::BoundToParent,
                 false => NodeLifetime::Independent,
             };
-            let mut node = LoadedNode::load(&config)?;
-            if let Some(directory) = state_directory {
-                node.set_state_directory(directory);
-            }
+            let node = LoadedNode::load_with_state(&config, state_directory)?;
             Ok(run_node(node, Host::real(), lifetime)?)
         }
         Command::Demo => run_async(demo::run_demo(printer)),
@@ -87,6 +86,13 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::Audit(command) => {
             printer.print_report(&run_async(audit::run_command(command, options))?)
         }
+        Command::Operator(arguments) => {
+            printer.print_report(&run_async(operator::run_command(arguments, options))?)
+        }
+        Command::Member(arguments) => {
+            printer.print_report(&run_async(member::run_command(arguments, options))?)
+        }
+        Command::AddKey(arguments) => printer.print_report(&operator::add_key(arguments, options)?),
         Command::Status(arguments) => run_async(status::run_command(arguments, options, printer)),
         Command::Stream(arguments) => run_async(async {
             queries::stream_transfers(&connection::connect(options).await?, arguments, printer)

@@ -14,9 +14,9 @@ use serde_with::{As, DisplayFromStr, Same};
 use toml::{Table, Value};
 use tracing_subscriber::filter::Targets;
 
-use crate::files::read_toml_file;
+use crate::files::{PUBLIC_MODE, read_toml_file, replace_file};
 use crate::spec::{has_public_api, parse_port};
-use crate::{ConfigError, ConfigErrorCode};
+use crate::{ConfigError, ConfigErrorCode, DeploymentError, read_text_file};
 
 /// Paths are relative to the directory of the file. `docs/configuration.md` describes each key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub struct NodeConfig {
     pub node_records_file: PathBuf,
     pub chain_genesis_file: Option<PathBuf>,
     pub credential_file: PathBuf,
-    /// One key for a chain replica or a checker. An aggregator replica has more around a rotation.
+    /// The node signs with the one that the registry names.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signing_key_files: Vec<PathBuf>,
     pub data_directory: Option<PathBuf>,
@@ -124,11 +124,6 @@ impl NodeConfig {
                 return refuse(ConfigErrorCode::UnknownKey, key, cause);
             }
         }
-        let key_count = self.signing_key_files.len();
-        if key_count > 1 && !is_aggregator {
-            let cause = format!("{node} takes 1 file, not {key_count}");
-            return refuse(ConfigErrorCode::InvalidValue, "signing_key_files", cause);
-        }
         Ok(())
     }
 
@@ -154,6 +149,19 @@ impl NodeConfig {
         remove_defaults(&mut table, &defaults);
         toml::to_string(&table)
     }
+}
+
+/// Changes the valid configuration file at `path`, and keeps its comments.
+pub(crate) fn edit_config_text(
+    path: &Path,
+    edit: impl FnOnce(&mut toml_edit::DocumentMut),
+) -> Result<(), DeploymentError> {
+    NodeConfig::read(path)?;
+    let document = read_text_file(path)?.parse();
+    let mut document =
+        document.map_err(|error| ConfigError::new(ConfigErrorCode::Malformed, path, error))?;
+    edit(&mut document);
+    replace_file(path, document.to_string().as_bytes(), PUBLIC_MODE)
 }
 
 fn remove_defaults(table: &mut Table, defaults: &Table) {

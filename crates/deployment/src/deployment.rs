@@ -31,6 +31,7 @@ pub(crate) mod layout {
     pub const HOSTS_DIRECTORY: &str = "hosts";
     pub const GENESIS_FILE: &str = "network/genesis.bin";
     pub const NODE_RECORDS_FILE: &str = "network/node-records.bin";
+    pub const REGISTRY_FILE: &str = "network/registry.bin";
     pub const PROMETHEUS_TARGETS_FILE: &str = "operator/prometheus-targets.json";
     pub const OPERATOR_KEY_FILE: &str = "operator/operator.key";
     pub const OPERATOR_CREDENTIAL_FILE: &str = "operator/credential.key";
@@ -159,9 +160,13 @@ impl Deployment {
         self.genesis.chains.len() as u32
     }
 
-    /// Returns every node that runs as a process.
+    /// Returns every node that the operator runs as a process, so no replica of an admitted chain.
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        self.lock_records().keys().copied().filter(|node| *node != NodeId::Operator).collect()
+        let is_operated = |node: &NodeId| match node.get_chain() {
+            Some(chain) => chain.0 < self.get_chain_count(),
+            None => *node != NodeId::Operator,
+        };
+        self.lock_records().keys().copied().filter(is_operated).collect()
     }
 
     pub fn list_records(&self) -> Vec<SignedNodeRecord> {
@@ -302,16 +307,35 @@ impl Deployment {
         Ok(record)
     }
 
-    /// Writes the operator's file first, so that no bundle has a record that it lacks.
+    /// Adds `new_records`, each in place of its node's earlier one.
+    pub(crate) fn insert_records(
+        &self,
+        new_records: Vec<SignedNodeRecord>,
+    ) -> Result<(), DeploymentError> {
+        let mut records = self.lock_records();
+        records.extend(new_records.into_iter().map(|signed| (signed.record.node, signed)));
+        self.write_records(&records)
+    }
+
     fn write_records(
         &self,
         records: &BTreeMap<NodeId, SignedNodeRecord>,
     ) -> Result<(), DeploymentError> {
         let bytes = NODE_RECORDS.encode(self.network, &Vec::from_iter(records.values()));
+        self.write_network_file(layout::NODE_RECORDS_FILE, &bytes)
+    }
+
+    /// Writes the operator's file first, so that no bundle has an entry that it lacks.
+    pub(crate) fn write_network_file(
+        &self,
+        name: &str,
+        bytes: &[u8],
+    ) -> Result<(), DeploymentError> {
         let bundles = self.hosts.keys().map(|host| self.get_bundle_directory(host));
-        [self.root.clone()].into_iter().chain(bundles).try_for_each(|root| {
-            replace_file(&root.join(layout::NODE_RECORDS_FILE), &bytes, PUBLIC_MODE)
-        })
+        [self.root.clone()]
+            .into_iter()
+            .chain(bundles)
+            .try_for_each(|root| replace_file(&root.join(name), bytes, PUBLIC_MODE))
     }
 
     /// Returns whether every Raft group has been initialized. From then on, a group whose disks are

@@ -76,6 +76,11 @@ pub enum DeploymentError {
     Config(#[from] ConfigError),
     #[error("the network specification is invalid: {0}")]
     InvalidSpec(String),
+    /// The change is invalid, or would stall the network.
+    #[error("{0}")]
+    ChangeRefused(String),
+    #[error("another command has locked {}", .0.display())]
+    Locked(PathBuf),
     #[error("cannot {action}: {cause}")]
     Io { action: String, cause: io::Error },
     #[error("{0} is not a node of this network")]

@@ -125,6 +125,12 @@ pub(crate) const NODE_RECORDS: FileKind =
     FileKind { magic: *b"BWRECORD", description: "node records", has_checksum: true };
 pub(crate) const CHAIN_GENESIS: FileKind =
     FileKind { magic: *b"BWCHAING", description: "chain genesis", has_checksum: false };
+pub(crate) const REGISTRY: FileKind =
+    FileKind { magic: *b"BWREGIST", description: "registry", has_checksum: true };
+pub(crate) const LEARNED: FileKind =
+    FileKind { magic: *b"BWLEARNT", description: "learned membership", has_checksum: true };
+pub(crate) const ADMISSION: FileKind =
+    FileKind { magic: *b"BWADMISS", description: "chain admission", has_checksum: true };
 
 impl FileKind {
     pub fn encode(self, network: NetworkId, value: &impl BorshSerialize) -> Vec<u8> {

@@ -215,7 +215,7 @@ fn build_genesis(
     Ok((genesis, chains))
 }
 
-fn build_config(
+pub(crate) fn build_config(
     node: NodeId,
     network: NetworkId,
     addresses: &NodeAddresses,

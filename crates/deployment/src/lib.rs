@@ -7,6 +7,7 @@
 //!                                         node.toml ─▶ LoadedNode::load ─▶ run_node
 //! ```
 
+mod admin;
 mod allocations_file;
 mod config;
 mod deployment;
@@ -17,6 +18,8 @@ mod host_replacement;
 mod host_spec;
 mod loaded_node;
 mod local_cluster;
+mod member;
+mod membership_files;
 mod monitoring;
 mod network_health;
 mod operator;
@@ -25,11 +28,13 @@ mod ports;
 mod process;
 mod rotating_log;
 mod run;
+mod signing_keys;
 mod spec;
 mod supervisor;
 mod topology;
 mod topology_file;
 
+pub use admin::{Publication, RegistryAdmin};
 pub use buttonwood_chain::{ChainSettings, EpochCadence};
 pub use buttonwood_replication::Role;
 pub use config::NodeConfig;
@@ -40,6 +45,7 @@ pub use generate::generate_network;
 pub use host_spec::{HostAddresses, HostRole, HostSpec};
 pub use loaded_node::LoadedNode;
 pub use local_cluster::{ClusterOptions, LocalCluster};
+pub use member::{Admission, AdmissionRequest, Member, ReplicaAddresses, RequestedReplica};
 pub use network_health::NodeHealth;
 pub use operator::Operator;
 pub use ports::{LoopbackPorts, PortRange};

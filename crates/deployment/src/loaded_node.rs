@@ -4,9 +4,9 @@ use std::fmt;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use buttonwood_node::{NodeContext, start_announcements};
+use buttonwood_node::{Keyring, NodeContext, start_announcements, start_membership_sync};
 use buttonwood_protocol::{
-    ChainGenesis, ChainId, Genesis, GroupId, NetworkId, NodeId, SecretKey, SignedNodeRecord,
+    ChainGenesis, ChainId, Genesis, KeyHolder, NetworkId, Registry, SecretKey, SignedNodeRecord,
 };
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, StorageError};
@@ -16,6 +16,9 @@ use crate::ConfigErrorCode::{
     ForeignData, InvalidValue, KeyMismatch, Malformed, ResourceUnavailable,
 };
 use crate::files::{CHAIN_GENESIS, GENESIS, NODE_RECORDS};
+use crate::membership_files::{
+    LEARNED_FILE, get_registry_path, read_learned, read_registry, write_learned,
+};
 use crate::{ConfigError, ConfigErrorCode, NodeConfig, read_key_file};
 
 #[derive(Clone)]
@@ -25,6 +28,7 @@ pub struct LoadedNode {
     pub records: Vec<SignedNodeRecord>,
     pub credential: SecretKey,
     pub signing_keys: Vec<SecretKey>,
+    registry: Registry,
     own_record: SignedNodeRecord,
     file: ConfigFile,
     state_directory: PathBuf,
@@ -46,6 +50,11 @@ impl ConfigFile {
         cause: impl fmt::Display,
     ) -> ConfigError {
         ConfigError::new(code, &self.0, cause).with_key(key)
+    }
+
+    fn read_signing_keys(&self, config: &NodeConfig) -> Result<Vec<SecretKey>, ConfigError> {
+        let paths = config.signing_key_files.iter();
+        paths.map(|path| self.read_named_file("signing_key_files", path, read_key_file)).collect()
     }
 
     fn read_named_file<T>(
@@ -89,16 +98,34 @@ pub(crate) fn create_endpoint(
 impl LoadedNode {
     /// Writes nothing.
     pub fn load(config_path: &Path) -> Result<Self, ConfigError> {
+        Self::load_with_state(config_path, None)
+    }
+
+    /// With a `state_directory`, the node writes there instead of beside its configuration file.
+    pub fn load_with_state(
+        config_path: &Path,
+        state_directory: Option<PathBuf>,
+    ) -> Result<Self, ConfigError> {
         let config = NodeConfig::read(config_path)?;
         let (file, node, network) =
             (ConfigFile(config_path.to_owned()), config.node, config.network);
         let genesis = file.read_named_file("genesis_file", &config.genesis_file, |path| {
             read_genesis(path, Some(network))
         })?;
-        let (_, records): (_, Vec<SignedNodeRecord>) =
+        let (_, mut records): (_, Vec<SignedNodeRecord>) =
             file.read_named_file("node_records_file", &config.node_records_file, |path| {
                 NODE_RECORDS.read(path, Some(network))
             })?;
+        let mut registry =
+            file.read_named_file("node_records_file", &config.node_records_file, |path| {
+                read_registry(&get_registry_path(path), &genesis)
+            })?;
+        let state_directory = state_directory.unwrap_or_else(|| file.resolve_path(Path::new("")));
+        let learned = read_learned(&state_directory.join(LEARNED_FILE), network);
+        // The node pulls whatever it cannot restore.
+        _ = registry.apply_later_entries(&learned.registry_entries);
+        records
+            .extend(learned.node_records.into_iter().filter(|signed| signed.record.node != node));
         let find_record = |key: &str, node| {
             records.iter().find(|signed| signed.record.node == node).ok_or_else(|| {
                 file.build_error(
@@ -112,7 +139,8 @@ impl LoadedNode {
         for peer in config.address_overrides.keys() {
             find_record(&format!("address_overrides.{peer}"), *peer)?;
         }
-        let verified = own_record.verify(network, &genesis.operator_key);
+        let operator_keys = registry.list_keys(KeyHolder::Operator);
+        let verified = own_record.verify_under_any_key(network, &operator_keys);
         verified.map_err(|error| file.build_error(Malformed, "node_records_file", error))?;
 
         let credential =
@@ -125,15 +153,11 @@ impl LoadedNode {
             );
             return Err(file.build_error(KeyMismatch, "credential_file", cause));
         }
-        let signing_keys = config
-            .signing_key_files
-            .iter()
-            .map(|path| file.read_named_file("signing_key_files", path, read_key_file))
-            .collect::<Result<_, _>>()?;
-        let state_directory = file.resolve_path(Path::new(""));
+        let signing_keys = file.read_signing_keys(&config)?;
         let loaded = Self {
             config,
             genesis,
+            registry,
             records,
             credential,
             signing_keys,
@@ -146,33 +170,45 @@ impl LoadedNode {
         Ok(loaded)
     }
 
-    /// Makes the node write below `directory` instead of beside its configuration file.
-    pub fn set_state_directory(&mut self, directory: PathBuf) {
-        self.state_directory = directory;
-    }
-
     /// Resolves the path of something that the node writes.
     pub(crate) fn resolve_state_path(&self, path: &Path) -> PathBuf {
         self.state_directory.join(path)
     }
 
+    /// A retired key suffices, because the node can replicate and can be given the current one.
     fn check_signing_keys(&self) -> Result<(), ConfigError> {
         let node = self.config.node;
-        let expected = match node {
-            NodeId::Replica { group: GroupId::Aggregator, .. } => Some(self.genesis.aggregator_key),
-            NodeId::Replica { group: GroupId::Chain(chain), .. } => {
-                self.genesis.chains.get(chain.0 as usize).map(|chain| chain.key)
-            }
-            NodeId::Checker(index) => self.genesis.checker_keys.get(usize::from(index)).copied(),
-            NodeId::Operator | NodeId::Relayer(_) | NodeId::Gateway(_) => None,
-        };
-        // A node that joined after the genesis has no key in it.
-        let Some(expected) = expected else { return Ok(()) };
-        if self.signing_keys.iter().any(|key| key.get_public_key() == expected) {
+        let listed_keys = node.get_key_holder().map(|holder| self.registry.list_keys(holder));
+        let listed_keys = listed_keys.unwrap_or_default();
+        // A checker starts before the registry lists it.
+        let Some(expected) = listed_keys.last() else { return Ok(()) };
+        if self.signing_keys.iter().any(|key| listed_keys.contains(&key.get_public_key())) {
             return Ok(());
         }
-        let cause = format!("no file holds the key of {node}, whose public key is {expected}");
+        let version = self.registry.get_version();
+        let cause = format!(
+            "no file holds the key of {node}, whose public key is {expected} at registry version \
+             {version}, the latest that this node knows"
+        );
         Err(self.file.build_error(KeyMismatch, "signing_key_files", cause))
+    }
+
+    /// Returns the node's signing keys, which it reads again when it is asked for one that it lacks.
+    pub(crate) fn build_keyring(&self) -> Keyring {
+        let file = self.file.clone();
+        Keyring::new(self.signing_keys.clone(), move || {
+            let keys = NodeConfig::read(&file.0).and_then(|config| file.read_signing_keys(&config));
+            keys.map_err(|error| error.to_string())
+        })
+    }
+
+    /// Keeps the registry and the node records of `context` current, and saves their changes.
+    pub(crate) fn start_membership_sync(&self, context: &NodeContext, keyring: Keyring) {
+        let (host, network) = (context.get_host().clone(), self.config.network);
+        let path = self.resolve_state_path(Path::new(LEARNED_FILE));
+        start_membership_sync(context, keyring, move |learned| {
+            write_learned(&host, &path, network, &learned)
+        });
     }
 
     /// Reads only the file's first bytes: its size must not slow a restart.
@@ -211,12 +247,17 @@ impl LoadedNode {
         for (peer, address) in &self.config.address_overrides {
             endpoint.get_directory().set_address_override(*peer, address);
         }
+        // Before the endpoint listens, so that it never accepts a retired operator key.
+        let context = NodeContext::from_registry(
+            endpoint.clone(),
+            self.genesis.clone(),
+            self.registry.clone(),
+        );
         start_announcements(&endpoint);
         let listening = endpoint.listen(&self.config.listen_address).await;
         listening
             .map_err(|error| self.file.build_error(ResourceUnavailable, "listen_address", error))?;
-        NodeContext::new(endpoint, self.genesis.clone())
-            .map_err(|error| self.file.build_error(Malformed, "genesis_file", error))
+        Ok(context)
     }
 
     pub(crate) fn build_listen_error(

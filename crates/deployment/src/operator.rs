@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use buttonwood_messages::chain::{ChainService, ClientId, ClientRequest, GetCertificate};
-use buttonwood_protocol::{ChainId, GroupId, NodeId};
+use buttonwood_protocol::{ChainId, CheckerId, GroupId, NodeId, SecretKey, SignedNodeRecord};
 use buttonwood_replication::{AdminError, Role, get_replica_status, initialize_group};
 use buttonwood_runtime::Host;
 use buttonwood_transport::{Endpoint, GroupClient};
@@ -29,7 +29,7 @@ pub struct Operator {
 }
 
 /// Repeats `attempt` until it succeeds. A timeout names the `condition` and the last error.
-async fn retry_until<T, F: Future<Output = Result<T, String>>>(
+pub(crate) async fn retry_until<T, F: Future<Output = Result<T, String>>>(
     deadline: Instant,
     condition: impl fmt::Display,
     attempt: impl Fn() -> F,
@@ -50,13 +50,20 @@ async fn retry_until<T, F: Future<Output = Result<T, String>>>(
 impl Operator {
     /// Reads the operator's credential. Connections open on demand.
     pub fn new(deployment: &Deployment) -> Result<Self, DeploymentError> {
-        let endpoint = create_endpoint(
-            Host::real(),
-            deployment.get_genesis(),
-            deployment.get_record(NodeId::Operator)?,
-            read_key_file(&deployment.get_root().join(layout::OPERATOR_CREDENTIAL_FILE))?,
-            &deployment.list_records(),
-        );
+        let credential =
+            read_key_file(&deployment.get_root().join(layout::OPERATOR_CREDENTIAL_FILE))?;
+        Self::from_credential(deployment, deployment.get_record(NodeId::Operator)?, credential)
+    }
+
+    /// With the record of a chain's replica, the admin calls reach only that chain.
+    pub(crate) fn from_credential(
+        deployment: &Deployment,
+        record: SignedNodeRecord,
+        credential: SecretKey,
+    ) -> Result<Self, DeploymentError> {
+        let (genesis, records) = (deployment.get_genesis(), deployment.list_records());
+        let endpoint = create_endpoint(Host::real(), genesis, record, credential, &records);
+        endpoint.set_operator_key(deployment.read_registry()?.get_operator_key());
         Ok(Self { deployment: deployment.clone(), endpoint })
     }
 
@@ -82,33 +89,44 @@ impl Operator {
         if self.deployment.is_initialized() {
             return Ok(());
         }
-        let endpoint = self.get_endpoint();
-        let initialize = |group: GroupId, first_leader: u8| async move {
-            retry_until(deadline, format!("the initialization of {group}"), || async move {
-                match initialize_group(endpoint, group, first_leader).await {
-                    Ok(()) | Err(AdminError::AlreadyInitialized(_)) => Ok(()),
-                    Err(error) => Err(error.to_string()),
-                }
-            })
-            .await?;
-            // A leader shows that the initialization is committed, and so survives a crash.
-            self.find_leader(group, deadline).await.map(drop)
-        };
-        initialize(GroupId::Aggregator, 0).await?;
+        self.initialize_group(GroupId::Aggregator, 0, deadline).await?;
         self.run_for_each_chain(|chain| {
-            initialize(GroupId::Chain(chain), get_preferred_leader(chain))
+            self.initialize_group(GroupId::Chain(chain), get_preferred_leader(chain), deadline)
         })
         .await?;
         self.deployment.mark_initialized()
     }
 
+    pub(crate) async fn initialize_group(
+        &self,
+        group: GroupId,
+        first_leader: u8,
+        deadline: Instant,
+    ) -> Result<(), DeploymentError> {
+        let endpoint = self.get_endpoint();
+        retry_until(deadline, format!("the initialization of {group}"), || async move {
+            match initialize_group(endpoint, group, first_leader).await {
+                Ok(()) | Err(AdminError::AlreadyInitialized(_)) => Ok(()),
+                Err(error) => Err(error.to_string()),
+            }
+        })
+        .await?;
+        // A leader shows that the initialization is committed, and so survives a crash.
+        self.find_leader(group, deadline).await.map(drop)
+    }
+
     /// Waits until every chain's sequencer returns a certificate, and every node accepts connections.
+    /// It leaves out paused chains and removed checkers.
     pub async fn wait_until_ready(&self, deadline: Instant) -> Result<(), DeploymentError> {
         let endpoint = self.get_endpoint();
         self.find_leader(GroupId::Aggregator, deadline).await?;
+        let registry = &self.deployment.read_registry()?;
         let request = GetCertificate { height: None }.into();
         let request = &ClientRequest { client: ClientId(0), request };
         self.run_for_each_chain(|chain| async move {
+            if registry.get_chain(chain).is_some_and(|record| !record.is_active) {
+                return Ok(());
+            }
             let client = &GroupClient::<ChainService>::new(endpoint, GroupId::Chain(chain));
             retry_until(deadline, format!("a certified epoch of chain {chain}"), || async move {
                 let reply = client.call(request, CALL_TIMEOUT).await;
@@ -121,6 +139,10 @@ impl Operator {
         })
         .await?;
         for node in self.deployment.list_nodes() {
+            if matches!(node, NodeId::Checker(id) if registry.get_checker_key(CheckerId(id)).is_none())
+            {
+                continue;
+            }
             retry_until(deadline, format!("{node} to listen"), || self.probe_node(node)).await?;
         }
         Ok(())

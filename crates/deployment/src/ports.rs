@@ -54,7 +54,8 @@ impl LoopbackPorts {
 
     /// Reserves the ports of an existing network, unless this value already holds them.
     pub fn reserve_deployment(&mut self, deployment: &Deployment) -> Result<(), DeploymentError> {
-        for record in deployment.list_records().into_iter().map(|signed| signed.record) {
+        for node in deployment.list_nodes() {
+            let record = deployment.get_record(node)?.record;
             let addresses = record.public_address.iter().chain([&record.address]);
             for port in addresses.filter_map(|address| parse_port(address).ok()) {
                 let block = port / BLOCK_SIZE;

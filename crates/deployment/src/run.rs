@@ -8,7 +8,7 @@ use std::{io, panic, process, thread};
 use buttonwood_aggregator::AggregatorHandle;
 use buttonwood_chain::{ChainConfig, ChainHandle};
 use buttonwood_metrics::Monitored;
-use buttonwood_node::NodeContext;
+use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use buttonwood_runtime::Host;
 use futures::FutureExt;
@@ -135,15 +135,16 @@ fn bind_to_parent(runtime: &Runtime) -> io::Result<()> {
 
 async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, DeploymentError> {
     let (config, context) = (&node.config, node.create_context(host.clone()).await?);
+    let keys = node.build_keyring();
+    node.start_membership_sync(&context, keys.clone());
     let monitor = start_monitor(&node, &context).await?;
-    let get_signing_key = || node.signing_keys[0].clone();
     let (role, sources): (_, Vec<Arc<dyn Monitored>>) = match config.node {
         NodeId::Replica { group: GroupId::Chain(chain), .. } => {
-            let (handle, api) = start_chain(&node, context, chain).await?;
+            let (handle, api) = start_chain(&node, context, chain, keys).await?;
             (RunningRole::Chain(handle.clone()), vec![Arc::new(handle), api])
         }
         NodeId::Replica { group: GroupId::Aggregator, .. } => {
-            let (directory, keys) = (node.open_data_directory(&host)?, node.signing_keys.clone());
+            let directory = node.open_data_directory(&host)?;
             let settings = config.aggregator.clone().unwrap_or_default();
             let handle = buttonwood_aggregator::start(context, directory, keys, settings).await;
             let handle = handle.map_err(|error| refuse_start(config, error))?;
@@ -151,7 +152,7 @@ async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, Deploym
         }
         NodeId::Checker(_) => {
             let settings = config.checker.clone().unwrap_or_default();
-            let checker = buttonwood_checker::start(context, get_signing_key(), settings);
+            let checker = buttonwood_checker::start(context, keys, settings);
             (RunningRole::Stateless, vec![checker])
         }
         NodeId::Relayer(_) => {
@@ -195,11 +196,12 @@ async fn start_chain(
     node: &LoadedNode,
     context: NodeContext,
     chain: ChainId,
+    chain_keys: Keyring,
 ) -> Result<(ChainHandle, Arc<dyn Monitored>), DeploymentError> {
     let read_genesis = node.build_chain_genesis_reader();
     let chain_config = ChainConfig {
         directory: node.open_data_directory(context.get_host())?,
-        chain_keys: node.signing_keys.clone().into(),
+        chain_keys,
         read_genesis: Arc::new(move || read_genesis().map_err(|error| error.to_string())),
         settings: node.config.chain.clone().unwrap_or_default(),
     };

@@ -173,3 +173,8 @@ pub(crate) fn parse_port(address: &str) -> Result<u16, String> {
         .filter(|port| *port != 0)
         .ok_or_else(|| format!("{address:?} is not host:port with a port from 1 to 65535"))
 }
+
+/// `address` has passed [`parse_port`].
+pub(crate) fn replace_port(address: &str, port: u16) -> String {
+    format!("{}:{port}", address.rsplit_once(':').map_or(address, |(host, _)| host))
+}

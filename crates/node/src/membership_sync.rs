@@ -169,9 +169,7 @@ impl MembershipSync {
             let NodeRecord { node, incarnation, .. } = signed.record;
             let known = directory.get_record(node);
             if known.is_none_or(|known| known.record.incarnation < incarnation)
-                && operator_keys
-                    .iter()
-                    .any(|key| signed.verify(registry.get_network(), key).is_ok())
+                && signed.verify_under_any_key(registry.get_network(), &operator_keys).is_ok()
             {
                 directory.insert_record(signed);
             }

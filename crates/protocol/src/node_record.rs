@@ -121,6 +121,15 @@ impl NodeRecord {
 }
 
 impl SignedNodeRecord {
+    pub fn verify_under_any_key(
+        &self,
+        network: NetworkId,
+        operator_keys: &[PublicKey],
+    ) -> Result<(), NodeRecordError> {
+        let is_valid = operator_keys.iter().any(|key| self.verify(network, key).is_ok());
+        is_valid.then_some(()).ok_or(NodeRecordError(self.record.node))
+    }
+
     pub fn verify(
         &self,
         network: NetworkId,

@@ -95,7 +95,7 @@ impl<'a> Attester<'a> {
                 return key;
             }
             self.chain.report_problem(
-                "MISSING_KEY",
+                "missing_key",
                 format!("the sequencer lacks the chain's key {public_key}"),
             );
             tokio::time::sleep(MISSING_KEY_DELAY).await;

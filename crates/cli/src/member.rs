@@ -1,0 +1,108 @@
+//! `member`: how a chain joins a running network without sharing a secret.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use buttonwood_client::ErrorCode;
+use buttonwood_deployment::{Admission, Member, ReplicaAddresses};
+use buttonwood_protocol::{Address, Hash};
+use clap::{Args, Subcommand};
+use hex::FromHex;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::arguments::{GlobalOptions, parse_address};
+use crate::deploy::convert_error;
+use crate::failure::Failure;
+
+#[derive(Args)]
+pub struct MemberArguments {
+    /// The member's directory, with its keys and each host's bundle
+    #[arg(long, global = true, env = "BUTTONWOOD_DEPLOYMENT", default_value = "member")]
+    #[arg(value_name = "DIRECTORY")]
+    deployment: PathBuf,
+    #[command(subcommand)]
+    command: MemberCommand,
+}
+
+#[derive(Subcommand)]
+enum MemberCommand {
+    /// Make a new chain's keys, and write the public request to send to the operator
+    Request {
+        /// The only wallet that may create and mint the chain's tokens
+        #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+        #[arg(required_unless_present = "ledger_hash")]
+        token_authority: Option<Address>,
+        /// For a chain that runs other software: the ledger_hash of its first header
+        #[arg(long, conflicts_with = "token_authority", value_parser = |text: &str| Hash::from_hex(text))]
+        ledger_hash: Option<Hash>,
+        /// Where nodes and where clients reach a replica; give it three times
+        #[arg(long = "replica", value_name = "HOST:PORT,HOST:PORT", value_parser = parse_addresses)]
+        replicas: Vec<ReplicaAddresses>,
+    },
+    /// Check the operator's answer, and write a bundle for each host
+    Install { admission_file: PathBuf },
+    /// Initialize the running replicas, and wait for the chain's first certificate; safe to repeat
+    Init,
+    /// Change the request so that a replica on a new machine replaces a dead one
+    Replace {
+        /// The replica's index: 0, 1 or 2
+        index: u8,
+        /// Where nodes and where clients reach the new replica
+        #[arg(long, value_name = "HOST:PORT,HOST:PORT", value_parser = parse_addresses)]
+        replica: ReplicaAddresses,
+    },
+}
+
+fn parse_addresses(text: &str) -> Result<ReplicaAddresses, std::convert::Infallible> {
+    let mut addresses = text.splitn(2, ',').map(|address| address.trim().to_owned());
+    Ok((addresses.next().unwrap_or_default(), addresses.next()))
+}
+
+pub async fn run_command(
+    arguments: MemberArguments,
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    let root = &arguments.deployment;
+    match arguments.command {
+        MemberCommand::Request { token_authority, ledger_hash, replicas } => {
+            let member = Member::create(root, token_authority, ledger_hash, replicas);
+            Ok(describe_request(&member.map_err(convert_error)?))
+        }
+        MemberCommand::Replace { index, replica } => {
+            let mut member = Member::open(root)?;
+            member.request_replacement(index, replica).map_err(convert_error)?;
+            Ok(describe_request(&member))
+        }
+        MemberCommand::Install { admission_file } => {
+            let admission = Admission::read(&admission_file)?;
+            let network = admission.genesis.compute_network_id();
+            if let Some(expected) = options.network.filter(|expected| *expected != network) {
+                let message = format!("the admission is to network {network}, not {expected}");
+                return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
+            }
+            let bundles = Member::open(root)?.install(&admission).map_err(convert_error)?;
+            let replicas = bundles.iter().map(|(node, bundle)| {
+                json!({ "node": node.to_string(), "bundle": bundle.display().to_string() })
+            });
+            Ok(json!({
+                "chain": admission.chain.0,
+                "network": network.to_string(),
+                "replicas": Vec::from_iter(replicas),
+            }))
+        }
+        MemberCommand::Init => {
+            let deadline = Instant::now() + Duration::from_secs(options.timeout_seconds);
+            let (chain, height) =
+                Member::open(root)?.initialize_chain(deadline).await.map_err(convert_error)?;
+            Ok(json!({ "chain": chain.0, "height": height.0 }))
+        }
+    }
+}
+
+fn describe_request(member: &Member) -> Value {
+    json!({
+        "request_file": member.get_request_path().display().to_string(),
+        "public_key": member.get_request().key.to_string(),
+    })
+}

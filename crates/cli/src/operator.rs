@@ -1,0 +1,265 @@
+//! `operator`: changes to the registry of a running network.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use buttonwood_client::ErrorCode;
+use buttonwood_deployment::{AdmissionRequest, Deployment, Publication, RegistryAdmin};
+use buttonwood_protocol::{
+    ChainId, CheckerId, KeyHolder, PublicKey, Quota, Registry, TokenId, TokenListing,
+};
+use clap::{Args, Subcommand};
+use serde_json::{Value, json};
+
+use crate::arguments::GlobalOptions;
+use crate::deploy::convert_error;
+use crate::devnet::Devnet;
+use crate::failure::Failure;
+use crate::output::{OutputFile, write_file};
+
+/// A report names this many of the nodes that a change has not reached.
+const MAX_LISTED_NODES: usize = 20;
+
+#[derive(Args)]
+pub struct DeploymentOption {
+    /// The directory with the nodes' files [default: the devnet]
+    #[arg(long, global = true, env = "BUTTONWOOD_DEPLOYMENT", value_name = "DIRECTORY")]
+    deployment: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct OperatorArguments {
+    #[command(flatten)]
+    deployment: DeploymentOption,
+    #[command(subcommand)]
+    command: OperatorCommand,
+}
+
+#[derive(Subcommand)]
+enum OperatorCommand {
+    /// Print the registry's keys, checkers, chains and tokens
+    Registry,
+    /// Admit the chain of a member's request, and write the public file to send back
+    AdmitChain {
+        request_file: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        output_file: PathBuf,
+        #[arg(long, default_value_t = Quota::default().exits_per_second)]
+        exits_per_second: u32,
+        #[arg(long, default_value_t = Quota::default().burst_seconds)]
+        burst_seconds: u32,
+    },
+    /// Issue the record of a member's replacement replica, and write the public file to send back
+    ReplaceReplica {
+        chain: ChainId,
+        request_file: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        output_file: PathBuf,
+    },
+    /// Stop certifying a chain's epochs
+    PauseChain { chain: ChainId },
+    /// Certify a paused chain's epochs again
+    ResumeChain { chain: ChainId },
+    /// Change a chain's exit quota
+    SetQuota {
+        chain: ChainId,
+        #[arg(long)]
+        exits_per_second: u32,
+        /// [default: unchanged]
+        #[arg(long)]
+        burst_seconds: Option<u32>,
+    },
+    /// List a token, so that chains accept it by default; a listing is permanent
+    ListToken {
+        /// As ISSUER:INDEX
+        token: TokenId,
+        #[arg(long)]
+        symbol: String,
+        #[arg(long)]
+        decimals: u8,
+    },
+    /// Write a new checker's files, wait until it runs, and add it to the registry
+    AddChecker {
+        /// The next unused id
+        checker: CheckerId,
+        /// The host whose bundle gets the checker
+        #[arg(long)]
+        host: Option<String>,
+    },
+    /// Remove a checker for good
+    RemoveChecker { checker: CheckerId },
+    /// Set how many checkers must attest each epoch
+    SetThreshold { threshold: u8 },
+    /// Revoke a key and install its successor
+    RotateKey {
+        /// operator, aggregator, chain-N or checker-N
+        holder: KeyHolder,
+        /// What `add-key` printed; the operator's next key is generated instead
+        #[arg(long)]
+        public_key: Option<PublicKey>,
+        /// Rotate although some of the holder's nodes do not confirm that they hold the key
+        #[arg(long)]
+        force: bool,
+    },
+    /// Send the registry and the node records to every node again
+    Publish,
+}
+
+#[derive(Args)]
+pub struct AddKeyArguments {
+    /// aggregator, chain-N or checker-N
+    holder: KeyHolder,
+    /// The secret key; it is generated if the file does not exist
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+    #[command(flatten)]
+    deployment: DeploymentOption,
+}
+
+impl DeploymentOption {
+    fn open(
+        &self,
+        open_devnet: impl FnOnce() -> Result<Deployment, Failure>,
+    ) -> Result<Deployment, Failure> {
+        match &self.deployment {
+            Some(root) => Ok(Deployment::open(root)?),
+            None => open_devnet()
+                .map_err(|failure| failure.with_note("or name a directory with --deployment")),
+        }
+    }
+}
+
+pub fn add_key(arguments: AddKeyArguments, options: &GlobalOptions) -> Result<Value, Failure> {
+    let AddKeyArguments { holder, key_file, deployment } = arguments;
+    let deployment = deployment.open(|| Devnet::new(&options.devnet)?.open())?;
+    let (key, nodes) = deployment.add_signing_key(holder, &key_file).map_err(convert_error)?;
+    let directories = nodes.iter().map(|node| deployment.get_node_directory(*node));
+    Ok(json!({
+        "holder": holder.to_string(),
+        "public_key": key.to_string(),
+        "changed_directories": Vec::from_iter(directories.map(|path| path.display().to_string())),
+    }))
+}
+
+pub async fn run_command(
+    arguments: OperatorArguments,
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    let deployment = arguments.deployment.open(|| Devnet::new(&options.devnet)?.open_running())?;
+    let timeout = Duration::from_secs(options.timeout_seconds);
+    let admin = &mut RegistryAdmin::open(&deployment, timeout).await.map_err(convert_error)?;
+    if let OperatorCommand::Registry = arguments.command {
+        return Ok(describe_registry(admin.get_registry()));
+    }
+    let mut report = apply_change(admin, arguments.command).await?;
+    let Publication { updated_count, unreached_nodes } = admin.publish().await;
+    report["registry_version"] = admin.get_registry().get_version().0.into();
+    report["updated_node_count"] = updated_count.into();
+    report["unreached_node_count"] = unreached_nodes.len().into();
+    if !unreached_nodes.is_empty() {
+        let nodes = unreached_nodes.iter().take(MAX_LISTED_NODES);
+        report["unreached_nodes"] = nodes
+            .map(|(node, cause)| json!({ "node": node.to_string(), "cause": cause }))
+            .collect();
+    }
+    Ok(report)
+}
+
+async fn apply_change(
+    admin: &mut RegistryAdmin,
+    command: OperatorCommand,
+) -> Result<Value, Failure> {
+    use OperatorCommand::*;
+    let result = match command {
+        AdmitChain { request_file, output_file, exits_per_second, burst_seconds } => {
+            let request = read_request(&request_file, &output_file)?;
+            let chain =
+                admin.admit_chain(&request, Quota { exits_per_second, burst_seconds }).await;
+            return write_admission(admin, chain.map_err(convert_error)?, &output_file);
+        }
+        ReplaceReplica { chain, request_file, output_file } => {
+            let request = read_request(&request_file, &output_file)?;
+            admin.replace_replica(chain, &request).map_err(convert_error)?;
+            return write_admission(admin, chain, &output_file);
+        }
+        PauseChain { chain } => admin.set_chain_active(chain, false).await,
+        ResumeChain { chain } => admin.set_chain_active(chain, true).await,
+        SetQuota { chain, exits_per_second, burst_seconds } => {
+            admin.set_chain_quota(chain, exits_per_second, burst_seconds).await
+        }
+        ListToken { token, symbol, decimals } => {
+            admin.list_token(TokenListing { token, symbol, decimals }).await
+        }
+        AddChecker { checker, host } => admin.add_checker(checker, host.as_deref()).await,
+        RemoveChecker { checker } => admin.remove_checker(checker).await,
+        SetThreshold { threshold } => admin.set_attestation_threshold(threshold).await,
+        RotateKey { holder, public_key, force } => {
+            return rotate_key(admin, holder, public_key, force).await;
+        }
+        Registry | Publish => Ok(()),
+    };
+    result.map(|()| json!({})).map_err(convert_error)
+}
+
+async fn rotate_key(
+    admin: &mut RegistryAdmin,
+    holder: KeyHolder,
+    key: Option<PublicKey>,
+    is_forced: bool,
+) -> Result<Value, Failure> {
+    let refuse = |cause| Err(Failure::from_code(ErrorCode::InvalidArgument, cause));
+    let result = match (holder, key) {
+        (KeyHolder::Operator, None) => admin.rotate_operator_key().await,
+        (KeyHolder::Operator, Some(_)) => {
+            return refuse("the operator's next key is generated; omit --public-key");
+        }
+        (_, Some(key)) => admin.rotate_key(holder, key, is_forced).await,
+        (_, None) => return refuse("--public-key is required; `buttonwood add-key` prints it"),
+    };
+    result.map_err(convert_error)?;
+    let key = admin.get_registry().get_key(holder).map(|key| key.to_string());
+    Ok(json!({ "holder": holder.to_string(), "public_key": key }))
+}
+
+/// Also checks that `output_file` can be written, before the registry changes.
+fn read_request(request_file: &Path, output_file: &Path) -> Result<AdmissionRequest, Failure> {
+    OutputFile::create(output_file)?;
+    Ok(AdmissionRequest::read(request_file)?)
+}
+
+fn write_admission(admin: &RegistryAdmin, chain: ChainId, path: &Path) -> Result<Value, Failure> {
+    write_file(path, &admin.build_admission(chain).encode())?;
+    Ok(json!({
+        "chain": chain.0,
+        "network": admin.get_registry().get_network().to_string(),
+        "admission_file": path.display().to_string(),
+    }))
+}
+
+fn describe_registry(registry: &Registry) -> Value {
+    let checkers = registry.get_checkers().iter().enumerate().map(|(id, record)| {
+        json!({ "checker": id, "is_active": record.is_active, "key": record.key.to_string() })
+    });
+    let chains = (0..).map_while(|id| registry.get_chain(ChainId(id))).map(|record| {
+        json!({
+            "chain": record.first_header.chain.0,
+            "is_active": record.is_active,
+            "exits_per_second": record.quota.exits_per_second,
+            "burst_seconds": record.quota.burst_seconds,
+            "key": record.key.to_string(),
+        })
+    });
+    let tokens = registry.iterate_token_listings().map(|TokenListing { token, symbol, decimals }| {
+        json!({ "token": token.to_string(), "symbol": symbol, "decimals": decimals })
+    });
+    json!({
+        "network": registry.get_network().to_string(),
+        "registry_version": registry.get_version().0,
+        "operator_key": registry.get_operator_key().to_string(),
+        "aggregator_key": registry.get_aggregator_key().0.to_string(),
+        "attestation_threshold": registry.get_attestation_threshold(),
+        "checkers": Vec::from_iter(checkers),
+        "chains": Vec::from_iter(chains),
+        "tokens": Vec::from_iter(tokens),
+    })
+}

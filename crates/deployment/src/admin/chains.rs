@@ -1,0 +1,136 @@
+//! Admits, pauses and resumes chains, sets their quotas, and replaces a member's replica.
+
+use std::fs;
+
+use buttonwood_node::FIRST_INCARNATION;
+use buttonwood_protocol::{
+    ChainId, ChainRecord, KeyHolder, NodeRecord, Quota, RegistryChange, RegistryError,
+    RegistryVersion,
+};
+
+use super::{RegistryAdmin, refuse_change};
+use crate::error::IoContext;
+use crate::files::sync_parent_directory;
+use crate::{Admission, AdmissionRequest, DeploymentError};
+
+/// Holds the request of each admitted chain, named by its first key.
+const REQUESTS_DIRECTORY: &str = "operator/requests";
+
+impl RegistryAdmin {
+    fn get_chain(&self, chain: ChainId) -> Result<&ChainRecord, DeploymentError> {
+        self.registry
+            .get_chain(chain)
+            .ok_or_else(|| refuse_change(RegistryError::UnknownChain(chain)))
+    }
+
+    pub async fn set_chain_active(
+        &mut self,
+        chain: ChainId,
+        is_active: bool,
+    ) -> Result<(), DeploymentError> {
+        if self.get_chain(chain)?.is_active == is_active {
+            return Ok(());
+        }
+        self.submit_change(RegistryChange::SetChainActive { chain, is_active }).await
+    }
+
+    /// `None` keeps the chain's `burst_seconds`.
+    pub async fn set_chain_quota(
+        &mut self,
+        chain: ChainId,
+        exits_per_second: u32,
+        burst_seconds: Option<u32>,
+    ) -> Result<(), DeploymentError> {
+        let current = self.get_chain(chain)?.quota;
+        let quota = Quota {
+            exits_per_second,
+            burst_seconds: burst_seconds.unwrap_or(current.burst_seconds),
+        };
+        if quota == current {
+            return Ok(());
+        }
+        self.submit_change(RegistryChange::SetChainQuota { chain, quota }).await
+    }
+
+    /// Returns the chain's id. A request that has been admitted before gets the same id.
+    pub async fn admit_chain(
+        &mut self,
+        request: &AdmissionRequest,
+        quota: Quota,
+    ) -> Result<ChainId, DeploymentError> {
+        let directory = self.deployment.get_root().join(REQUESTS_DIRECTORY);
+        let saved_path = directory.join(format!("{}.toml", request.key));
+        let admitted = self.find_first_key(request);
+        let chain = admitted.unwrap_or(ChainId(self.registry.get_chain_count()));
+        let mut records = request.build_records(chain, FIRST_INCARNATION);
+        // Anyone can copy a public key, so it alone must not yield the records of its chain.
+        let is_repeated = admitted.is_some()
+            && AdmissionRequest::read(&saved_path).is_ok_and(|saved| saved == *request);
+        if !is_repeated {
+            self.check_key_is_unused(request.key)?;
+            records.iter().try_for_each(|record| self.check_record_is_distinct(record))?;
+            fs::create_dir_all(&directory).with_path("create", &directory)?;
+            sync_parent_directory(&directory)?;
+            request.write(&saved_path)?;
+            let (key, ledger_hash) = (request.key, request.compute_ledger_hash(chain));
+            self.submit_change(RegistryChange::AdmitChain { key, quota, ledger_hash }).await?;
+        }
+        // Only now is the id certain to be this member's.
+        records.retain(|record| self.deployment.get_record(record.node).is_err());
+        self.issue_records(records)?;
+        Ok(chain)
+    }
+
+    fn find_first_key(&self, request: &AdmissionRequest) -> Option<ChainId> {
+        let mut chains = (0..self.registry.get_chain_count()).map(ChainId);
+        chains.find(|chain| self.registry.list_keys(KeyHolder::Chain(*chain))[0] == request.key)
+    }
+
+    /// Issues a record with a higher incarnation for the replica of `chain` that `request` changes.
+    pub fn replace_replica(
+        &mut self,
+        chain: ChainId,
+        request: &AdmissionRequest,
+    ) -> Result<(), DeploymentError> {
+        let is_member = self.get_chain(chain)?.admitted_version > RegistryVersion(0);
+        if !is_member || self.find_first_key(request) != Some(chain) {
+            return Err(refuse_change(format!(
+                "chain {chain} was not admitted with key {}",
+                request.key
+            )));
+        }
+        let mut replacements = Vec::new();
+        for record in request.build_records(chain, FIRST_INCARNATION) {
+            let current = self.deployment.get_record(record.node)?.record;
+            let incarnation = current.incarnation;
+            if (NodeRecord { incarnation, ..record.clone() }) == current {
+                continue;
+            }
+            if record.credential == current.credential {
+                return Err(refuse_change(format!(
+                    "the replacement of {} needs a new credential",
+                    record.node
+                )));
+            }
+            self.check_record_is_distinct(&record)?;
+            replacements.push(NodeRecord { incarnation: incarnation.saturating_add(1), ..record });
+        }
+        if replacements.len() > 1 {
+            return Err(refuse_change(format!(
+                "the request replaces {} replicas, but a chain can lose only one disk at a time",
+                replacements.len()
+            )));
+        }
+        self.issue_records(replacements)
+    }
+
+    /// Returns the public data that the member of `chain` needs.
+    pub fn build_admission(&self, chain: ChainId) -> Admission {
+        Admission {
+            chain,
+            genesis: self.deployment.get_genesis().clone(),
+            registry_entries: self.registry.get_entries_after(RegistryVersion(0)).to_vec(),
+            node_records: self.deployment.list_records(),
+        }
+    }
+}

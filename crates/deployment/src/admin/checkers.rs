@@ -1,0 +1,180 @@
+//! Adds and removes checkers and sets the threshold, so that enough checkers keep attesting.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use buttonwood_node::FIRST_INCARNATION;
+use buttonwood_protocol::{CheckerId, NodeId, NodeRecord, RegistryChange};
+
+use super::rotation::join_failures;
+use super::{RegistryAdmin, refuse_change};
+use crate::deployment::layout;
+use crate::error::IoContext;
+use crate::files::{PUBLIC_MODE, replace_file, sync_parent_directory};
+use crate::generate::build_config;
+use crate::operator::retry_until;
+use crate::signing_keys::read_or_create_key_file;
+use crate::spec::{parse_port, replace_port};
+use crate::{
+    Deployment, DeploymentError, LoopbackPorts, NodeAddresses, NodeConfig, PortRange, RoleSettings,
+};
+
+impl RegistryAdmin {
+    /// Writes the files of `checker`, in the bundle of `host` if the deployment has hosts. Then it
+    /// waits until the checker runs, so that no chain asks one that does not.
+    pub async fn add_checker(
+        &mut self,
+        checker: CheckerId,
+        host: Option<&str>,
+    ) -> Result<(), DeploymentError> {
+        if self.registry.get_checker_key(checker).is_some() {
+            return Ok(());
+        }
+        let (node, next_id) = (NodeId::Checker(checker.0), self.registry.get_checkers().len());
+        if usize::from(checker.0) != next_id {
+            return Err(refuse_change(format!(
+                "the next checker id is {next_id}, not {checker}; an id is never used again"
+            )));
+        }
+        if !self.deployment.get_config_path(node).exists() {
+            self.write_checker(node, host)?;
+            self.deployment = Deployment::open(self.deployment.get_root())?;
+        }
+        self.deployment.write_prometheus_targets()?;
+        let key = self.deployment.load_node(node)?.signing_keys[0].get_public_key();
+        self.publish().await;
+        let directory = self.deployment.get_node_directory(node);
+        let condition = format!("{node} to run from {}", directory.display());
+        retry_until(self.compute_deadline(), condition, || async {
+            let failures = self.find_missing_keys(BTreeMap::from([(node, key)])).await;
+            failures.into_values().next().map_or(Ok(()), Err)
+        })
+        .await?;
+        self.submit_change(RegistryChange::AddChecker { key }).await
+    }
+
+    fn write_checker(&self, node: NodeId, host: Option<&str>) -> Result<(), DeploymentError> {
+        let addresses = self.allocate_addresses(node, host)?;
+        let directory = layout::get_node_directory(
+            &layout::get_host_root(self.deployment.get_root(), host),
+            node,
+        );
+        fs::create_dir_all(&directory).with_path("create", &directory)?;
+        sync_parent_directory(&directory)?;
+        read_or_create_key_file(&directory.join(layout::SIGNING_KEY_FILE))?;
+        let credential = read_or_create_key_file(&directory.join(layout::CREDENTIAL_FILE))?;
+        let interrupted = self.deployment.get_record(node).ok();
+        let record = NodeRecord {
+            node,
+            incarnation: interrupted
+                .map_or(FIRST_INCARNATION, |signed| signed.record.incarnation + 1),
+            address: addresses.address.clone(),
+            public_address: None,
+            credential: credential.get_public_key(),
+        };
+        self.check_record_is_distinct(&record)?;
+        self.issue_records(vec![record])?;
+        let network = self.registry.get_network();
+        let mut config = build_config(node, network, &addresses, true, &RoleSettings::default());
+        if let Ok(first) = NodeConfig::read(&self.deployment.get_config_path(NodeId::Checker(0))) {
+            config.checker = first.checker;
+        }
+        // Last, because a supervisor starts the node as soon as this file exists.
+        let text = config.to_toml().map_err(refuse_change)?;
+        replace_file(&directory.join(layout::CONFIG_FILE), text.as_bytes(), PUBLIC_MODE)
+    }
+
+    /// On a host, a new node takes the ports that follow those of the host's last node.
+    fn allocate_addresses(
+        &self,
+        node: NodeId,
+        host: Option<&str>,
+    ) -> Result<NodeAddresses, DeploymentError> {
+        let Some(host) = host else {
+            let hosts = self.deployment.list_hosts();
+            if !hosts.is_empty() {
+                return Err(refuse_change(format!(
+                    "{node} needs a host: one of {}",
+                    hosts.join(", ")
+                )));
+            }
+            return LoopbackPorts::new(PortRange::Persistent).allocate_node_addresses(node);
+        };
+        let nodes = self.deployment.list_host_nodes(host)?.into_iter();
+        let configs = nodes.map(|node| NodeConfig::read(&self.deployment.get_config_path(node)));
+        let configs = configs.collect::<Result<Vec<_>, _>>()?.into_iter();
+        let last = configs.max_by_key(|config| parse_port(&config.listen_address).ok());
+        let last = last.ok_or_else(|| refuse_change(format!("host {host:?} has no node")))?;
+        let increment_port = |address: &str| {
+            let port = parse_port(address).map_err(refuse_change)?.checked_add(1);
+            let port = port.ok_or_else(|| refuse_change(format!("no port follows {address}")))?;
+            Ok::<_, DeploymentError>(replace_port(address, port))
+        };
+        let monitoring_address = last.monitoring_listen_address.as_deref().map(increment_port);
+        Ok(NodeAddresses {
+            listen_address: increment_port(&last.listen_address)?,
+            monitoring_address: monitoring_address.transpose()?,
+            ..NodeAddresses::new(
+                increment_port(&self.deployment.get_record(last.node)?.record.address)?,
+                None,
+            )
+        })
+    }
+
+    pub async fn remove_checker(&mut self, checker: CheckerId) -> Result<(), DeploymentError> {
+        let record = self.registry.get_checkers().get(usize::from(checker.0));
+        if record.is_some_and(|record| !record.is_active) {
+            return Ok(());
+        }
+        let change = RegistryChange::RemoveChecker { checker };
+        self.check_change(&change)?;
+        self.check_checker_is_spare(checker).await?;
+        self.submit_change(change).await
+    }
+
+    pub async fn set_attestation_threshold(
+        &mut self,
+        threshold: u8,
+    ) -> Result<(), DeploymentError> {
+        let current = self.registry.get_attestation_threshold();
+        if threshold == current {
+            return Ok(());
+        }
+        let change = RegistryChange::SetAttestationThreshold { threshold };
+        self.check_change(&change)?;
+        if threshold > current {
+            self.check_working_checkers(threshold, None).await?;
+        }
+        self.submit_change(change).await
+    }
+
+    /// Refuses unless the other checkers meet the threshold.
+    pub(super) async fn check_checker_is_spare(
+        &self,
+        checker: CheckerId,
+    ) -> Result<(), DeploymentError> {
+        self.check_working_checkers(self.registry.get_attestation_threshold(), Some(checker)).await
+    }
+
+    async fn check_working_checkers(
+        &self,
+        threshold: u8,
+        excluded: Option<CheckerId>,
+    ) -> Result<(), DeploymentError> {
+        let records = (0..=u16::MAX).zip(self.registry.get_checkers());
+        let records =
+            records.filter(|(id, record)| record.is_active && excluded != Some(CheckerId(*id)));
+        let keys =
+            BTreeMap::from_iter(records.map(|(id, record)| (NodeId::Checker(id), record.key)));
+        let (checker_count, failures) = (keys.len(), self.find_missing_keys(keys).await);
+        let working_count = checker_count - failures.len();
+        if working_count >= usize::from(threshold) {
+            return Ok(());
+        }
+        Err(refuse_change(format!(
+            "the attestation threshold would be {threshold} with {working_count} working checkers, \
+             which stalls every chain; {}",
+            join_failures(&failures)
+        )))
+    }
+}

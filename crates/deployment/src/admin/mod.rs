@@ -1,0 +1,192 @@
+//! [`RegistryAdmin`]: the operator's changes to a running network.
+//!
+//! Every change first compares the registry with its goal, so it can be repeated after an
+//! interruption. It ends by pushing the registry and the node records to every node.
+
+mod chains;
+mod checkers;
+mod operator_key;
+mod publication;
+mod rotation;
+
+use std::fs::{File, TryLockError};
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::{AggregatorError, GetRegistry, UpdateRegistry};
+use buttonwood_node::{AggregatorClient, HubError};
+use buttonwood_protocol::{
+    NodeId, NodeRecord, Registry, RegistryChange, RegistryEntry, RegistryUpdate, RegistryVersion,
+    SignedNodeRecord, TokenListing,
+};
+use buttonwood_transport::Endpoint;
+use tokio::time::Instant;
+
+pub use self::publication::Publication;
+use crate::error::IoContext;
+use crate::operator::retry_until;
+use crate::{Deployment, DeploymentError, Operator, raise_open_file_limit};
+
+const LOCK_FILE: &str = "operator/registry.lock";
+
+pub struct RegistryAdmin {
+    deployment: Deployment,
+    endpoint: Endpoint,
+    /// The latest version at the last fetch.
+    registry: Registry,
+    /// How long each step is retried.
+    timeout: Duration,
+    /// Whether this value has completed a rotation, its own or an interrupted one.
+    has_rotated_operator_key: bool,
+    _lock: File,
+}
+
+pub(crate) fn refuse_change(cause: impl ToString) -> DeploymentError {
+    DeploymentError::ChangeRefused(cause.to_string())
+}
+
+/// Returns the entries above `after`, or why the aggregator did not answer.
+async fn fetch_entries(
+    endpoint: &Endpoint,
+    after: RegistryVersion,
+) -> Result<Vec<RegistryEntry>, String> {
+    let entries = AggregatorClient::new(endpoint).call(GetRegistry { after }).await;
+    entries.map_err(|error| error.to_string())
+}
+
+impl RegistryAdmin {
+    /// Locks the operator's directory, fetches the registry, and completes an interrupted rotation
+    /// of the operator's key.
+    pub async fn open(deployment: &Deployment, timeout: Duration) -> Result<Self, DeploymentError> {
+        raise_open_file_limit();
+        deployment.read_operator_key()?;
+        let path = deployment.get_root().join(LOCK_FILE);
+        let lock = File::create(&path).with_path("create", &path)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(DeploymentError::Locked(path)),
+            result => result.with_path("lock", &path)?,
+        }
+        // Read again, because the previous holder of the lock may have changed the records.
+        let deployment = Deployment::open(deployment.get_root())?;
+        let endpoint = Operator::new(&deployment)?.get_endpoint().clone();
+        let registry = deployment.read_registry()?;
+        let mut admin = Self {
+            deployment,
+            endpoint,
+            registry,
+            timeout,
+            has_rotated_operator_key: false,
+            _lock: lock,
+        };
+        admin.fetch_registry().await?;
+        Ok(admin)
+    }
+
+    pub fn get_registry(&self) -> &Registry {
+        &self.registry
+    }
+
+    pub fn get_deployment(&self) -> &Deployment {
+        &self.deployment
+    }
+
+    fn compute_deadline(&self) -> Instant {
+        Instant::now() + self.timeout
+    }
+
+    async fn fetch_registry(&mut self) -> Result<(), DeploymentError> {
+        let version = self.registry.get_version();
+        // During a rotation of the operator's key, the aggregator accepts exactly one of these.
+        let next_endpoint = self.create_next_endpoint()?;
+        let endpoints = Vec::from_iter([&self.endpoint].into_iter().chain(&next_endpoint));
+        let entries = retry_until(self.compute_deadline(), "the registry", || async {
+            let fetches =
+                endpoints.iter().map(|endpoint| Box::pin(fetch_entries(endpoint, version)));
+            Ok(futures::future::select_ok(fetches).await?.0)
+        })
+        .await?;
+        self.registry.apply_later_entries(&entries).map_err(refuse_change)?;
+        self.deployment.write_registry(&self.registry)?;
+        self.complete_operator_rotation().await
+    }
+
+    fn sign_change(&self, change: RegistryChange) -> Result<RegistryUpdate, DeploymentError> {
+        let version = RegistryVersion(self.registry.get_version().0.saturating_add(1));
+        let key = self.deployment.read_operator_key()?;
+        Ok(RegistryUpdate::sign(version, change, self.registry.get_network(), &key))
+    }
+
+    /// Applies `change` to a copy of the registry. It cannot be a rotation of the aggregator's key.
+    fn check_change(&self, change: &RegistryChange) -> Result<(), DeploymentError> {
+        let entry = RegistryEntry { update: self.sign_change(change.clone())?, retirement: None };
+        self.registry.clone().apply_entry(entry).map_err(refuse_change)
+    }
+
+    /// Returns once the aggregator has committed `change` as the next version.
+    async fn submit_change(&mut self, change: RegistryChange) -> Result<(), DeploymentError> {
+        let (update, aggregator) =
+            (&self.sign_change(change)?, &AggregatorClient::new(&self.endpoint));
+        let next_endpoint = &self.create_next_endpoint()?;
+        let outcome = retry_until(self.compute_deadline(), "the registry update", || async move {
+            match aggregator.call(UpdateRegistry { update: update.clone() }).await {
+                Ok(_) => Ok(Ok(())),
+                Err(HubError::Refused(AggregatorError::InvalidRequest(cause))) => Ok(Err(cause)),
+                // The reply to a rotation of the operator's key may be lost, and the old credential
+                // cannot ask again.
+                Err(error) => match next_endpoint {
+                    Some(next) if fetch_entries(next, update.version).await.is_ok() => Ok(Ok(())),
+                    _ => Err(error.to_string()),
+                },
+            }
+        });
+        outcome.await?.map_err(refuse_change)?;
+        let previous_version = self.registry.get_version();
+        self.fetch_registry().await?;
+        match self.registry.get_entries_after(previous_version).first() {
+            Some(entry) if entry.update == *update => Ok(()),
+            _ => Err(refuse_change(format!("another change became version {}", update.version))),
+        }
+    }
+
+    /// Signs `records` and adds them to the deployment's files.
+    fn issue_records(&self, records: Vec<NodeRecord>) -> Result<(), DeploymentError> {
+        let (key, network) = (self.deployment.read_operator_key()?, self.registry.get_network());
+        let records = Vec::from_iter(records.into_iter().map(|record| record.sign(network, &key)));
+        self.deployment.insert_records(records.clone())?;
+        let directory = self.endpoint.get_directory();
+        records.into_iter().for_each(|signed| _ = directory.insert_record(signed));
+        Ok(())
+    }
+
+    /// Refuses a record whose address or credential is another node's.
+    fn check_record_is_distinct(&self, record: &NodeRecord) -> Result<(), DeploymentError> {
+        let list_addresses = |record: &NodeRecord| {
+            Vec::from_iter(record.public_address.iter().chain([&record.address]).cloned())
+        };
+        let (node, addresses) = (record.node, list_addresses(record));
+        for SignedNodeRecord { record: other, .. } in self.deployment.list_records() {
+            let used = list_addresses(&other).into_iter().find(|used| addresses.contains(used));
+            let shared = used
+                .or((other.credential == record.credential).then(|| "the credential".to_owned()));
+            if let Some(shared) = shared.filter(|_| other.node != node) {
+                return Err(refuse_change(format!(
+                    "{node} would share {shared} with {}",
+                    other.node
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn list_token(&mut self, listing: TokenListing) -> Result<(), DeploymentError> {
+        if self.registry.get_token_listing(listing.token) == Some(&listing) {
+            return Ok(());
+        }
+        self.submit_change(RegistryChange::ListToken(listing)).await
+    }
+
+    /// Returns every node of the network, members' replicas included.
+    fn list_all_nodes(&self) -> Vec<NodeId> {
+        let nodes = self.endpoint.get_directory().list_nodes().into_iter();
+        nodes.filter(|node| *node != NodeId::Operator).collect()
+    }
+}

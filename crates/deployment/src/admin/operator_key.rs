@@ -1,0 +1,103 @@
+//! Rotates the operator's key together with its credential.
+//!
+//! Both new secrets are durable before the registry names the key. Their files stay until everything
+//! else is written, so whichever command runs next completes an interrupted rotation.
+
+use std::fs;
+use std::path::PathBuf;
+
+use buttonwood_protocol::{NodeId, NodeRecord, RegistryChange, SecretKey, SignedNodeRecord};
+use buttonwood_runtime::Host;
+use buttonwood_transport::Endpoint;
+
+use super::RegistryAdmin;
+use crate::deployment::layout::{OPERATOR_CREDENTIAL_FILE, OPERATOR_KEY_FILE};
+use crate::error::IoContext;
+use crate::files::{SECRET_MODE, encode_key, replace_file, sync_parent_directory};
+use crate::generate::generate_key;
+use crate::loaded_node::create_endpoint;
+use crate::signing_keys::read_or_create_key_file;
+use crate::{DeploymentError, read_key_file};
+
+/// Written second and removed first.
+const NEXT_KEY_FILE: &str = "operator/next-operator.key";
+const NEXT_CREDENTIAL_FILE: &str = "operator/next-credential.key";
+
+struct NextIdentity {
+    key: SecretKey,
+    credential: SecretKey,
+    record: SignedNodeRecord,
+}
+
+impl RegistryAdmin {
+    pub async fn rotate_operator_key(&mut self) -> Result<(), DeploymentError> {
+        if self.has_rotated_operator_key {
+            return Ok(());
+        }
+        // Afterwards nodes accept a record of the old key only from an aggregator replica.
+        self.publish().await;
+        if !self.get_path(NEXT_KEY_FILE).exists() {
+            let credential = encode_key(&generate_key());
+            replace_file(&self.get_path(NEXT_CREDENTIAL_FILE), &credential, SECRET_MODE)?;
+        }
+        let key = read_or_create_key_file(&self.get_path(NEXT_KEY_FILE))?.get_public_key();
+        self.submit_change(RegistryChange::RotateOperatorKey { key }).await
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.deployment.get_root().join(name)
+    }
+
+    fn read_next_identity(&self) -> Result<Option<NextIdentity>, DeploymentError> {
+        if !self.get_path(NEXT_KEY_FILE).exists() {
+            return Ok(None);
+        }
+        let key = read_key_file(&self.get_path(NEXT_KEY_FILE))?;
+        let credential = read_key_file(&self.get_path(NEXT_CREDENTIAL_FILE))?;
+        let mut record = self.deployment.get_record(NodeId::Operator)?.record;
+        if record.credential != credential.get_public_key() {
+            let incarnation = record.incarnation.saturating_add(1);
+            record = NodeRecord { incarnation, credential: credential.get_public_key(), ..record };
+        }
+        let record = record.sign(self.registry.get_network(), &key);
+        Ok(Some(NextIdentity { key, credential, record }))
+    }
+
+    /// Returns the endpoint of the next identity, if a rotation has begun.
+    pub(super) fn create_next_endpoint(&self) -> Result<Option<Endpoint>, DeploymentError> {
+        Ok(self.read_next_identity()?.map(|NextIdentity { key, credential, record }| {
+            let (genesis, records) =
+                (self.deployment.get_genesis(), self.deployment.list_records());
+            let endpoint = create_endpoint(Host::real(), genesis, record, credential, &records);
+            endpoint.set_operator_key(key.get_public_key());
+            endpoint
+        }))
+    }
+
+    /// Adopts the next identity, if the registry names its key.
+    pub(super) async fn complete_operator_rotation(&mut self) -> Result<(), DeploymentError> {
+        let is_current =
+            |next: &NextIdentity| next.key.get_public_key() == self.registry.get_operator_key();
+        let Some(next) = self.read_next_identity()?.filter(is_current) else { return Ok(()) };
+        // A node that does not know the new key yet accepts only the old credential.
+        self.publish().await;
+        let old_key = self.deployment.read_operator_key()?;
+        if old_key.get_public_key() != next.key.get_public_key() {
+            let name = format!("operator/retired-{}.key", old_key.get_public_key());
+            replace_file(&self.get_path(&name), &encode_key(&old_key), SECRET_MODE)?;
+        }
+        for (name, key) in
+            [(OPERATOR_KEY_FILE, &next.key), (OPERATOR_CREDENTIAL_FILE, &next.credential)]
+        {
+            replace_file(&self.get_path(name), &encode_key(key), SECRET_MODE)?;
+        }
+        self.deployment.insert_records(vec![next.record])?;
+        self.endpoint = self.create_next_endpoint()?.expect("the next identity was just read");
+        for path in [NEXT_KEY_FILE, NEXT_CREDENTIAL_FILE].map(|name| self.get_path(name)) {
+            fs::remove_file(&path).with_path("remove", &path)?;
+            sync_parent_directory(&path)?;
+        }
+        self.has_rotated_operator_key = true;
+        Ok(())
+    }
+}

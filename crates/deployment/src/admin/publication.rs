@@ -1,0 +1,59 @@
+//! Pushes the registry and the node records to nodes, and collects their reports.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use buttonwood_node::{MembershipUpdate, NodeReport, PushClient};
+use buttonwood_protocol::NodeId;
+use futures::{StreamExt, stream};
+
+use super::RegistryAdmin;
+
+/// A node that takes longer pulls the change later.
+const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_PUSHES: usize = 512;
+
+pub struct Publication {
+    pub updated_count: usize,
+    /// With the cause. Each pulls the changes when it starts, or within two minutes of reaching an
+    /// aggregator replica.
+    pub unreached_nodes: BTreeMap<NodeId, String>,
+}
+
+impl RegistryAdmin {
+    /// Brings every reachable node up to date.
+    pub async fn publish(&self) -> Publication {
+        let reports = self.update_nodes(self.list_all_nodes()).await;
+        let node_count = reports.len();
+        let failures = reports.into_iter().filter_map(|(node, report)| Some((node, report.err()?)));
+        let unreached_nodes = BTreeMap::from_iter(failures);
+        Publication { updated_count: node_count - unreached_nodes.len(), unreached_nodes }
+    }
+
+    pub(super) async fn update_nodes(
+        &self,
+        nodes: Vec<NodeId>,
+    ) -> BTreeMap<NodeId, Result<NodeReport, String>> {
+        let updates =
+            stream::iter(nodes).map(|node| async move { (node, self.update_node(node).await) });
+        updates.buffer_unordered(MAX_CONCURRENT_PUSHES).collect().await
+    }
+
+    async fn update_node(&self, node: NodeId) -> Result<NodeReport, String> {
+        let client = &PushClient::new(&self.endpoint, node);
+        let push = |update| async move {
+            client.push_update(&update, PUSH_TIMEOUT).await.map_err(|error| error.to_string())
+        };
+        let mut report = push(MembershipUpdate::default()).await?;
+        let update = report.digest.build_update(&self.registry, self.endpoint.get_directory());
+        if update != MembershipUpdate::default() {
+            report = push(update).await?;
+        }
+        match report.digest.registry_version {
+            version if version < self.registry.get_version() => {
+                Err(format!("it stays at registry version {version}"))
+            }
+            _ => Ok(report),
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Checks the operator's answer against the request, writes the replicas' files, and initializes them.
+
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use buttonwood_messages::aggregator::GetChain;
+use buttonwood_node::{AggregatorClient, FIRST_INCARNATION};
+use buttonwood_protocol::{
+    ChainId, GroupId, Height, KeyHolder, NetworkId, NodeId, NodeRecord, Registry,
+};
+use tokio::time::Instant;
+
+use super::{Admission, Member};
+use crate::admin::refuse_change;
+use crate::config::edit_config_text;
+use crate::deployment::layout;
+use crate::error::IoContext;
+use crate::files::{
+    CHAIN_GENESIS, GENESIS, NODE_RECORDS, PUBLIC_MODE, REGISTRY, SECRET_MODE, encode_key,
+    replace_file, sync_parent_directory,
+};
+use crate::generate::build_config;
+use crate::operator::retry_until;
+use crate::placement::get_preferred_leader;
+use crate::spec::parse_port;
+use crate::{Deployment, DeploymentError, NodeAddresses, Operator, RoleSettings};
+
+/// Returns the host of `address` as the name of a directory.
+fn get_host_name(address: &str) -> String {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    format!("at-{}", host.trim_matches(['[', ']']).replace(':', "-"))
+}
+
+/// A node listens on every interface, unless its address is a loopback address.
+fn get_listen_address(address: &str) -> String {
+    let interface = match address.parse::<SocketAddr>() {
+        Ok(socket) if socket.ip().is_loopback() => socket.ip(),
+        Ok(SocketAddr::V6(_)) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
+        _ => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+    };
+    SocketAddr::new(interface, parse_port(address).expect("the request is valid")).to_string()
+}
+
+fn create_directory(path: &Path) -> Result<(), DeploymentError> {
+    let missing = Vec::from_iter(path.ancestors().take_while(|ancestor| !ancestor.exists()));
+    fs::create_dir_all(path).with_path("create", path)?;
+    missing.into_iter().try_for_each(sync_parent_directory)
+}
+
+impl Member {
+    /// Writes a bundle for each host, and returns the directory of each replica. It keeps the data,
+    /// settings and signing keys of an earlier installation.
+    pub fn install(
+        &self,
+        admission: &Admission,
+    ) -> Result<Vec<(NodeId, PathBuf)>, DeploymentError> {
+        let registry = admission.build_registry().map_err(refuse_change)?;
+        let (network, records) =
+            (registry.get_network(), self.check_admission(admission, &registry)?);
+        if Deployment::exists(&self.root) {
+            let installed = Deployment::open(&self.root)?.get_network_id();
+            if installed != network {
+                return Err(refuse_change(format!(
+                    "the chain is in network {installed}, not {network}"
+                )));
+            }
+        }
+        self.write_network_files(&self.root, admission, network)?;
+        if self.request.token_authority.is_none() {
+            return Ok(Vec::new());
+        }
+        let deployment = Deployment::open(&self.root)?;
+        let install_replica = |record: NodeRecord| {
+            let bundle = deployment.get_bundle_directory(&get_host_name(&record.address));
+            self.write_network_files(&bundle, admission, network)?;
+            self.write_replica(&deployment, &bundle, &record)?;
+            Ok((record.node, bundle))
+        };
+        records.into_iter().map(install_replica).collect()
+    }
+
+    /// Returns the records of the member's replicas.
+    fn check_admission(
+        &self,
+        admission: &Admission,
+        registry: &Registry,
+    ) -> Result<Vec<NodeRecord>, DeploymentError> {
+        let (chain, request) = (admission.chain, &self.request);
+        let ledger_hash = registry.get_chain(chain).map(|record| record.first_header.ledger_hash);
+        if registry.list_keys(KeyHolder::Chain(chain)).first() != Some(&request.key)
+            || ledger_hash != Some(request.compute_ledger_hash(chain))
+        {
+            return Err(refuse_change(format!("chain {chain} was admitted for another request")));
+        }
+        let (network, operator_keys) =
+            (registry.get_network(), registry.list_keys(KeyHolder::Operator));
+        for signed in &admission.node_records {
+            signed.verify_under_any_key(network, &operator_keys).map_err(refuse_change)?;
+        }
+        let find_record = |requested: NodeRecord| {
+            let mut records = admission.node_records.iter().map(|signed| &signed.record);
+            let record = records.find(|record| {
+                **record == NodeRecord { incarnation: record.incarnation, ..requested.clone() }
+            });
+            record.cloned().ok_or_else(|| {
+                let path = self.get_request_path();
+                refuse_change(format!(
+                    "the record of {} differs from {}",
+                    requested.node,
+                    path.display()
+                ))
+            })
+        };
+        request.build_records(chain, FIRST_INCARNATION).into_iter().map(find_record).collect()
+    }
+
+    fn write_network_files(
+        &self,
+        root: &Path,
+        admission: &Admission,
+        network: NetworkId,
+    ) -> Result<(), DeploymentError> {
+        create_directory(&root.join(layout::NETWORK_DIRECTORY))?;
+        let write =
+            |name: &str, bytes: Vec<u8>| replace_file(&root.join(name), &bytes, PUBLIC_MODE);
+        if let Some(genesis) = self.request.build_chain_genesis(admission.chain) {
+            write(
+                &layout::get_chain_genesis_file(genesis.chain),
+                CHAIN_GENESIS.encode(network, &genesis),
+            )?;
+        }
+        write(layout::REGISTRY_FILE, REGISTRY.encode(network, &admission.registry_entries))?;
+        write(layout::NODE_RECORDS_FILE, NODE_RECORDS.encode(network, &admission.node_records))?;
+        write(layout::GENESIS_FILE, GENESIS.encode(network, &admission.genesis))
+    }
+
+    fn write_replica(
+        &self,
+        deployment: &Deployment,
+        bundle: &Path,
+        record: &NodeRecord,
+    ) -> Result<(), DeploymentError> {
+        let (node, directory) = (record.node, layout::get_node_directory(bundle, record.node));
+        let (previous, config_path) =
+            (deployment.get_node_directory(node), directory.join(layout::CONFIG_FILE));
+        let is_installed = deployment.get_config_path(node).exists();
+        if is_installed && previous != directory {
+            create_directory(&bundle.join(layout::NODES_DIRECTORY))?;
+            fs::rename(&previous, &directory).with_path("move", &previous)?;
+        }
+        create_directory(&directory)?;
+        let write_secret = |name, key| {
+            replace_file(&directory.join(name), &encode_key(&self.read_secret(key)?), SECRET_MODE)
+        };
+        write_secret(layout::CREDENTIAL_FILE, record.credential)?;
+        let listen_address = get_listen_address(&record.address);
+        let public_listen_address = record.public_address.as_deref().map(get_listen_address);
+        if is_installed {
+            if deployment.get_record(node)?.record.incarnation == FIRST_INCARNATION {
+                return Ok(());
+            }
+            return edit_config_text(&config_path, |document| {
+                document["listen_address"] = toml_edit::value(listen_address);
+                document["public_listen_address"] =
+                    toml_edit::value(public_listen_address.unwrap_or_default());
+            });
+        }
+        write_secret(layout::SIGNING_KEY_FILE, self.request.key)?;
+        let addresses = NodeAddresses {
+            listen_address,
+            public_listen_address,
+            ..NodeAddresses::new(record.address.clone(), record.public_address.clone())
+        };
+        let network = deployment.get_network_id();
+        let config = build_config(node, network, &addresses, true, &RoleSettings::default());
+        // Last, because a supervisor starts the node as soon as this file exists.
+        replace_file(&config_path, config.to_toml().map_err(refuse_change)?.as_bytes(), PUBLIC_MODE)
+    }
+
+    /// Initializes the running replicas unless they have been, and waits for the chain's first
+    /// certificate. Returns the chain and its certified height.
+    pub async fn initialize_chain(
+        &self,
+        deadline: Instant,
+    ) -> Result<(ChainId, Height), DeploymentError> {
+        let deployment = Deployment::open(&self.root)?;
+        let credential = self.request.replicas.first().map(|replica| replica.credential);
+        let mut records = deployment.list_records().into_iter();
+        let record = records.find(|signed| Some(signed.record.credential) == credential);
+        let record =
+            record.ok_or_else(|| refuse_change("the answer to the request is not installed"))?;
+        let chain = record.record.node.get_chain().expect("the installation checked the record");
+        let secret = self.read_secret(record.record.credential)?;
+        let admin = Operator::from_credential(&deployment, record, secret)?;
+        admin
+            .initialize_group(GroupId::Chain(chain), get_preferred_leader(chain), deadline)
+            .await?;
+        let aggregator = &AggregatorClient::new(admin.get_endpoint());
+        retry_until(deadline, format!("a certified epoch of chain {chain}"), || async move {
+            match aggregator
+                .call(GetChain { chain })
+                .await
+                .map_err(|error| error.to_string())?
+                .header
+                .height
+            {
+                Height(0) => Err("the aggregator holds only its first header".to_owned()),
+                height => Ok((chain, height)),
+            }
+        })
+        .await
+    }
+}

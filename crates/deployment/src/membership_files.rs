@@ -1,0 +1,60 @@
+//! The files from which a node restores the registry and the records that followed the genesis.
+//!
+//! `registry.bin` is the operator's, and lies beside the file of node records. `learned.bin` is the
+//! node's own, and holds what it has learned while running.
+
+use std::path::{Path, PathBuf};
+
+use buttonwood_node::MembershipUpdate;
+use buttonwood_protocol::{Genesis, NetworkId, Registry, RegistryVersion};
+use buttonwood_runtime::Host;
+
+use crate::ConfigErrorCode::Malformed;
+use crate::deployment::layout::REGISTRY_FILE;
+use crate::files::{LEARNED, REGISTRY};
+use crate::{ConfigError, Deployment, DeploymentError};
+
+pub(crate) const LEARNED_FILE: &str = "learned.bin";
+
+pub(crate) fn get_registry_path(node_records_path: &Path) -> PathBuf {
+    node_records_path.with_file_name(Path::new(REGISTRY_FILE).file_name().expect("it names a file"))
+}
+
+/// The file does not exist until the first update.
+pub(crate) fn read_registry(path: &Path, genesis: &Genesis) -> Result<Registry, ConfigError> {
+    let refuse = |error| ConfigError::new(Malformed, path, error);
+    let mut registry = Registry::from_genesis(genesis).map_err(refuse)?;
+    if path.exists() {
+        let (_, entries): (_, Vec<_>) = REGISTRY.read(path, Some(registry.get_network()))?;
+        registry.apply_later_entries(&entries).map_err(refuse)?;
+    }
+    Ok(registry)
+}
+
+impl Deployment {
+    /// Returns the registry as the last operator command saw it.
+    pub fn read_registry(&self) -> Result<Registry, DeploymentError> {
+        Ok(read_registry(&self.get_root().join(REGISTRY_FILE), self.get_genesis())?)
+    }
+
+    pub(crate) fn write_registry(&self, registry: &Registry) -> Result<(), DeploymentError> {
+        let entries = registry.get_entries_after(RegistryVersion(0));
+        self.write_network_file(REGISTRY_FILE, &REGISTRY.encode(self.get_network_id(), &entries))
+    }
+}
+
+/// Returns nothing for a missing or damaged file: the node pulls its contents again.
+pub(crate) fn read_learned(path: &Path, network: NetworkId) -> MembershipUpdate {
+    LEARNED.read(path, Some(network)).map(|(_, learned)| learned).unwrap_or_default()
+}
+
+pub(crate) fn write_learned(
+    host: &Host,
+    path: &Path,
+    network: NetworkId,
+    learned: &MembershipUpdate,
+) -> Result<(), String> {
+    let written =
+        host.get_file_system().write_file_atomically(path, &LEARNED.encode(network, learned));
+    written.map_err(|error| format!("cannot write {}: {error}", path.display()))
+}
