@@ -51,7 +51,7 @@ enum DeployCommand {
         /// The new host's name [default: the old one]
         #[arg(long)]
         name: Option<String>,
-        /// Where clients reach the new machine [default: --address]
+        /// Where clients reach its gateways [default: --address]
         #[arg(long)]
         public_address: Option<String>,
         /// The IP address on which its nodes listen [default: every interface]

@@ -7,7 +7,7 @@ use buttonwood_protocol::NodeId;
 use crate::error::IoContext;
 use crate::files::sync_parent_directory;
 use crate::generate::refuse_spec;
-use crate::host_spec::check_name;
+use crate::host_spec::{check_name, join_port};
 use crate::spec::parse_port;
 use crate::{Deployment, DeploymentError, HostAddresses, NodeConfig};
 
@@ -33,6 +33,7 @@ impl Deployment {
             let config = NodeConfig::read(&self.get_config_path(node))?;
             let get_port = |address: Option<String>| parse_port(&address?).ok();
             let addresses = addresses.add_ports(
+                node,
                 parse_port(&config.listen_address).map_err(refuse_spec)?,
                 get_port(config.public_listen_address),
                 get_port(config.monitoring_listen_address),
@@ -54,7 +55,7 @@ impl Deployment {
         replaced_nodes: &[NodeId],
     ) -> Result<(), DeploymentError> {
         let remove_port = |address: &str| Some(address.rsplit_once(':')?.0.to_lowercase());
-        let new_address = remove_port(&addresses.add_ports(0, None, None).address);
+        let new_address = remove_port(&join_port(&addresses.address, 0));
         for record in self.list_records().into_iter().map(|signed| signed.record) {
             if remove_port(&record.address) == new_address && !replaced_nodes.contains(&record.node)
             {

@@ -58,7 +58,7 @@ pub struct HostSpec {
     pub cores: u16,
     #[serde(default = "list_all_roles")]
     pub roles: Vec<HostRole>,
-    /// Where clients reach this host, if not at `address`.
+    /// Where clients reach this host's gateways, if not at `address`.
     pub public_address: Option<String>,
     /// `None` stands for every interface.
     pub listen_address: Option<IpAddr>,
@@ -107,7 +107,7 @@ pub(crate) fn check_name(key: &str, name: &str) -> Result<(), String> {
 #[derive(Clone, Debug)]
 pub struct HostAddresses {
     pub address: String,
-    /// `None` stands for `address`.
+    /// A gateway with this address listens for clients on every interface.
     pub public_address: Option<String>,
     /// `None` stands for every interface.
     pub listen_address: Option<IpAddr>,
@@ -132,32 +132,36 @@ impl HostAddresses {
 
     pub(crate) fn add_ports(
         &self,
+        node: NodeId,
         port: u16,
         public_port: Option<u16>,
         monitoring_port: Option<u16>,
     ) -> NodeAddresses {
-        let is_ipv6 = |host: &str| host.parse::<Ipv6Addr>().is_ok();
-        let join_port = |host: &str, port| match is_ipv6(host) {
-            true => format!("[{host}]:{port}"),
-            false => format!("{host}:{port}"),
+        let listen_host = self.listen_address.unwrap_or(get_wildcard(&self.address)).to_string();
+        let (public_host, public_listen_host) = match (&self.public_address, node) {
+            (Some(host), NodeId::Gateway(_)) => (host, get_wildcard(host).to_string()),
+            _ => (&self.address, listen_host.clone()),
         };
-        let build_listen_address = |host, port| {
-            let any_address = match is_ipv6(host) {
-                true => IpAddr::from(Ipv6Addr::UNSPECIFIED),
-                false => IpAddr::from(Ipv4Addr::UNSPECIFIED),
-            };
-            join_port(&self.listen_address.unwrap_or(any_address).to_string(), port)
-        };
-        let public_host = self.public_address.as_ref().unwrap_or(&self.address);
         NodeAddresses {
             address: join_port(&self.address, port),
-            listen_address: build_listen_address(&self.address, port),
-            monitoring_address: monitoring_port
-                .map(|port| build_listen_address(&self.address, port)),
+            listen_address: join_port(&listen_host, port),
             public_address: public_port.map(|port| join_port(public_host, port)),
-            public_listen_address: public_port.map(|port| build_listen_address(public_host, port)),
+            public_listen_address: public_port.map(|port| join_port(&public_listen_host, port)),
+            monitoring_address: monitoring_port.map(|port| join_port(&listen_host, port)),
         }
     }
+}
+
+/// Returns the address of every interface, in the IP version of `host`.
+fn get_wildcard(host: &str) -> IpAddr {
+    match host.parse::<Ipv6Addr>() {
+        Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
+        Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}
+
+pub(crate) fn join_port(host: &str, port: u16) -> String {
+    if get_wildcard(host).is_ipv6() { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
 impl HostSpec {
@@ -218,6 +222,7 @@ impl HostSpec {
         Ok(Vec::from_iter(nodes.iter().zip(0..).map(|(node, index)| {
             let public_port = has_public_api(*node).then(|| public_ports.next()).flatten();
             addresses.add_ports(
+                *node,
                 self.first_port + index,
                 public_port,
                 Some(self.first_monitoring_port + index),

@@ -10,11 +10,14 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
 
 use crate::{HostRole, HostSpec, NetworkSpec, list_replicas};
 
-/// Rough CPU costs, relative to a follower of a chain of weight 1. A hub role's cost is for each
-/// unit of the network's total weight, and its nodes share it.
+/// The rough CPU cost of a sequencer, relative to a follower.
 const SEQUENCER_COST: f64 = 3.0;
-const AGGREGATOR_COST: f64 = 0.15;
-const POOL_COST: f64 = 0.4;
+
+/// Returns the rough CPU cost of all nodes of `role` for each unit of chain weight, relative to a
+/// follower.
+fn get_hub_cost(role: HostRole) -> f64 {
+    if role == HostRole::Gateway { 0.7 } else { 0.2 }
+}
 
 /// Returns the index of the replica that a chain starts with, and prefers, as its sequencer.
 pub(crate) fn get_preferred_leader(chain: ChainId) -> u8 {
@@ -137,8 +140,7 @@ pub(crate) fn place_nodes(
         let members = Vec::from_iter(members);
         match role {
             HostRole::Chain => placer.place_chains(&chains),
-            HostRole::Aggregator => placer.place_hub_role(&members, AGGREGATOR_COST * total_weight),
-            _ => placer.place_hub_role(&members, POOL_COST * total_weight),
+            _ => placer.place_hub_role(&members, get_hub_cost(role) * total_weight),
         }
     }
     placer.host_indexes.retain(|node, _| !external_nodes.contains(node));
@@ -206,7 +208,7 @@ mod tests {
         // The first three hosts have fewer followers, because they run the aggregator.
         let counts = count_by_host(24, groups.iter().flatten().copied());
         assert!(counts[..3].iter().all(|count| *count < 115), "{counts:?}");
-        assert!(counts[3..].iter().all(|count| (120..=130).contains(count)), "{counts:?}");
+        assert!(counts[3..].iter().all(|count| (120..=132).contains(count)), "{counts:?}");
         for lost in 0..24 {
             let successors = groups.iter().filter(|group| group[0] == lost).map(|group| group[1]);
             let counts = count_by_host(24, successors);

@@ -6,6 +6,7 @@
 use std::sync::atomic::Ordering;
 
 use buttonwood_protocol::REPLICA_COUNT;
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -75,15 +76,18 @@ pub(crate) async fn follow_leader_preference(member: &Member) {
 
 /// Returns the best of `candidates` that is caught up, once it has been for `poll_count` polls.
 async fn wait_for_stable_replica(member: &Member, candidates: &[u8], poll_count: u32) -> u8 {
+    let poll_interval = member.settings.get_heartbeat_interval() * HEARTBEATS_PER_POLL;
+    let request = &ControlRequest::GetAppliedIndex;
+    let poll_replica = |index: &u8| timeout(poll_interval, member.peers.call_peer(*index, request));
     let mut stable_counts = [0; REPLICA_COUNT as usize];
     loop {
         let applied_index = get_status(member).applied_index;
-        sleep(member.settings.get_heartbeat_interval() * HEARTBEATS_PER_POLL).await;
+        sleep(poll_interval).await;
+        let responses = join_all(candidates.iter().map(poll_replica)).await;
         let mut best_candidate = None;
-        for &index in candidates {
-            let response = member.peers.call_peer(index, &ControlRequest::GetAppliedIndex).await;
+        for (&index, response) in candidates.iter().zip(responses) {
             let count = &mut stable_counts[usize::from(index)];
-            if matches!(response, Ok(Response::AppliedIndex(index)) if index >= applied_index) {
+            if matches!(response, Ok(Ok(Response::AppliedIndex(index))) if index >= applied_index) {
                 *count += 1;
                 best_candidate.get_or_insert(index);
             } else {

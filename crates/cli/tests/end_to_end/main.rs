@@ -4,6 +4,8 @@ mod api;
 mod commands;
 mod differential;
 mod harness;
+#[cfg(target_os = "linux")]
+mod hosts;
 mod input_cases;
 mod nodes;
 mod payouts;

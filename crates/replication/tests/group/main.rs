@@ -2,6 +2,7 @@
 
 mod cluster;
 mod history;
+mod leader_placement;
 mod leadership;
 mod loopback;
 mod random_faults;

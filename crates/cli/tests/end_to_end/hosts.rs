@@ -1,0 +1,303 @@
+//! `deploy` and `host`: four hosts on loopback addresses, with transfers flowing.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use buttonwood_client::{Client, ClientSettings, Wallet};
+use buttonwood_deployment::{Deployment, LoopbackPorts, PortRange};
+use buttonwood_protocol::{Amount, ChainId, ClaimMode, NodeId, Output};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+use crate::harness::{Outcome, TIMEOUT, TOKEN, build_command, run, wait_until};
+
+const HOSTS: [&str; 4] = ["a1", "b1", "c1", "a2"];
+/// One sequencer for each host.
+const CHAIN_COUNT: u32 = 4;
+const BALANCE: u128 = 1_000_000;
+
+fn get_wallet(seed: u8) -> Wallet {
+    Wallet::from_seed([seed; 32])
+}
+
+/// The operator's directory is `deployment`. Each host has its copy of a bundle in `NAME/bundle`.
+struct Hosts {
+    supervisors: BTreeMap<&'static str, Child>,
+    directory: TempDir,
+    _ports: LoopbackPorts,
+}
+
+impl Hosts {
+    fn generate() -> Self {
+        // The first port of a reserved block, so that concurrent tests use other ports.
+        let mut ports = LoopbackPorts::new(PortRange::Temporary);
+        let address = ports.allocate_address().unwrap();
+        let port = address.rsplit_once(':').unwrap().1.parse::<u16>().unwrap();
+        let mut topology = format!(
+            "chain_count = {CHAIN_COUNT}\nallocations_file = 'allocations.csv'\n\
+             tokens.'{TOKEN}' = {{ symbol = 'GOLD', decimals = 2 }}\n"
+        );
+        for (name, index) in HOSTS.iter().zip(2..) {
+            topology += &format!(
+                "[[hosts]]\nname = '{name}'\nzone = '{}'\naddress = '127.0.0.{index}'\n\
+                 listen_address = '127.0.0.{index}'\nfirst_port = {port}\n\
+                 first_public_port = {}\nfirst_monitoring_port = {}\n",
+                &name[..1],
+                port + 16,
+                port + 32,
+            );
+        }
+        let sender = get_wallet(1).get_address();
+        let rows = (0..CHAIN_COUNT).map(|chain| format!("{chain},{sender},{TOKEN},{BALANCE}\n"));
+        let allocations = "chain,address,token,base_units\n".to_owned() + &String::from_iter(rows);
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("topology.toml"), topology).unwrap();
+        fs::write(directory.path().join("allocations.csv"), allocations).unwrap();
+        let hosts = Self { supervisors: BTreeMap::new(), directory, _ports: ports };
+        hosts.run("deploy generate topology.toml").expect_json();
+        HOSTS.into_iter().for_each(|host| hosts.copy_bundle(host));
+        hosts
+    }
+
+    fn start() -> Self {
+        let mut hosts = Self::generate();
+        HOSTS.into_iter().for_each(|host| hosts.start_host(host));
+        hosts.run("deploy init").expect_json();
+        hosts
+    }
+
+    fn get_path(&self, path: &str) -> PathBuf {
+        self.directory.path().join(path)
+    }
+
+    fn run(&self, arguments: &str) -> Outcome {
+        let timeout = TIMEOUT.as_secs();
+        run(self.directory.path(), &format!("--json --timeout-seconds {timeout} {arguments}"))
+    }
+
+    fn copy_bundle(&self, host: &str) {
+        fs::create_dir(self.get_path(host)).unwrap();
+        let paths = [format!("deployment/hosts/{host}"), format!("{host}/bundle")];
+        let status =
+            Command::new("cp").arg("-a").args(paths.map(|path| self.get_path(&path))).status();
+        assert!(status.unwrap().success());
+    }
+
+    fn start_host(&mut self, host: &'static str) {
+        let arguments = format!("host run --bundle {host}/bundle --data-directory {host}/data");
+        let log = File::create(self.get_path(host).join("supervisor.log")).unwrap();
+        let child = build_command(self.directory.path(), &arguments).stderr(log).spawn().unwrap();
+        assert!(self.supervisors.insert(host, child).is_none());
+    }
+
+    fn stop_host(&mut self, host: &str) {
+        let report = self.run(&format!("host stop --data-directory {host}/data")).expect_json();
+        assert_eq!(report["was_running"], true);
+        assert!(self.supervisors.remove(host).unwrap().wait().unwrap().success());
+    }
+
+    fn kill_host(&mut self, host: &str) {
+        let mut supervisor = self.supervisors.remove(host).unwrap();
+        supervisor.kill().unwrap();
+        supervisor.wait().unwrap();
+    }
+
+    fn restart_host(&mut self, host: &'static str) {
+        self.stop_host(host);
+        self.start_host(host);
+        self.run(&format!("deploy wait --host {host}")).expect_json();
+    }
+
+    /// Returns the report even if the command fails.
+    fn get_report(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run(arguments).stdout).unwrap()
+    }
+
+    /// By host name.
+    fn count_sequencers(&self) -> Vec<u64> {
+        let hosts = self.get_report("deploy status")["hosts"].take();
+        let hosts = hosts.as_array().unwrap().iter();
+        hosts.map(|host| host["sequencers"].as_u64().unwrap()).collect()
+    }
+
+    fn get_processes(&self, host: &str) -> BTreeMap<String, Value> {
+        let nodes =
+            self.get_report(&format!("host status --data-directory {host}/data"))["nodes"].take();
+        let nodes = nodes.as_array().into_iter().flatten();
+        nodes.map(|node| (node["node"].as_str().unwrap().to_owned(), node.clone())).collect()
+    }
+
+    fn open_deployment(&self) -> Deployment {
+        Deployment::open(&self.get_path("deployment")).unwrap()
+    }
+
+    async fn connect_client(&self) -> Client {
+        let urls = self.open_deployment().list_gateway_urls();
+        Client::connect(&urls, ClientSettings::default()).await.unwrap()
+    }
+}
+
+impl Drop for Hosts {
+    fn drop(&mut self) {
+        while let Some(host) = self.supervisors.keys().next().copied() {
+            self.kill_host(host);
+        }
+    }
+}
+
+/// Pays 1 base unit from each chain to the next, again and again. Any failure fails the test.
+struct Load {
+    is_running: watch::Sender<bool>,
+    tasks: Vec<JoinHandle<u128>>,
+}
+
+impl Load {
+    fn start(client: &Client) -> Self {
+        let is_running = watch::Sender::new(true);
+        let tasks = (0..CHAIN_COUNT).map(|source| {
+            let (client, is_running) = (client.clone(), is_running.subscribe());
+            tokio::spawn(async move {
+                let mut settled_count = 0;
+                while *is_running.borrow() || settled_count == 0 {
+                    let output = Output {
+                        destination: ChainId((source + 1) % CHAIN_COUNT),
+                        recipient: get_wallet(2).get_address(),
+                        token: TOKEN,
+                        amount: Amount(1),
+                        claim_mode: ClaimMode::Automatic,
+                    };
+                    let receipt =
+                        client.withdraw(&get_wallet(1), ChainId(source), vec![output]).await;
+                    client.wait_for_settlement(&receipt.unwrap()).await.unwrap();
+                    settled_count += 1;
+                }
+                settled_count
+            })
+        });
+        Self { tasks: tasks.collect(), is_running }
+    }
+
+    async fn stop_and_check_balances(self, client: &Client) {
+        self.is_running.send_replace(false);
+        for (task, source) in self.tasks.into_iter().zip(0..) {
+            let (settled_count, destination) = (task.await.unwrap(), (source + 1) % CHAIN_COUNT);
+            for (chain, seed, expected) in
+                [(source, 1, BALANCE - settled_count), (destination, 2, settled_count)]
+            {
+                let wallet = get_wallet(seed).get_address();
+                assert_eq!(
+                    client.get_balance(ChainId(chain), wallet, TOKEN).await,
+                    Ok(Amount(expected))
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rolling_restart_fails_no_transfer_and_sequencers_spread_again() {
+    let mut hosts = Hosts::start();
+    let client = hosts.connect_client().await;
+    let load = Load::start(&client);
+    assert_eq!(hosts.run("deploy init").expect_json()["state"], "ready");
+    hosts.run("deploy generate topology.toml").expect_error(2, "DEPLOYMENT_EXISTS", "already");
+
+    hosts.stop_host("b1");
+    hosts.run("deploy status").expect_error(4, "NOT_READY", "nodes are down or behind");
+    let outcome = run(hosts.directory.path(), "deploy wait --host b1 --json --timeout-seconds 1");
+    outcome.expect_error(4, "NOT_READY", "nodes to catch up");
+    hosts.run("deploy wait --host d1").expect_error(2, "INVALID_ARGUMENT", "a1, a2, b1, c1");
+    hosts.start_host("b1");
+    hosts.run("deploy wait").expect_json();
+    for host in ["a1", "c1", "a2"] {
+        hosts.restart_host(host);
+    }
+    wait_until("each host has one sequencer", || hosts.count_sequencers() == [1; 4]);
+    load.stop_and_check_balances(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn dead_host_is_replaced_at_a_new_address_and_no_other_bundle_changes() {
+    let mut hosts = Hosts::start();
+    let client = hosts.connect_client().await;
+    let load = Load::start(&client);
+    // With two hosts in zone a, this one has a replica of every group.
+    hosts.kill_host("b1");
+    let outcome = hosts.run("deploy replace-host b1 --name b2 --address 127.0.0.4");
+    outcome.expect_error(2, "INVALID_ARGUMENT", "address \"127.0.0.4\" is that of");
+    // This host misses the replacement, and its groups wait at the restart gate until both run.
+    hosts.stop_host("a2");
+    let replace = "deploy replace-host b1 --name b2 --address 127.0.0.9 --listen-address 127.0.0.9";
+    hosts.run(replace).expect_json();
+    hosts.copy_bundle("b2");
+    hosts.start_host("b2");
+    hosts.start_host("a2");
+    hosts.run("deploy wait").expect_json();
+    for host in ["a1", "c1", "a2"] {
+        hosts.restart_host(host);
+    }
+
+    // The old machine returns and is ignored. Without c1, every group needs the new host.
+    hosts.start_host("b1");
+    hosts.stop_host("c1");
+    wait_until("the new host has a sequencer", || hosts.count_sequencers()[2] > 0);
+    let deployment = hosts.open_deployment();
+    for host in ["a1", "a2", "b2"] {
+        let mut nodes = deployment.list_host_nodes(host).unwrap().into_iter();
+        let gateway = nodes.find(|node| matches!(node, NodeId::Gateway(_))).unwrap();
+        let client = client.with_urls(&[deployment.get_public_url(gateway).unwrap()]).unwrap();
+        for chain in (0..CHAIN_COUNT).map(ChainId) {
+            client.get_balance(chain, get_wallet(1).get_address(), TOKEN).await.unwrap();
+        }
+    }
+    hosts.kill_host("b1");
+    load.stop_and_check_balances(&client).await;
+}
+
+#[test]
+fn supervisor_restarts_adds_and_removes_single_nodes() {
+    let mut hosts = Hosts::generate();
+    hosts.run("host status --data-directory a1/data").expect_error(1, "HOST_STOPPED", "host run");
+    let node_count = hosts.open_deployment().list_host_nodes("a1").unwrap().len();
+    let (installed, removed) =
+        (hosts.get_path("a1/bundle/nodes/gateway-0"), hosts.get_path("removed"));
+    fs::rename(&installed, &removed).unwrap();
+    hosts.start_host("a1");
+    wait_until("the nodes run", || hosts.get_processes("a1").len() == node_count - 1);
+    let initial_processes = hosts.get_processes("a1");
+    let second = hosts.run("host run --bundle a1/bundle --data-directory a1/data");
+    second.expect_error(4, "HOST_BUSY", "another supervisor");
+
+    // A node that cannot start is retried, with its cause in the status, until it is repaired.
+    let config = fs::read_to_string(removed.join("node.toml")).unwrap();
+    fs::write(removed.join("node.toml"), format!("colour = 1\n{config}")).unwrap();
+    fs::rename(&removed, &installed).unwrap();
+    let get_gateway = || hosts.get_processes("a1").remove("gateway-0").unwrap_or_default();
+    wait_until("it has failed twice", || get_gateway()["failure_count"].as_u64() >= Some(2));
+    assert!(get_gateway()["last_failure"].as_str().unwrap().contains("colour"));
+    fs::write(installed.join("node.toml"), config).unwrap();
+    let address = hosts.open_deployment().get_record(NodeId::Gateway(0)).unwrap().record.address;
+    let is_listening = || std::net::TcpStream::connect(&address).is_ok();
+    wait_until("the gateway listens", is_listening);
+
+    wait_until("the status has its process", || get_gateway()["pid"].is_i64());
+    let killed = get_gateway()["pid"].as_i64().unwrap();
+    kill_process(Pid::from_raw(killed as i32).unwrap(), Signal::KILL).unwrap();
+    wait_until("it is restarted", || {
+        get_gateway()["pid"].as_i64().is_some_and(|pid| pid != killed)
+    });
+    wait_until("the gateway listens again", is_listening);
+
+    fs::rename(&installed, &removed).unwrap();
+    wait_until("it is stopped", || get_gateway().is_null());
+    assert!(!is_listening());
+    assert_eq!(hosts.get_processes("a1"), initial_processes);
+    assert!(hosts.get_path("a1/data/aggregator-replica-0/data").is_dir());
+    assert!(!hosts.get_path("a1/bundle/nodes/aggregator-replica-0/data").exists());
+    hosts.stop_host("a1");
+}
