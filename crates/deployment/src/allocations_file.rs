@@ -7,13 +7,14 @@ use std::path::Path;
 use std::str::FromStr;
 
 use buttonwood_protocol::{Allocation, ChainId};
-use csv::{ByteRecord, ReaderBuilder};
+use csv::{ByteRecord, Reader, ReaderBuilder};
 use rayon::prelude::*;
 
 use crate::ConfigErrorCode::{InvalidValue, Malformed, Unreadable};
 use crate::{ChainSpec, ConfigError};
 
 const COLUMNS: [&str; 4] = ["chain", "address", "token", "base_units"];
+const DELIMITERS: [u8; 3] = *b",;\t";
 /// The rows that are parsed in parallel.
 const BATCH_ROW_COUNT: usize = 1 << 14;
 
@@ -32,7 +33,7 @@ impl Header {
             let [only_match] = Vec::from_iter((0..record.len()).filter(is_match))[..] else {
                 return Err(format!(
                     "the first line must name the column {name:?} once; expected UTF-8 text with \
-                     the comma-separated header {}",
+                     the header {}",
                     COLUMNS.join(",")
                 ));
             };
@@ -72,17 +73,26 @@ impl Header {
     }
 }
 
+fn open_reader(path: &Path, delimiter: u8) -> Result<(Reader<File>, Header), ConfigError> {
+    let refuse_read = |error| ConfigError::new(Unreadable, path, error);
+    let reader = ReaderBuilder::new().delimiter(delimiter).flexible(true).from_path(path);
+    let mut reader = reader.map_err(refuse_read)?;
+    let header = Header::parse(reader.byte_headers().map_err(refuse_read)?);
+    Ok((reader, header.map_err(|cause| ConfigError::new(Malformed, path, cause))?))
+}
+
 /// Adds each row to its chain's allocations.
 pub(crate) fn read_allocations(path: &Path, chains: &mut [ChainSpec]) -> Result<(), ConfigError> {
-    let refuse_read = |error| ConfigError::new(Unreadable, path, error);
-    let mut reader = ReaderBuilder::new().flexible(true).from_path(path).map_err(refuse_read)?;
-    let header = Header::parse(reader.byte_headers().map_err(refuse_read)?)
-        .map_err(|cause| ConfigError::new(Malformed, path, cause))?;
+    let readers = DELIMITERS.map(|delimiter| open_reader(path, delimiter)).into_iter();
+    let reader = readers.reduce(|first, next| if next.is_ok() { next } else { first });
+    let (mut reader, header) = reader.expect("there are delimiters")?;
     let (mut rows, chain_count) = (vec![ByteRecord::new(); BATCH_ROW_COUNT], chains.len());
     while !reader.is_done() {
         // Past the end of the file, a row is empty.
         for row in &mut rows {
-            reader.read_byte_record(row).map_err(refuse_read)?;
+            reader
+                .read_byte_record(row)
+                .map_err(|error| ConfigError::new(Unreadable, path, error))?;
         }
         let results: Vec<_> =
             rows.par_iter().map(|row| header.parse_row(row, chain_count)).collect();
@@ -95,6 +105,9 @@ pub(crate) fn read_allocations(path: &Path, chains: &mut [ChainSpec]) -> Result<
                 chains[chain.0 as usize].allocations.push(allocation);
             }
         }
+    }
+    if chains.iter().all(|chain| chain.allocations.is_empty()) {
+        return Err(ConfigError::new(Malformed, path, "it has no rows below its header"));
     }
     Ok(())
 }

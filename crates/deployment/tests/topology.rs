@@ -1,0 +1,164 @@
+//! Topology files, and the bundles that they generate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use buttonwood_deployment::{ConfigError, Deployment, HostAddresses, LoadedNode, Topology};
+use buttonwood_protocol::{Address, Amount, ChainId, GroupId, NodeId};
+use tempfile::TempDir;
+
+const TOPOLOGY: &str = r#"chain_count = 6
+allocations_file = "allocations.csv"
+tokens."0:0" = { symbol = "GOLD", decimals = 6, supply_cap_base_units = "900" }
+quota.burst_seconds = 5
+chains.1.quota.exits_per_second = 7
+settings.chain.min_epoch_interval_ms = 50
+hosts = [
+    { name = "a1", zone = "a", address = "a1.example", public_address = "api.example", listen_address = "10.0.0.1" },
+    { name = "b1", zone = "b", address = "10.0.0.2" },
+    { name = "c1", zone = "c", address = "fd00::3" },
+    { name = "a2", zone = "a", address = "10.0.0.4", roles = ["chain"] },
+]
+"#;
+/// `WALLET` stands for an address.
+const ALLOCATIONS: &str = "chain,address,token,base_units\n0,WALLET,0:0,500\n5,WALLET,0:0,30\n";
+
+fn read_topology(topology: &str, allocations: &str) -> Result<Topology, ConfigError> {
+    let directory = tempfile::tempdir().unwrap();
+    let allocations = allocations.replace("WALLET", &Address([1; 20]).to_string());
+    fs::write(directory.path().join("allocations.csv"), allocations).unwrap();
+    fs::write(directory.path().join("topology.toml"), topology).unwrap();
+    Topology::read(&directory.path().join("topology.toml"))
+}
+
+fn generate_deployment() -> (Deployment, TempDir) {
+    let root = tempfile::tempdir().unwrap();
+    (read_topology(TOPOLOGY, ALLOCATIONS).unwrap().generate(root.path()).unwrap(), root)
+}
+
+fn list_files(path: &Path) -> Vec<PathBuf> {
+    let Ok(entries) = fs::read_dir(path) else { return vec![path.to_owned()] };
+    entries.flat_map(|entry| list_files(&entry.unwrap().path())).collect()
+}
+
+#[test]
+fn a_bundle_is_complete_and_holds_only_its_own_secrets() {
+    let (deployment, root) = generate_deployment();
+    let moved = tempfile::tempdir().unwrap();
+    let mut owners = BTreeMap::<Vec<u8>, BTreeSet<String>>::new();
+    for host in deployment.list_hosts() {
+        let bundle = moved.path().join(&host);
+        fs::rename(deployment.get_bundle_directory(&host), &bundle).unwrap();
+        let mut expected_keys = BTreeSet::new();
+        for node in deployment.list_host_nodes(&host).unwrap() {
+            let loaded = LoadedNode::load(&bundle.join(format!("nodes/{node}/node.toml"))).unwrap();
+            let keys = loaded.signing_keys.iter().chain([&loaded.credential]);
+            expected_keys.extend(keys.map(|key| format!("{}\n", hex::encode(key.get_seed()))));
+            if let (Some(chain), Some(settings)) = (node.get_chain(), &loaded.config.chain) {
+                assert_eq!(loaded.build_chain_genesis_reader()().unwrap().chain, chain);
+                assert_eq!(settings.min_epoch_interval_ms, 50);
+                assert_eq!(settings.replication.preferred_leader, Some(chain.0 as u8 % 3));
+            }
+        }
+        for path in list_files(&bundle).iter().filter(|path| path.extension().unwrap() == "key") {
+            let key = fs::read_to_string(path).unwrap();
+            assert!(expected_keys.contains(&key), "{}", path.display());
+            owners.entry(key.into_bytes()).or_default().insert(host.clone());
+        }
+    }
+    // Only a group's signing key is shared, by its three hosts.
+    assert_eq!(owners.values().filter(|hosts| hosts.len() == 3).count(), 7);
+    assert!(owners.values().all(|hosts| [1, 3].contains(&hosts.len())));
+    for path in list_files(&root.path().join("operator")) {
+        assert!(!owners.contains_key(&fs::read(path).unwrap()));
+    }
+    let quotas = deployment.get_genesis().chains.iter().map(|chain| chain.quota);
+    let quotas = Vec::from_iter(quotas.map(|quota| (quota.exits_per_second, quota.burst_seconds)));
+    assert_eq!(quotas[..2], [(20_000, 5), (7, 5)]);
+}
+
+#[test]
+fn only_gateways_use_the_public_address() {
+    let (deployment, _root) = generate_deployment();
+    let get_addresses = |host: &str, is_gateway: bool| {
+        let mut nodes = deployment.list_host_nodes(host).unwrap().into_iter();
+        let is_match = |node: &NodeId| match is_gateway {
+            true => matches!(node, NodeId::Gateway(_)),
+            false => node.get_chain().is_some(),
+        };
+        let node = nodes.find(is_match).unwrap();
+        let listen_address = deployment.load_node(node).unwrap().config.public_listen_address;
+        format!("{} {}", deployment.get_public_url(node).unwrap(), listen_address.unwrap())
+    };
+    assert_eq!(get_addresses("a1", true), "http://api.example:10000 0.0.0.0:10000");
+    assert_eq!(get_addresses("a1", false), "http://a1.example:10001 10.0.0.1:10001");
+    assert_eq!(get_addresses("b1", true), "http://10.0.0.2:10000 0.0.0.0:10000");
+    assert_eq!(get_addresses("c1", true), "http://[fd00::3]:10000 [::]:10000");
+}
+
+#[test]
+fn a_replaced_host_gets_new_records_and_monitoring_targets() {
+    let (deployment, root) = generate_deployment();
+    let nodes = deployment.list_host_nodes("b1").unwrap();
+    let addresses =
+        HostAddresses { address: "b2.example".into(), public_address: None, listen_address: None };
+    let error = deployment.clone().replace_host("b1", "c1", &addresses).err().unwrap();
+    assert!(error.to_string().contains("already is a host \"c1\""), "{error}");
+    let deployment = deployment.replace_host("b1", "b2", &addresses).unwrap();
+    assert_eq!(deployment.list_hosts(), ["a1", "a2", "b2", "c1"]);
+    assert_eq!(deployment.list_host_nodes("b2").unwrap(), nodes);
+    for node in deployment.list_nodes() {
+        let record = deployment.get_record(node).unwrap().record;
+        let expected = if nodes.contains(&node) { (2, true) } else { (1, false) };
+        assert_eq!((record.incarnation, record.address.starts_with("b2.example:7")), expected);
+        deployment.load_node(node).unwrap();
+    }
+    assert!(
+        nodes.iter().any(|node| matches!(node, NodeId::Replica { group: GroupId::Aggregator, .. }))
+    );
+    let targets = fs::read_to_string(root.path().join("operator/prometheus-targets.json")).unwrap();
+    assert!(targets.contains("\"b2.example:13000\"") && !targets.contains("10.0.0.2"));
+}
+
+#[test]
+fn allocations_are_read_as_spreadsheets_save_them() {
+    let saved = "\u{feff}Token;Note; chain ;BASE_UNITS;address\r\n\r\n\
+                 0:0;\"a;b\";0; 500;WALLET\r\n;;;;\r\n0:0;;5;30;WALLET";
+    for allocations in [ALLOCATIONS, saved] {
+        let chains = read_topology(TOPOLOGY, allocations).unwrap().spec.chains;
+        let amounts = chains.iter().zip(0..).flat_map(|(chain, id)| {
+            chain.allocations.iter().map(move |allocation| (ChainId(id), allocation.amount))
+        });
+        assert_eq!(Vec::from_iter(amounts), [(ChainId(0), Amount(500)), (ChainId(5), Amount(30))]);
+    }
+}
+
+#[test]
+fn bad_input_is_refused_with_its_cause() {
+    for (old, new, cause) in [
+        ("chain_count = 6", "chain_count = 0", "key `chain_count`: it is 0"),
+        ("chain_count = 6", "chain_count = 5", "line 3: column chain is 5, but chain_count"),
+        ("chain_count = 6", "chain_count = 4000", "ports from first_public_port = 10000 overlap"),
+        ("chains.1.", "chains.6.", "key `chains.6`: chain_count is only 6"),
+        ("_ms = 50", "_ms = 5", "key `settings.chain`: min_epoch_interval_ms is 5"),
+        ("roles", "role", "key `hosts[3].role`: unknown field"),
+        ("name = \"b1\"", "name = \"../b1\"", "name is \"../b1\"; expected"),
+        ("name = \"b1\"", "name = \"A1\"", "hosts \"a1\" and \"A1\" have the name"),
+        ("10.0.0.2", "10.0.0.4", "hosts \"b1\" and \"a2\" have the address"),
+        ("10.0.0.2", "10.0.0.2:7000", "without a port"),
+        ("10.0.0.2\"", "10.0.0.2\", roles = [\"chain\"]", "2 hosts have the role \"aggregator\""),
+        ("tokens.\"0:0\"", "tokens.\"0:1\"", "key `tokens.\"0:0\"`"),
+        (",30\n", ",1,000\n", "line 3: 5 fields, but 4 columns"),
+        ("500\n5,WALLET,0:0,30", "500\r\n\r\n5,WALLET,0:0,2.5", "line 4: column base_units"),
+        ("base_units\n", "amount\n", "must name the column \"base_units\""),
+    ] {
+        let result = read_topology(&TOPOLOGY.replace(old, new), &ALLOCATIONS.replace(old, new));
+        let error = result.err().unwrap_or_else(|| panic!("{new} is accepted")).to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+    let root = tempfile::tempdir().unwrap();
+    let topology = read_topology(&TOPOLOGY.replace("900", "529"), ALLOCATIONS).unwrap();
+    assert!(topology.generate(root.path()).err().unwrap().to_string().contains("supply cap 529"));
+    assert_eq!(list_files(root.path()), [] as [PathBuf; 0]);
+}
