@@ -28,6 +28,9 @@ pub struct GlobalOptions {
     /// A gateway or chain replica; repeat it for fallbacks [default: the devnet's gateways]
     #[arg(long, global = true, env = "BUTTONWOOD_URL", value_delimiter = ',')]
     pub url: Vec<String>,
+    /// The PEM certificates that an https URL must chain to [default: the system's]
+    #[arg(long, global = true, env = "BUTTONWOOD_CA_FILE", value_name = "FILE")]
+    pub ca_file: Option<PathBuf>,
     /// The devnet's directory
     #[arg(long, global = true, env = "BUTTONWOOD_DEVNET", default_value = ".devnet")]
     #[arg(value_name = "DIRECTORY")]

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use buttonwood_client::{Client, ClientSettings, RetryPolicy};
+use buttonwood_client::{Client, ClientSettings, RetryPolicy, TrustRoots};
+use buttonwood_deployment::read_text_file;
 
 use crate::arguments::GlobalOptions;
 use crate::devnet::Devnet;
@@ -18,5 +19,13 @@ pub async fn connect(options: &GlobalOptions) -> Result<Client, Failure> {
         (options.url.clone(), options.network)
     };
     let retry = RetryPolicy::from_deadline(Duration::from_secs(options.timeout_seconds));
-    Ok(Client::connect(&urls, ClientSettings { expected_network, retry }).await?)
+    let trust_roots = read_trust_roots(options)?;
+    Ok(Client::connect(&urls, ClientSettings { expected_network, retry, trust_roots }).await?)
+}
+
+fn read_trust_roots(options: &GlobalOptions) -> Result<TrustRoots, Failure> {
+    let Some(path) = &options.ca_file else { return Ok(TrustRoots::default()) };
+    TrustRoots::from_pem(&read_text_file(path)?).map_err(|error| {
+        Failure::from_code(error.code, format!("--ca-file {}: {}", path.display(), error.message))
+    })
 }

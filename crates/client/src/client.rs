@@ -1,6 +1,7 @@
 //! The `Client` handle: connecting, and deriving handles with other servers or policies.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Genesis, NetworkId, Registry};
@@ -9,13 +10,14 @@ use crate::failure::Failure;
 use crate::retry::Caller;
 use crate::routes::Routes;
 use crate::verifier::{Verifier, fetch_network_info};
-use crate::{FailedAttempt, RetryPolicy};
+use crate::{FailedAttempt, RetryPolicy, TrustRoots, lock_mutex};
 
 #[derive(Clone, Debug, Default)]
 pub struct ClientSettings {
     /// Without it, the client trusts the genesis of the first server that answers.
     pub expected_network: Option<NetworkId>,
     pub retry: RetryPolicy,
+    pub trust_roots: TrustRoots,
 }
 
 /// Clones share one HTTP/2 connection for each server in use.
@@ -26,16 +28,28 @@ pub struct Client {
 }
 
 impl Client {
-    /// Fetches and verifies the genesis and registry. Each URL is the `http://host:port` or
-    /// `host:port` of a gateway or a chain replica; the first is used until it fails.
+    /// Fetches and verifies the genesis and registry. Each URL is the `https://host[:port]`,
+    /// `http://host:port` or `host:port` of a gateway or a chain replica; the first is used until it
+    /// fails.
     pub async fn connect(
         urls: &[impl AsRef<str>],
         settings: ClientSettings,
     ) -> Result<Self, ApiError> {
-        let routes = Arc::new(Routes::new(urls)?);
+        let routes = Arc::new(Routes::new(urls, settings.trust_roots)?);
         let caller = Caller { routes, policy: settings.retry, observer: None };
+        // Retrying is futile once no server is left whose certificate could be trusted.
+        let candidate_urls =
+            &Mutex::new(BTreeSet::from_iter(urls.iter().map(|url| url.as_ref().to_owned())));
         let verifier = caller.call(None, |server| async move {
-            let info = fetch_network_info(&server).await?;
+            let info = fetch_network_info(&server).await.map_err(|failure| {
+                let mut urls = lock_mutex(candidate_urls);
+                match failure.find_certificate_error() {
+                    Some(cause) if urls.remove(&server.url) && urls.is_empty() => {
+                        Failure::new(ErrorCode::InvalidArgument, format!("{}: {cause}", server.url))
+                    }
+                    _ => failure,
+                }
+            })?;
             let found = info.genesis.compute_network_id();
             if let Some(expected) = settings.expected_network.filter(|expected| *expected != found)
             {
@@ -52,7 +66,7 @@ impl Client {
     /// checkpoints. It connects on first use.
     pub fn with_urls(&self, urls: &[impl AsRef<str>]) -> Result<Self, ApiError> {
         let mut client = self.clone();
-        client.caller.routes = Arc::new(Routes::new(urls)?);
+        client.caller.routes = Arc::new(Routes::new(urls, self.caller.routes.trust_roots.clone())?);
         Ok(client)
     }
 

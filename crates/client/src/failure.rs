@@ -29,6 +29,15 @@ impl Failure {
         Self { is_server_down: true, ..failure }
     }
 
+    /// The RPC layer passes on only the text of a TLS error.
+    pub fn find_certificate_error(&self) -> Option<&str> {
+        let message = &self.error.message;
+        message
+            .find("invalid peer certificate")
+            .filter(|_| self.is_server_down)
+            .map(|index| &message[index..])
+    }
+
     pub fn from_invalid_response(cause: impl Display) -> Self {
         Self::new(ErrorCode::InvalidResponse, format!("the response is invalid: {cause}"))
     }

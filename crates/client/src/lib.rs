@@ -35,6 +35,7 @@ mod shared_certificate;
 mod submit_stream;
 mod submitter;
 mod transfer_stream;
+mod trust_roots;
 mod verifier;
 mod wallet;
 
@@ -53,6 +54,7 @@ pub use messages::{ApiError, ErrorCode};
 pub use retry::{FailedAttempt, RetryPolicy};
 pub use submitter::{Answer, Submitter};
 pub use transfer_stream::TransferStream;
+pub use trust_roots::TrustRoots;
 pub use wallet::{DEFAULT_OPERATION_LIFETIME, Wallet, generate_transfer_id};
 
 fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

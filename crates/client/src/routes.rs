@@ -10,8 +10,8 @@ use foldhash::HashMap;
 use tokio::sync::Semaphore;
 
 use crate::failure::Failure;
-use crate::lock_mutex;
 use crate::server::Server;
+use crate::{TrustRoots, lock_mutex};
 
 /// Further calls to an overloaded chain wait their turn in the client. Otherwise the rate of retries
 /// grows with the backlog, until refusing them is all that the servers do.
@@ -20,6 +20,7 @@ const MAX_OVERLOAD_RETRIES: usize = 8_192;
 pub(crate) struct Routes {
     /// Never empty.
     servers: Vec<Arc<Server>>,
+    pub trust_roots: TrustRoots,
     state: Mutex<State>,
 }
 
@@ -48,12 +49,15 @@ impl State {
 }
 
 impl Routes {
-    pub fn new(urls: &[impl AsRef<str>]) -> Result<Self, ApiError> {
+    pub fn new(urls: &[impl AsRef<str>], trust_roots: TrustRoots) -> Result<Self, ApiError> {
         if urls.is_empty() {
             return Err(refuse_field("urls", "at least one URL is required"));
         }
-        let servers = urls.iter().map(|url| Server::new(url.as_ref())).collect::<Result<_, _>>()?;
-        Ok(Self { servers, state: Mutex::default() })
+        let servers = urls
+            .iter()
+            .map(|url| Server::new(url.as_ref(), &trust_roots))
+            .collect::<Result<_, _>>()?;
+        Ok(Self { servers, trust_roots, state: Mutex::default() })
     }
 
     pub fn get_servers(&self) -> &[Arc<Server>] {
@@ -102,10 +106,11 @@ impl Routes {
         if let Some(address) = &failure.sequencer_address
             && route.redirect.is_none()
         {
-            let has_address =
-                |known: &&Arc<Server>| known.url.trim_start_matches("http://") == address;
+            // A redirect never leaves TLS.
+            let url = if server.is_tls { format!("https://{address}") } else { address.clone() };
+            let has_address = |known: &&Arc<Server>| known.url.trim_start_matches("http://") == url;
             let known = self.servers.iter().find(has_address).cloned();
-            route.redirect = known.or_else(|| Server::new(address).ok());
+            route.redirect = known.or_else(|| Server::new(&url, &self.trust_roots).ok());
         }
         state.by_chain.insert(chain, route);
     }

@@ -9,7 +9,11 @@ use buttonwood_api::proto::ButtonwoodClient;
 use buttonwood_messages::ApiError;
 use connectrpc::client::{ClientConfig, Http2Connection, SharedHttp2Connection};
 use connectrpc::http::Uri;
+use connectrpc::http::uri::{Authority, Scheme};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::connect::HttpConnector;
 
+use crate::TrustRoots;
 use crate::submit_stream::SubmitStream;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,34 +30,59 @@ pub(crate) type Stub = ButtonwoodClient<SharedHttp2Connection>;
 
 pub(crate) struct Server {
     pub url: String,
+    pub is_tls: bool,
     pub stub: Stub,
     pub submit_stream: SubmitStream,
 }
 
+/// An address without a scheme means `http`. Only `https` has a default port.
 fn parse_url(url: &str) -> Result<Uri, ApiError> {
-    let address = url.trim().strip_prefix("http://").unwrap_or(url.trim()).trim_end_matches('/');
-    let uri = format!("http://{address}").parse::<Uri>().ok().filter(|uri| {
-        uri.path() == "/" && uri.port().is_some() && uri.host().is_some_and(|host| !host.is_empty())
+    let text = url.trim().trim_end_matches('/');
+    let scheme = if text.contains("://") { "" } else { "http://" };
+    let uri = format!("{scheme}{text}").parse::<Uri>().ok().filter(|uri| {
+        let has_port = match (uri.scheme_str(), uri.port()) {
+            (Some("http" | "https"), Some(_)) => true,
+            (Some("https"), None) => uri.host() == uri.authority().map(Authority::as_str),
+            _ => false,
+        };
+        has_port && uri.path() == "/" && uri.host().is_some_and(|host| !host.is_empty())
     });
-    uri.ok_or_else(|| refuse_field("url", format!("expected http://host:port, found {url:?}")))
+    uri.ok_or_else(|| {
+        refuse_field(
+            "url",
+            format!("expected http://host:port or https://host[:port], found {url:?}"),
+        )
+    })
+}
+
+fn build_tls_connector(trust_roots: &TrustRoots) -> HttpsConnector<HttpConnector> {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.enforce_http(false);
+    let builder = HttpsConnectorBuilder::new().with_tls_config(trust_roots.get_config().clone());
+    builder.https_only().enable_http2().wrap_connector(connector)
 }
 
 impl Server {
-    pub fn new(url: &str) -> Result<Arc<Self>, ApiError> {
+    pub fn new(url: &str, trust_roots: &TrustRoots) -> Result<Arc<Self>, ApiError> {
         let uri = parse_url(url)?;
-        let connection = Http2Connection::builder()
+        let builder = Http2Connection::builder()
             .establishment_timeout(CONNECT_TIMEOUT)
             .keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .keep_alive_while_idle(false)
             .adaptive_window(false)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .lazy_plaintext(uri.clone());
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        let is_tls = uri.scheme() == Some(&Scheme::HTTPS);
+        let connection = match is_tls {
+            true => builder.lazy_with_connector(build_tls_connector(trust_roots), uri.clone()),
+            false => builder.lazy_plaintext(uri.clone()),
+        };
         let config = ClientConfig::new(uri).with_default_max_message_size(MAX_RESPONSE_BYTES);
         let stub = Stub::new(connection.shared(MAX_QUEUED_CALLS), config);
         let submit_stream = SubmitStream::new(stub.clone());
-        Ok(Arc::new(Self { url: url.into(), stub, submit_stream }))
+        Ok(Arc::new(Self { url: url.into(), is_tls, stub, submit_stream }))
     }
 }
 
@@ -63,10 +92,18 @@ mod tests {
 
     #[test]
     fn url_needs_a_host_and_port_and_no_other_scheme() {
-        for url in ["127.0.0.1:1", "http://localhost:1/", " [::1]:1 "] {
+        for url in ["127.0.0.1:1", "http://localhost:1/", " [::1]:1 ", "https://localhost"] {
             assert!(parse_url(url).is_ok(), "{url}");
         }
-        for url in ["", "localhost", ":1", "https://localhost:1", "localhost:1/path", "a b:1"] {
+        for url in [
+            "",
+            "localhost",
+            ":1",
+            "ftp://localhost:1",
+            "https://localhost:x",
+            "localhost:1/path",
+            "a b:1",
+        ] {
             assert!(parse_url(url).is_err(), "{url}");
         }
     }

@@ -111,7 +111,7 @@ impl NodeConfig {
             ("aggregator", self.aggregator.is_some(), is_aggregator),
             ("checker", self.checker.is_some(), is_checker),
             ("relayer", self.relayer.is_some(), matches!(node, NodeId::Relayer(_))),
-            ("gateway", self.gateway.is_some(), matches!(node, NodeId::Gateway(_))),
+            ("gateway", self.gateway.is_some(), has_public_api(node)),
         ];
         for (key, is_present, is_used) in required_keys {
             if is_used && !is_present {

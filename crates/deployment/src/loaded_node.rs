@@ -4,6 +4,7 @@ use std::fmt;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use buttonwood_gateway::{ApiStartError, GatewaySettings};
 use buttonwood_node::{Keyring, NodeContext, start_announcements, start_membership_sync};
 use buttonwood_protocol::{
     ChainGenesis, ChainId, Genesis, KeyHolder, NetworkId, Registry, SecretKey, SignedNodeRecord,
@@ -268,6 +269,24 @@ impl LoadedNode {
     ) -> ConfigError {
         let cause = format!("cannot listen on {address}: {error}");
         self.file.build_error(ResourceUnavailable, key, cause)
+    }
+
+    /// Returns the settings of the public port, with their paths resolved.
+    pub(crate) fn get_api_settings(&self) -> GatewaySettings {
+        let mut settings = self.config.gateway.clone().unwrap_or_default();
+        for path in settings.tls_certificate_file.iter_mut().chain(&mut settings.tls_key_file) {
+            *path = self.file.resolve_path(path);
+        }
+        settings
+    }
+
+    pub(crate) fn describe_api_error(&self, error: ApiStartError) -> ConfigError {
+        match error {
+            ApiStartError::Settings(cause) => self.file.build_error(InvalidValue, "gateway", cause),
+            ApiStartError::Listen { address, error } => {
+                self.build_listen_error("public_listen_address", &address, error)
+            }
+        }
     }
 
     /// # Panics

@@ -7,6 +7,7 @@ use std::{io, panic, process, thread};
 
 use buttonwood_aggregator::AggregatorHandle;
 use buttonwood_chain::{ChainConfig, ChainHandle};
+use buttonwood_gateway::ApiServer;
 use buttonwood_metrics::Monitored;
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
@@ -43,6 +44,7 @@ pub enum NodeLifetime {
 enum RunningRole {
     Chain(ChainHandle),
     Aggregator(AggregatorHandle),
+    Gateway(Arc<ApiServer>),
     Stateless,
 }
 
@@ -160,13 +162,10 @@ async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, Deploym
             (RunningRole::Stateless, vec![buttonwood_relayer::start(context, settings)])
         }
         NodeId::Gateway(_) => {
-            let (address, settings) = (get_public_address(config), config.gateway.clone());
-            let gateway = buttonwood_gateway::start(context, address, settings.unwrap_or_default())
-                .await
-                .map_err(|error| {
-                    node.build_listen_error("public_listen_address", address, error)
-                })?;
-            (RunningRole::Stateless, vec![gateway])
+            let (address, settings) = (get_public_address(config), node.get_api_settings());
+            let gateway = buttonwood_gateway::start(context, address, settings).await;
+            let gateway = gateway.map_err(|error| node.describe_api_error(error))?;
+            (RunningRole::Gateway(gateway.clone()), vec![gateway])
         }
         NodeId::Operator => unreachable!("a validated configuration does not name the operator"),
     };
@@ -212,10 +211,9 @@ async fn start_chain(
         let handle = api_handle.clone();
         async move { handle.call(request).await }.boxed()
     });
-    let address = get_public_address(&node.config);
-    let api = buttonwood_gateway::start_for_replica(context, address, chain, call)
-        .await
-        .map_err(|error| node.build_listen_error("public_listen_address", address, error))?;
+    let (address, settings) = (get_public_address(&node.config), node.get_api_settings());
+    let api = buttonwood_gateway::start_for_replica(context, address, chain, call, settings).await;
+    let api = api.map_err(|error| node.describe_api_error(error))?;
     Ok((handle, api))
 }
 
@@ -232,6 +230,7 @@ impl RunningRole {
         match self {
             Self::Chain(handle) => handle.stop().await,
             Self::Aggregator(handle) => handle.stop().await,
+            Self::Gateway(server) => server.drain().await,
             Self::Stateless => {}
         }
     }

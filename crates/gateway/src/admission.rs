@@ -1,7 +1,7 @@
 //! Bounds the items in flight, so that no client or chain can take a whole limit.
 //!
 //! Each limit is shared by the dynamic threshold rule of packet switches: a user may hold at most as
-//! much as is still free. One stalled chain thus fills half of a connection's limit, and `n` of them
+//! much as is still free. One stalled chain thus fills half of a client's limit, and `n` of them
 //! leave about `1 / (n + 1)` of it free.
 
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::ChainId;
 
 use crate::GatewaySettings;
@@ -20,11 +21,13 @@ pub(crate) struct Admission(Arc<Shared>);
 struct Shared {
     settings: GatewaySettings,
     usage: Mutex<Usage>,
+    refusals: LabeledCounter,
 }
 
 #[derive(Default)]
 struct Usage {
     total: usize,
+    admitted_count: u64,
     by_client: Counts<ClientId>,
     by_chain: Counts<ChainId>,
     by_pair: Counts<(ClientId, ChainId)>,
@@ -67,15 +70,23 @@ pub(crate) struct Permit {
 
 impl Admission {
     pub fn new(settings: GatewaySettings) -> Self {
-        Self(Arc::new(Shared { settings, usage: Mutex::default() }))
+        let refusals = LabeledCounter::new("limit", &["max_items"]);
+        Self(Arc::new(Shared { settings, usage: Mutex::default(), refusals }))
     }
 
     pub fn get_settings(&self) -> &GatewaySettings {
         &self.0.settings
     }
 
-    pub fn get_item_count(&self) -> usize {
-        lock_mutex(&self.0.usage).total
+    /// Counts the refusals of all the server's limits, by the limit's name.
+    pub fn get_refusals(&self) -> &LabeledCounter {
+        &self.0.refusals
+    }
+
+    /// Returns the items in flight, and those ever admitted.
+    pub fn get_item_counts(&self) -> (usize, u64) {
+        let usage = lock_mutex(&self.0.usage);
+        (usage.total, usage.admitted_count)
     }
 
     pub fn try_acquire(
@@ -90,19 +101,21 @@ impl Admission {
         let of_pair = usage.by_pair.get((client, chain));
         let (of_client, of_chain) = (usage.by_client.get(client), usage.by_chain.get(chain));
         let shares = [
-            ("max_items_per_connection", of_pair, settings.max_items_per_connection - of_client),
+            ("max_items_per_client", of_pair, settings.max_items_per_client - of_client),
             ("max_items_per_chain", of_pair, settings.max_items_per_chain - of_chain),
             ("max_items", of_client, settings.max_items - usage.total),
         ];
         if let Some((limit, held, _)) = shares.iter().find(|share| share.1 + item_count > share.2) {
             drop(usage);
+            self.0.refusals.add_count(limit, 1);
             let message = format!(
                 "{item_count} more items for chain {chain}, with {held} in flight, exceed this \
-                 connection's share of {limit}"
+                 client's share of {limit}"
             );
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
         usage.total += item_count;
+        usage.admitted_count += item_count as u64;
         usage.by_client.add(client, item_count);
         usage.by_chain.add(chain, item_count);
         usage.by_pair.add((client, chain), item_count);
@@ -127,7 +140,7 @@ mod tests {
     fn build_admission() -> Admission {
         Admission::new(GatewaySettings {
             max_items: 4_000,
-            max_items_per_connection: 1_000,
+            max_items_per_client: 1_000,
             max_items_per_chain: 1_000,
             ..GatewaySettings::default()
         })
@@ -139,7 +152,7 @@ mod tests {
     }
 
     #[test]
-    fn stalled_chains_leave_a_connection_capacity_for_other_chains() {
+    fn stalled_chains_leave_a_client_capacity_for_other_chains() {
         let admission = build_admission();
         let held = [0, 1, 2, 3].map(|chain| acquire_until_refused(&admission, 0, chain));
         assert_eq!(held.each_ref().map(Vec::len), [500, 250, 125, 63]);

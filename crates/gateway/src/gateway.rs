@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use buttonwood_api::proto;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, ClientRequest};
 use buttonwood_messages::{ApiError, Call, ErrorCode};
+use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use tokio::time::Instant;
 
@@ -27,6 +28,7 @@ pub(crate) struct Gateway {
     pub backend: Arc<dyn Backend>,
     pub admission: Admission,
     dispatch_clock: DispatchClock,
+    pub chain_errors: LabeledCounter,
     pub polls: Mutex<Polls>,
     pub search_budget: SearchBudget,
     /// Held during a fetch.
@@ -51,6 +53,7 @@ impl Gateway {
             backend,
             admission,
             dispatch_clock: DispatchClock::default(),
+            chain_errors: LabeledCounter::new("code", &["UNAVAILABLE"]),
             polls: Mutex::default(),
             search_budget: SearchBudget::default(),
             last_status: Default::default(),
@@ -85,6 +88,8 @@ impl Gateway {
         self.check_chain(chain).await?;
         let request = ClientRequest { client: permit.client, request: call.into() };
         let reply = self.backend.call_chain(chain, replica_index, request).await;
+        let reply =
+            reply.inspect_err(|error| self.chain_errors.add_count(error.code.get_name(), 1));
         let reply = reply.map_err(|error| self.describe_error(chain, error))?;
         C::extract_output(reply).ok_or_else(|| refuse_reply(chain))
     }

@@ -1,5 +1,5 @@
-//! Accepts HTTP/1.1 and HTTP/2 connections, bounds the bytes that each one buffers, and gives the
-//! RPC layer's own errors a stable code.
+//! Handles one HTTP request: bounds the bytes that its client buffers, and gives the RPC layer's own
+//! errors a stable code.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -10,83 +10,33 @@ use buttonwood_api::field::check_length;
 use buttonwood_api::limits::MAX_REQUEST_BYTES;
 use buttonwood_api::proto::ButtonwoodServer;
 use buttonwood_api::{describe_error, read_connect_error, to_connect_error};
-use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_runtime::Listener;
 use bytes::{Bytes, BytesMut};
-use connectrpc::server::{ConnectionConfig, ConnectionInfo, serve_connection};
 use connectrpc::{CodecFormat, ConnectError, ConnectRpcBody, ConnectRpcService, Limits, Payload};
 use futures::StreamExt;
+use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full};
-use hyper::body::{Body, Incoming};
+use hyper::body::{Body, Frame, Incoming};
 use hyper::{Request, Response};
-use tokio::sync::Semaphore;
 use tower::ServiceExt;
 
+use crate::ApiServer;
+use crate::clients::Peer;
 use crate::gateway::Gateway;
 use crate::service::ApiService;
-use crate::{Backend, GatewaySettings};
 
 const SUBMIT_STREAM_PATH: &str = "/buttonwood.v1.Buttonwood/SubmitStream";
-/// The most calls in flight on one HTTP/2 connection.
-const MAX_CONNECTION_STREAMS: u32 = 8_192;
-/// A connection's new calls are refused while its requests and unsent responses exceed this.
-const MAX_CONNECTION_BUFFER_BYTES: usize = 256 << 20;
+/// A client's new calls are refused while its requests and unsent responses exceed this.
+const MAX_CLIENT_BUFFER_BYTES: usize = 256 << 20;
 /// Each `{}` in a list decodes to up to 1 KB, and only protobuf's decoder bounds that itself. A
 /// valid request of `MAX_REQUEST_BYTES` has fewer objects and arrays.
 const MAX_JSON_CONTAINERS: usize = 1 << 16;
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(30);
-/// Finds clients that vanished without closing their connection.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
-const MAX_CONNECTION_IDLE: Duration = Duration::from_secs(300);
-/// Accepting fails while the process is out of file descriptors.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-type RpcService = ConnectRpcService<ButtonwoodServer<ApiService>>;
+type ResponseBody = UnsyncBoxBody<Bytes, Infallible>;
+pub(crate) type RpcService = ConnectRpcService<ButtonwoodServer<ApiService>>;
 
-/// Serves the API on `listener` until the future is dropped, which also closes its connections.
-pub async fn serve(listener: Listener, backend: Arc<dyn Backend>, settings: GatewaySettings) {
-    serve_gateway(listener, Arc::new(Gateway::new(backend, settings))).await;
-}
-
-pub(crate) async fn serve_gateway(listener: Listener, gateway: Arc<Gateway>) {
-    let connection_slots =
-        Arc::new(Semaphore::new(gateway.admission.get_settings().max_connections));
-    let rpc = build_rpc_service(gateway);
-    let config = ConnectionConfig::new()
-        .with_max_concurrent_streams(MAX_CONNECTION_STREAMS)
-        .with_http2_adaptive_window(false)
-        .with_http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .with_http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .with_http2_keepalive_interval(KEEPALIVE_INTERVAL)
-        .with_max_connection_idle(MAX_CONNECTION_IDLE);
-    let mut connections = tokio::task::JoinSet::new();
-    for client in (0..).map(ClientId) {
-        let slot = connection_slots.clone().acquire_owned().await.expect("it is never closed");
-        let socket = match listener.accept().await {
-            Ok(socket) => socket,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
-        while connections.try_join_next().is_some() {}
-        let connection = Connection { rpc: rpc.clone(), client, buffered_bytes: Arc::default() };
-        let service = tower::service_fn(move |request| connection.clone().handle_request(request));
-        let shutdown = std::future::pending();
-        let served =
-            serve_connection(socket, ConnectionInfo::new(), service, config.clone(), shutdown);
-        connections.spawn(async move {
-            served.await;
-            drop(slot);
-        });
-    }
-}
-
-fn build_rpc_service(gateway: Arc<Gateway>) -> RpcService {
+pub(crate) fn build_rpc_service(gateway: Arc<Gateway>) -> RpcService {
     let limits = Limits::default()
         .with_max_request_body_size(MAX_REQUEST_BYTES)
         .with_max_message_size(MAX_REQUEST_BYTES);
@@ -118,7 +68,7 @@ fn check_json_containers(payload: &Payload) -> Result<(), ConnectError> {
         .map_err(|error| to_connect_error(error.into()))
 }
 
-/// Counts toward a connection's buffered bytes until it is dropped.
+/// Counts toward a client's buffered bytes until it is dropped.
 struct Reservation {
     buffered_bytes: Arc<AtomicUsize>,
     byte_count: usize,
@@ -129,13 +79,13 @@ impl Reservation {
         Self { buffered_bytes: buffered_bytes.clone(), byte_count: 0 }
     }
 
-    /// Returns the connection's buffered bytes.
+    /// Returns the client's buffered bytes.
     fn add_bytes(&mut self, byte_count: usize) -> usize {
         self.byte_count += byte_count;
         self.buffered_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count
     }
 
-    /// Returns `bytes` with a reservation of their own on the same connection.
+    /// Returns `bytes` with a reservation of their own on the same client.
     fn track_response(&self, bytes: Bytes) -> Bytes {
         let mut reservation = Self::new(&self.buffered_bytes);
         reservation.add_bytes(bytes.len());
@@ -144,9 +94,9 @@ impl Reservation {
 
     fn try_add_bytes(&mut self, byte_count: usize) -> Result<(), ApiError> {
         let total = self.add_bytes(byte_count);
-        if total > MAX_CONNECTION_BUFFER_BYTES {
+        if total > MAX_CLIENT_BUFFER_BYTES {
             let message = format!(
-                "this connection buffers {total} bytes; the limit is {MAX_CONNECTION_BUFFER_BYTES}"
+                "this client buffers {total} bytes; the limit is {MAX_CLIENT_BUFFER_BYTES}"
             );
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
@@ -172,52 +122,59 @@ impl AsRef<[u8]> for ReservedBytes {
     }
 }
 
-#[derive(Clone)]
-struct Connection {
-    rpc: RpcService,
-    client: ClientId,
-    buffered_bytes: Arc<AtomicUsize>,
+pub(crate) async fn handle_request(
+    server: Arc<ApiServer>,
+    peer: Arc<Peer>,
+    mut request: Request<Incoming>,
+) -> Result<Response<ResponseBody>, Infallible> {
+    server.metrics.request_count.inc();
+    let headers = request.headers().clone();
+    let build_refusal = |error: ConnectError| error.into_http_response(&headers);
+    let client = match peer.admit_request(&headers) {
+        Ok(client) => client,
+        Err(error) => {
+            server.count_refusal("requests_per_second_per_client");
+            return Ok(build_refusal(to_connect_error(error.into())).map(BodyExt::boxed_unsync));
+        }
+    };
+    request.extensions_mut().insert(client.id);
+    let mut reservation = Reservation::new(&client.buffered_bytes);
+    let response = match call_rpc(server.rpc.clone(), request, &mut reservation).await {
+        Ok(response) => add_error_code(response).await,
+        Err(error) => {
+            if error.code == ErrorCode::Overloaded {
+                server.count_refusal("buffered_bytes");
+            }
+            Err(to_connect_error(error.into()))
+        }
+    };
+    // The closure owns the request's reservation for as long as the response lasts.
+    let track_frame =
+        move |frame: Frame<Bytes>| frame.map_data(|bytes| reservation.track_response(bytes));
+    Ok(response
+        .unwrap_or_else(build_refusal)
+        .map(|body| body.map_frame(track_frame).boxed_unsync()))
 }
 
-impl Connection {
-    async fn handle_request(
-        self,
-        mut request: Request<Incoming>,
-    ) -> Result<Response<impl Body<Data = Bytes, Error = Infallible>>, Infallible> {
-        request.extensions_mut().insert(self.client);
-        let headers = request.headers().clone();
-        let mut reservation = Reservation::new(&self.buffered_bytes);
-        let response = match self.call_rpc(request, &mut reservation).await {
-            Ok(response) => add_error_code(response).await,
-            Err(error) => Err(to_connect_error(error.into())),
-        };
-        let response = response.unwrap_or_else(|error| error.into_http_response(&headers));
-        // The closure owns the request's reservation for as long as the response lasts.
-        Ok(response.map(|body| {
-            body.map_frame(move |frame| frame.map_data(|bytes| reservation.track_response(bytes)))
-        }))
+async fn call_rpc(
+    rpc: RpcService,
+    request: Request<Incoming>,
+    reservation: &mut Reservation,
+) -> Result<Response<ConnectRpcBody>, ApiError> {
+    if request.uri().path() == SUBMIT_STREAM_PATH {
+        // The RPC layer buffers one message at a time.
+        reservation.try_add_bytes(MAX_REQUEST_BYTES)?;
+        let Ok(response) = rpc.oneshot(request).await;
+        return Ok(response);
     }
-
-    async fn call_rpc(
-        self,
-        request: Request<Incoming>,
-        reservation: &mut Reservation,
-    ) -> Result<Response<ConnectRpcBody>, ApiError> {
-        if request.uri().path() == SUBMIT_STREAM_PATH {
-            // The RPC layer buffers one message at a time.
-            reservation.try_add_bytes(MAX_REQUEST_BYTES)?;
-            let Ok(response) = self.rpc.oneshot(request).await;
-            return Ok(response);
-        }
-        let (head, body) = request.into_parts();
-        let body = tokio::time::timeout(REQUEST_BODY_TIMEOUT, read_body(body, reservation)).await;
-        let body = body.map_err(|_| {
-            let message = format!("the request body took more than {REQUEST_BODY_TIMEOUT:?}");
-            ApiError::new(ErrorCode::Unavailable, message)
-        })??;
-        let Ok(response) = self.rpc.oneshot(Request::from_parts(head, Full::new(body))).await;
-        Ok(response)
-    }
+    let (head, body) = request.into_parts();
+    let body = tokio::time::timeout(REQUEST_BODY_TIMEOUT, read_body(body, reservation)).await;
+    let body = body.map_err(|_| {
+        let message = format!("the request body took more than {REQUEST_BODY_TIMEOUT:?}");
+        ApiError::new(ErrorCode::Unavailable, message)
+    })??;
+    let Ok(response) = rpc.oneshot(Request::from_parts(head, Full::new(body))).await;
+    Ok(response)
 }
 
 /// Refuses a declared length above the limit before it reads anything.

@@ -5,6 +5,8 @@ mod admission;
 mod backend;
 mod chain_search;
 mod claims;
+mod clients;
+mod cors;
 mod dispatch_clock;
 mod gateway;
 mod http;
@@ -16,36 +18,42 @@ mod node_backend;
 mod reads;
 mod receipts;
 mod replica_survey;
+mod server;
 mod service;
 mod settings;
 mod status;
 mod submission;
 mod subscription;
+mod tls;
 mod unclaimed;
 
 use std::io;
 use std::sync::Arc;
 
 pub use backend::Backend;
-use buttonwood_metrics::Monitored;
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::ChainId;
-use buttonwood_runtime::Listener;
-use gateway::Gateway;
-pub use http::serve;
 pub use node_backend::LocalCall;
 use node_backend::NodeBackend;
+pub use server::{ApiServer, serve};
 pub use settings::GatewaySettings;
+use tls::Tls;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiStartError {
+    #[error("{0}")]
+    Settings(String),
+    #[error("{error}")]
+    Listen { address: String, error: io::Error },
+}
 
 /// Starts a gateway on the current runtime, and returns once it is listening.
 pub async fn start(
     context: NodeContext,
     public_listen_address: &str,
     settings: GatewaySettings,
-) -> io::Result<Arc<dyn Monitored>> {
-    settings.validate().map_err(|cause| io::Error::new(io::ErrorKind::InvalidInput, cause))?;
-    let listener = context.get_host().listen(public_listen_address).await?;
-    Ok(spawn_server(listener, NodeBackend::new_routed(context), settings))
+) -> Result<Arc<ApiServer>, ApiStartError> {
+    start_server(context, public_listen_address, None, settings).await
 }
 
 /// Serves the API for the replica of `chain` that `call` reaches, and returns once it is listening.
@@ -54,18 +62,34 @@ pub async fn start_for_replica(
     public_listen_address: &str,
     chain: ChainId,
     call: LocalCall,
-) -> io::Result<Arc<dyn Monitored>> {
-    let listener = context.get_host().listen(public_listen_address).await?;
-    let backend = NodeBackend::new_local(context, chain, call);
-    Ok(spawn_server(listener, backend, GatewaySettings::default()))
+    settings: GatewaySettings,
+) -> Result<Arc<ApiServer>, ApiStartError> {
+    start_server(context, public_listen_address, Some((chain, call)), settings).await
 }
 
-fn spawn_server(
-    listener: Listener,
-    backend: NodeBackend,
+async fn start_server(
+    context: NodeContext,
+    address: &str,
+    replica: Option<(ChainId, LocalCall)>,
     settings: GatewaySettings,
-) -> Arc<Gateway> {
-    let gateway = Arc::new(Gateway::new(Arc::new(backend), settings));
-    tokio::spawn(http::serve_gateway(listener, gateway.clone()));
-    gateway
+) -> Result<Arc<ApiServer>, ApiStartError> {
+    settings.validate().map_err(ApiStartError::Settings)?;
+    let files = settings.tls_certificate_file.clone().zip(settings.tls_key_file.clone());
+    let tls = files.map(|(certificate_file, key_file)| Tls::load(certificate_file, key_file));
+    let tls = tls.transpose().map_err(ApiStartError::Settings)?;
+    let host = context.get_host().clone();
+    let listener = host.listen(address).await;
+    let listener =
+        listener.map_err(|error| ApiStartError::Listen { address: address.to_owned(), error })?;
+    if let Some(tls) = &tls {
+        tokio::spawn(tls.clone().follow_files(host));
+    }
+    let is_replica = replica.is_some();
+    let backend = match replica {
+        Some((chain, call)) => NodeBackend::new_local(context, chain, call),
+        None => NodeBackend::new_routed(context),
+    };
+    let server = ApiServer::new(Arc::new(backend), settings, tls, is_replica);
+    tokio::spawn(server.clone().accept_connections(listener));
+    Ok(server)
 }

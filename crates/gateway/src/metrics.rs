@@ -1,15 +1,57 @@
-//! The public API's metrics.
+//! The public API's metrics and readiness.
 
-use buttonwood_metrics::{Monitored, Scrape};
+use buttonwood_metrics::{Counter, Monitored, Scrape};
 use futures::future::BoxFuture;
 
-use crate::gateway::Gateway;
+use crate::ApiServer;
 
-impl Monitored for Gateway {
+#[derive(Default)]
+pub(crate) struct ServerMetrics {
+    pub request_count: Counter,
+    pub failed_handshake_count: Counter,
+}
+
+impl Monitored for ApiServer {
     fn collect_metrics<'a>(&'a self, scrape: &'a mut Scrape) -> BoxFuture<'a, ()> {
+        let (admission, metrics) = (&self.gateway.admission, &self.metrics);
+        let connection_count = self.clients.get_connection_count() as f64;
+        scrape.add_gauge("buttonwood_api_connections", "Open connections", connection_count);
+        scrape.add_counter("buttonwood_api_requests", "HTTP requests", &metrics.request_count);
+        let (in_flight_count, admitted_count) = admission.get_item_counts();
+        scrape.add_gauge(
+            "buttonwood_api_items_in_flight",
+            "Unanswered items",
+            in_flight_count as f64,
+        );
+        scrape.add_total("buttonwood_api_items", "Admitted items", admitted_count as f64);
+        let help = "Connections, requests and batches that a limit refused";
+        scrape.add_labeled_counter("buttonwood_api_refusals", help, admission.get_refusals());
+        let help = "Calls to chains that failed as a whole";
+        scrape.add_labeled_counter("buttonwood_api_chain_errors", help, &self.gateway.chain_errors);
+        if let Some(tls) = &self.tls {
+            let (name, help) = ("buttonwood_api_tls_handshake_failures", "Failed TLS handshakes");
+            scrape.add_counter(name, help, &metrics.failed_handshake_count);
+            let help = "1 while the certificate and key files are unusable";
+            scrape.add_gauge(
+                "buttonwood_api_tls_reload_failed",
+                help,
+                tls.has_reload_error().into(),
+            );
+        }
+        Box::pin(async {})
+    }
+
+    /// A gateway that cannot reach the aggregator is probably cut off from the chains too.
+    fn check_readiness(&self) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async {
-            let item_count = self.admission.get_item_count() as f64;
-            scrape.add_gauge("buttonwood_api_items_in_flight", "Admitted items", item_count);
+            if *self.is_draining.borrow() {
+                return Err("stopping".to_owned());
+            }
+            if self.is_replica {
+                return Ok(());
+            }
+            let registry = self.gateway.backend.fetch_registry().await;
+            registry.map(drop).ok_or_else(|| "the aggregator is unreachable".to_owned())
         })
     }
 }

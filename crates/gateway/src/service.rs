@@ -15,7 +15,7 @@ use crate::gateway::Gateway;
 pub(crate) struct ApiService(pub Arc<Gateway>);
 
 fn get_client(context: &RequestContext) -> ClientId {
-    *context.extensions().get().expect("every request is tagged with its connection's id")
+    *context.extensions().get().expect("every request is tagged with its client's id")
 }
 
 macro_rules! forward_unary_calls {

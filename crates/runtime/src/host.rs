@@ -1,6 +1,7 @@
 //! `Host`: a node's only access to sockets, files, the wall clock, randomness and blocking threads.
 
 use std::io;
+use std::net::{IpAddr, Ipv4Addr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,11 @@ pub type Socket = Box<dyn ByteStream>;
 /// The implementation of a [`Listener`].
 pub trait Acceptor: Send + Sync {
     fn accept(&self) -> BoxFuture<'_, io::Result<Socket>>;
+
+    /// Also returns the peer's address. A network without addresses has only local peers.
+    fn accept_with_address(&self) -> BoxFuture<'_, io::Result<(Socket, IpAddr)>> {
+        Box::pin(async { Ok((self.accept().await?, Ipv4Addr::LOCALHOST.into())) })
+    }
 }
 
 pub struct Listener {
@@ -42,6 +48,11 @@ impl Listener {
     /// Waits for the next connection. Cancelling the call loses no connection.
     pub async fn accept(&self) -> io::Result<Socket> {
         self.acceptor.accept().await
+    }
+
+    /// Like [`Self::accept`], with the peer's address.
+    pub async fn accept_with_address(&self) -> io::Result<(Socket, IpAddr)> {
+        self.acceptor.accept_with_address().await
     }
 
     /// Returns the bound address, with the assigned port if port 0 was requested.

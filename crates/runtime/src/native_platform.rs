@@ -1,6 +1,7 @@
 //! The operating system's sockets, clock, randomness and threads.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Mutex;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
@@ -47,7 +48,14 @@ fn configure_stream(stream: TcpStream) -> io::Result<Socket> {
 
 impl Acceptor for TcpListener {
     fn accept(&self) -> BoxFuture<'_, io::Result<Socket>> {
-        Box::pin(async { configure_stream(TcpListener::accept(self).await?.0) })
+        Box::pin(async { Ok(self.accept_with_address().await?.0) })
+    }
+
+    fn accept_with_address(&self) -> BoxFuture<'_, io::Result<(Socket, IpAddr)>> {
+        Box::pin(async {
+            let (stream, address) = TcpListener::accept(self).await?;
+            Ok((configure_stream(stream)?, address.ip()))
+        })
     }
 }
 

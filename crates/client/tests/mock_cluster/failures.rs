@@ -237,7 +237,7 @@ async fn unreachable_destination_fails_the_status_instead_of_moving_it_back() {
 
 #[tokio::test]
 async fn stalled_chain_is_refused_and_does_not_block_its_stream() {
-    let settings = GatewaySettings { max_items_per_connection: 10_000, ..Default::default() };
+    let settings = GatewaySettings { max_items_per_client: 10_000, ..Default::default() };
     let server = MockServer::start().await.start_peer(settings).await;
     server.lock_state().stalled_chains.insert(ChainId(0));
     let client = server.connect().await.with_retry_policy(RetryPolicy::none());

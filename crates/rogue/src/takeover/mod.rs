@@ -139,6 +139,7 @@ impl Chain {
             address,
             self.hub.chain,
             call.clone(),
+            Default::default(),
         )
         .await
         .map_err(|error| {

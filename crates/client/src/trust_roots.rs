@@ -1,0 +1,49 @@
+//! The certificate authorities that an `https` server's certificate must chain to.
+
+use std::sync::{Arc, OnceLock};
+
+use buttonwood_api::field::refuse_field;
+use buttonwood_messages::ApiError;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+
+/// The default is the system's authorities, which are read when the first `https` URL is used.
+#[derive(Clone, Debug, Default)]
+pub struct TrustRoots(Arc<OnceLock<ClientConfig>>);
+
+impl TrustRoots {
+    /// Trusts only the certificates in `pem`.
+    pub fn from_pem(pem: &str) -> Result<Self, ApiError> {
+        let refuse = |cause: String| refuse_field("trust_roots", cause);
+        let mut store = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
+            let certificate = certificate.map_err(|error| refuse(error.to_string()))?;
+            store.add(certificate).map_err(|error| refuse(error.to_string()))?;
+        }
+        if store.is_empty() {
+            return Err(refuse("expected at least one PEM certificate".to_owned()));
+        }
+        Ok(Self(Arc::new(build_config(store).into())))
+    }
+
+    pub(crate) fn get_config(&self) -> &ClientConfig {
+        self.0.get_or_init(|| {
+            let mut store = RootCertStore::empty();
+            store.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            build_config(store)
+        })
+    }
+}
+
+#[allow(
+    deprecated,
+    reason = "the post-quantum provider is a large C library that every node would map"
+)]
+fn build_config(store: RootCertStore) -> ClientConfig {
+    ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions")
+        .with_root_certificates(store)
+        .with_no_client_auth()
+}

@@ -1,0 +1,204 @@
+//! Identifies a client by its address, and limits its connections and its request rate.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_runtime::RateLimiter;
+use hyper::HeaderMap;
+use ipnet::IpNet;
+use tokio::time::Instant;
+
+use crate::GatewaySettings;
+use crate::gateway::lock_mutex;
+
+const BURST_SECONDS: u64 = 10;
+const MAX_TRACKED_ADDRESSES: usize = 1 << 16;
+/// A full table is searched for idle entries at most this often.
+const MIN_PRUNE_INTERVAL: Duration = Duration::from_secs(1);
+/// The entry that new addresses share while the table is full: no client sends from 255.255.255.255.
+const OVERFLOW_ID: ClientId = ClientId(u32::MAX as u64);
+/// The ids of local connections are IPv6 multicast prefixes, from which no client sends either.
+const FIRST_LOCAL_ID: u64 = 0xff00 << 48;
+
+/// What a request's items and bytes count toward.
+#[derive(Clone)]
+pub(crate) struct Client {
+    pub id: ClientId,
+    pub buffered_bytes: Arc<AtomicUsize>,
+}
+
+pub(crate) struct Clients {
+    settings: GatewaySettings,
+    trusted_proxies: Vec<IpNet>,
+    table: Mutex<Table>,
+}
+
+struct Table {
+    entries: BTreeMap<ClientId, Entry>,
+    shared_requests: RateLimiter,
+    connection_count: usize,
+    accepted_count: u64,
+    pruned_at: Instant,
+}
+
+struct Entry {
+    connection_count: usize,
+    requests: RateLimiter,
+    buffered_bytes: Arc<AtomicUsize>,
+}
+
+/// An admitted connection. It counts until it is dropped.
+pub(crate) struct Peer {
+    clients: Arc<Clients>,
+    address: IpAddr,
+    entry_id: ClientId,
+    /// The programs of the server's own machine share one address, so for items and bytes each of
+    /// their connections is a client.
+    local_client: Client,
+}
+
+fn build_limiter(rate: usize, now: Instant) -> RateLimiter {
+    RateLimiter::new(rate as u64, rate as u64 * BURST_SECONDS, now)
+}
+
+/// Some proxies append the client's port.
+fn parse_forwarded_address(hop: &[u8]) -> Option<IpAddr> {
+    let text = str::from_utf8(hop).ok()?.trim();
+    let address = text.parse().or_else(|_| text.parse::<SocketAddr>().map(|socket| socket.ip()));
+    Some(address.ok()?.to_canonical())
+}
+
+impl Clients {
+    /// `settings` must be valid.
+    pub fn new(settings: GatewaySettings) -> Arc<Self> {
+        let now = Instant::now();
+        let table = Table {
+            entries: BTreeMap::new(),
+            shared_requests: build_limiter(settings.shared_requests_per_second, now),
+            connection_count: 0,
+            accepted_count: 0,
+            pruned_at: now,
+        };
+        let trusted_proxies = settings.parse_trusted_proxies().expect("the settings are valid");
+        Arc::new(Self { settings, trusted_proxies, table: Mutex::new(table) })
+    }
+
+    pub fn get_connection_count(&self) -> usize {
+        lock_mutex(&self.table).connection_count
+    }
+
+    /// An address may hold at most as many connections as are still free. A trusted proxy has no
+    /// limit of its own.
+    pub fn admit_connection(self: &Arc<Self>, address: IpAddr) -> Option<Peer> {
+        let address = address.to_canonical();
+        let mut table = lock_mutex(&self.table);
+        let free_count = self.settings.max_connections.saturating_sub(table.connection_count);
+        let (entry_id, entry) = self.find_entry(&mut table, address, Instant::now());
+        let limit = free_count.min(self.settings.max_connections_per_client);
+        if entry.connection_count >= limit && !self.is_trusted_proxy(address) {
+            return None;
+        }
+        entry.connection_count += 1;
+        table.connection_count += 1;
+        table.accepted_count += 1;
+        let id = ClientId(FIRST_LOCAL_ID + table.accepted_count);
+        let local_client = Client { id, buffered_bytes: Arc::default() };
+        Some(Peer { clients: self.clone(), address, entry_id, local_client })
+    }
+
+    fn is_trusted_proxy(&self, address: IpAddr) -> bool {
+        self.trusted_proxies.iter().any(|network| network.contains(&address))
+    }
+
+    /// Each proxy appends its own peer to the header, so only hops that a trusted one wrote count.
+    fn find_client_address(&self, peer: IpAddr, headers: &HeaderMap) -> IpAddr {
+        let values = headers.get_all("x-forwarded-for").into_iter().rev();
+        let mut hops = values.flat_map(|value| value.as_bytes().rsplit(|byte| *byte == b','));
+        let mut address = peer;
+        while self.is_trusted_proxy(address)
+            && let Some(previous) = hops.next().and_then(parse_forwarded_address)
+        {
+            address = previous;
+        }
+        address
+    }
+
+    /// An IPv6 prefix of at least 32 bits in use is above every IPv4 address.
+    fn compute_id(&self, address: IpAddr) -> ClientId {
+        ClientId(match address {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => {
+                let mask = u64::MAX << (64 - self.settings.ipv6_prefix_length);
+                (address.to_bits() >> 64) as u64 & mask
+            }
+        })
+    }
+
+    fn find_entry<'a>(
+        &self,
+        table: &'a mut Table,
+        address: IpAddr,
+        now: Instant,
+    ) -> (ClientId, &'a mut Entry) {
+        let rate = self.settings.requests_per_second_per_client;
+        let mut id = self.compute_id(address);
+        if table.entries.len() >= MAX_TRACKED_ADDRESSES && !table.entries.contains_key(&id) {
+            if now >= table.pruned_at + MIN_PRUNE_INTERVAL {
+                table.pruned_at = now;
+                table.entries.retain(|_, entry| {
+                    entry.connection_count > 0
+                        || Arc::strong_count(&entry.buffered_bytes) > 1
+                        || entry.requests.get_available(now) < rate as u64 * BURST_SECONDS
+                });
+            }
+            if table.entries.len() >= MAX_TRACKED_ADDRESSES {
+                id = OVERFLOW_ID;
+            }
+        }
+        let build_entry = || Entry {
+            connection_count: 0,
+            requests: build_limiter(rate, now),
+            buffered_bytes: Arc::default(),
+        };
+        (id, table.entries.entry(id).or_insert_with(build_entry))
+    }
+}
+
+impl Peer {
+    /// Refuses a request only while both its client's own rate and the shared rate are used up.
+    pub fn admit_request(&self, headers: &HeaderMap) -> Result<Client, ApiError> {
+        let (clients, now) = (&*self.clients, Instant::now());
+        let address = clients.find_client_address(self.address, headers);
+        let mut table = lock_mutex(&clients.table);
+        let (id, entry) = clients.find_entry(&mut table, address, now);
+        let client = if address == Ipv4Addr::LOCALHOST || address == Ipv6Addr::LOCALHOST {
+            self.local_client.clone()
+        } else {
+            Client { id, buffered_bytes: entry.buffered_bytes.clone() }
+        };
+        if entry.requests.try_take(1, now) || table.shared_requests.try_take(1, now) {
+            return Ok(client);
+        }
+        drop(table);
+        let rate = clients.settings.requests_per_second_per_client;
+        let message = format!("client {address} exceeds requests_per_second_per_client, {rate}");
+        Err(ApiError::new(ErrorCode::Overloaded, message))
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        let mut table = lock_mutex(&self.clients.table);
+        table.connection_count -= 1;
+        let entry = table.entries.get_mut(&self.entry_id).expect("a connected entry stays");
+        entry.connection_count -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests;

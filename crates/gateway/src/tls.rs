@@ -1,0 +1,106 @@
+//! The public port's TLS: a certificate that follows its files, and the handshake.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, io};
+
+use buttonwood_runtime::{Host, Socket};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::TlsAcceptor;
+
+use crate::gateway::lock_mutex;
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// The contents of the certificate file and of the key file.
+type Contents = [Vec<u8>; 2];
+
+pub(crate) struct Tls {
+    certificate_file: PathBuf,
+    key_file: PathBuf,
+    state: Mutex<State>,
+}
+
+struct State {
+    contents: Contents,
+    config: Arc<ServerConfig>,
+    /// Why the files are not in use.
+    reload_error: Option<String>,
+}
+
+/// These files are often read-only, which `Host`'s file system cannot open, and are never simulated.
+fn read_files(certificate_file: &Path, key_file: &Path) -> Result<Contents, String> {
+    let read_file = |key, path: &Path| match fs::read(path) {
+        Ok(bytes) => Ok(bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes).to_vec()),
+        Err(error) => Err(format!("cannot read {key} {}: {error}", path.display())),
+    };
+    Ok([read_file("tls_certificate_file", certificate_file)?, read_file("tls_key_file", key_file)?])
+}
+
+#[allow(
+    deprecated,
+    reason = "the post-quantum provider is a large C library that every node would map"
+)]
+fn build_config([certificates, key]: &Contents) -> Result<Arc<ServerConfig>, String> {
+    let certificates = CertificateDer::pem_slice_iter(certificates).collect::<Result<Vec<_>, _>>();
+    let certificates = certificates.ok().filter(|certificates| !certificates.is_empty());
+    let certificates =
+        certificates.ok_or("tls_certificate_file is not a chain of PEM certificates")?;
+    let key = PrivateKeyDer::from_pem_slice(key)
+        .map_err(|_| "tls_key_file holds no unencrypted PEM private key")?;
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let builder =
+        ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let builder = builder.expect("ring supports the default versions").with_no_client_auth();
+    let mut config = builder.with_single_cert(certificates, key).map_err(|error| {
+        format!("tls_key_file does not suit the first certificate of tls_certificate_file: {error}")
+    })?;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(Arc::new(config))
+}
+
+impl Tls {
+    pub fn load(certificate_file: PathBuf, key_file: PathBuf) -> Result<Arc<Self>, String> {
+        let contents = read_files(&certificate_file, &key_file)?;
+        let state = State { config: build_config(&contents)?, contents, reload_error: None };
+        Ok(Arc::new(Self { certificate_file, key_file, state: Mutex::new(state) }))
+    }
+
+    pub async fn follow_files(self: Arc<Self>, host: Host) {
+        loop {
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+            let tls = self.clone();
+            let reload_error = host.run_blocking(move || tls.reload_files()).await.err();
+            let mut state = lock_mutex(&self.state);
+            if reload_error.is_some() && reload_error != state.reload_error {
+                tracing::warn!(error = reload_error, "keeping the previous TLS certificate");
+            }
+            state.reload_error = reload_error;
+        }
+    }
+
+    /// A renewal replaces the files one after the other, so a pair that does not match is ignored.
+    fn reload_files(&self) -> Result<(), String> {
+        let contents = read_files(&self.certificate_file, &self.key_file)?;
+        if contents != lock_mutex(&self.state).contents {
+            let config = build_config(&contents)?;
+            *lock_mutex(&self.state) = State { contents, config, reload_error: None };
+            tracing::info!("loaded a new TLS certificate");
+        }
+        Ok(())
+    }
+
+    pub fn has_reload_error(&self) -> bool {
+        lock_mutex(&self.state).reload_error.is_some()
+    }
+
+    pub async fn accept_socket(&self, socket: Socket) -> io::Result<Socket> {
+        let acceptor = TlsAcceptor::from(lock_mutex(&self.state).config.clone());
+        Ok(Box::new(tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??))
+    }
+}

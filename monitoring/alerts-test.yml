@@ -1,0 +1,126 @@
+# Run with: promtool test rules monitoring/alerts-test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a gap above the chain's own limit misses the deadline, unless the chain was paused
+    interval: 1m
+    input_series:
+      - { series: 'buttonwood_aggregator_chain_gap_seconds{chain="0"}', values: 3 12 3 }
+      - { series: 'buttonwood_chain_allowed_gap_seconds{chain="0"}', values: 10x2 }
+      - { series: 'buttonwood_aggregator_chain_gap_seconds{chain="1"}', values: 11 12 21 }
+      - { series: 'buttonwood_chain_allowed_gap_seconds{chain="1"}', values: 20 stale }
+      - { series: 'buttonwood_aggregator_chain_gap_seconds{chain="2"}', values: 3 3 11 }
+      - { series: 'buttonwood_aggregator_chain_gap_seconds{chain="3"}', values: 60x2 }
+      - { series: 'buttonwood_aggregator_chain_is_active{chain="3"}', values: 0 0 1 }
+    alert_rule_test:
+      - { alertname: ChainMissedDeadline, eval_time: 0m }
+      - alertname: ChainMissedDeadline
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, chain: "0" }
+            exp_annotations: { summary: Chain 0 went 12s without a certificate. }
+      - alertname: ChainMissedDeadline
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, chain: "1" }
+            exp_annotations: { summary: Chain 1 went 21s without a certificate. }
+          - exp_labels: { severity: critical, chain: "2" }
+            exp_annotations: { summary: Chain 2 went 11s without a certificate. }
+
+  - name: checkpoints stop when no replica advances or none answers
+    interval: 15s
+    input_series:
+      - { series: 'buttonwood_aggregator_checkpoint_sequence{instance="a"}', values: 1+9x8 73x11 stale }
+      - { series: 'buttonwood_aggregator_checkpoint_sequence{instance="b"}', values: 1x20 stale }
+    alert_rule_test:
+      - { alertname: CheckpointsStopped, eval_time: 2m }
+      - alertname: CheckpointsStopped
+        eval_time: 4m
+        exp_alerts: &stopped
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: The aggregator has signed no checkpoint for over a minute. }
+      - { alertname: CheckpointsStopped, eval_time: 10m, exp_alerts: *stopped }
+
+  - name: a refusal alerts once with its reason, and a pause or an outage does not
+    interval: 15s
+    input_series:
+      - { series: 'buttonwood_aggregator_chain_refused{chain="0",reason="invalid_signature"}', values: 1x4 }
+      - { series: 'buttonwood_chain_problem{chain="0",reason="invalid_signature",instance="a"}', values: 1x4 }
+      - { series: 'buttonwood_chain_problem{chain="1",reason="invalid_witness"}', values: 1x4 }
+      - { series: 'buttonwood_aggregator_chain_refused{chain="2",reason="inactive_chain"}', values: 1x4 }
+      - { series: 'buttonwood_chain_problem{chain="2",reason="inactive_chain"}', values: 1x4 }
+      - { series: 'buttonwood_chain_problem{chain="3",reason="aggregator_unreachable"}', values: 1x4 }
+      - { series: 'buttonwood_chain_problem{chain="4",reason="halted"}', values: 1x4 }
+    alert_rule_test:
+      - alertname: EpochRefused
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, chain: "0", reason: invalid_signature }
+            exp_annotations: { summary: The hub refuses an epoch of chain 0 (invalid_signature). }
+          - exp_labels: { severity: critical, chain: "1", reason: invalid_witness }
+            exp_annotations: { summary: The hub refuses an epoch of chain 1 (invalid_witness). }
+      - alertname: ChainHalted
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, chain: "4" }
+            exp_annotations: { summary: Chain 4 has halted to prevent a fork. }
+
+  - name: equivocation stays firing through an aggregator election
+    interval: 1m
+    input_series:
+      - { series: 'buttonwood_aggregator_chain_has_equivocated{chain="0"}', values: 0 1 stale }
+      - { series: 'buttonwood_aggregator_chain_has_equivocated{chain="1"}', values: 0 0 stale }
+    alert_rule_test:
+      - { alertname: ChainEquivocated, eval_time: 0m }
+      - alertname: ChainEquivocated
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, chain: "0" }
+            exp_annotations: { summary: Chain 0 signed two headers for one height. }
+
+  - name: a disk alerts when it shrinks or is almost full, and not when it is merely well used
+    interval: 1m
+    input_series:
+      - { series: 'buttonwood_disk_available_bytes{instance="shrinking"}', values: 3000-5x60 }
+      - { series: 'buttonwood_disk_size_bytes{instance="shrinking"}', values: 10000x60 }
+      - { series: 'buttonwood_disk_available_bytes{instance="steady"}', values: 2000x60 }
+      - { series: 'buttonwood_disk_size_bytes{instance="steady"}', values: 10000x60 }
+      - { series: 'buttonwood_disk_available_bytes{instance="full"}', values: 500x60 }
+      - { series: 'buttonwood_disk_size_bytes{instance="full"}', values: 10000x60 }
+    alert_rule_test:
+      - alertname: DiskFilling
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: shrinking }
+            exp_annotations: { summary: The disk of shrinking will be full within a day. }
+      - alertname: DiskAlmostFull
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: full }
+            exp_annotations: { summary: The disk of full has 5% left. }
+
+  - name: a node alerts only if its trouble lasts
+    interval: 1m
+    input_series:
+      - { series: 'up{job="buttonwood",instance="a"}', values: 0x6 }
+      - { series: 'up{job="other",instance="b"}', values: 0x6 }
+      - { series: 'buttonwood_node_is_ready{instance="c"}', values: 0x6 }
+      - { series: 'buttonwood_node_is_ready{instance="d"}', values: 1x5 0 }
+      - { series: 'buttonwood_api_tls_reload_failed{instance="e"}', values: 1x6 }
+      - { series: 'buttonwood_api_tls_reload_failed{instance="f"}', values: 0x5 1 }
+    alert_rule_test:
+      - alertname: NodeDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: buttonwood, instance: a }
+            exp_annotations: { summary: a does not answer scrapes. }
+      - alertname: NodeNotReady
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: c }
+            exp_annotations: { summary: c is not ready; its /readyz gives the cause. }
+      - alertname: TlsReloadFailed
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: e }
+            exp_annotations: { summary: e cannot use its new TLS files. }

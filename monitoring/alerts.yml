@@ -1,0 +1,90 @@
+# Prometheus alert rules for a Buttonwood network. docs/monitoring.md says what to do about each.
+groups:
+  - name: buttonwood
+    rules:
+      # A chain that exports no metrics is held to the adaptive cadence's 10 s. A chain that was
+      # paused is excused until its gap has left the aggregator's window.
+      - alert: ChainMissedDeadline
+        expr: |
+          (
+            max by (job, chain) (buttonwood_aggregator_chain_gap_seconds)
+            > on (job, chain) (
+              max by (job, chain) (last_over_time(buttonwood_chain_allowed_gap_seconds[1h]))
+              or max by (job, chain) (buttonwood_aggregator_chain_gap_seconds) * 0 + 10
+            )
+          )
+          unless on (job, chain) min_over_time(buttonwood_aggregator_chain_is_active[3m]) == 0
+        labels: { severity: critical }
+        annotations:
+          summary: Chain {{ $labels.chain }} went {{ $value | humanizeDuration }} without a certificate.
+
+      # Without checkpoints every chain misses its deadline, and no leader reports that.
+      - alert: CheckpointsStopped
+        expr: |
+          max by (job) (changes(buttonwood_aggregator_checkpoint_sequence[1m])) == 0
+          or absent(buttonwood_aggregator_checkpoint_sequence)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The aggregator has signed no checkpoint for over a minute.
+
+      # Only the chain learns of a checker's refusal. A pause is the operator's own decision.
+      - alert: EpochRefused
+        expr: |
+          max by (job, chain, reason) (
+            buttonwood_aggregator_chain_refused{reason!="inactive_chain"}
+            or buttonwood_chain_problem{reason!~"inactive_chain|aggregator_unreachable|checkers_unavailable|halted"}
+          )
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: The hub refuses an epoch of chain {{ $labels.chain }} ({{ $labels.reason }}).
+
+      - alert: ChainEquivocated
+        expr: max by (job, chain) (max_over_time(buttonwood_aggregator_chain_has_equivocated[5m])) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Chain {{ $labels.chain }} signed two headers for one height.
+
+      - alert: ChainHalted
+        expr: max by (job, chain) (buttonwood_chain_problem{reason="halted"})
+        labels: { severity: critical }
+        annotations:
+          summary: Chain {{ $labels.chain }} has halted to prevent a fork.
+
+      - alert: DiskFilling
+        expr: |
+          buttonwood_disk_available_bytes / buttonwood_disk_size_bytes < 0.4
+          and predict_linear(buttonwood_disk_available_bytes[1h], 24 * 3600) < 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of {{ $labels.instance }} will be full within a day.
+
+      - alert: DiskAlmostFull
+        expr: buttonwood_disk_available_bytes / buttonwood_disk_size_bytes < 0.1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} left.
+
+      - alert: NodeDown
+        expr: up{job=~"buttonwood.*"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+
+      - alert: NodeNotReady
+        expr: buttonwood_node_is_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; its /readyz gives the cause."
+
+      - alert: TlsReloadFailed
+        expr: buttonwood_api_tls_reload_failed == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its new TLS files."
