@@ -28,7 +28,9 @@ lose, which uses up the name and pays nothing. The cost is a few odd self-transf
 history.
 
 The default name is a constant. No rule can tell an edited file from a new one, or next month's run from a
-retry, so both stop with exit code 7 and ask for a name.
+retry, so both stop with exit code 7 and ask for a name. The first version missed one case: a run with
+`--name` is killed and repeated without it, which paid every row again as `default`. A wallet's first
+named payout now executes one marker with a constant id, after which an unnamed payout cannot start.
 
 ## Amounts of unlisted tokens
 

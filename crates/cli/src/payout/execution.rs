@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use buttonwood_client::{ApiError, ErrorCode, OutputStatus, TransferStatus};
 use buttonwood_protocol::{Action, ChainId, OperationReceipt, Output, TransferId};
+use futures::channel::mpsc;
 use futures::future::{join_all, try_join_all};
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::plan::{Batch, MAX_BATCH_OUTPUTS, Plan};
@@ -160,7 +161,23 @@ impl<'a> Execution<'a> {
         self.signer.client.submit(self.signer.sign_action(transfer_id, action).await?).await
     }
 
-    pub async fn submit_guards(&self) -> Result<(), ApiError> {
+    pub async fn has_naming_marker(&self) -> Result<bool, ApiError> {
+        let (transfer_id, action) = self.plan.build_naming_marker(self.signer.wallet.get_address());
+        match self.find_operation(transfer_id, action).await {
+            Err(error) if error.code == ErrorCode::TransferIdConflict => Ok(true),
+            result => result.map(|found| found.is_some()),
+        }
+    }
+
+    pub async fn submit_guards(&self, has_explicit_name: bool) -> Result<(), ApiError> {
+        if has_explicit_name && !self.has_naming_marker().await? {
+            let (id, action) = self.plan.build_naming_marker(self.signer.wallet.get_address());
+            match self.submit_action(id, action).await {
+                // A concurrent payout of another token has recorded it.
+                Err(error) if error.code == ErrorCode::TransferIdConflict => {}
+                result => drop(result?),
+            }
+        }
         let guards = self.plan.guards.iter().cloned();
         try_join_all(guards.map(|(id, action)| self.submit_action(id, action))).await.map(drop)
     }
@@ -174,14 +191,31 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
+    /// Submits the unpaid batches and, with `should_settle`, meanwhile confirms the sent ones.
+    pub async fn pay_batches(&self, should_settle: bool) -> Result<(), ApiError> {
+        // It holds each batch at most once.
+        let (sender, receiver) = mpsc::unbounded();
+        let sent_batches = stream::iter(self.list_batches(Status::Sent)).chain(receiver);
+        let settlement =
+            async { if should_settle { self.settle_batches(sent_batches).await } else { Ok(()) } };
+        let (submitted, settled) = tokio::join!(self.submit_unpaid_batches(sender), settlement);
+        submitted.and(settled)
+    }
+
     /// Starts no batch after the first error, and waits for those in flight.
-    pub async fn submit_unpaid_batches(&self) -> Result<(), ApiError> {
-        let first_error = &RefCell::new(None);
+    async fn submit_unpaid_batches(
+        &self,
+        sent_batches: mpsc::UnboundedSender<&'a Batch>,
+    ) -> Result<(), ApiError> {
+        let (first_error, sent_batches) = (&RefCell::new(None), &sent_batches);
         let submit_batch = |batch: &'a Batch| async move {
-            if first_error.borrow().is_none()
-                && let Err(error) = self.submit_batch(batch).await
-            {
+            if first_error.borrow().is_some() {
+                return;
+            }
+            if let Err(error) = self.submit_batch(batch).await {
                 first_error.borrow_mut().get_or_insert(error);
+            } else if batch.destination != self.plan.source {
+                sent_batches.unbounded_send(batch).ok();
             }
         };
         let batches = self.list_batches(Status::Unpaid).into_iter();
@@ -197,7 +231,7 @@ impl<'a> Execution<'a> {
 
     /// Waits up to the timeout for each batch's credits. A destination that times out is not asked
     /// again, so it delays the others only once.
-    pub async fn settle_batches(&self) -> Result<(), ApiError> {
+    async fn settle_batches(&self, batches: impl Stream<Item = &'a Batch>) -> Result<(), ApiError> {
         let errors = &RefCell::new(BTreeMap::<_, ApiError>::new());
         let settle_batch = |batch: &'a Batch| async move {
             let earlier_error = errors.borrow().get(&batch.destination).cloned();
@@ -208,7 +242,6 @@ impl<'a> Execution<'a> {
                 errors.borrow_mut().insert(batch.destination, error);
             }
         };
-        let batches = stream::iter(self.list_batches(Status::Sent));
         batches.for_each_concurrent(MAX_CONCURRENT_SETTLEMENTS, settle_batch).await;
         errors.take().into_values().min_by_key(|error| !error.is_retriable()).map_or(Ok(()), Err)
     }

@@ -45,7 +45,7 @@ pub struct PayoutArguments {
     #[arg(long, conflicts_with = "id")]
     pub file: Option<PathBuf>,
     /// The payout's name, such as 2027-01. A wallet pays each name once, so each new payout needs
-    /// a new one [default: default]
+    /// a new one. Only a wallet's first payout may omit it
     #[arg(long, conflicts_with_all = ["to", "output"], value_parser = parse_name)]
     name: Option<String>,
     /// Validate the file and look up which rows are paid, without paying any
@@ -54,7 +54,7 @@ pub struct PayoutArguments {
     /// Decides what amounts such as 1,000 and 1.000 mean [default: refuse them]
     #[arg(long, conflicts_with_all = ["to", "output"])]
     decimal_separator: Option<DecimalSeparator>,
-    /// Where each row's result is written [default: NAME.results.csv in place of the extension]
+    /// Where each row's result is written [default for a.csv: a.NAME.results.csv]
     #[arg(long, conflicts_with_all = ["to", "output"], value_name = "FILE")]
     results_file: Option<PathBuf>,
 }
@@ -172,6 +172,11 @@ impl Payout<'_> {
     async fn find_earlier_runs(&self) -> Result<Option<u64>, Failure> {
         let start_time_ms = self.execution.find_start_time_ms().await;
         let Some(time_ms) = start_time_ms.map_err(|error| self.explain_error(error))? else {
+            if self.arguments.payout.name.is_none() && self.execution.has_naming_marker().await? {
+                let message = "this wallet has paid files under a --name, and this may be one of \
+                               them, so this run paid nothing; pass the payout's --name, or a new one";
+                return Err(Failure::new(FailureClass::Duplicate, "PAYOUT_NAME_REQUIRED", message));
+            }
             return Ok(None);
         };
         print_notice(&format!("payout {:?} started at {}", self.name, format_time(time_ms)));
@@ -222,14 +227,11 @@ impl Payout<'_> {
         if !is_paid {
             // If this process is killed, the file must not call a paid row unpaid.
             self.write_results(Status::Unknown)?;
-            self.execution.submit_guards().await.map_err(|error| self.explain_error(error))?;
-            let result = self.execution.submit_unpaid_batches().await;
-            result.map_err(|error| self.explain_error(error))?;
+            let guarded = self.execution.submit_guards(self.arguments.payout.name.is_some()).await;
+            guarded.map_err(|error| self.explain_error(error))?;
         }
-        match self.arguments.no_wait {
-            true => Ok(()),
-            false => Ok(self.execution.settle_batches().await?),
-        }
+        let result = self.execution.pay_batches(!self.arguments.no_wait).await;
+        result.map_err(|error| self.explain_error(error))
     }
 
     async fn show_progress<T>(&self, activity: &str, work: impl Future<Output = T>) -> T {

@@ -105,6 +105,17 @@ impl Plan {
         }
     }
 
+    /// Returns the self-transfer that records that `sender` has paid a file under an explicit name.
+    /// Its id is a constant, so it executes once for each wallet.
+    pub fn build_naming_marker(&self, sender: Address) -> (TransferId, Action) {
+        let action = Action::Transfer {
+            recipient: sender,
+            token: self.payments[0].token,
+            amount: Amount(1),
+        };
+        (TransferId(hash_parts("naming-marker-id", "", &Hash::default(), 0)), action)
+    }
+
     /// Returns the operations whose ids depend only on the payout's name.
     pub fn list_named_operations(&self) -> Vec<(TransferId, Action)> {
         match &self.batches[..] {

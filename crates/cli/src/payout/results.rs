@@ -55,11 +55,15 @@ impl Outcome {
     }
 }
 
-/// Keeps a spreadsheet from running `text` as a formula.
+/// Keeps a spreadsheet from running `text` as a formula, and a terminal from interpreting it.
 fn escape_cell(text: &str) -> Cow<'_, str> {
+    let text = match text.contains(char::is_control) {
+        true => Cow::from(text.replace(char::is_control, " ")),
+        false => Cow::from(text),
+    };
     match text.trim_start().starts_with(['=', '+', '-', '@']) {
         true => format!("'{text}").into(),
-        false => text.into(),
+        false => text,
     }
 }
 

@@ -141,6 +141,7 @@ async fn a_killed_payout_resumes_from_a_sorted_copy_without_paying_twice() {
     let sequencer = network.cluster.find_leader(GroupId::Chain(ChainId(0)), TIMEOUT).await;
     network.cluster.kill_node(sequencer.unwrap()).unwrap();
 
+    network.run(&format!("{PAYOUT} a.csv")).expect_error(7, "PAYOUT_NAME_REQUIRED", "--name");
     let report = network.run(&format!("{PAYOUT} sorted.csv --name june")).expect_json();
     let [settled_count, _, earlier_count] = get_counts(&report).map(u128::from);
     assert!(settled_count == ROW_COUNT && (1..ROW_COUNT).contains(&earlier_count), "{report}");
@@ -153,4 +154,31 @@ async fn a_killed_payout_resumes_from_a_sorted_copy_without_paying_twice() {
         assert_eq!(balances.unwrap().wallets, expected);
     }
     network.check_balances((0..ROW_COUNT).map(|index| get_payment(index).2).sum(), 0).await;
+}
+
+#[tokio::test]
+async fn concurrent_runs_under_one_name_pay_at_most_one_file() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    for (file, amount) in [("a.csv", 10), ("b.csv", 20)] {
+        let rows = format!("1,{bob},USD,{amount}\n").repeat(150);
+        write_file(&network, file, format!("{HEADER}\n{rows}"));
+    }
+    let run_concurrently = |name: &str, files: [&str; 2]| {
+        let children = files.map(|file| {
+            let arguments = format!("{PAYOUT} {file} --name {name} --url {}", network.get_url());
+            let mut command = build_command(network.directory.path(), &arguments);
+            command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+        });
+        children.map(|mut child| child.wait().unwrap().code().unwrap())
+    };
+    assert_eq!(run_concurrently("same", ["a.csv", "a.csv"]), [0, 0]);
+    let amount = match run_concurrently("different", ["a.csv", "b.csv"]) {
+        [0, 7] => 10,
+        [7, 0] => 20,
+        [7, 7] => 0,
+        exit_codes => panic!("unexpected exit codes {exit_codes:?}"),
+    };
+    let total = 150 * 100 * (10 + amount);
+    network.check_balances(total, total).await;
 }
