@@ -40,9 +40,19 @@ export const Domain = {
 type Domain = (typeof Domain)[keyof typeof Domain];
 
 const STATEMENT_PREFIX = utf8ToBytes("buttonwood");
+/** Allocating a short input costs about as much as hashing it. */
+const hashBuffer = new Uint8Array(512);
 
 export function hashParts(domain: Domain, ...parts: Uint8Array[]): Uint8Array {
-  return sha256(concatBytes(Uint8Array.of(domain), ...parts));
+  const byteCount = parts.reduce((sum, part) => sum + part.length, 1);
+  const input = byteCount <= hashBuffer.length ? hashBuffer : new Uint8Array(byteCount);
+  input[0] = domain;
+  let offset = 1;
+  for (const part of parts) {
+    input.set(part, offset);
+    offset += part.length;
+  }
+  return sha256(input.subarray(0, byteCount));
 }
 
 export function hashLeaf(domain: Domain, ...parts: Uint8Array[]): Uint8Array {

@@ -8,11 +8,12 @@ import { computeRoot, computeRootFromProof } from "./merkle.js";
 import type { Registry } from "./registry.js";
 import {
   type Certificate,
-  claimReceiptCoder,
+  claimReceiptBodyCoder,
   type EpochHeader,
   epochTransfersCoder,
   type Exit,
-  operationReceiptCoder,
+  operationReceiptBodyCoder,
+  type Payment,
   paymentCoder,
   type SignedOperation,
 } from "./schema.js";
@@ -66,9 +67,9 @@ export function verifyOperationInclusion(
   registry: Registry,
   encoded: Uint8Array,
 ): OperationReceipt {
-  const { certificate, inclusion } = decodeValue(operationReceiptCoder, encoded);
+  const { certificate, body } = registry.verifyReceiptCertificate(encoded);
+  const { inclusion } = decodeValue(operationReceiptBodyCoder, body);
   const { header } = certificate;
-  registry.verifyCertificate(certificate);
   if (inclusion.kind === "exits") {
     const { exits, proof } = inclusion;
     const leaves = exits
@@ -95,10 +96,13 @@ function isReceiptFor(receipt: OperationReceipt, { signer, operation }: SignedOp
   const sender = computeAddress(signer);
   return action.outputs.every((output, index) => {
     const exit = receipt.exits[index];
-    const expected = paymentCoder.encode({ ...output, sender, transferId });
+    if (exit?.destination !== output.destination) return false;
+    const expected = { ...output, sender, transferId };
+    // Text that differs, such as in case, can still have the same encoding.
     return (
-      exit?.destination === output.destination &&
-      equalBytes(paymentCoder.encode(exit.payment), expected)
+      Object.entries(exit.payment).every(
+        ([name, value]) => value === expected[name as keyof Payment],
+      ) || equalBytes(paymentCoder.encode(exit.payment), paymentCoder.encode(expected))
     );
   });
 }
@@ -117,9 +121,9 @@ export function verifyOperationReceipt(
 
 /** Throws `VERIFICATION_FAILED` unless `encoded` proves the credit of the exit that it returns. */
 export function verifyClaimReceipt(registry: Registry, encoded: Uint8Array): ClaimReceipt {
-  const { certificate, exit, claimIndex, proof } = decodeValue(claimReceiptCoder, encoded);
+  const { certificate, body } = registry.verifyReceiptCertificate(encoded);
+  const { exit, claimIndex, proof } = decodeValue(claimReceiptBodyCoder, body);
   const { header } = certificate;
-  registry.verifyCertificate(certificate);
   const leaf = { index: BigInt(claimIndex), hash: hashExit(exit) };
   checkRoot(computeRootFromProof(BigInt(header.claimCount), [leaf], proof), header, "claimRoot");
   return { encoded, certificate, exit };

@@ -19,6 +19,7 @@ import {
   chainGenesisCoder,
   checkpointCoder,
   genesisCoder,
+  receiptCoder,
   type RegistryEntry,
   registryEntryCoder,
   registryUpdateCoder,
@@ -51,6 +52,8 @@ export class Registry {
   readonly #chainGenesisHashes: Uint8Array[];
   readonly #tokens: Map<string, TokenListing>;
   readonly #verifiedSignatures = new Set<string>();
+  /** The receipts of a batch share a few certificates. */
+  #lastCertificate: { encoded: Uint8Array; certificate: Certificate } | undefined;
 
   /** Throws `WRONG_NETWORK` unless `encodedGenesis` hashes to `networkId`. */
   constructor(networkId: string, encodedGenesis: Uint8Array, encodedEntries: Uint8Array[] = []) {
@@ -107,6 +110,7 @@ export class Registry {
         const copy = Uint8Array.from(encoded);
         this.#applyEntry(decodeValue(registryEntryCoder, copy));
         this.#encodedEntries.push(copy);
+        this.#lastCertificate = undefined;
       }
     }
   }
@@ -194,6 +198,19 @@ export class Registry {
       `epoch ${header.height} of chain ${header.chain} is not in checkpoint ${sequence}`,
     );
     this.verifyCheckpoint(inclusion.checkpoint, inclusion.retirementProof);
+  }
+
+  /** Verifies the certificate at the start of `receipt`, and returns it with the remaining bytes. */
+  verifyReceiptCertificate(receipt: Uint8Array): { certificate: Certificate; body: Uint8Array } {
+    let last = this.#lastCertificate;
+    if (!last || !equalBytes(receipt.subarray(0, last.encoded.length), last.encoded)) {
+      const copy = Uint8Array.from(receipt);
+      const { certificate, body } = decodeValue(receiptCoder, copy);
+      this.verifyCertificate(certificate);
+      last = { encoded: copy.subarray(0, copy.length - body.length), certificate };
+      this.#lastCertificate = last;
+    }
+    return { certificate: last.certificate, body: receipt.subarray(last.encoded.length) };
   }
 
   verifyChainGenesis(chain: number, encoded: Uint8Array): ChainGenesis {

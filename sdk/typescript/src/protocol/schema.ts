@@ -1,6 +1,6 @@
 // The canonical encodings of docs/protocol.md, and the types that they decode to.
 
-import { bool, optional, string, U8, U16LE, U32LE, U64LE, U128LE } from "micro-packed";
+import { bool, bytes, optional, string, U8, U16LE, U32LE, U64LE, U128LE } from "micro-packed";
 import {
   addressCoder,
   amountCoder,
@@ -197,8 +197,10 @@ export type ChainGenesis = Decoded<typeof chainGenesisCoder>;
 
 // Receipts and epochs
 
-export const operationReceiptCoder = struct({
-  certificate: certificateCoder,
+/** Every receipt starts with its certificate. */
+export const receiptCoder = struct({ certificate: certificateCoder, body: bytes(null) });
+
+export const operationReceiptBodyCoder = struct({
   inclusion: createEnumCoder({
     exits: struct({ exits: createListCoder(exitCoder), proof: proofCoder }),
     ledger: struct({
@@ -211,8 +213,7 @@ export const operationReceiptCoder = struct({
   }),
 });
 
-export const claimReceiptCoder = struct({
-  certificate: certificateCoder,
+export const claimReceiptBodyCoder = struct({
   exit: exitCoder,
   claimIndex: U32LE,
   proof: proofCoder,
