@@ -2,7 +2,7 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -22,7 +22,18 @@ export interface Devnet {
   temporaryDirectory: string;
   /** Runs `buttonwood --json` against this devnet, and returns its last line of output. */
   runCommand: (...args: string[]) => Promise<unknown>;
+  /** Sends SIGKILL to a node such as `gateway-0`. The supervisor restarts it. */
+  killNode: (name: string) => Promise<void>;
   stop: () => Promise<void>;
+}
+
+async function listChildProcesses(pid: number): Promise<number[]> {
+  const tasks = await readdir(`/proc/${pid}/task`);
+  // A thread may exit after it is listed.
+  const lists = await Promise.all(
+    tasks.map((task) => readFile(`/proc/${pid}/task/${task}/children`, "utf8").catch(() => "")),
+  );
+  return lists.join(" ").split(" ").filter(Boolean).map(Number);
 }
 
 /** Needs `cargo build`. The nodes end with their supervisor, which is a child of this process. */
@@ -49,6 +60,13 @@ export async function startDevnet(chainCount: number): Promise<Devnet> {
     const { stdout } = await runProgram(EXECUTABLE, [...globalArguments, ...args], options);
     return JSON.parse(stdout.trim().split("\n").at(-1) ?? "");
   }
+  async function killNode(name: string): Promise<void> {
+    for (const pid of await listChildProcesses(Number(supervisor.pid))) {
+      const commandLine = await readFile(`/proc/${pid}/cmdline`, "utf8").catch(() => "");
+      if (commandLine.includes(`/${name}/`) && process.kill(pid, "SIGKILL")) return;
+    }
+    throw new Error(`node ${name} is not running`);
+  }
   let line = "{}";
   for await (line of createInterface(supervisor.stdout)) break;
   const { network, gateways } = JSON.parse(line) as { network?: string; gateways: string[] };
@@ -56,5 +74,13 @@ export async function startDevnet(chainCount: number): Promise<Devnet> {
     await stop();
     throw new Error(`the devnet did not start: ${line}`);
   }
-  return { networkId: network, urls: gateways, directory, temporaryDirectory, runCommand, stop };
+  return {
+    networkId: network,
+    urls: gateways,
+    directory,
+    temporaryDirectory,
+    runCommand,
+    killNode,
+    stop,
+  };
 }

@@ -3,7 +3,10 @@
 //
 // One line of the journal holds one epoch: its deposits and its height, which is the cursor. They
 // become durable together, so a crash leaves either both or an incomplete line, which the next start
-// discards. With a database, credit the deposits and store the height in one transaction.
+// overwrites. A line and its offset follow from the chain and the wallets alone, so a second feed that
+// overlaps with this one writes the same bytes to the same offsets, and repeats nothing.
+//
+// With a database, credit the deposits and store the height in one transaction.
 
 import { constants } from "node:fs";
 import { type FileHandle, open, readFile } from "node:fs/promises";
@@ -51,7 +54,7 @@ async function readWallets(path: string): Promise<Set<string>> {
 }
 
 async function openJournal(path: string): Promise<FileHandle> {
-  const journal = await open(path, constants.O_RDWR | constants.O_CREAT | constants.O_APPEND);
+  const journal = await open(path, constants.O_RDWR | constants.O_CREAT);
   const directory = await open(dirname(path));
   await directory.sync();
   await directory.close();
@@ -71,8 +74,8 @@ async function findLineStart(journal: FileHandle, end: number): Promise<number> 
   return 0;
 }
 
-/** Discards an incomplete last line, and returns the first height that the journal lacks. */
-async function recoverJournal(journal: FileHandle, prefix: string): Promise<bigint> {
+/** Returns the offset after the last complete line, and the first height that the journal lacks. */
+async function recoverJournal(journal: FileHandle, prefix: string) {
   const { size } = await journal.stat();
   const head = Buffer.alloc(Math.min(size, prefix.length));
   await journal.read(head, 0, head.length, 0);
@@ -80,11 +83,20 @@ async function recoverJournal(journal: FileHandle, prefix: string): Promise<bigi
     throw new Error("--journal-file is not a journal of this network and chain");
   }
   const end = await findLineStart(journal, size);
-  await journal.truncate(end);
-  if (end === 0) return 0n;
+  if (end === 0) return { offset: 0, fromHeight: 0n };
   const start = await findLineStart(journal, end - 1);
   const { buffer } = await journal.read(Buffer.alloc(end - start), 0, end - start, start);
-  return BigInt((JSON.parse(buffer.toString()) as { height: string }).height) + 1n;
+  const { height } = JSON.parse(buffer.toString()) as { height: string };
+  return { offset: end, fromHeight: BigInt(height) + 1n };
+}
+
+/** Durably writes `line` at `offset`, and returns the offset after it. */
+async function writeLine(journal: FileHandle, offset: number, line: JournalLine): Promise<number> {
+  const bytes = Buffer.from(`${formatJson(line)}\n`);
+  const { bytesWritten } = await journal.write(bytes, 0, bytes.length, offset);
+  if (bytesWritten < bytes.length) throw new Error("--journal-file accepted only part of a line");
+  await journal.datasync();
+  return offset + bytes.length;
 }
 
 function formatJson(value: Partial<JournalLine>): string {
@@ -99,7 +111,8 @@ async function runFeed(): Promise<never> {
   const client = await Client.connect({ urls, networkId });
   const network = client.registry.networkId;
   const journal = await openJournal(journalFile);
-  let fromHeight = await recoverJournal(journal, `${formatJson({ network, chain }).slice(0, -1)},`);
+  const linePrefix = `${formatJson({ network, chain }).slice(0, -1)},`;
+  let { offset, fromHeight } = await recoverJournal(journal, linePrefix);
   for (;;) {
     console.error(`following chain ${chain} from height ${fromHeight}`);
     try {
@@ -107,8 +120,7 @@ async function runFeed(): Promise<never> {
         const { height } = epoch;
         const deposits = epoch.deposits.filter(({ recipient }) => wallets.has(recipient));
         if (deposits.length > 0 || height % CURSOR_INTERVAL_EPOCHS === 0n) {
-          await journal.appendFile(`${formatJson({ network, chain, height, deposits })}\n`);
-          await journal.datasync();
+          offset = await writeLine(journal, offset, { network, chain, height, deposits });
         }
         fromHeight = height + 1n;
       }

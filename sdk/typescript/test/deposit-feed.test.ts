@@ -111,14 +111,35 @@ test("the feed records every kind of deposit exactly once across SIGKILLs", asyn
     for (let killIndex = 0; killIndex < KILL_COUNT; killIndex++) {
       const earlierLines = await readCompleteLines();
       const lineCount = earlierLines.length + 1 + (killIndex % 3);
-      await runFeedUntil("more lines", async () => (await readCompleteLines()).length >= lineCount);
+      const isDone = async () => (await readCompleteLines()).length >= lineCount;
+      await runFeedUntil("more lines", isDone);
       const lines = await readCompleteLines();
       assert.deepEqual(lines.slice(0, earlierLines.length), earlierLines);
       // What a power loss in the middle of a write leaves behind.
       if (killIndex % 2 === 0) await appendFile(journalFile, lines.at(-1)?.slice(0, -9) ?? "");
     }
   }
-  await Promise.all([generateLoad(), killFeedRepeatedly().finally(() => stopLoad.abort())]);
+  async function killNodesUnderTwoFeeds(): Promise<void> {
+    const waitForLines = async () => {
+      const lineCount = (await readCompleteLines()).length + 5;
+      await waitUntil("more lines", async () => (await readCompleteLines()).length >= lineCount);
+    };
+    async function killNodes(): Promise<true> {
+      await waitForLines();
+      await devnet.killNode("gateway-0");
+      await waitForLines();
+      const { node } = await client.callUnverified((service) =>
+        service.getReplicaStatus({ chain: 1 }),
+      );
+      await devnet.killNode(node);
+      await waitForLines();
+      return true;
+    }
+    const killed = killNodes();
+    await Promise.all([1, 2].map(() => runFeedUntil("the node faults", () => killed)));
+  }
+  const faults = killFeedRepeatedly().then(killNodesUnderTwoFeeds);
+  await Promise.all([generateLoad(), faults.finally(() => stopLoad.abort())]);
 
   await payCustomer(1, "transfer", [transfer], [transfer.amount]);
   const describeDeposit = ({ kind, transferId, amount }: JournalDeposit) =>
