@@ -63,7 +63,9 @@ export async function startDevnet(chainCount: number): Promise<Devnet> {
   async function killNode(name: string): Promise<void> {
     for (const pid of await listChildProcesses(Number(supervisor.pid))) {
       const commandLine = await readFile(`/proc/${pid}/cmdline`, "utf8").catch(() => "");
-      if (commandLine.includes(`/${name}/`) && process.kill(pid, "SIGKILL")) return;
+      if (!commandLine.includes(`/${name}/`)) continue;
+      process.kill(pid, "SIGKILL");
+      return;
     }
     throw new Error(`node ${name} is not running`);
   }

@@ -9,6 +9,7 @@ import {
   type Service,
 } from "./caller.js";
 import { ButtonwoodError, checkProof, readErrorMessage } from "./error.js";
+import * as listings from "./listings.js";
 import { WaitingFor } from "./proto.js";
 import {
   type ClaimReceipt,
@@ -296,6 +297,33 @@ export class Client {
     const tokenId = normalizeToken(token);
     const { wallets } = await this.getBalances(chain, [wallet], options);
     return wallets[0]?.get(tokenId) ?? 0n;
+  }
+
+  /** Yields a wallet's entries on one chain. No proof covers them: credit only `subscribeDeposits`. */
+  listHistory(
+    query: listings.HistoryQuery,
+    options?: CallOptions,
+  ): AsyncGenerator<listings.HistoryEntry, void> {
+    const fetchPage = listings.createHistoryFetcher(query);
+    return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
+  }
+
+  /** Yields the unclaimed exits that a wallet has sent or is owed. No proof covers them. */
+  listUnclaimedTransfers(
+    query: listings.UnclaimedQuery,
+    options?: CallOptions,
+  ): AsyncGenerator<listings.UnclaimedTransfer, void> {
+    const fetchPage = listings.createUnclaimedFetcher(query);
+    return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
+  }
+
+  /** Yields every sender of a transfer id. Senders choose their ids, so there may be several. */
+  findTransfers(
+    query: listings.TransferIdQuery,
+    options?: CallOptions,
+  ): AsyncGenerator<listings.TransferMatch, void> {
+    const fetchPage = listings.createMatchFetcher(query);
+    return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
   }
 
   /** Returns the certificate at `height`, by default the latest that the server reports. */

@@ -10,7 +10,15 @@ export {
   type SignOptions,
 } from "./client.js";
 export { ButtonwoodError } from "./error.js";
-export { Stage, WaitingFor } from "./proto.js";
+export type {
+  HistoryEntry,
+  HistoryQuery,
+  TransferIdQuery,
+  TransferMatch,
+  UnclaimedQuery,
+  UnclaimedTransfer,
+} from "./listings.js";
+export { EntryKind, Order, Stage, WaitingFor, WalletRole } from "./proto.js";
 export {
   type ClaimReceipt,
   type EpochTransfers,

@@ -7,7 +7,9 @@ import {
   type Action,
   ButtonwoodError,
   Client,
+  EntryKind,
   generateTransferId,
+  Order,
   parseAmount,
   Registry,
   signOperation,
@@ -16,6 +18,7 @@ import {
   verifyOperationReceipt,
   WaitingFor,
   Wallet,
+  WalletRole,
 } from "../src/index.js";
 import { certifiedEpochCoder, epochTransfersCoder } from "../src/protocol/schema.js";
 import {
@@ -46,6 +49,12 @@ function buildTransfer(recipient: string, amount: bigint, token = "0:0"): Action
 async function executeAction(action: Action, chain = 0) {
   const signed = await client.signAction(alice, chain, action);
   return { signed, receipt: await client.submit(signed) };
+}
+
+async function collectItems<Item>(items: AsyncIterable<Item>): Promise<Item[]> {
+  const collected = [];
+  for await (const item of items) collected.push(item);
+  return collected;
 }
 
 async function connectThroughProxy(context: TestContext, override: Overrides) {
@@ -86,6 +95,40 @@ test("a manual exit waits for its claim, and a second claim gets the first recei
   assert.deepEqual(await client.claimExit(exit), credit);
   assert.deepEqual(await client.getClaim(exit), credit);
   assert.equal(await client.getBalance(1, recipient, "0:0"), 7n);
+});
+
+test("listings follow their pages from unclaimed transfers to the history", async () => {
+  const wallet = await generateAddress();
+  const amounts = [1n, 2n, 3n, 4n, 5n];
+  const { signed } = await executeAction(buildWithdrawal(wallet, amounts, "manual"));
+  const matches = await collectItems(
+    client.findTransfers({ transferId: signed.operation.transferId }),
+  );
+  assert.deepEqual(matches, [{ source: 0, sender: alice.address }]);
+
+  const query = { chain: 1, wallet, pageSize: 2 };
+  const listUnclaimed = () =>
+    collectItems(client.listUnclaimedTransfers({ ...query, role: WalletRole.RECIPIENT }));
+  const unclaimed = await listUnclaimed();
+  assert.deepEqual(
+    unclaimed.map(({ amount, waitingFor }) => [amount, waitingFor]),
+    amounts.map((amount) => [amount, WaitingFor.MANUAL_CLAIM]),
+  );
+  for (const transfer of unclaimed) await client.claimExit(transfer);
+  assert.deepEqual(await listUnclaimed(), []);
+  const entries = await collectItems(client.listHistory({ ...query, order: Order.OLDEST_FIRST }));
+  assert.deepEqual(
+    entries.map(({ amount, kind }) => [amount, kind]),
+    amounts.map((amount) => [amount, EntryKind.RECEIVED]),
+  );
+});
+
+test("a search that misses a chain fails instead of finding nothing", async (context) => {
+  const proxied = await connectThroughProxy(context, () => ({
+    findTransfers: () => ({ unansweredChains: [{ chain: 1 }] }),
+  }));
+  const matches = proxied.findTransfers({ transferId: generateTransferId() });
+  await assert.rejects(matches.next(), { retriable: true, message: /chain 1 did not answer/ });
 });
 
 test("a batch has one result for each operation, in order", async () => {

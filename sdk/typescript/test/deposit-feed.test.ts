@@ -128,10 +128,10 @@ test("the feed records every kind of deposit exactly once across SIGKILLs", asyn
       await waitForLines();
       await devnet.killNode("gateway-0");
       await waitForLines();
-      const { node } = await client.callUnverified((service) =>
+      const { status } = await client.callUnverified((service) =>
         service.getReplicaStatus({ chain: 1 }),
       );
-      await devnet.killNode(node);
+      await devnet.killNode(status?.node ?? assert.fail("the status is missing"));
       await waitForLines();
       return true;
     }

@@ -1,0 +1,98 @@
+// The paged listings as iterators: wallet history, unclaimed transfers and look-up by transfer id.
+
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { readAmount } from "./amount.js";
+import type { Caller, CallOptions, Service } from "./caller.js";
+import { checkProof, createUnavailableError } from "./error.js";
+import type * as proto from "./proto.js";
+
+export type HistoryQuery = MessageInitShape<typeof proto.ListHistoryRequestSchema>;
+export type UnclaimedQuery = MessageInitShape<typeof proto.ListUnclaimedTransfersRequestSchema>;
+export type TransferIdQuery = MessageInitShape<typeof proto.FindTransfersRequestSchema>;
+
+export type HistoryEntry = Omit<proto.HistoryEntry, "$typeName" | "amount"> & { amount: bigint };
+
+export interface UnclaimedTransfer {
+  source: number;
+  position: bigint;
+  destination: number;
+  sender: string;
+  recipient: string;
+  token: string;
+  amount: bigint;
+  transferId: string;
+  waitingFor: proto.WaitingFor;
+}
+
+export interface TransferMatch {
+  source: number;
+  sender: string;
+}
+
+interface Page<Item> {
+  items: Item[];
+  nextPageToken: string;
+  unansweredChains?: proto.UnansweredChain[];
+}
+
+type FetchPage<Item> = (
+  service: Service,
+  pageToken: string,
+  signal: AbortSignal,
+) => Promise<Page<Item>>;
+
+/** A page that lacks a chain's results is retried, so that the listing has no silent gap. */
+export async function* iteratePages<Item>(
+  caller: Caller,
+  fetchPage: FetchPage<Item>,
+  pageToken = "",
+  options?: CallOptions,
+): AsyncGenerator<Item, void> {
+  do {
+    const page = await caller.call(async (service, signal) => {
+      const fetched = await fetchPage(service, pageToken, signal);
+      const [unanswered] = fetched.unansweredChains ?? [];
+      if (!unanswered) return fetched;
+      const cause = unanswered.error?.message ?? "no cause given";
+      throw createUnavailableError(`chain ${String(unanswered.chain)} did not answer: ${cause}`);
+    }, options);
+    yield* page.items;
+    pageToken = page.nextPageToken;
+  } while (pageToken !== "");
+}
+
+export function createHistoryFetcher(query: HistoryQuery): FetchPage<HistoryEntry> {
+  return async (service, pageToken, signal) => {
+    const response = await service.listHistory({ ...query, pageToken }, { signal });
+    const items = response.entries.map((entry) => ({ ...entry, amount: readAmount(entry.amount) }));
+    return { ...response, items };
+  };
+}
+
+export function createUnclaimedFetcher(query: UnclaimedQuery): FetchPage<UnclaimedTransfer> {
+  return async (service, pageToken, signal) => {
+    const response = await service.listUnclaimedTransfers({ ...query, pageToken }, { signal });
+    const items = response.transfers.map(({ exit, waitingFor }) => {
+      checkProof(exit !== undefined, "an unclaimed transfer lacks its exit");
+      const { source, position, destination, sender, recipient, token, transferId } = exit;
+      checkProof(
+        source !== undefined && position !== undefined && destination !== undefined,
+        "an exit lacks its source, position or destination",
+      );
+      const payment = { sender, recipient, token, amount: readAmount(exit.amount), transferId };
+      return { source, position, destination, ...payment, waitingFor };
+    });
+    return { ...response, items };
+  };
+}
+
+export function createMatchFetcher(query: TransferIdQuery): FetchPage<TransferMatch> {
+  return async (service, pageToken, signal) => {
+    const response = await service.findTransfers({ ...query, pageToken }, { signal });
+    const items = response.matches.map(({ source, sender }) => {
+      checkProof(source !== undefined, "a match lacks its source");
+      return { source, sender };
+    });
+    return { ...response, items };
+  };
+}
