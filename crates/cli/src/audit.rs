@@ -60,7 +60,7 @@ pub fn audit_file(path: &Path, expected_network: Option<NetworkId>) -> Result<Va
     let (header, totals) = (auditor.get_header(), auditor.get_totals());
     let holdings = auditor
         .iterate_token_sums()
-        .map(|(token, sum)| json!({ "token": token.to_string(), "amount": sum.to_string() }));
+        .map(|(token, sum)| json!({ "token": token.to_string(), "base_units": sum.to_string() }));
     Ok(json!({
         "result": "passed",
         "network": auditor.get_network().to_string(),

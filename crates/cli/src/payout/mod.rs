@@ -4,38 +4,31 @@ mod cells;
 mod execution;
 mod plan;
 mod results;
+mod run;
 mod sheet;
 mod validation;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use buttonwood_client::{ApiError, ErrorCode};
-use buttonwood_protocol::{Amount, Output, TokenId};
+use buttonwood_protocol::Output;
 use clap::Args;
 use serde_json::{Value, json};
 
 use self::cells::DecimalSeparator;
 use self::execution::Execution;
 use self::plan::{Plan, sum_payments};
-use self::results::{Status, write_results};
+use self::run::Payout;
 use self::sheet::{Sheet, refuse_file};
 use self::validation::RowParser;
-use crate::amounts::{format_amount, format_token, parse_token};
+use crate::amounts::parse_token;
 use crate::arguments::GlobalOptions;
-use crate::failure::{Failure, FailureClass};
-use crate::output::print_notice;
-use crate::signals::StopSignals;
+use crate::failure::Failure;
 use crate::signer::Signer;
 use crate::transfer::TransferArguments;
-use crate::views::add_amount;
 
 const DEFAULT_NAME: &str = "default";
 const MAX_NAME_LENGTH: usize = 64;
-/// After this, an unnamed payout's file is more likely a new payout than a retry.
-const MAX_UNNAMED_RESUME_AGE: Duration = Duration::from_secs(12 * 60 * 60);
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 #[command(next_help_heading = "Payout files")]
@@ -65,10 +58,6 @@ fn parse_name(text: &str) -> Result<String, String> {
     let is_valid = (1..=MAX_NAME_LENGTH).contains(&text.len()) && text.bytes().all(is_allowed);
     let cause = format!("expected 1 to {MAX_NAME_LENGTH} letters, digits, '.', '_' and '-'");
     is_valid.then(|| text.to_ascii_lowercase()).ok_or(cause)
-}
-
-fn format_time(time_ms: u64) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
 }
 
 fn parse_payments(
@@ -124,189 +113,4 @@ pub async fn run_payout(
     let execution = Execution::new(signer, plan, Duration::from_secs(options.timeout_seconds));
     let payout = Payout { name, arguments, signer, sheet, plan, totals, execution, results_path };
     payout.run_steps().await
-}
-
-struct Payout<'a> {
-    name: &'a str,
-    arguments: &'a TransferArguments,
-    signer: &'a Signer,
-    sheet: &'a Sheet,
-    plan: &'a Plan,
-    totals: BTreeMap<TokenId, Amount>,
-    execution: Execution<'a>,
-    results_path: PathBuf,
-}
-
-impl Payout<'_> {
-    async fn run_steps(&self) -> Result<Value, Failure> {
-        let mut signals = StopSignals::install()?;
-        // Read before the look-ups: an operation that is still in flight then cannot be both
-        // debited here and counted as unpaid.
-        let balances = signals.run_until_signal(self.fetch_balances()).await?;
-        let start_time_ms = signals.run_until_signal(self.find_earlier_runs()).await?;
-        let is_paid = self.execution.count_rows(Status::Unpaid) == 0;
-        let mut result = self.check_balances(&balances).and(self.check_quota());
-        if result.is_ok() && !self.arguments.payout.dry_run {
-            let payment = self.show_progress("paying", self.pay_rows(is_paid));
-            result = signals.run_until_signal(payment).await;
-        }
-        let report = self.describe_payout(start_time_ms);
-        let result = result.and(self.write_results(Status::Unpaid));
-        let is_explicit = self.arguments.payout.name.is_some() || self.arguments.payout.dry_run;
-        match (result, start_time_ms) {
-            (Err(failure), _) => Err(self.add_advice(failure).with_partial_report(report)),
-            (Ok(()), Some(time_ms)) if is_paid && !is_explicit => {
-                Err(refuse_repeat("every row is paid already", time_ms).with_partial_report(report))
-            }
-            (Ok(()), _) => Ok(report),
-        }
-    }
-
-    async fn fetch_balances(&self) -> Result<BTreeMap<TokenId, Amount>, Failure> {
-        let Signer { client, wallet, chain } = self.signer;
-        let balances = client.get_balances(*chain, &[wallet.get_address()], None).await?;
-        Ok(balances.wallets.into_iter().flatten().collect())
-    }
-
-    /// Returns when the first run started, if there was one, and looks up what is paid.
-    async fn find_earlier_runs(&self) -> Result<Option<u64>, Failure> {
-        let start_time_ms = self.execution.find_start_time_ms().await;
-        let Some(time_ms) = start_time_ms.map_err(|error| self.explain_error(error))? else {
-            if self.arguments.payout.name.is_none() && self.execution.has_naming_marker().await? {
-                let message = "this wallet has paid files under a --name, and this may be one of \
-                               them, so this run paid nothing; pass the payout's --name, or a new one";
-                return Err(Failure::new(FailureClass::Duplicate, "PAYOUT_NAME_REQUIRED", message));
-            }
-            return Ok(None);
-        };
-        print_notice(&format!("payout {:?} started at {}", self.name, format_time(time_ms)));
-        let now_ms = self.signer.client.compute_valid_until_ms(Duration::ZERO).await?;
-        let is_old = Duration::from_millis(now_ms.saturating_sub(time_ms)) > MAX_UNNAMED_RESUME_AGE;
-        if is_old && self.arguments.payout.name.is_none() && !self.arguments.payout.dry_run {
-            let failure = refuse_repeat("these rows are not new", time_ms);
-            return Err(failure.with_note(format!("to resume it, pass --name {DEFAULT_NAME}")));
-        }
-        self.show_progress("looking up", self.execution.look_up_batches()).await?;
-        Ok(Some(time_ms))
-    }
-
-    fn check_balances(&self, balances: &BTreeMap<TokenId, Amount>) -> Result<(), Failure> {
-        let registry = &self.signer.client.get_registry();
-        let required = sum_payments(self.execution.iterate_unpaid()).expect("the totals fit");
-        let shortfalls = Vec::from_iter(required.into_iter().filter_map(|(token, required)| {
-            let balance = balances.get(&token).copied().unwrap_or_default();
-            (balance < required).then(|| {
-                let [required, balance] =
-                    [required, balance].map(|amount| format_amount(amount, token, registry));
-                let token = format_token(token, registry);
-                format!("the unpaid rows need {required} {token}, but the wallet holds {balance}")
-            })
-        }));
-        match shortfalls.is_empty() {
-            true => Ok(()),
-            false => Err(Failure::from_code(ErrorCode::InsufficientBalance, shortfalls.join("; "))),
-        }
-    }
-
-    fn check_quota(&self) -> Result<(), Failure> {
-        let (registry, chain) = (self.signer.client.get_registry(), self.signer.chain);
-        let burst = registry.get_chain(chain).map_or(0, |record| record.quota.get_burst_exits());
-        match self.plan.batches.iter().find(|batch| batch.range.len() as u64 > burst) {
-            Some(batch) => {
-                let message = format!(
-                    "a withdrawal has {} rows, but the quota of chain {chain} allows {burst} at once",
-                    batch.range.len()
-                );
-                Err(Failure::from_code(ErrorCode::RequestTooLarge, message))
-            }
-            None => Ok(()),
-        }
-    }
-
-    async fn pay_rows(&self, is_paid: bool) -> Result<(), Failure> {
-        if !is_paid {
-            // If this process is killed, the file must not call a paid row unpaid.
-            self.write_results(Status::Unknown)?;
-            let guarded = self.execution.submit_guards(self.arguments.payout.name.is_some()).await;
-            guarded.map_err(|error| self.explain_error(error))?;
-        }
-        let result = self.execution.pay_batches(!self.arguments.no_wait).await;
-        result.map_err(|error| self.explain_error(error))
-    }
-
-    async fn show_progress<T>(&self, activity: &str, work: impl Future<Output = T>) -> T {
-        let print_progress = || {
-            let counts = Status::ALL.map(|status| {
-                format!("{} {}", self.execution.count_rows(status), status.get_name())
-            });
-            let row_count = self.sheet.rows.len();
-            print_notice(&format!("{activity} {row_count} rows: {}", counts.join(", ")));
-        };
-        tokio::pin!(work);
-        loop {
-            print_progress();
-            if let Ok(output) = tokio::time::timeout(PROGRESS_INTERVAL, &mut work).await {
-                return output;
-            }
-        }
-    }
-
-    fn write_results(&self, minimum_status: Status) -> Result<(), Failure> {
-        let outcomes = &self.execution.get_outcomes();
-        write_results(&self.results_path, self.sheet, self.plan, outcomes, minimum_status)
-    }
-
-    fn explain_error(&self, error: ApiError) -> Failure {
-        if error.code != ErrorCode::TransferIdConflict {
-            return error.into();
-        }
-        let message = format!(
-            "this wallet has already started the payout {:?} with other rows, so this run paid \
-             nothing. If this file is a new payout, pass a new --name. If it is an edited copy, a \
-             new name would pay its rows twice: finish the original file, and put only the \
-             additional payments in a new one",
-            self.name
-        );
-        Failure::new(FailureClass::Duplicate, "PAYOUT_CONFLICT", message)
-    }
-
-    fn add_advice(&self, failure: Failure) -> Failure {
-        match failure.class {
-            FailureClass::Duplicate => failure,
-            _ => failure.with_note("running the same command again never pays a row twice"),
-        }
-    }
-
-    fn describe_payout(&self, start_time_ms: Option<u64>) -> Value {
-        let registry = &self.signer.client.get_registry();
-        let totals = self.totals.iter();
-        let totals = totals.map(|(token, total)| add_amount(json!({}), *token, *total, registry));
-        let outcomes = self.execution.get_outcomes();
-        let earlier_count = outcomes.iter().filter(|outcome| outcome.is_from_earlier_run).count();
-        let mut report = json!({
-            "name": self.name,
-            "chain": self.signer.chain.0,
-            "sender": self.signer.wallet.get_address().to_string(),
-            "is_dry_run": self.arguments.payout.dry_run,
-            "earlier_run_started_at": start_time_ms.map(format_time),
-            "totals": Vec::from_iter(totals),
-            "row_count": outcomes.len(),
-            "paid_earlier_count": earlier_count,
-        });
-        for status in Status::ALL {
-            report[format!("{}_count", status.get_name())] =
-                self.execution.count_rows(status).into();
-        }
-        report["results_file"] = self.results_path.display().to_string().into();
-        report
-    }
-}
-
-fn refuse_repeat(cause: &str, start_time_ms: u64) -> Failure {
-    let message = format!(
-        "{cause}: this wallet started the same payout at {}, so this run paid nothing; to pay the \
-         rows a second time, pass a new --name",
-        format_time(start_time_ms)
-    );
-    Failure::new(FailureClass::Duplicate, "PAYOUT_REPEATED", message)
 }

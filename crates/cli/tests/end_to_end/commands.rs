@@ -235,7 +235,7 @@ fn check_export(network: &Network) {
     assert_eq!((&report["height"], &report["exit_count"]), (&exported["height"], &json!(4)));
     assert_eq!(
         report["holdings"],
-        json!([{ "token": "0:0", "amount": (SUPPLY - 16).to_string() }])
+        json!([{ "token": "0:0", "base_units": (SUPPLY - 16).to_string() }])
     );
     let other_network = format!("audit chain.export --json --network {}", "0".repeat(64));
     run(directory, &other_network).expect_error(6, "AUDIT_FAILED", &network_id.to_string());

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Stdio;
 
-use buttonwood_protocol::{Address, Amount, ChainId, GroupId};
+use buttonwood_protocol::{Address, Allocation, Amount, ChainId, GroupId, TokenId};
 use serde_json::{Value, json};
 
 use crate::harness::{Network, SUPPLY, TIMEOUT, TOKEN, build_command};
@@ -181,4 +181,31 @@ async fn concurrent_runs_under_one_name_pay_at_most_one_file() {
     };
     let total = 150 * 100 * (10 + amount);
     network.check_balances(total, total).await;
+}
+
+#[tokio::test]
+async fn a_payout_claims_small_rows_itself_and_reports_rows_that_a_policy_refuses() {
+    let refused_token = TokenId { index: 1, ..TOKEN };
+    let network = Network::start_with_spec(|spec| {
+        let allocations = &mut spec.chains[0].allocations;
+        allocations.push(Allocation { token: refused_token, ..allocations[0] });
+        let policy = &mut spec.settings.chain.policy;
+        policy.accepted_tokens = Some(vec![TOKEN.to_string()]);
+        policy.minimum_amounts.insert(TOKEN.to_string(), "10".to_owned());
+    });
+    let network = network.await;
+    let bob = network.bob.get_address();
+    let rows = format!("1,{bob},{refused_token},7\n1,{bob},{TOKEN},20\n1,{bob},{TOKEN},3");
+    write_file(&network, "a.csv", format!("{HEADER}\n{rows}"));
+    for _ in 0..2 {
+        network.run(&format!("{PAYOUT} a.csv")).expect_error(3, "REFUSED_BY_POLICY", "0:1");
+        let [statuses, errors] =
+            ["status", "error"].map(|name| read_column(&network, "a.default.results.csv", name));
+        assert_eq!(statuses, ["sent", "settled", "settled"]);
+        assert!(
+            errors[0].starts_with("REFUSED_BY_POLICY") && errors[1..] == ["", ""],
+            "{errors:?}"
+        );
+        network.check_balances(23, 23).await;
+    }
 }
