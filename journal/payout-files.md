@@ -43,3 +43,19 @@ token, and `500base` means the same before and after.
 
 `transfer` and `withdraw` differed only in whether the destination is the sender's chain, and a payout
 file mixes both. They are now one command.
+
+## Speed
+
+Single runs of a development build against `devnet up` (3 chains), on a 32-core machine with a load
+average of 35 to 65 from other work.
+
+| File | Credits confirmed after all rows are sent | Confirmed meanwhile | Repeat of a paid file |
+|---|---|---|---|
+| 10 mixed rows | 0.36 s | 0.37 s | 0.11 s |
+| 100,000 cross-chain rows | 9.2 s | 6.0 s | 3.6 s |
+| 100,000 local rows | 10.1 s | 9.1 s | 13.1 s |
+| 1,000,000 cross-chain rows | 81 s, 475 MiB | 65 s | Not run |
+
+The default exit quota of 20,000/s, with its burst of 400,000, allows a million rows in 30 s at best. A
+local row is an operation of its own, with a signature and, on a repeat, a look-up. A withdrawal carries
+100 rows.
