@@ -30,7 +30,7 @@ export class Wallet implements Signer {
     this.signMessage = signMessage;
   }
 
-  /** `secretKey` is 64 hexadecimal digits, as in a key file of the command line. */
+  /** `secretKey` is 64 hexadecimal digits, as in an unencrypted key file of the command line. */
   static async fromSecretKey(secretKey: string): Promise<Wallet> {
     const seed = parseHex("secretKey", secretKey, 32);
     const encoded = concatBytes(hex.decode(PKCS8_PREFIX), seed);

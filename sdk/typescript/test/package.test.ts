@@ -1,14 +1,14 @@
 // Installs the `npm pack` archive in an empty project, and uses it from Node.js and Chromium.
 
 import assert from "node:assert/strict";
-import { copyFile, mkdir, writeFile } from "node:fs/promises";
+import { appendFile, copyFile, mkdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { launchBrowser } from "@buttonwood/test-support/browser";
 import { REPOSITORY_DIRECTORY, runProgram, startDevnet } from "@buttonwood/test-support/devnet";
 import { build } from "esbuild";
 import type * as Consumer from "./consumer.js";
-import { createProxyHandler, readAliceSecretKey, startServer } from "./support.js";
+import { readAliceSecretKey, startServer } from "./support.js";
 
 const EXPECTED_RESULT = {
   balance: "125",
@@ -49,7 +49,7 @@ test("the installed package works in Node.js, and lets the process exit", async 
   assert.deepEqual([JSON.parse(stdout), stderr], [EXPECTED_RESULT, ""]);
 });
 
-test("the installed package works in Chromium", async (context) => {
+test("the installed package works in Chromium, from another origin", async (context) => {
   const { outputFiles } = await build({
     absWorkingDir: projectDirectory,
     entryPoints: ["consumer.js"],
@@ -60,12 +60,12 @@ test("the installed package works in Chromium", async (context) => {
   });
   const bundle = outputFiles[0]?.text ?? "";
   context.diagnostic(`the bundle has ${bundle.length} bytes`);
-  const handler = createProxyHandler(
-    devnet,
-    () => ({}),
-    (_, response) => response.setHeader("content-type", "text/html").end("<!doctype html>"),
-  );
-  const url = await startServer(context, handler);
+  const url = await startServer(context, (_, response) => {
+    response.setHeader("content-type", "text/html").end("<!doctype html>");
+  });
+  const configFile = join(devnet.directory, "nodes/gateway-0/node.toml");
+  await appendFile(configFile, `\n[gateway]\nallowed_origins = ["${url}"]\n`);
+  await devnet.killNode("gateway-0");
   const browser = await launchBrowser();
   context.after(() => browser.close());
   const page = await browser.newPage();
@@ -73,7 +73,7 @@ test("the installed package works in Chromium", async (context) => {
   await page.addScriptTag({ content: bundle });
   const result = await page.evaluate(
     (options) => (window as unknown as { consumer: typeof Consumer }).consumer.runScenario(options),
-    { ...options, urls: [url] },
+    { ...options, urls: urls.slice(0, 1) },
   );
   assert.deepEqual(result, EXPECTED_RESULT);
 });

@@ -71,11 +71,7 @@ type Call = (request: unknown, options: { signal: AbortSignal }) => unknown;
 export type Overrides = (upstream: Service) => Partial<ServiceImpl<typeof Buttonwood>>;
 
 /** Forwards every call to the devnet's first gateway, except those that `override` implements. */
-export function createProxyHandler(
-  devnet: Devnet,
-  override: Overrides,
-  fallback?: RequestListener,
-): RequestListener {
+export function createProxyHandler(devnet: Devnet, override: Overrides): RequestListener {
   const upstream = createClient(
     Buttonwood,
     createConnectTransport({ baseUrl: devnet.urls[0] ?? "", useBinaryFormat: true }),
@@ -89,7 +85,6 @@ export function createProxyHandler(
   const implementation = { ...(Object.fromEntries(forwarders) as object), ...override(upstream) };
   return connectNodeAdapter({
     routes: (router) => router.service(Buttonwood, implementation),
-    fallback: fallback as Parameters<typeof connectNodeAdapter>[0]["fallback"],
     interceptors: [
       (next) => (request) =>
         next(request).catch((error: unknown) => {

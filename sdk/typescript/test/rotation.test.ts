@@ -1,0 +1,52 @@
+// One client and its stream across real changes of the registry.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { startDevnet } from "@buttonwood/test-support/devnet";
+import { Client, Registry, verifyOperationReceipt, Wallet } from "../src/index.js";
+import { buildWithdrawal, generateAddress, readAliceSecretKey } from "./support.js";
+
+const devnet = await startDevnet(2);
+after(devnet.stop);
+
+async function rotateKey(holder: string): Promise<void> {
+  const added = await devnet.runCommand("add-key", holder, "--key-file", `${holder}.key`);
+  const { public_key: publicKey } = added as { public_key: string };
+  await devnet.runCommand("operator", "rotate-key", holder, "--public-key", publicKey);
+}
+
+test("receipts and deposits verify across key rotations", async () => {
+  const client = await Client.connect(devnet);
+  const alice = await Wallet.fromSecretKey(await readAliceSecretKey(devnet));
+  const recipient = await generateAddress();
+  const signAmount = (amount: bigint) =>
+    client.signAction(alice, 0, buildWithdrawal(recipient, [amount]));
+  async function collectAmounts(reader: Client): Promise<bigint[]> {
+    const amounts = [];
+    for await (const { deposits } of reader.subscribeDeposits({ chain: 1, fromHeight: 1n })) {
+      amounts.push(...deposits.map(({ amount }) => amount));
+      if (amounts.length >= 2) break;
+    }
+    return amounts;
+  }
+  const streamedAmounts = collectAmounts(await Client.connect(devnet));
+  const signed = await signAmount(1n);
+  const oldReceipt = await client.submit(signed);
+  await client.waitForSettlement(oldReceipt);
+
+  await devnet.runCommand("operator", "rotate-key", "operator");
+  await devnet.runCommand("operator", "list-token", "0:7", "--symbol", "USD", "--decimals", "2");
+  await devnet.runCommand("operator", "set-quota", "1", "--exits-per-second", "9000");
+  for (const holder of ["checker-0", "chain-0", "aggregator"]) await rotateKey(holder);
+
+  await client.waitForSettlement(await client.submit(await signAmount(2n)));
+  const { networkId, encodedGenesis, encodedEntries } = client.registry;
+  const registry = new Registry(networkId, encodedGenesis, encodedEntries);
+  assert.equal(registry.version, 6);
+  assert.deepEqual(registry.getTokenListing("USD"), { token: "0:7", symbol: "USD", decimals: 2 });
+  assert.throws(() => verifyOperationReceipt(registry, oldReceipt.encoded, signed), /retired key/);
+  const { encoded } = await client.submit(signed);
+  assert.deepEqual(verifyOperationReceipt(registry, encoded, signed).exits, oldReceipt.exits);
+  assert.deepEqual(await streamedAmounts, [1n, 2n]);
+  assert.deepEqual(await collectAmounts(client), [1n, 2n]);
+});
