@@ -69,12 +69,19 @@ impl Store {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Value> {
+        self.get_since(key, None)
+    }
+
+    /// [`Self::get`] for a key that is known to be absent from `absent_from`. It reads no table
+    /// while that is the last flush.
+    pub fn get_since(&self, key: &[u8], absent_from: Option<&StoreSnapshot>) -> Option<Value> {
         if let Some(value) = self.overlay.get(key) {
             return value.clone();
         }
         let layers = self.lower_layers.read().expect(LOCK_IS_NOT_POISONED);
         match layers.frozen.as_ref().and_then(|frozen| frozen.get(key)) {
             Some(value) => value.clone(),
+            None if absent_from.is_some_and(|it| Arc::ptr_eq(&it.tables, &layers.tables)) => None,
             None => panic_on_failure(layers.tables.get(key)),
         }
     }

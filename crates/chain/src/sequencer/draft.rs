@@ -12,6 +12,7 @@ use buttonwood_protocol::{
     Action, Address, ChainId, Checkpoint, CheckpointInclusion, Hash, Height, Position,
     RegistryVersion, SignedOperation, TokenId, TransferId, VerifiedClaims, merge_claims,
 };
+use buttonwood_storage::StoreSnapshot;
 use foldhash::{HashMap, HashSet};
 
 use super::claim_selection::ClaimAdmission;
@@ -174,7 +175,7 @@ impl Draft {
             }
             let count_before = self.operations.len();
             let result = job.operations.next()?.and_then(|signed| {
-                let result = self.add_operation(signed, state, allowance);
+                let result = self.add_operation(signed, job.absent_from.as_ref(), state, allowance);
                 let height = match &result {
                     Ok(location) => location.height,
                     Err(error) if error.is_retriable() => Height(0),
@@ -199,6 +200,7 @@ impl Draft {
     fn add_operation(
         &mut self,
         signed: SignedOperation,
+        absent_from: Option<&StoreSnapshot>,
         state: &State,
         allowance: ExitAllowance,
     ) -> Result<ItemLocation, ApiError> {
@@ -207,7 +209,7 @@ impl Draft {
         if let Some(&index) = self.operation_indexes.get(&key) {
             return Ok(ItemLocation { height: self.height, index });
         }
-        if let Some(location) = tables::OPERATIONS.get(&state.store, &key) {
+        if let Some(location) = tables::OPERATIONS.get_since(&state.store, &key, absent_from) {
             return Ok(location);
         }
         let outputs = operation.get_outputs();

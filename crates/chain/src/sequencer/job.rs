@@ -3,6 +3,7 @@
 use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, DeliveryPath};
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{ClaimBundle, Height, SignedOperation, VerifiedClaims};
+use buttonwood_storage::StoreSnapshot;
 use tokio::sync::oneshot;
 
 use crate::state::tables::ItemLocation;
@@ -20,6 +21,8 @@ pub type VerifiedJob = Job<VerifiedClaims>;
 pub struct OperationJob {
     /// The operations that are not yet decided. An error stands for one that failed a check.
     pub operations: std::vec::IntoIter<Result<SignedOperation, ApiError>>,
+    /// A flush that holds none of the operations' transfer ids.
+    pub absent_from: Option<StoreSnapshot>,
     pub decisions: OperationDecisions,
     pub reply: oneshot::Sender<OperationDecisions>,
 }
@@ -58,7 +61,7 @@ impl OperationJob {
     ) -> (Self, oneshot::Receiver<OperationDecisions>) {
         let (reply, receiver) = oneshot::channel();
         let decisions = OperationDecisions::default();
-        (Self { operations: operations.into_iter(), decisions, reply }, receiver)
+        (Self { operations: operations.into_iter(), absent_from: None, decisions, reply }, receiver)
     }
 
     pub fn send_answer(self) {

@@ -32,6 +32,7 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{ChainId, CheckpointCache, Height};
 use buttonwood_replication::{NotLeader, Replica};
+use buttonwood_storage::StoreSnapshot;
 pub use certifier::REFUSED;
 pub use claim_selection::find_policy_hold;
 pub use draft::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES};
@@ -109,6 +110,8 @@ pub struct Sequencer {
     pub certification: watch::Sender<Certification>,
     pub waste_limiter: Mutex<WasteLimiter>,
     intake: Intake,
+    /// The store's last flush when the draft was last filled. It is read without the state's lock.
+    flushed: Mutex<Option<StoreSnapshot>>,
     /// Kept apart from `loaded_epochs`, so that requests for old epochs cannot evict those that
     /// fresh receipts are made from.
     recent_epochs: Mutex<EpochCache>,
@@ -155,6 +158,7 @@ impl Sequencer {
             certification: watch::Sender::new(certification),
             waste_limiter: Mutex::new(WasteLimiter::new(tokio::time::Instant::now())),
             intake: Intake::new(),
+            flushed: Mutex::default(),
             recent_epochs: Mutex::default(),
             loaded_epochs: Mutex::default(),
             pending_loads: Mutex::default(),

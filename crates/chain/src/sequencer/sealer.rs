@@ -17,7 +17,7 @@ use super::claim_selection::ClaimAdmission;
 use super::draft::{Answer, Draft, ExitAllowance};
 use super::job::{Job, VerifiedJob};
 use super::schedule::Schedule;
-use super::{Interruption, Sequencer};
+use super::{Interruption, Sequencer, lock};
 use crate::state::BalanceCache;
 
 /// How often deliveries that wait for their source's budget are tried again.
@@ -114,9 +114,11 @@ async fn fill_draft(
         let mut admission =
             ClaimAdmission { filter: &chain.filter, registry: &registry, budgets, now };
         draft.add_jobs(jobs, state, allowance, &mut admission);
-        Ok(workspace)
+        Ok((workspace, state.store.get_flushed_snapshot()))
     });
-    filled.await
+    let (workspace, flushed) = filled.await?;
+    *lock(&sequencer.flushed) = Some(flushed);
+    Ok(workspace)
 }
 
 async fn commit_draft(

@@ -1,4 +1,5 @@
-//! Checks signatures and claim proofs, which need no chain state, on several cores.
+//! Does what needs no lock on the chain's state, on several cores: checks signatures and claim
+//! proofs, and looks up transfer ids in the last flush.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,13 +7,15 @@ use std::time::Duration;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ClaimBundle, ClaimMode, Registry, VerifiedClaims, verify_signatures};
+use buttonwood_storage::StoreSnapshot;
 use futures::StreamExt;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use tokio::sync::mpsc;
 
 use super::job::{ClaimJob, ClaimOrigin, Job, OperationJob, VerifiedJob};
 use super::retirement::{has_unexpected_retirement_proof, lacks_retirement_proof};
-use super::{Chain, Sequencer};
+use super::{Chain, Sequencer, lock};
+use crate::state::tables::OPERATIONS;
 
 const MAX_CONCURRENT_CHUNKS: usize = 8;
 const SIGNATURE_COST: Duration = Duration::from_micros(15);
@@ -28,7 +31,14 @@ pub async fn run_verifier(sequencer: &Sequencer, output: mpsc::Sender<Vec<Verifi
     let start_verification = |chunk: Vec<Job>, registry: Arc<Registry>| {
         let (chain, random_seed) = (Arc::clone(&sequencer.chain), host.get_random_seed());
         let cost = chunk.iter().map(estimate_cost).sum();
-        host.run_computation(cost, move || verify_chunk(chunk, &chain, &registry, random_seed))
+        let flushed = lock(&sequencer.flushed).clone();
+        host.run_computation(cost, move || {
+            let mut jobs = verify_chunk(chunk, &chain, &registry, random_seed);
+            if let Some(flushed) = &flushed {
+                jobs.iter_mut().for_each(|job| look_up_transfer_ids(job, flushed));
+            }
+            jobs
+        })
     };
     loop {
         tokio::select! {
@@ -122,6 +132,14 @@ fn verify_chunk(
         }
     };
     jobs.into_iter().filter_map(verify_job).collect()
+}
+
+fn look_up_transfer_ids(job: &mut VerifiedJob, flushed: &StoreSnapshot) {
+    let Job::Operations(job) = job else { return };
+    let has_repeat = job.operations.as_slice().iter().flatten().any(|signed| {
+        OPERATIONS.is_in_snapshot(flushed, &(signed.compute_sender(), signed.operation.transfer_id))
+    });
+    job.absent_from = (!has_repeat).then(|| flushed.clone());
 }
 
 fn verify_claims(

@@ -7,7 +7,7 @@ use buttonwood_merkle::map::{NodeSource, StoredNode};
 use buttonwood_protocol::{
     Address, Amount, ChainId, Hash, Height, Position, TokenId, TokenSupply, TransferId, decode,
 };
-use buttonwood_storage::{RecordLocation, Store};
+use buttonwood_storage::{RecordLocation, Store, StoreSnapshot};
 
 use super::machine::MachineSnapshot;
 
@@ -158,6 +158,20 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
 
     pub fn get(&self, store: &Store, key: &K) -> Option<V> {
         store.get(&self.build_key(key)).map(|value| decode_value(&value))
+    }
+
+    /// See [`Store::get_since`].
+    pub fn get_since(
+        &self,
+        store: &Store,
+        key: &K,
+        absent_from: Option<&StoreSnapshot>,
+    ) -> Option<V> {
+        store.get_since(&self.build_key(key), absent_from).map(|value| decode_value(&value))
+    }
+
+    pub fn is_in_snapshot(&self, snapshot: &StoreSnapshot, key: &K) -> bool {
+        snapshot.get(&self.build_key(key)).is_some()
     }
 
     pub fn put(&self, store: &mut Store, key: &K, value: &V) {
