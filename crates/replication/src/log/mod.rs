@@ -85,7 +85,7 @@ impl Log {
         let is_empty = move |segment: &SealedSegment| {
             segment.end_index == 0 && Some(segment.sequence) != hard_state_sequence
         };
-        let segment = pool.plan_allocation(sequence, 0, is_empty).await?;
+        let segment = pool.plan_allocation(sequence, 0, segment::Filling::Zeros, is_empty).await?;
 
         let state = Mutex::new(State {
             index: recovered.index,

@@ -14,9 +14,17 @@ const ZERO_FILL_BYTES: u64 = 256 << 10;
 
 pub(super) struct Segment {
     pub sequence: u64,
-    /// The length up to which a write changes no file metadata.
+    /// The length up to which a write does not extend the file.
     pub capacity_bytes: u64,
     file: Arc<dyn File>,
+}
+
+/// How a segment's new blocks are prepared.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Filling {
+    /// An append changes no file metadata, so its sync is cheapest. Each byte is written twice.
+    Zeros,
+    Sparse,
 }
 
 /// Where a record is stored.
@@ -42,13 +50,14 @@ impl Segment {
         Ok(Self { sequence, capacity_bytes: file.get_length()? / BLOCK_BYTES * BLOCK_BYTES, file })
     }
 
-    /// Durably creates a segment of at least `capacity_bytes` written blocks. It reuses the file
-    /// of segment `recycled_sequence` if there is one.
+    /// Durably creates a segment of at least `capacity_bytes`. It reuses the file of segment
+    /// `recycled_sequence` if there is one.
     pub fn allocate(
         file_system: &dyn FileSystem,
         directory: &Path,
         sequence: u64,
         capacity_bytes: u64,
+        filling: Filling,
         recycled_sequence: Option<u64>,
     ) -> io::Result<Self> {
         let path = get_segment_path(directory, sequence);
@@ -59,6 +68,10 @@ impl Segment {
         let file = file_system.open_direct(&path)?;
         let mut length = file.get_length()? / BLOCK_BYTES * BLOCK_BYTES;
         if length < capacity_bytes {
+            if filling == Filling::Sparse {
+                length = capacity_bytes.next_multiple_of(BLOCK_BYTES);
+                file.set_length(length)?;
+            }
             let zeros = vec![0; ZERO_FILL_BYTES as usize];
             while length < capacity_bytes {
                 file.write_at(length, &zeros)?;

@@ -10,13 +10,15 @@ use tokio::time::Instant;
 
 use super::Log;
 use super::record::Record;
-use super::segment::{Appender, Segment, get_segment_path};
+use super::segment::{Appender, Filling, Segment, get_segment_path};
 use crate::types::get_next_index;
 
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 /// A segment is sized to last about this long at the rate at which the previous one filled.
 const SEGMENT_LIFETIME: Duration = Duration::from_secs(10);
+/// From this average batch size on, writing zeros costs the disk more than the metadata that it saves.
+const MIN_SPARSE_BATCH_BYTES: u64 = 64 << 10;
 /// Purged segments wait to be recycled up to this total. The rest are deleted.
 const MAX_SPARE_BYTES: u64 = 4 << 20;
 
@@ -43,6 +45,7 @@ impl SegmentPool {
         &mut self,
         sequence: u64,
         capacity_bytes: u64,
+        filling: Filling,
         is_obsolete: F,
     ) -> impl Future<Output = io::Result<Segment>> + use<F> {
         let recycled = self.sealed.iter().position(&is_obsolete).map(|at| self.sealed.remove(at));
@@ -63,7 +66,14 @@ impl SegmentPool {
                 file_system.remove(&get_segment_path(&directory, sequence))?;
             }
             let recycled = recycled.map(|segment| segment.sequence);
-            Segment::allocate(&*file_system, &directory, sequence, capacity_bytes, recycled)
+            Segment::allocate(
+                &*file_system,
+                &directory,
+                sequence,
+                capacity_bytes,
+                filling,
+                recycled,
+            )
         };
         async move { host.run_blocking(job).await }
     }
@@ -72,7 +82,7 @@ impl SegmentPool {
 /// Writes `log`'s queued records, starting in the empty `segment`. A failed write or sync panics.
 pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segment) {
     let mut appender = Appender::new(segment);
-    let mut end_index = 0;
+    let (mut end_index, mut batch_count) = (0, 0);
     let mut activated_at = Instant::now();
     // At most one task, which allocates the next segment.
     let mut allocation = JoinSet::<io::Result<Segment>>::new();
@@ -89,7 +99,9 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
                 let capacity_bytes = capacity_bytes.max(appender.length);
                 pool.sealed.push(SealedSegment { sequence, capacity_bytes, end_index });
                 (appender, end_index, activated_at) = (Appender::new(next), 0, Instant::now());
+                batch_count = 0;
             }
+            batch_count += 1;
             if appender.length == 0 {
                 batch.records.insert(0, Record::HardState(Box::new(log.get_hard_state())));
             }
@@ -113,10 +125,14 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
             let capacity_bytes = (appender.length * SEGMENT_LIFETIME.as_millis() as u64
                 / fill_time_ms)
                 .min(appender.segment.capacity_bytes * 2);
+            let filling = match appender.length / batch_count.max(1) {
+                bytes if bytes >= MIN_SPARSE_BATCH_BYTES => Filling::Sparse,
+                _ => Filling::Zeros,
+            };
             let first_index = get_next_index(log.get_purged_id());
             let is_purged = move |segment: &SealedSegment| segment.end_index <= first_index;
             let sequence = appender.segment.sequence + 1;
-            allocation.spawn(pool.plan_allocation(sequence, capacity_bytes, is_purged));
+            allocation.spawn(pool.plan_allocation(sequence, capacity_bytes, filling, is_purged));
         }
     }
 }
