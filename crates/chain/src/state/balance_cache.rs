@@ -21,7 +21,7 @@ const MAX_ROWS_PER_LOAD: usize = 16_384;
 /// Loading stops at half of this, about 90 MB. The rest is for the keys that drafts touch.
 const MAX_ENTRIES: usize = 3_500_000;
 
-/// Valid for one term. It includes a sealed epoch, whose failure to commit ends the term.
+/// Valid for one term. It includes the draft, whose failure to commit ends the term.
 pub struct BalanceCache {
     balances: HashMap<Key, Amount>,
     /// Every nonzero balance below this key is in `balances`. With `None`, all are.

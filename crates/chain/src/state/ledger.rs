@@ -1,9 +1,10 @@
 //! The wallet ledger's state: the changes of one epoch, first as a draft and then in its entry.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Address, Amount, LedgerState, TokenId, TokenSupply};
 use buttonwood_storage::Store;
-use foldhash::HashMap;
 
 use super::BalanceCache;
 use super::tables::{BALANCES, SUPPLIES};
@@ -33,8 +34,9 @@ impl LedgerChanges {
 /// Changes that are kept apart from the store.
 #[derive(Default)]
 pub struct DraftLedger {
-    balances: HashMap<(Address, TokenId), Amount>,
-    supplies: HashMap<u32, TokenSupply>,
+    /// Every write, oldest first. `cache` has them too.
+    balances: Vec<((Address, TokenId), Amount)>,
+    supplies: BTreeMap<u32, TokenSupply>,
     cache: BalanceCache,
 }
 
@@ -51,17 +53,14 @@ impl DraftLedger {
     }
 
     /// Also returns the cache, as it is once the changes are applied.
-    pub fn into_changes(mut self) -> (LedgerChanges, BalanceCache) {
-        let (balances, supplies) = (sort_entries(self.balances), sort_entries(self.supplies));
-        balances.iter().for_each(|(key, amount)| self.cache.set_balance(*key, *amount));
-        (LedgerChanges { balances, supplies }, self.cache)
+    pub fn into_changes(self) -> (LedgerChanges, BalanceCache) {
+        let Self { mut balances, supplies, cache } = self;
+        // The sort is stable, so each key's last write comes first.
+        balances.reverse();
+        balances.sort_by_key(|(key, _)| *key);
+        balances.dedup_by_key(|(key, _)| *key);
+        (LedgerChanges { balances, supplies: supplies.into_iter().collect() }, cache)
     }
-}
-
-fn sort_entries<K: Ord, V>(map: HashMap<K, V>) -> Vec<(K, V)> {
-    let mut entries = Vec::from_iter(map);
-    entries.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-    entries
 }
 
 struct Overlay<'a> {
@@ -71,12 +70,12 @@ struct Overlay<'a> {
 
 impl LedgerState for Overlay<'_> {
     fn get_balance(&mut self, wallet: Address, token: TokenId) -> Amount {
-        let changed = self.changes.balances.get(&(wallet, token)).copied();
-        changed.unwrap_or_else(|| self.changes.cache.get_balance(self.store, (wallet, token)))
+        self.changes.cache.get_balance(self.store, (wallet, token))
     }
 
     fn set_balance(&mut self, wallet: Address, token: TokenId, amount: Amount) {
-        self.changes.balances.insert((wallet, token), amount);
+        self.changes.balances.push(((wallet, token), amount));
+        self.changes.cache.set_balance((wallet, token), amount);
     }
 
     fn get_supply(&mut self, index: u32) -> Option<TokenSupply> {
