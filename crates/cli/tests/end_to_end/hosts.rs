@@ -16,19 +16,19 @@ use tokio::task::JoinHandle;
 
 use crate::harness::{Outcome, TIMEOUT, TOKEN, build_command, run, wait_until};
 
-const HOSTS: [&str; 4] = ["a1", "b1", "c1", "a2"];
+pub const HOSTS: [&str; 4] = ["a1", "b1", "c1", "a2"];
 /// One sequencer for each host.
-const CHAIN_COUNT: u32 = 4;
+pub const CHAIN_COUNT: u32 = 4;
 const BALANCE: u128 = 1_000_000;
 
-fn get_wallet(seed: u8) -> Wallet {
+pub fn get_wallet(seed: u8) -> Wallet {
     Wallet::from_seed([seed; 32])
 }
 
 /// The operator's directory is `deployment`. Each host has its copy of a bundle in `NAME/bundle`.
-struct Hosts {
+pub struct Hosts {
     supervisors: BTreeMap<&'static str, Child>,
-    directory: TempDir,
+    pub directory: TempDir,
     _ports: LoopbackPorts,
 }
 
@@ -54,6 +54,8 @@ impl Hosts {
         }
         let sender = get_wallet(1).get_address();
         let rows = (0..CHAIN_COUNT).map(|chain| format!("{chain},{sender},{TOKEN},{BALANCE}\n"));
+        // Not used by `Load`.
+        let rows = rows.chain([format!("0,{},{TOKEN},{BALANCE}\n", get_wallet(4).get_address())]);
         let allocations = "chain,address,token,base_units\n".to_owned() + &String::from_iter(rows);
         let directory = tempfile::tempdir().unwrap();
         fs::write(directory.path().join("topology.toml"), topology).unwrap();
@@ -64,23 +66,23 @@ impl Hosts {
         hosts
     }
 
-    fn start() -> Self {
+    pub fn start() -> Self {
         let mut hosts = Self::generate();
         HOSTS.into_iter().for_each(|host| hosts.start_host(host));
         hosts.run("deploy init").expect_json();
         hosts
     }
 
-    fn get_path(&self, path: &str) -> PathBuf {
+    pub fn get_path(&self, path: &str) -> PathBuf {
         self.directory.path().join(path)
     }
 
-    fn run(&self, arguments: &str) -> Outcome {
+    pub fn run(&self, arguments: &str) -> Outcome {
         let timeout = TIMEOUT.as_secs();
         run(self.directory.path(), &format!("--json --timeout-seconds {timeout} {arguments}"))
     }
 
-    fn copy_bundle(&self, host: &str) {
+    pub fn copy_bundle(&self, host: &str) {
         fs::create_dir(self.get_path(host)).unwrap();
         let paths = [format!("deployment/hosts/{host}"), format!("{host}/bundle")];
         let status =
@@ -88,26 +90,26 @@ impl Hosts {
         assert!(status.unwrap().success());
     }
 
-    fn start_host(&mut self, host: &'static str) {
+    pub fn start_host(&mut self, host: &'static str) {
         let arguments = format!("host run --bundle {host}/bundle --data-directory {host}/data");
         let log = File::create(self.get_path(host).join("supervisor.log")).unwrap();
         let child = build_command(self.directory.path(), &arguments).stderr(log).spawn().unwrap();
         assert!(self.supervisors.insert(host, child).is_none());
     }
 
-    fn stop_host(&mut self, host: &str) {
+    pub fn stop_host(&mut self, host: &str) {
         let report = self.run(&format!("host stop --data-directory {host}/data")).expect_json();
         assert_eq!(report["was_running"], true);
         assert!(self.supervisors.remove(host).unwrap().wait().unwrap().success());
     }
 
-    fn kill_host(&mut self, host: &str) {
+    pub fn kill_host(&mut self, host: &str) {
         let mut supervisor = self.supervisors.remove(host).unwrap();
         supervisor.kill().unwrap();
         supervisor.wait().unwrap();
     }
 
-    fn restart_host(&mut self, host: &'static str) {
+    pub fn restart_host(&mut self, host: &'static str) {
         self.stop_host(host);
         self.start_host(host);
         self.run(&format!("deploy wait --host {host}")).expect_json();
@@ -125,18 +127,18 @@ impl Hosts {
         hosts.map(|host| host["sequencers"].as_u64().unwrap()).collect()
     }
 
-    fn get_processes(&self, host: &str) -> BTreeMap<String, Value> {
+    pub fn get_processes(&self, host: &str) -> BTreeMap<String, Value> {
         let nodes =
             self.get_report(&format!("host status --data-directory {host}/data"))["nodes"].take();
         let nodes = nodes.as_array().into_iter().flatten();
         nodes.map(|node| (node["node"].as_str().unwrap().to_owned(), node.clone())).collect()
     }
 
-    fn open_deployment(&self) -> Deployment {
+    pub fn open_deployment(&self) -> Deployment {
         Deployment::open(&self.get_path("deployment")).unwrap()
     }
 
-    async fn connect_client(&self) -> Client {
+    pub async fn connect_client(&self) -> Client {
         let urls = self.open_deployment().list_gateway_urls();
         Client::connect(&urls, ClientSettings::default()).await.unwrap()
     }
@@ -151,13 +153,13 @@ impl Drop for Hosts {
 }
 
 /// Pays 1 base unit from each chain to the next, again and again. Any failure fails the test.
-struct Load {
+pub struct Load {
     is_running: watch::Sender<bool>,
     tasks: Vec<JoinHandle<u128>>,
 }
 
 impl Load {
-    fn start(client: &Client) -> Self {
+    pub fn start(client: &Client) -> Self {
         let is_running = watch::Sender::new(true);
         let tasks = (0..CHAIN_COUNT).map(|source| {
             let (client, is_running) = (client.clone(), is_running.subscribe());
@@ -182,7 +184,7 @@ impl Load {
         Self { tasks: tasks.collect(), is_running }
     }
 
-    async fn stop_and_check_balances(self, client: &Client) {
+    pub async fn stop_and_check_balances(self, client: &Client) {
         self.is_running.send_replace(false);
         for (task, source) in self.tasks.into_iter().zip(0..) {
             let (settled_count, destination) = (task.await.unwrap(), (source + 1) % CHAIN_COUNT);

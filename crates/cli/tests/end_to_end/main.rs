@@ -8,6 +8,8 @@ mod harness;
 mod hosts;
 mod input_cases;
 mod nodes;
+#[cfg(target_os = "linux")]
+mod operator;
 mod payouts;
 #[cfg(target_os = "linux")]
 mod processes;

@@ -27,7 +27,7 @@ fn list_processes(directory: &Path) -> Vec<Pid> {
     processes.collect()
 }
 
-fn create_directory() -> TempDir {
+pub fn create_directory() -> TempDir {
     tempfile::tempdir_in(std::env::temp_dir().canonicalize().unwrap()).unwrap()
 }
 
@@ -56,10 +56,10 @@ fn interrupted_demo_fails_and_cleans_up() {
 }
 
 /// Stops the devnet in its directory, even if the test fails.
-struct Devnet(TempDir);
+pub struct Devnet(pub TempDir);
 
 impl Devnet {
-    fn run(&self, arguments: &str) -> Outcome {
+    pub fn run(&self, arguments: &str) -> Outcome {
         run(self.0.path(), &format!("{arguments} --json"))
     }
 

@@ -1,0 +1,52 @@
+# Membership and key rotation
+
+## Problem
+
+A node read its file of node records only at start, and otherwise learned a record from a handshake. Nobody
+dials a gateway or a chain to introduce an admitted chain or a new checker, and a restart forgot what handshakes
+had taught. Signing keys were checked against the genesis, so a rotated key could not start.
+
+## Distributing records
+
+| Option | Outcome |
+|---|---|
+| Put node records in the registry | Rejected. The aggregator may be waiting at its restart gate for the very replica whose record it would have to order. |
+| Copy a new file to every host | Rejected. Members' hosts are not the operator's, and it needs a reload everywhere. |
+| The operator pushes | Immediate, and tells the operator who has the change, but misses nodes that are down |
+| Nodes pull from an aggregator replica, without Raft | Covers those, but a short interval costs 3,000 handshakes each time |
+
+Both of the last two are used, with a pull at start and every 40 to 80 s. They share one comparison: the registry
+version and 64 XOR digests of the records' signatures, so an unchanged node costs about 520 bytes and no hashing.
+
+An admission changes the registry first and issues records afterwards. The other order would save a second
+push, but an interruption would leave one member with credentials for the id that the next member gets. A repeat
+is recognized by the saved request, not by the chain's key, which anyone can copy.
+
+## The operator's key
+
+The transport had hooks to list two operator keys and to swap a node's own record, which implies signing all
+records again and needs every node up. They were removed. Instead a peer accepts a record that it already holds,
+or one signed by the current key. A rotation then touches one record, the operator's own, which is the one
+exception to that rule, so that a stolen credential dies with its key.
+
+Not covered: a record that a thief placed before the rotation stays until the node is replaced with a higher
+incarnation.
+
+## Signing keys
+
+A node lists several keys and signs with the one that the registry names. It rereads the list when the operator
+asks what it holds, and when it lacks the named key. A rolling restart would have been less code, but a restart
+waits at the gate while any peer is down, which is a bad time to be unable to revoke a key.
+
+## A retired aggregator key and an idle chain
+
+A chain learned of a rotation with its next certificate, up to 3 s later when idle. Until then it would commit a
+claim forged with the retired key, which no checker attests, and stall. The push now reaches it with the rotation
+command. The window remains for a node that the push misses. Closing it needs a linearizable registry read before
+each epoch with claims, on the main path, and even that leaves claims forged just before the rotation. The real
+fix is a way to abandon a committed epoch that can never be certified.
+
+## Downloads
+
+An export fetched the registry first. After a rotation, later pages carried retirement proofs that this registry
+calls unused. The download now drops them, so the export is exactly what it would have been without the rotation.
