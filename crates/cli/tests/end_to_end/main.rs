@@ -2,16 +2,19 @@
 
 mod api;
 mod commands;
+mod curl;
 mod differential;
 mod harness;
 #[cfg(target_os = "linux")]
 mod hosts;
 mod input_cases;
+mod monitoring;
 mod nodes;
 #[cfg(target_os = "linux")]
 mod operator;
 mod payouts;
 #[cfg(target_os = "linux")]
 mod processes;
+mod public_port;
 mod three_chains;
 mod wallets;
