@@ -138,16 +138,21 @@ impl HostAddresses {
         monitoring_port: Option<u16>,
     ) -> NodeAddresses {
         let listen_host = self.listen_address.unwrap_or(get_wildcard(&self.address)).to_string();
+        // The ports without authentication stay off the interface that is known to face clients.
+        let private_host = match (self.listen_address, &self.public_address) {
+            (None, Some(_)) => &self.address,
+            _ => &listen_host,
+        };
         let (public_host, public_listen_host) = match (&self.public_address, node) {
             (Some(host), NodeId::Gateway(_)) => (host, get_wildcard(host).to_string()),
-            _ => (&self.address, listen_host.clone()),
+            _ => (&self.address, private_host.clone()),
         };
         NodeAddresses {
             address: join_port(&self.address, port),
             listen_address: join_port(&listen_host, port),
             public_address: public_port.map(|port| join_port(public_host, port)),
             public_listen_address: public_port.map(|port| join_port(&public_listen_host, port)),
-            monitoring_address: monitoring_port.map(|port| join_port(&listen_host, port)),
+            monitoring_address: monitoring_port.map(|port| join_port(private_host, port)),
         }
     }
 }

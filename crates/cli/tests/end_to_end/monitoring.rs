@@ -8,7 +8,7 @@ use buttonwood_client::messages::aggregator::UpdateRegistry;
 use buttonwood_deployment::list_replicas;
 use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::{
-    ChainId, ClaimMode, GroupId, NodeId, RegistryChange, RegistryUpdate, RegistryVersion, SecretKey,
+    ChainId, ClaimMode, GroupId, NodeId, RegistryChange, RegistryUpdate, RegistryVersion,
 };
 use buttonwood_rogue::{Liar, Lie};
 use serde_json::Value;
@@ -81,9 +81,7 @@ async fn metrics_show_transfers_refusals_and_equivocation() {
     wait_until("the equivocation shows", || sum(series) == 1.0);
     assert_eq!(sum(r#"buttonwood_aggregator_chain_has_equivocated{chain="0"}"#), 0.0);
 
-    // The chain's replicas keep signing with the previous key.
-    let key = SecretKey::from_seed([9; 32]).get_public_key();
-    let change = RegistryChange::RotateChainKey { chain: ChainId(0), key };
+    let change = RegistryChange::SetChainActive { chain: ChainId(0), is_active: false };
     let (network_id, operator_key) =
         (deployment.get_network_id(), deployment.read_operator_key().unwrap());
     let update = RegistryUpdate::sign(
@@ -95,8 +93,8 @@ async fn metrics_show_transfers_refusals_and_equivocation() {
     let aggregator = AggregatorClient::new(cluster.get_operator().get_endpoint());
     aggregator.call(UpdateRegistry { update }).await.unwrap();
     for series in [
-        r#"buttonwood_aggregator_chain_refused{chain="0",reason="invalid_signature"}"#,
-        r#"buttonwood_chain_problem{chain="0",reason="invalid_signature"}"#,
+        r#"buttonwood_aggregator_chain_refused{chain="0",reason="inactive_chain"}"#,
+        r#"buttonwood_chain_problem{chain="0",reason="inactive_chain"}"#,
     ] {
         wait_until(series, || sum(series) == 1.0);
     }
