@@ -72,9 +72,9 @@ pub async fn run_command(arguments: DeployArguments, timeout: Duration) -> Resul
             operator.wait_until_ready(deadline).await.map_err(convert_error)?;
             Ok(json!({ "state": "ready", "gateways": deployment.list_gateway_urls() }))
         }
-        DeployCommand::Status => get_status(&Deployment::open(root)?).await,
+        DeployCommand::Status => get_status(&open_with_hosts(root)?).await,
         DeployCommand::Wait { host } => {
-            let deployment = Deployment::open(root)?;
+            let deployment = open_with_hosts(root)?;
             let mut nodes = Vec::new();
             for host in host.map_or_else(|| deployment.list_hosts(), |host| vec![host]) {
                 nodes.extend(deployment.list_host_nodes(&host).map_err(convert_error)?);
@@ -95,6 +95,19 @@ pub async fn run_command(arguments: DeployArguments, timeout: Duration) -> Resul
             }))
         }
     }
+}
+
+/// A check of no host would always succeed.
+fn open_with_hosts(root: &Path) -> Result<Deployment, Failure> {
+    let deployment = Deployment::open(root)?;
+    if deployment.list_hosts().is_empty() {
+        let message = format!(
+            "{} has no bundle in hosts/; expected the directory that `deploy generate` wrote",
+            root.display()
+        );
+        return Err(Failure::new(FailureClass::Usage, "INVALID_ARGUMENT", message));
+    }
+    Ok(deployment)
 }
 
 pub fn convert_error(error: DeploymentError) -> Failure {

@@ -16,7 +16,7 @@ use crate::{ChainSpec, ConfigError};
 const COLUMNS: [&str; 4] = ["chain", "address", "token", "base_units"];
 const DELIMITERS: [u8; 3] = *b",;\t";
 /// The rows that are parsed in parallel.
-const BATCH_ROW_COUNT: usize = 1 << 14;
+const BATCH_ROW_COUNT: usize = 1 << 17;
 
 /// Where a file has each of `COLUMNS`. Its other columns are ignored.
 struct Header {

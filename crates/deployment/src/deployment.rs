@@ -1,7 +1,7 @@
 //! [`Deployment`]: the directory of a generated network, and the operator's changes to it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -36,6 +36,7 @@ pub(crate) mod layout {
     pub const OPERATOR_KEY_FILE: &str = "operator/operator.key";
     pub const OPERATOR_CREDENTIAL_FILE: &str = "operator/credential.key";
     pub const TOKEN_AUTHORITY_KEY_FILE: &str = "operator/token-authority.key";
+    pub const LOCK_FILE: &str = "operator/operator.lock";
     /// Exists until every Raft group has been initialized.
     pub const UNINITIALIZED_MARKER: &str = "operator/uninitialized";
 
@@ -138,6 +139,18 @@ impl Deployment {
             genesis: Arc::new(genesis),
             records: Arc::new(Mutex::new(records)),
         })
+    }
+
+    /// Excludes the operator's other changes until the file is dropped. Returns the deployment read
+    /// anew, because the previous holder of the lock may have changed the records.
+    pub(crate) fn lock_and_reopen(&self) -> Result<(Self, File), DeploymentError> {
+        let path = self.root.join(layout::LOCK_FILE);
+        let lock = File::create(&path).with_path("create", &path)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(DeploymentError::Locked(path)),
+            result => result.with_path("lock", &path)?,
+        }
+        Ok((Self::open(&self.root)?, lock))
     }
 
     fn lock_records(&self) -> MutexGuard<'_, BTreeMap<NodeId, SignedNodeRecord>> {

@@ -16,21 +16,22 @@ impl Deployment {
     /// keeps its ports, and gets a new credential and a record with a higher incarnation. If
     /// interrupted, it can be repeated. Returns the changed deployment.
     pub fn replace_host(
-        self,
+        &self,
         old_host: &str,
         new_host: &str,
         addresses: &HostAddresses,
     ) -> Result<Self, DeploymentError> {
-        let nodes = self.list_host_nodes(old_host)?;
+        let (deployment, _lock) = self.lock_and_reopen()?;
+        let nodes = deployment.list_host_nodes(old_host)?;
         check_name("name", new_host).and(addresses.validate()).map_err(refuse_spec)?;
-        let new_directory = self.get_bundle_directory(new_host);
+        let new_directory = deployment.get_bundle_directory(new_host);
         if new_host != old_host && new_directory.exists() {
             return Err(refuse_spec(format!("there already is a host {new_host:?}")));
         }
-        self.check_address_is_free(addresses, &nodes)?;
+        deployment.check_address_is_free(addresses, &nodes)?;
         let mut replacements = Vec::new();
         for node in nodes {
-            let config = NodeConfig::read(&self.get_config_path(node))?;
+            let config = NodeConfig::read(&deployment.get_config_path(node))?;
             let get_port = |address: Option<String>| parse_port(&address?).ok();
             let addresses = addresses.add_ports(
                 node,
@@ -40,12 +41,12 @@ impl Deployment {
             );
             replacements.push((node, Some(addresses)));
         }
-        self.issue_replacements(replacements)?;
-        self.write_prometheus_targets()?;
-        let old_directory = self.get_bundle_directory(old_host);
+        deployment.issue_replacements(replacements)?;
+        deployment.write_prometheus_targets()?;
+        let old_directory = deployment.get_bundle_directory(old_host);
         fs::rename(&old_directory, &new_directory).with_path("rename", &old_directory)?;
         sync_parent_directory(&new_directory)?;
-        Self::open(self.get_root())
+        Self::open(deployment.get_root())
     }
 
     /// Two hosts at one address could hold two replicas of a group.

@@ -103,8 +103,13 @@ fn a_replaced_host_gets_new_records_and_monitoring_targets() {
     let nodes = deployment.list_host_nodes("b1").unwrap();
     let addresses =
         HostAddresses { address: "b2.example".into(), public_address: None, listen_address: None };
-    let error = deployment.clone().replace_host("b1", "c1", &addresses).err().unwrap();
+    let error = deployment.replace_host("b1", "c1", &addresses).err().unwrap();
     assert!(error.to_string().contains("already is a host \"c1\""), "{error}");
+    let lock = fs::File::create(root.path().join("operator/operator.lock")).unwrap();
+    lock.lock().unwrap();
+    let error = deployment.replace_host("b1", "b2", &addresses).err().unwrap();
+    assert!(error.to_string().contains("another command has locked"), "{error}");
+    drop(lock);
     let deployment = deployment.replace_host("b1", "b2", &addresses).unwrap();
     assert_eq!(deployment.list_hosts(), ["a1", "a2", "b2", "c1"]);
     assert_eq!(deployment.list_host_nodes("b2").unwrap(), nodes);

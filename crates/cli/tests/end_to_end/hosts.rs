@@ -214,6 +214,11 @@ async fn rolling_restart_fails_no_transfer_and_sequencers_spread_again() {
     let outcome = run(hosts.directory.path(), "deploy wait --host b1 --json --timeout-seconds 1");
     outcome.expect_error(4, "NOT_READY", "nodes to catch up");
     hosts.run("deploy wait --host d1").expect_error(2, "INVALID_ARGUMENT", "a1, a2, b1, c1");
+    hosts.run("deploy wait --deployment a1/bundle").expect_error(
+        2,
+        "INVALID_ARGUMENT",
+        "no bundle",
+    );
     hosts.start_host("b1");
     hosts.run("deploy wait").expect_json();
     for host in ["a1", "c1", "a2"] {

@@ -9,7 +9,7 @@ mod operator_key;
 mod publication;
 mod rotation;
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, GetRegistry, UpdateRegistry};
@@ -22,11 +22,8 @@ use buttonwood_transport::Endpoint;
 use tokio::time::Instant;
 
 pub use self::publication::Publication;
-use crate::error::IoContext;
 use crate::operator::retry_until;
 use crate::{Deployment, DeploymentError, Operator, raise_open_file_limit};
-
-const LOCK_FILE: &str = "operator/registry.lock";
 
 pub struct RegistryAdmin {
     deployment: Deployment,
@@ -59,14 +56,7 @@ impl RegistryAdmin {
     pub async fn open(deployment: &Deployment, timeout: Duration) -> Result<Self, DeploymentError> {
         raise_open_file_limit();
         deployment.read_operator_key()?;
-        let path = deployment.get_root().join(LOCK_FILE);
-        let lock = File::create(&path).with_path("create", &path)?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => return Err(DeploymentError::Locked(path)),
-            result => result.with_path("lock", &path)?,
-        }
-        // Read again, because the previous holder of the lock may have changed the records.
-        let deployment = Deployment::open(deployment.get_root())?;
+        let (deployment, lock) = deployment.lock_and_reopen()?;
         let endpoint = Operator::new(&deployment)?.get_endpoint().clone();
         let registry = deployment.read_registry()?;
         let mut admin = Self {

@@ -48,3 +48,21 @@ fn a_seed_replays_exactly_on_another_thread() {
     }));
     assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
 }
+
+#[test]
+fn handovers_to_preferred_leaders_keep_every_invariant() {
+    let mut handover_count = 0;
+    for seed in 26..32 {
+        println!("seed {seed}");
+        let mut configuration = Configuration::draw(seed);
+        let chains = configuration.chains.iter_mut().map(|chain| &mut chain.replication);
+        for (settings, index) in chains.chain([&mut configuration.aggregator.replication]).zip(1..)
+        {
+            // A handover then follows 1.6 to 3.2 s of stability, which fits between the faults.
+            (settings.preferred_leader, settings.heartbeat_interval_ms) = (Some(index % 3), 40);
+        }
+        let counters = run_seed(configuration).counters;
+        handover_count += counters.get_count("log: handing over to a preferred replica");
+    }
+    assert!(handover_count > 0);
+}
