@@ -1,14 +1,23 @@
 //! The public API's metrics and readiness.
 
+use std::sync::Mutex;
+use std::time::Duration;
+
 use buttonwood_metrics::{Counter, Monitored, Scrape};
 use futures::future::BoxFuture;
+use tokio::time::Instant;
 
 use crate::ApiServer;
+use crate::gateway::lock_mutex;
+
+/// Registry fetches are spaced, so frequent probes would wait for each other and delay real ones.
+const READINESS_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct ServerMetrics {
     pub request_count: Counter,
     pub failed_handshake_count: Counter,
+    ready_until: Mutex<Option<Instant>>,
 }
 
 impl Monitored for ApiServer {
@@ -47,11 +56,14 @@ impl Monitored for ApiServer {
             if *self.is_draining.borrow() {
                 return Err("stopping".to_owned());
             }
-            if self.is_replica {
+            let ready_until = *lock_mutex(&self.metrics.ready_until);
+            if self.is_replica || ready_until.is_some_and(|time| Instant::now() < time) {
                 return Ok(());
             }
             let registry = self.gateway.backend.fetch_registry().await;
-            registry.map(drop).ok_or_else(|| "the aggregator is unreachable".to_owned())
+            registry.ok_or("the aggregator is unreachable")?;
+            *lock_mutex(&self.metrics.ready_until) = Some(Instant::now() + READINESS_LIFETIME);
+            Ok(())
         })
     }
 }
