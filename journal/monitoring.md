@@ -32,3 +32,9 @@ draws on a shared one above it, the rule that the sequencer already uses for inv
 connectrpc's `client-tls` feature enables rustls's default provider, aws-lc, beside the `ring` that the transport links. The SDK passes
 its own hyper-rustls connector instead. The certificate is polled, not reloaded on SIGHUP: a renewal tool then needs no hook, and a
 mounted secret sends no signal.
+
+## Scrape time
+
+Median of 21 scrapes with `curl`, on an idle 60-chain devnet of a debug build, on a busy machine: about 1 ms for a chain replica
+(55 series), and 1.6 ms for the aggregator's leader (387 series). A gateway took 228 ms, because each readiness check waited for its turn to
+fetch the registry. With a success remembered for 2 s it took 0.9 ms, on 2 chains. The effect of scraping on throughput was not measured.
