@@ -18,8 +18,11 @@ use tokio::time::Instant;
 
 use super::{Call, check_count};
 use crate::sequencer::{ClaimJob, ClaimOrigin, Job, OperationJob, lock};
-use crate::state::Epoch;
+use crate::state::EpochReader;
 use crate::state::tables::{self, ItemLocation};
+
+/// A call with up to this many items reads each from its archived epoch without rebuilding that.
+const MAX_PARTIAL_READS: usize = 8;
 
 /// Certified ranges are disjoint, so this takes a hub that has certified two histories.
 fn report_spent_range(exit: &Exit) -> ApiError {
@@ -58,7 +61,7 @@ impl Call<'_> {
         let items = decisions.results.into_iter().zip(identities);
         let items = items.map(|(decision, identity)| Ok((decision?, identity))).collect();
         self.build_receipts(items, |epoch, certificate, index, (signer, transfer_id, content_hash)| {
-            if epoch.batch.content_hashes[index as usize] == content_hash {
+            if epoch.get_content_hash(index) == content_hash {
                 return Ok(epoch.build_operation_receipt(index, certificate));
             }
             let (sender, height) = (signer.compute_address(), certificate.header.height);
@@ -123,12 +126,27 @@ impl Call<'_> {
     }
 
     /// Calls `build_receipt` for each located item, with its certified epoch and its index there.
-    /// All epochs are asked for at once, so that concurrent calls share their loads.
-    async fn build_receipts<I, R>(
+    /// A large call asks for all of its epochs at once, so that concurrent calls share their loads.
+    async fn build_receipts<I: Send + 'static, R: Send + 'static>(
         &self,
         items: Vec<Result<(ItemLocation, I), ApiError>>,
-        build_receipt: impl Fn(&Epoch, Arc<Certificate>, u32, I) -> Result<R, ApiError>,
+        build_receipt: fn(&dyn EpochReader, Arc<Certificate>, u32, I) -> Result<R, ApiError>,
     ) -> Result<Vec<Result<R, ApiError>>, ApiError> {
+        if items.len() <= MAX_PARTIAL_READS {
+            let mut results = Vec::with_capacity(items.len());
+            for item in items {
+                results.push(match item {
+                    Ok((ItemLocation { height, index }, item)) => {
+                        let build = move |epoch: &dyn EpochReader, certificate| {
+                            build_receipt(epoch, certificate, index, item)
+                        };
+                        self.sequencer.read_certified(self.client, height, 4, build).await?
+                    }
+                    Err(error) => Err(error),
+                });
+            }
+            return Ok(results);
+        }
         let mut results = Vec::with_capacity(items.len());
         let mut items_by_height = BTreeMap::<Height, Vec<_>>::new();
         for (order, item) in items.into_iter().enumerate() {
@@ -147,7 +165,7 @@ impl Call<'_> {
             for (order, index, item) in
                 items_by_height.remove(&certificate.header.height).into_iter().flatten()
             {
-                results.push((order, build_receipt(&epoch, certificate.clone(), index, item)));
+                results.push((order, build_receipt(&*epoch, certificate.clone(), index, item)));
             }
         }
         results.sort_by_key(|(order, _)| *order);

@@ -27,6 +27,8 @@ const CLAIMED_EXIT_BYTES: usize = 97;
 
 /// What receipts and proofs are made from. Every index and position is in the epoch.
 pub trait EpochReader {
+    fn get_content_hash(&self, index: u32) -> Hash;
+
     fn build_operation_receipt(
         &self,
         index: u32,
@@ -269,6 +271,10 @@ impl ArchivedEpoch {
 }
 
 impl EpochReader for ArchivedEpoch {
+    fn get_content_hash(&self, index: u32) -> Hash {
+        self.read_operation(index).compute_content_hash()
+    }
+
     fn build_operation_receipt(
         &self,
         index: u32,
@@ -347,6 +353,10 @@ impl EpochReader for ArchivedEpoch {
 }
 
 impl EpochReader for Epoch {
+    fn get_content_hash(&self, index: u32) -> Hash {
+        self.batch.content_hashes[index as usize]
+    }
+
     fn build_operation_receipt(
         &self,
         index: u32,
