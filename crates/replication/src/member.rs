@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use buttonwood_protocol::NodeId;
-use buttonwood_storage::DataDirectory;
+use buttonwood_storage::{ArchivePrefix, DataDirectory};
 use buttonwood_transport::Endpoint;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -32,6 +32,8 @@ pub(crate) struct Member {
     pub resigned_term: AtomicU64,
     /// Set once the restart gate is passed. Until then nothing can vote, campaign or acknowledge.
     pub raft: OnceLock<Raft>,
+    /// What the last unfinished snapshot import has received of the archive.
+    pub partial_import: watch::Sender<Option<ArchivePrefix>>,
     gate: Mutex<Gate>,
 }
 
@@ -72,6 +74,7 @@ impl Member {
             role: watch::Sender::new(Role::Gated { waiting_for: gate.list_missing_peers() }),
             resigned_term: AtomicU64::new(0),
             raft: OnceLock::new(),
+            partial_import: watch::Sender::new(None),
             gate: Mutex::new(gate),
         });
         let mut tasks = JoinSet::new();

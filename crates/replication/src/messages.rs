@@ -65,7 +65,8 @@ impl Service for AppendService {
     }
 }
 
-/// One snapshot a connection: its chunks, then `Install`, which is the only request with a reply.
+/// One snapshot a connection. The follower sends `SnapshotBase`. The leader sends the chunks, then
+/// `Install`, which is the only request with a reply.
 pub(crate) struct SnapshotService;
 
 impl Service for SnapshotService {
@@ -153,9 +154,17 @@ impl Refusal {
 pub(crate) enum Response {
     Probe(Box<ProbeResponse>),
     Append(AppendResponse),
-    Vote { vote: Vote, is_granted: bool, last_log_id: Option<LogId> },
+    Vote {
+        vote: Vote,
+        is_granted: bool,
+        last_log_id: Option<LogId>,
+    },
     LeadershipTransferred,
-    SnapshotInstalled { vote: Vote },
+    /// The part of the archive that the follower has.
+    SnapshotBase(buttonwood_storage::PrefixSummary),
+    SnapshotInstalled {
+        vote: Vote,
+    },
     AppliedIndex(Option<u64>),
 }
 

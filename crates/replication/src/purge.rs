@@ -9,7 +9,7 @@ use crate::member::Member;
 use crate::raft_types::Raft;
 
 /// A follower that is absent for less than this catches up from the log, if `retained_log_bytes`
-/// allows. The alternative, a snapshot, carries the whole history.
+/// allows. The alternative, a snapshot, carries all of the tables.
 const LOG_RETENTION: Duration = Duration::from_secs(60);
 
 /// After each flush, tells openraft about the new snapshot and purges the log. Ends with Raft.

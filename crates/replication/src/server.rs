@@ -27,7 +27,8 @@ pub(crate) async fn serve_peers(member: Arc<Member>) {
         &member,
         endpoint.accept::<SnapshotService>(),
         |member, peer, sender, receiver| async move {
-            let reply = member.peers.serve_request(&peer, receive_snapshot(&member, receiver));
+            let receive = receive_snapshot(&member, &peer, &sender, receiver);
+            let reply = member.peers.serve_request(&peer, receive);
             // The leader retries if the connection has closed.
             _ = sender.send(&reply.await).await;
         },

@@ -1,14 +1,18 @@
-//! Streams the leader's last flush, archive included, to a follower in bounded chunks.
+//! Streams the leader's last flush to a follower in bounded chunks. The follower keeps the part of
+//! the archive that it has, from its own state or from an interrupted transfer.
 
 use std::time::Duration;
 
+use buttonwood_protocol::NodeRecord;
 use buttonwood_storage::StoreSnapshot;
-use buttonwood_transport::Receiver;
+use buttonwood_transport::{Receiver, Sender};
 use tokio::time::timeout;
 
 use crate::applier::{APPLIED_ID_KEY, SnapshotData, build_snapshot, decode_applied_id};
 use crate::member::Member;
-use crate::messages::{Refusal, Response, SNAPSHOT_CHUNK_BYTES, SnapshotRequest, SnapshotService};
+use crate::messages::{
+    Refusal, Reply, Response, SNAPSHOT_CHUNK_BYTES, SnapshotRequest, SnapshotService,
+};
 use crate::peers::{PeerError, Peers};
 use crate::types::Vote;
 
@@ -27,8 +31,12 @@ pub(crate) async fn send_snapshot(
     let host = peers.endpoint.get_host();
     let opening = peers.endpoint.open::<SnapshotService>(peers.get_node_id(target));
     let (sender, mut receiver) = timeout(CHUNK_TIMEOUT, opening).await??;
-    tracing::info!(follower = target, "sending a snapshot");
-    let mut exporter = host.run_blocking(move || snapshot.begin_export()).await;
+    let reply = timeout(CHUNK_TIMEOUT, receiver.receive()).await??;
+    let Response::SnapshotBase(base) = peers.accept_reply(target, reply)? else {
+        return Err(PeerError::UnexpectedResponse);
+    };
+    tracing::info!(follower = target, base_bytes = base.length, "sending a snapshot");
+    let mut exporter = host.run_blocking(move || snapshot.resume_export(base)).await;
     loop {
         let read = move || (exporter.read_chunk(SNAPSHOT_CHUNK_BYTES), exporter);
         let (Some(chunk), returned) = host.run_blocking(read).await else { break };
@@ -45,11 +53,30 @@ pub(crate) async fn send_snapshot(
 /// Imports one snapshot beside the current state, and hands it to Raft to install.
 pub(crate) async fn receive_snapshot(
     member: &Member,
+    peer: &NodeRecord,
+    sender: &Sender<Reply>,
     mut receiver: Receiver<SnapshotRequest>,
 ) -> Result<Response, Refusal> {
     let raft = member.get_raft()?;
     let host = member.peers.endpoint.get_host();
-    let mut importer = member.state.lock_state().await.get_store().begin_import();
+    let (importer, flushed) = {
+        let mut state = member.state.lock_state().await;
+        (state.get_store().begin_import(), state.get_store().get_flushed_snapshot())
+    };
+    let partial = member.partial_import.borrow().clone();
+    let select_base = move || {
+        let own = flushed.get_archive_prefix();
+        let base = partial.filter(|partial| partial.get_length() > own.get_length()).unwrap_or(own);
+        (base.summarize(), importer.with_base(base))
+    };
+    let (summary, mut importer) = host.run_blocking(select_base).await;
+    let offer = member.peers.serve_request(peer, async { Ok(Response::SnapshotBase(summary)) });
+    sender.send(&offer.await).await.map_err(Refusal::from_error)?;
+    // After a failed write, as on a full disk, the next import starts afresh.
+    let discard_partial_import = |error| {
+        member.partial_import.send_replace(None);
+        Refusal::from_error(error)
+    };
     let vote = loop {
         let request = timeout(CHUNK_TIMEOUT, receiver.receive()).await;
         let chunk = match request.map_err(Refusal::from_error)?.map_err(Refusal::from_error)? {
@@ -57,9 +84,10 @@ pub(crate) async fn receive_snapshot(
             SnapshotRequest::Install { vote } => break vote,
         };
         let write = move || importer.write_chunk(&chunk).map(|()| importer);
-        importer = host.run_blocking(write).await.map_err(Refusal::from_error)?;
+        importer = host.run_blocking(write).await.map_err(discard_partial_import)?;
+        member.partial_import.send_replace(importer.get_archive_prefix());
     };
-    let imported = host.run_blocking(|| importer.finish()).await.map_err(Refusal::from_error)?;
+    let imported = host.run_blocking(|| importer.finish()).await.map_err(discard_partial_import)?;
     let id = decode_applied_id(imported.get(APPLIED_ID_KEY));
     // A deposed leader may have flushed its successor's entries before it started to send.
     if id.is_some_and(|id| id.term > vote.term) {
@@ -67,5 +95,6 @@ pub(crate) async fn receive_snapshot(
     }
     let snapshot = build_snapshot(id, SnapshotData::Imported(imported));
     let response = raft.install_full_snapshot(vote.into(), snapshot).await;
+    member.partial_import.send_replace(None);
     Ok(Response::SnapshotInstalled { vote: response.map_err(Refusal::from_error)?.vote.into() })
 }

@@ -37,6 +37,8 @@ pub trait FileSystem: Send + Sync {
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>>;
     /// Atomically renames a file, replacing a file at `destination`.
     fn rename(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Gives a file a second name (a hard link), which must be unused.
+    fn link(&self, source: &Path, destination: &Path) -> io::Result<()>;
     /// Removes a file, or a directory with all its contents.
     fn remove(&self, path: &Path) -> io::Result<()>;
     /// Returns the names of the directory's entries in ascending order.

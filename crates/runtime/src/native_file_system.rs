@@ -91,6 +91,10 @@ impl FileSystem for NativeFileSystem {
         fs::rename(source, destination)
     }
 
+    fn link(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::hard_link(source, destination)
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         if fs::symlink_metadata(path)?.is_dir() {
             fs::remove_dir_all(path)

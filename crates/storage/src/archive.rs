@@ -15,6 +15,7 @@ const SEGMENT_PREFIX: &str = "archive-";
 const SEGMENT_BYTES: u64 = 256 << 20;
 /// Appends are collected up to this size before they are written to the page cache.
 const WRITE_BUFFER_BYTES: usize = 128 << 10;
+const COPY_BYTES: usize = 1 << 20;
 
 pub(crate) struct Archive {
     file_system: Arc<dyn FileSystem>,
@@ -108,6 +109,26 @@ impl Archive {
         let mut tail = self.lock_tail();
         self.write_buffer(&mut tail)?;
         self.write_to_segments(&mut tail, bytes)
+    }
+
+    /// Fills this empty archive with the first `length` bytes of `source`. A full segment never
+    /// changes, so the two share its file.
+    pub fn adopt_prefix(&self, source: &Self, length: u64) -> Result<()> {
+        source.write_buffer(&mut source.lock_tail())?;
+        let full_count = length / self.segment_bytes;
+        for index in 0..full_count {
+            let path = self.get_segment_path(index);
+            self.file_system
+                .link(&source.get_segment_path(index), &path)
+                .with_path("link", &path)?;
+        }
+        let shared_length = full_count * self.segment_bytes;
+        self.lock_tail().written_length = shared_length;
+        for offset in (shared_length..length).step_by(COPY_BYTES) {
+            let count = (length - offset).min(COPY_BYTES as u64) as usize;
+            self.append_bytes(&source.read_bytes(offset, count)?)?;
+        }
+        Ok(())
     }
 
     pub fn read_record(&self, location: RecordLocation) -> Result<Vec<u8>> {
@@ -275,6 +296,33 @@ mod tests {
             let archive = open_archive(&disk, archive.get_length()).unwrap();
             assert_eq!(archive.read_record(first).unwrap(), payload);
             assert_eq!(archive.read_record(second).unwrap(), [2; 150]);
+        }
+    }
+
+    #[test]
+    fn adopted_prefix_survives_power_loss_and_leaves_its_source_unchanged() {
+        for length in [0, 92, 192, 250] {
+            let disk = SimulatedDisk::default();
+            let source = open_archive(&disk, 0).unwrap();
+            let shared = source.append_record(&vec![1; length]).unwrap();
+            let prefix_length = source.get_length();
+            let later = source.append_record(&[2; 150]).unwrap();
+            disk.create_directory(Path::new("/copy")).unwrap();
+            disk.sync_directory(Path::new("/")).unwrap();
+            let open_copy = |disk: &SimulatedDisk| Archive {
+                segment_bytes: 100,
+                ..Archive::new(Arc::new(disk.clone()), Path::new("/copy"))
+            };
+            let copy = open_copy(&disk);
+            copy.adopt_prefix(&source, prefix_length).unwrap();
+            let own = copy.append_record(&[3; 150]).unwrap();
+            copy.sync().unwrap();
+            assert_eq!(source.read_record(later).unwrap(), [2; 150]);
+
+            let recovered = open_copy(&disk.copy_after_power_loss(length as u64));
+            recovered.recover(copy.get_length()).unwrap();
+            assert_eq!(recovered.read_record(shared).unwrap(), vec![1; length]);
+            assert_eq!(recovered.read_record(own).unwrap(), [3; 150]);
         }
     }
 

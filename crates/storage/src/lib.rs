@@ -12,6 +12,7 @@
 //! ```
 
 mod archive;
+mod archive_prefix;
 mod data_directory;
 mod direction;
 mod error;
@@ -22,6 +23,7 @@ mod snapshot;
 mod store;
 mod tables;
 
+pub use archive_prefix::{ArchivePrefix, PrefixSummary};
 pub use data_directory::{DataDirectory, DirectoryIdentity, FORMAT_VERSION};
 pub use direction::Direction;
 pub use error::StorageError;

@@ -78,6 +78,11 @@ pub(crate) struct RecordVerifier {
 }
 
 impl RecordVerifier {
+    /// Returns a verifier of the bytes from `block_offset`, at which a block starts.
+    pub fn new(block_offset: u64) -> Self {
+        Self { block_offset, ..Self::default() }
+    }
+
     /// Consumes the next `bytes` of the archive, or returns the offset of a corrupt block.
     pub fn verify_bytes(&mut self, mut bytes: &[u8]) -> Result<(), u64> {
         while !bytes.is_empty() {

@@ -10,19 +10,28 @@ use crate::error::{Result, StorageError, panic_on_failure};
 use crate::generation::{Generation, StateDirectory};
 use crate::record::RecordVerifier;
 use crate::tables::{EntryIterator, TableView};
-use crate::{Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Store, Value};
+use crate::{
+    ArchivePrefix, Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, PrefixSummary, Store, Value,
+};
 
 /// The two length prefixes of an encoded entry.
 const ENTRY_FRAMING_BYTES: usize = 8;
 /// An import writes its entries to the tables whenever they take this much memory.
 const IMPORT_BATCH_BYTES: usize = 32 << 20;
 
-/// An export is any number of `Entries`, then of `Archive`, then one `End`.
+/// An export is at most one `ReusePrefix`, any number of `Archive`, then of `Entries`, then one `End`.
+/// The archive comes first because a later import can reuse it.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Chunk {
     Entries(Vec<(Vec<u8>, Vec<u8>)>),
     Archive(Vec<u8>),
-    End { entry_count: u64 },
+    End {
+        entry_count: u64,
+    },
+    /// The archive starts with this many bytes of the importer's base.
+    ReusePrefix {
+        length: u64,
+    },
 }
 
 /// The immutable state of one flush. It keeps that state's files on disk until it is dropped.
@@ -37,6 +46,22 @@ impl StoreSnapshot {
         panic_on_failure(self.tables.get(key))
     }
 
+    /// Returns this state's whole archive.
+    pub fn get_archive_prefix(&self) -> ArchivePrefix {
+        let length = panic_on_failure(self.generation.read_archive_length(&*self.tables));
+        ArchivePrefix { generation: self.generation.clone(), length }
+    }
+
+    /// Starts an export for an importer with `base`, which it leaves out if this archive agrees.
+    pub fn resume_export(&self, base: PrefixSummary) -> SnapshotExporter {
+        let own = self.get_archive_prefix();
+        // The base may come from a later flush of another replica.
+        let is_shared = base.length <= own.generation.archive.get_length()
+            && ArchivePrefix { length: base.length, ..own.clone() }.summarize() == base;
+        let reused_length = if is_shared { base.length.min(own.length) } else { 0 };
+        SnapshotExporter { reused_length, archive_offset: reused_length, ..self.begin_export() }
+    }
+
     /// Starts an export from the beginning.
     pub fn begin_export(&self) -> SnapshotExporter {
         SnapshotExporter {
@@ -45,6 +70,7 @@ impl StoreSnapshot {
                     .iterate_range((Bound::Unbounded, Bound::Unbounded), Direction::Ascending),
             ),
             entry_count: 0,
+            reused_length: 0,
             archive_offset: 0,
             is_finished: false,
             snapshot: self.clone(),
@@ -56,6 +82,8 @@ pub struct SnapshotExporter {
     /// `None` after the last entry.
     entries: Option<EntryIterator>,
     entry_count: u64,
+    /// 0 once it has been announced.
+    reused_length: u64,
     archive_offset: u64,
     is_finished: bool,
     snapshot: StoreSnapshot,
@@ -66,7 +94,11 @@ impl SnapshotExporter {
     /// one entry and 16 bytes. It blocks, and panics on a storage failure.
     pub fn read_chunk(&mut self, target_bytes: usize) -> Option<Vec<u8>> {
         let target_bytes = target_bytes.max(1);
-        let chunk = self.read_entries(target_bytes).or_else(|| self.read_archive(target_bytes));
+        if self.reused_length > 0 {
+            let length = std::mem::take(&mut self.reused_length);
+            return Some(encode(&Chunk::ReusePrefix { length }));
+        }
+        let chunk = self.read_archive(target_bytes).or_else(|| self.read_entries(target_bytes));
         let chunk = chunk.or_else(|| {
             let was_finished = std::mem::replace(&mut self.is_finished, true);
             (!was_finished).then_some(Chunk::End { entry_count: self.entry_count })
@@ -89,8 +121,8 @@ impl SnapshotExporter {
     }
 
     fn read_archive(&mut self, target_bytes: usize) -> Option<Chunk> {
-        let StoreSnapshot { tables, generation } = &self.snapshot;
-        let archive_length = panic_on_failure(generation.read_archive_length(&**tables));
+        let ArchivePrefix { generation, length: archive_length } =
+            self.snapshot.get_archive_prefix();
         let length = (archive_length - self.archive_offset).min(target_bytes as u64);
         let bytes = generation.archive.read_bytes(self.archive_offset, length as usize);
         self.archive_offset += length;
@@ -101,6 +133,7 @@ impl SnapshotExporter {
 /// Builds a new generation from an export's chunks. Dropping it abandons the import.
 pub struct SnapshotImporter {
     directory: Arc<StateDirectory>,
+    base: Option<ArchivePrefix>,
     /// Created by the first chunk.
     generation: Option<Arc<Generation>>,
     batch: Vec<(Key, Value)>,
@@ -126,6 +159,7 @@ impl SnapshotImporter {
     pub(crate) fn new(directory: Arc<StateDirectory>) -> Self {
         Self {
             directory,
+            base: None,
             generation: None,
             batch: Vec::new(),
             batch_bytes: 0,
@@ -134,6 +168,17 @@ impl SnapshotImporter {
             verifier: RecordVerifier::default(),
             progress: Progress::Receiving,
         }
+    }
+
+    /// Lets the export leave out the part of the archive that is in `base`.
+    pub fn with_base(self, base: ArchivePrefix) -> Self {
+        Self { base: Some(base), ..self }
+    }
+
+    /// Returns the verified part of the imported archive, as the base of a later import.
+    pub fn get_archive_prefix(&self) -> Option<ArchivePrefix> {
+        let length = self.verifier.get_verified_length();
+        Some(ArchivePrefix { generation: self.generation.clone()?, length })
     }
 
     /// Adds the export's next chunk. Blocks. After an error, the import cannot finish.
@@ -147,7 +192,16 @@ impl SnapshotImporter {
             Some(generation) => generation.clone(),
             None => self.generation.insert(self.directory.create_generation()?).clone(),
         };
+        // Only the first chunk can use the base.
+        let base = self.base.take();
         match chunk {
+            Chunk::ReusePrefix { length } => {
+                let Some(base) = base.filter(|base| length <= base.length) else {
+                    return reject_snapshot(format!("there is no base of {length} bytes to reuse"));
+                };
+                generation.archive.adopt_prefix(&base.generation.archive, length)?;
+                self.verifier = RecordVerifier::new(length);
+            }
             Chunk::Entries(entries) => self.add_entries(&generation, entries)?,
             Chunk::Archive(bytes) => {
                 self.verifier.verify_bytes(&bytes).or_else(|offset| {

@@ -229,6 +229,13 @@ impl FileSystem for SimulatedDisk {
         state.change_directory(source_parent, Some(source_name), None)
     }
 
+    fn link(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let inode = state.resolve_path(source)?;
+        let (parent, name) = state.resolve_parent(destination)?;
+        state.change_directory(parent, None, Some((name, inode)))
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         // Like a real recursive removal, this is not atomic.
         for name in self.list(path).unwrap_or_default() {

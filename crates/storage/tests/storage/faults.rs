@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use buttonwood_storage::{MAX_RECORD_BYTES, RecordLocation};
+use buttonwood_storage::{ArchivePrefix, MAX_RECORD_BYTES, RecordLocation};
 
 use super::*;
 
@@ -54,6 +54,51 @@ fn import_refuses_a_missing_repeated_or_truncated_chunk() {
             assert!(matches!(result, Err(StorageError::InvalidSnapshot(_))), "index={index}");
         }
     }
+}
+
+/// Imports `source` into `target` on `base`. Returns the new store and the bytes that were sent.
+fn import_on_base(source: &Store, target: &Store, base: ArchivePrefix) -> (Store, usize) {
+    let mut exporter = source.get_flushed_snapshot().resume_export(base.summarize());
+    let (mut importer, mut sent_bytes) = (target.begin_import().with_base(base), 0);
+    while let Some(chunk) = exporter.read_chunk(10_000) {
+        importer.write_chunk(&chunk).unwrap();
+        sent_bytes += chunk.len();
+    }
+    (importer.finish().unwrap().commit(), sent_bytes)
+}
+
+#[test]
+fn import_reuses_an_archive_prefix_only_if_the_source_has_the_same() {
+    let build_store = |bytes: &[u8]| {
+        let mut store = open_simulated_store(&SimulatedDisk::default());
+        let locations =
+            Vec::from_iter(bytes.iter().map(|byte| store.append_record(&[*byte; 50_000])));
+        store.freeze().run();
+        (store, locations)
+    };
+    let (mut source, locations) = build_store(&[1, 2, 3]);
+    source.append_record(&[4; 50_000]);
+    let check_import = |target: &Store, base, expected_records: usize| {
+        let (imported, sent_bytes) = import_on_base(&source, target, base);
+        assert_eq!(sent_bytes / 50_000, expected_records);
+        for (byte, location) in (1..).zip(&locations) {
+            assert_eq!(imported.get_archive().read_record(*location), [byte; 50_000]);
+        }
+    };
+    for (bytes, expected_records) in [(&[1, 2][..], 1), (&[1, 2, 3, 4], 0), (&[1, 9], 3), (&[], 3)]
+    {
+        let (target, _) = build_store(bytes);
+        check_import(&target, target.get_flushed_snapshot().get_archive_prefix(), expected_records);
+    }
+
+    let (target, _) = build_store(&[]);
+    let mut interrupted = target.begin_import();
+    for chunk in &export_chunks(&source.get_flushed_snapshot(), 10_000)[..9] {
+        interrupted.write_chunk(chunk).unwrap();
+    }
+    let base = interrupted.get_archive_prefix().unwrap();
+    drop(interrupted);
+    check_import(&target, base, 1);
 }
 
 #[test]
