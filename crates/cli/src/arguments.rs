@@ -68,6 +68,8 @@ pub enum Command {
     Claim(crate::claims::ClaimCommand),
     #[command(flatten)]
     Query(crate::queries::QueryCommand),
+    #[command(flatten)]
+    History(crate::history::HistoryCommand),
     /// Print which chains are behind, over quota, paused or refused, and why
     Status(crate::status::StatusArguments),
     /// Follow a chain's certified exits or credits

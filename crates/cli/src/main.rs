@@ -10,6 +10,7 @@ mod demo;
 mod deploy;
 mod devnet;
 mod failure;
+mod history;
 mod host;
 mod key_file;
 mod member;
@@ -82,6 +83,9 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         }
         Command::Query(command) => {
             printer.print_report(&run_async(queries::run_command(command, options))?)
+        }
+        Command::History(command) => {
+            printer.print_report(&run_async(history::run_command(command, options))?)
         }
         Command::Audit(command) => {
             printer.print_report(&run_async(audit::run_command(command, options))?)
