@@ -24,6 +24,8 @@ use crate::state::tables::{self, ItemLocation};
 /// A call with up to this many items reads each from its archived epoch without rebuilding that.
 const MAX_PARTIAL_READS: usize = 8;
 
+type BuildReceipt<I, R> = fn(&dyn EpochReader, Arc<Certificate>, u32, I) -> Result<R, ApiError>;
+
 /// Certified ranges are disjoint, so this takes a hub that has certified two histories.
 fn report_spent_range(exit: &Exit) -> ApiError {
     let message = format!("another exit has spent the range of position {}", exit.position);
@@ -130,7 +132,7 @@ impl Call<'_> {
     async fn build_receipts<I: Send + 'static, R: Send + 'static>(
         &self,
         items: Vec<Result<(ItemLocation, I), ApiError>>,
-        build_receipt: fn(&dyn EpochReader, Arc<Certificate>, u32, I) -> Result<R, ApiError>,
+        build_receipt: BuildReceipt<I, R>,
     ) -> Result<Vec<Result<R, ApiError>>, ApiError> {
         if items.len() <= MAX_PARTIAL_READS {
             let mut results = Vec::with_capacity(items.len());
