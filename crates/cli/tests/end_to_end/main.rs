@@ -8,6 +8,7 @@ mod harness;
 #[cfg(target_os = "linux")]
 mod hosts;
 mod input_cases;
+mod listings;
 mod monitoring;
 mod nodes;
 #[cfg(target_os = "linux")]
