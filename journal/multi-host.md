@@ -1,6 +1,6 @@
 # Placing, supervising and rebalancing nodes on several hosts
 
-Timings are single runs on a shared 32-core VM at a load average of 50 to 70, with release builds without LTO.
+Timings are single runs on a shared 32-core VM at a load average of 40 to 70, with release builds without LTO.
 
 ## Placement
 
@@ -30,10 +30,21 @@ is still replaying it, and the chain would stall until it had.
 The first version polled the better replicas one after the other. With the first choice dead, each poll waited
 1.8 s for it, and the second choice had not taken over after 60 s. A simulated test found that.
 
-On 6 hosts on loopback addresses with 60 chains at 3,000 transfers/s, a planned stop took 98 to 180 ms, and a
-host had caught up 1.2 to 1.3 s after its start. No transfer failed. Directly after restarting all six, the
-hosts had 21, 15, 10, 10, 4 and 0 sequencers; 26 s later, 10 each. The latency of that run means nothing:
-the machine was saturated by other programs, and the p50 was 773 ms.
+Six hosts on loopback addresses ran 60 chains at 3,000 transfers/s for 70 s, with every check of the benchmark.
+No transfer failed and no deadline was missed.
+
+| Step | Result | Sequencers of each host |
+|---|---|---|
+| Rolling restart | A stop took 1.05 s (0.1 to 0.2 s before gateways drained), and catching up 1.2 to 1.4 s | 21, 15, 10, 10, 4, 0 |
+| 25 s later | | 10 each |
+| SIGKILL to one host | | 12, 0, 13, 12, 10, 13 |
+| Its replacement at a new address | Caught up in 1.7 s | 10 each at the end |
+
+The p99 was 1.21 s during the rolling restart, and 1.17 s over the whole run. That says little about a real
+cluster: other programs saturated the machine, so the nodes had stretched their intervals.
+
+Generating 1,000 chains on 32 hosts took 2.6 s without allocations. With 20 million in a CSV file it took 12 s and
+1.3 GB; 28 s with batches of 16,384 rows instead of 131,072.
 
 ## Logs
 
