@@ -1,6 +1,7 @@
 //! The named scenarios of `generate`. A new scenario is one more entry of [`SCENARIOS`].
 
 mod faults;
+mod hosts;
 mod performance;
 mod random_faults;
 mod workload;
@@ -54,6 +55,8 @@ pub const SCENARIOS: &[Scenario] = &[
     performance::OVERLOAD,
     performance::DEEP_EXIT_TREE,
     performance::CLAIM_HISTORY,
+    hosts::LARGE_NETWORK,
+    hosts::ZIPF_RATE,
     faults::SEQUENCER_FAILOVER,
     faults::DISK_LOSS,
     faults::PROCESS_FAILURES,
