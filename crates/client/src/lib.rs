@@ -27,6 +27,7 @@ mod failure;
 pub mod listings;
 mod network;
 mod operations;
+mod reachability;
 mod reads;
 mod retry;
 mod routes;

@@ -191,6 +191,11 @@ impl<'a> Retry<'a> {
         } else if !error.is_retriable() {
             return Err(error);
         }
+        if error.code == ErrorCode::Unavailable {
+            // Boxed, so that the calls that never fail do not reserve memory for it.
+            let probe = Box::pin(routes.leave_silent_servers());
+            let _ = timeout(self.get_remaining_time(), probe).await;
+        }
         if error.code == ErrorCode::Overloaded && self.overload_permit.is_none() {
             let permit = routes.get_retry_window(self.chain).acquire_owned();
             let permit = timeout(self.get_remaining_time(), permit).await;

@@ -1,6 +1,7 @@
 //! Chooses the server for each chain, and moves on when one fails or names the sequencer.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use buttonwood_api::field::refuse_field;
 use buttonwood_messages::{ApiError, ErrorCode};
@@ -8,20 +9,25 @@ use buttonwood_protocol::ChainId;
 use buttonwood_protocol::limits::MAX_CHAINS;
 use foldhash::HashMap;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::failure::Failure;
+use crate::reachability::list_silent_servers;
 use crate::server::Server;
 use crate::{TrustRoots, lock_mutex};
 
 /// Further calls to an overloaded chain wait their turn in the client. Otherwise the rate of retries
 /// grows with the backlog, until refusing them is all that the servers do.
 const MAX_OVERLOAD_RETRIES: usize = 8_192;
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Routes {
     /// Never empty.
     servers: Vec<Arc<Server>>,
     pub trust_roots: TrustRoots,
     state: Mutex<State>,
+    /// Held during a probe.
+    probed_at: tokio::sync::Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -30,6 +36,8 @@ struct State {
     default_index: usize,
     /// The key `None` stands for the calls that concern no chain.
     by_chain: HashMap<Option<ChainId>, Route>,
+    /// The servers that the latest probe found silent. Never all of them.
+    silent_indexes: Vec<usize>,
     /// Only for chains that have answered `OVERLOADED`.
     retry_windows: HashMap<Option<ChainId>, Arc<Semaphore>>,
 }
@@ -57,7 +65,7 @@ impl Routes {
             .iter()
             .map(|url| Server::new(url.as_ref(), &trust_roots))
             .collect::<Result<_, _>>()?;
-        Ok(Self { servers, trust_roots, state: Mutex::default() })
+        Ok(Self { servers, trust_roots, state: Mutex::default(), probed_at: None.into() })
     }
 
     pub fn get_servers(&self) -> &[Arc<Server>] {
@@ -77,6 +85,27 @@ impl Routes {
         lock_mutex(&self.state).retry_windows.entry(chain).or_insert_with(build_window).clone()
     }
 
+    /// Moves every route off the servers whose hosts are silent. Hosts often fail together, and a
+    /// call would wait for each one's connect timeout.
+    pub async fn leave_silent_servers(&self) {
+        let mut probed_at = self.probed_at.lock().await;
+        if self.servers.len() < 3
+            || probed_at.is_some_and(|time| time.elapsed() < MIN_PROBE_INTERVAL)
+        {
+            return;
+        }
+        let silent_indexes = list_silent_servers(&self.servers).await;
+        lock_mutex(&self.state).silent_indexes.clone_from(&silent_indexes);
+        for index in silent_indexes {
+            self.record_failure(
+                None,
+                &self.servers[index],
+                &Failure::from_lost_connection("silent"),
+            );
+        }
+        *probed_at = Some(Instant::now());
+    }
+
     /// Moves the route only if it still leads to `server`, so that concurrent failures move it once.
     pub fn record_failure(&self, chain: Option<ChainId>, server: &Arc<Server>, failure: &Failure) {
         use ErrorCode::*;
@@ -87,15 +116,19 @@ impl Routes {
         if !is_server_specific || chain.is_some_and(|chain| chain.0 as usize >= MAX_CHAINS) {
             return;
         }
-        let skip_server = |index: usize| match Arc::ptr_eq(&self.servers[index], server) {
-            true => (index + 1) % self.servers.len(),
-            false => index,
+        let mut state = lock_mutex(&self.state);
+        let silent_indexes = state.silent_indexes.clone();
+        let skip_server = |index: usize| {
+            if !Arc::ptr_eq(&self.servers[index], server) {
+                return index;
+            }
+            let mut later_indexes = (index + 1..).map(|later| later % self.servers.len());
+            later_indexes.find(|later| !silent_indexes.contains(later)).expect("one has accepted")
         };
         let leave_server = |route: &mut Route| {
             route.server_index = skip_server(route.server_index);
             route.redirect.take_if(|redirect| Arc::ptr_eq(redirect, server));
         };
-        let mut state = lock_mutex(&self.state);
         if failure.is_server_down {
             state.default_index = skip_server(state.default_index);
             state.by_chain.values_mut().for_each(leave_server);

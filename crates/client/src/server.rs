@@ -16,10 +16,11 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use crate::TrustRoots;
 use crate::submit_stream::SubmitStream;
 
+const HTTPS_PORT: u16 = 443;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A server that stays silent for the interval plus the timeout, with a call in flight, is given up.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_millis(1_500);
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// Far above the stream window, so that unread subscriptions do not stall the other calls.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
@@ -30,6 +31,8 @@ pub(crate) type Stub = ButtonwoodClient<SharedHttp2Connection>;
 
 pub(crate) struct Server {
     pub url: String,
+    /// `host:port`.
+    pub address: String,
     pub is_tls: bool,
     pub stub: Stub,
     pub submit_stream: SubmitStream,
@@ -66,6 +69,8 @@ fn build_tls_connector(trust_roots: &TrustRoots) -> HttpsConnector<HttpConnector
 impl Server {
     pub fn new(url: &str, trust_roots: &TrustRoots) -> Result<Arc<Self>, ApiError> {
         let uri = parse_url(url)?;
+        let address =
+            format!("{}:{}", uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(HTTPS_PORT));
         let builder = Http2Connection::builder()
             .establishment_timeout(CONNECT_TIMEOUT)
             .keep_alive_interval(KEEPALIVE_INTERVAL)
@@ -82,7 +87,7 @@ impl Server {
         let config = ClientConfig::new(uri).with_default_max_message_size(MAX_RESPONSE_BYTES);
         let stub = Stub::new(connection.shared(MAX_QUEUED_CALLS), config);
         let submit_stream = SubmitStream::new(stub.clone());
-        Ok(Arc::new(Self { url: url.into(), is_tls, stub, submit_stream }))
+        Ok(Arc::new(Self { url: url.into(), address, is_tls, stub, submit_stream }))
     }
 }
 

@@ -34,8 +34,7 @@ impl Service for SubscriptionService {
     const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
     const MAX_CONNECTIONS_PER_PEER: usize = 2;
     const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
-    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(1));
-    const PING_TIMEOUT: Duration = Duration::from_millis(1500);
+    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_millis(750));
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         client.get_chain().is_some() && matches!(server, NodeId::Relayer(_))

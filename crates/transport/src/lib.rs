@@ -22,6 +22,7 @@ mod rpc_client;
 mod rpc_server;
 mod send_queue;
 mod service;
+mod stagger;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tls;
@@ -34,3 +35,4 @@ pub use group_client::GroupClient;
 pub use rpc_client::RpcClient;
 pub use rpc_server::{RpcHandler, serve_rpc};
 pub use service::{LeaderService, Message, Redirect, Service};
+pub use stagger::race_staggered;

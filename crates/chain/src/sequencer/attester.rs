@@ -11,7 +11,7 @@ use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
 use buttonwood_protocol::{
     Attestation, NodeId, Registry, RegistryVersion, SecretKey, SignedHeader, Witness, encode,
 };
-use buttonwood_transport::RpcClient;
+use buttonwood_transport::{RpcClient, race_staggered};
 use bytes::Bytes;
 use futures::future::join_all;
 
@@ -128,15 +128,21 @@ impl<'a> Attester<'a> {
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         let mut indexes = first_index..first_index + self.checkers.len();
         let mut failure = String::new();
-        while attestations.len() < threshold && !indexes.is_empty() {
+        let get_checker = |index: usize| &self.checkers[index % self.checkers.len()];
+        while attestations.len() < threshold {
+            let attempts = indexes.clone().map(|index| get_checker(index).connect()).collect();
+            match race_staggered(attempts).await {
+                Some(Ok((0, ()))) => {}
+                Some(Ok((skipped_count, ()))) => {
+                    indexes.start += skipped_count;
+                    self.preferred_index.fetch_max(indexes.start, Ordering::Relaxed);
+                }
+                Some(Err(error)) => return Ok(error.to_string()),
+                None => break,
+            }
             let calls =
                 indexes.by_ref().take(threshold - attestations.len()).map(|index| async move {
-                    (
-                        index,
-                        self.checkers[index % self.checkers.len()]
-                            .call(request, CHECK_TIMEOUT)
-                            .await,
-                    )
+                    (index, get_checker(index).call(request, CHECK_TIMEOUT).await)
                 });
             for (index, result) in join_all(calls).await {
                 failure = match result {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{ChainId, NodeId, Registry};
-use buttonwood_transport::{Receiver, Sender, Service, TransportError};
+use buttonwood_transport::{Receiver, Sender, Service, TransportError, race_staggered};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::rescan_planner::{MAX_SWEEP_GAPS, RescanPlanner};
@@ -125,8 +125,15 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         let mut delay = MIN_RECONNECT_DELAY;
         loop {
             let started_at = Instant::now();
-            if let Some(&relayer) = self.list_relayers_from_primary().first() {
-                let Err(error) = self.run_primary_connection(relayer).await;
+            let relayers = self.list_relayers_from_primary();
+            let attempts = relayers
+                .iter()
+                .map(|node| self.open_channel::<SubscriptionService>(*node))
+                .collect();
+            if let Some(Ok((skipped_count, channel))) = race_staggered(attempts).await {
+                self.primary_index.modify(|index| *index += skipped_count);
+                let relayer = relayers[skipped_count];
+                let Err(error) = self.run_primary_connection(channel).await;
                 match error {
                     RelayerError::Fault(_) => tracing::warn!(%relayer, %error, "leaving a relayer"),
                     RelayerError::Transport(_) => tracing::debug!(%error, "leaving a relayer"),
@@ -142,8 +149,10 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         }
     }
 
-    async fn run_primary_connection(&self, relayer: NodeId) -> Result<Infallible, RelayerError> {
-        let (sender, receiver) = self.open_channel::<SubscriptionService>(relayer).await?;
+    async fn run_primary_connection(
+        &self,
+        (sender, receiver): (Sender<RelayRequest>, Receiver<Vec<Delivery>>),
+    ) -> Result<Infallible, RelayerError> {
         self.state.modify(SubscriberState::start_connection);
         tokio::select! {
             biased;
