@@ -138,14 +138,14 @@ impl Operator {
             .await
         })
         .await?;
-        for node in self.deployment.list_nodes() {
-            if matches!(node, NodeId::Checker(id) if registry.get_checker_key(CheckerId(id)).is_none())
-            {
-                continue;
-            }
-            retry_until(deadline, format!("{node} to listen"), || self.probe_node(node)).await?;
-        }
-        Ok(())
+        let mut nodes = self.deployment.list_nodes();
+        nodes.retain(|node| {
+            !matches!(node, NodeId::Checker(id) if registry.get_checker_key(CheckerId(*id)).is_none())
+        });
+        let probes = stream::iter(nodes).map(|node| {
+            retry_until(deadline, format!("{node} to listen"), move || self.probe_node(node))
+        });
+        probes.buffer_unordered(MAX_CONCURRENT_GROUPS).try_collect().await
     }
 
     /// Opens and closes a TCP connection to the node's public address, or else to its only one.

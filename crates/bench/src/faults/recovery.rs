@@ -59,12 +59,19 @@ async fn compare_chain_replicas(clients: &[RpcClient<ChainService>]) -> Result<(
     Err(Mismatch::Lagging(Vec::from_iter(descriptions).join(", ")))
 }
 
+/// The aggregator's log never stops growing, and distant replicas answer at different times. So each
+/// must have applied what any had applied just before.
 async fn compare_aggregator_replicas(endpoint: &Endpoint) -> Result<(), Mismatch> {
-    let calls = list_replicas(GroupId::Aggregator).map(|node| get_replica_status(endpoint, node));
-    let statuses =
-        try_join_all(calls).await.map_err(|error| Mismatch::Lagging(error.to_string()))?;
+    let read_statuses = async || {
+        let replicas = list_replicas(GroupId::Aggregator);
+        let calls = replicas.map(|node| get_replica_status(endpoint, node));
+        try_join_all(calls).await.map_err(|error| Mismatch::Lagging(error.to_string()))
+    };
+    let highest_index = read_statuses().await?.iter().map(|status| status.applied_index).max();
+    let statuses = read_statuses().await?;
     let is_level = statuses.iter().all(|status| {
-        (status.term, status.applied_index) == (statuses[0].term, statuses[0].applied_index)
+        status.term == statuses[0].term
+            && Some(status.applied_index) >= highest_index
             && matches!(status.role, Role::Leader { .. } | Role::Follower { leader: Some(_) })
     });
     if is_level { Ok(()) } else { Err(Mismatch::Lagging(format!("{statuses:?}"))) }
