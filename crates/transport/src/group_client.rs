@@ -21,6 +21,9 @@ const CONNECT_WAIT: Duration = Duration::from_millis(25);
 /// A replica that holds a probe this long without a redirect is taken to lead, so that a long poll
 /// does not block the other calls.
 const PROBE_WAIT: Duration = Duration::from_millis(100);
+/// An idle connection is not monitored, so its peer may have gone silent. After this long without a
+/// call, new connections tell that within `CONNECT_WAIT` instead of a ping timeout.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
 
 /// Clones share their connections and their search.
 pub struct GroupClient<S: LeaderService>(Arc<Shared<S>>);
@@ -33,6 +36,7 @@ struct Shared<S: LeaderService> {
     /// Held by the call that probes.
     probe_lock: tokio::sync::Mutex<()>,
     search: Mutex<LeaderSearch>,
+    last_call_time: Mutex<Instant>,
     /// Each replica's latest failure since the last success.
     failures: Mutex<[Option<String>; REPLICA_COUNT as usize]>,
 }
@@ -54,6 +58,7 @@ impl<S: LeaderService> GroupClient<S> {
             leader: watch::Sender::new(None),
             probe_lock: tokio::sync::Mutex::new(()),
             search: Mutex::new(LeaderSearch::new(Instant::now())),
+            last_call_time: Mutex::new(Instant::now()),
             failures: Mutex::default(),
         }))
     }
@@ -79,6 +84,10 @@ impl<S: LeaderService> GroupClient<S> {
         request: &S::Request,
         timeout: Duration,
     ) -> Result<S::Response, TransportError> {
+        let now = Instant::now();
+        if now > std::mem::replace(&mut *self.0.last_call_time.lock(), now) + MAX_IDLE_TIME {
+            self.0.replicas.iter().for_each(RpcClient::close_unused_connection);
+        }
         let mut last_redirect = None;
         let result = tokio::time::timeout(timeout, self.retry_call(request, &mut last_redirect));
         result.await.unwrap_or_else(|_| {

@@ -101,6 +101,16 @@ impl<S: Service> RpcClient<S> {
         }
     }
 
+    /// Closes an established connection on which no call waits. The next call opens a new one.
+    pub(crate) fn close_unused_connection(&self) {
+        let unused = self.0.session.lock().take_if(|session| {
+            session.is_established.initialized() && session.calls.lock().waiting.is_empty()
+        });
+        if let Some(session) = unused {
+            session.queue.close(TransportError::closed(self.0.node, "it was unused"));
+        }
+    }
+
     /// Says why there is no connection while an attempt is in progress.
     pub(crate) fn describe_disconnection(&self) -> String {
         match self.0.session.lock().as_ref().and_then(|session| session.previous_error.as_ref()) {
