@@ -24,13 +24,19 @@ pub(crate) const MAX_PAGE_CHAINS: u32 = 1_024;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// One request wakes every chain, so all clients together may ask only this many chains a second.
 const CHAINS_PER_SECOND: u64 = 10_000;
+/// A search reads the registry unless one did within this time. It may miss a chain that is newer.
+const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
 
-pub(crate) struct SearchBudget(Mutex<RateLimiter>);
+/// What a gateway's searches share.
+pub(crate) struct SearchBudget {
+    limiter: Mutex<RateLimiter>,
+    registry_fetched_at: Mutex<Option<Instant>>,
+}
 
 impl Default for SearchBudget {
     fn default() -> Self {
-        let burst = 2 * CHAINS_PER_SECOND;
-        Self(Mutex::new(RateLimiter::new(CHAINS_PER_SECOND, burst, Instant::now())))
+        let limiter = RateLimiter::new(CHAINS_PER_SECOND, 2 * CHAINS_PER_SECOND, Instant::now());
+        Self { limiter: Mutex::new(limiter), registry_fetched_at: Mutex::default() }
     }
 }
 
@@ -55,7 +61,9 @@ pub(crate) struct SearchPage<Item, Cursor> {
 impl Gateway {
     /// Refuses a search of `chain_count` chains while the budget is too low for it.
     pub fn check_search_budget(&self, chain_count: usize) -> Result<(), ApiError> {
-        if lock_mutex(&self.search_budget.0).get_available(Instant::now()) >= chain_count as u64 {
+        if lock_mutex(&self.search_budget.limiter).get_available(Instant::now())
+            >= chain_count as u64
+        {
             return Ok(());
         }
         let message = format!("this gateway's searches ask {CHAINS_PER_SECOND} chains a second");
@@ -68,12 +76,24 @@ impl Gateway {
         chain: ChainId,
         question: impl Future<Output = CallResult<T>>,
     ) -> Result<T, proto::UnansweredChain> {
-        lock_mutex(&self.search_budget.0).take_saturating(1, Instant::now());
+        lock_mutex(&self.search_budget.limiter).take_saturating(1, Instant::now());
         let answer = timeout(CHAIN_TIMEOUT, question).await.unwrap_or_else(|_| {
             let message = format!("chain {chain} did not answer within {CHAIN_TIMEOUT:?}");
             Err(ApiError::new(ErrorCode::Unavailable, message).into())
         });
         answer.map_err(|error| proto::UnansweredChain { chain: Some(chain.0), error: error.into() })
+    }
+
+    /// Learns of chains that have joined, if the aggregator answers.
+    async fn refresh_registry(&self) {
+        let (fetched_at, started_at) = (&self.search_budget.registry_fetched_at, Instant::now());
+        let is_recent =
+            lock_mutex(fetched_at).is_some_and(|time| time.elapsed() < MAX_REGISTRY_AGE);
+        if !is_recent
+            && let Ok(Some(_)) = timeout(CHAIN_TIMEOUT, self.backend.fetch_registry()).await
+        {
+            *lock_mutex(fetched_at) = Some(started_at);
+        }
     }
 
     /// `ask` returns a chain's items after a cursor, each with the cursor that follows it.
@@ -97,10 +117,9 @@ impl Gateway {
         let ask_chain = |chain| {
             self.ask_chain(chain, ask(chain, first_cursor.filter(|_| chain == first_chain)))
         };
-        // A chain may have joined since this node last read the registry.
         let (next_chain, _) = tokio::join!(
             page.collect_answers(chains, &search, ask_chain),
-            timeout(CHAIN_TIMEOUT, self.backend.fetch_registry()),
+            self.refresh_registry(),
         );
         if page.next.is_none() && next_chain.0 < self.backend.get_registry().get_chain_count() {
             page.next = Some((next_chain, None));
