@@ -17,13 +17,14 @@ export const runProgram = promisify(execFile);
 export interface Devnet {
   networkId: string;
   urls: string[];
+  explorerUrl: string;
   directory: string;
   /** A scratch directory that `stop` removes. */
   temporaryDirectory: string;
   /** Runs `buttonwood --json` against this devnet, and returns its last line of output. */
   runCommand: (...args: string[]) => Promise<unknown>;
-  /** Sends SIGKILL to a node such as `gateway-0`. The supervisor restarts it. */
-  killNode: (name: string) => Promise<void>;
+  /** Sends `signal` (SIGKILL) to a node such as `gateway-0`. The supervisor restarts a dead one. */
+  killNode: (name: string, signal?: NodeJS.Signals) => Promise<void>;
   stop: () => Promise<void>;
 }
 
@@ -60,18 +61,22 @@ export async function startDevnet(chainCount: number): Promise<Devnet> {
     const { stdout } = await runProgram(EXECUTABLE, [...globalArguments, ...args], options);
     return JSON.parse(stdout.trim().split("\n").at(-1) ?? "");
   }
-  async function killNode(name: string): Promise<void> {
+  async function killNode(name: string, signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
     for (const pid of await listChildProcesses(Number(supervisor.pid))) {
       const commandLine = await readFile(`/proc/${pid}/cmdline`, "utf8").catch(() => "");
       if (!commandLine.includes(`/${name}/`)) continue;
-      process.kill(pid, "SIGKILL");
+      process.kill(pid, signal);
       return;
     }
     throw new Error(`node ${name} is not running`);
   }
   let line = "{}";
   for await (line of createInterface(supervisor.stdout)) break;
-  const { network, gateways } = JSON.parse(line) as { network?: string; gateways: string[] };
+  const { network, gateways, explorer } = JSON.parse(line) as {
+    network?: string;
+    gateways: string[];
+    explorer: string;
+  };
   if (network === undefined) {
     await stop();
     throw new Error(`the devnet did not start: ${line}`);
@@ -79,6 +84,7 @@ export async function startDevnet(chainCount: number): Promise<Devnet> {
   return {
     networkId: network,
     urls: gateways,
+    explorerUrl: explorer,
     directory,
     temporaryDirectory,
     runCommand,

@@ -20,10 +20,10 @@ use hyper::body::{Body, Frame, Incoming};
 use hyper::{Request, Response};
 use tower::ServiceExt;
 
-use crate::ApiServer;
 use crate::clients::Peer;
 use crate::gateway::Gateway;
 use crate::service::ApiService;
+use crate::{ApiServer, explorer};
 
 const SUBMIT_STREAM_PATH: &str = "/buttonwood.v1.Buttonwood/SubmitStream";
 /// A client's new calls are refused while its requests and unsent responses exceed this.
@@ -137,6 +137,11 @@ pub(crate) async fn handle_request(
             return Ok(build_refusal(to_connect_error(error.into())).map(BodyExt::boxed_unsync));
         }
     };
+    if let Some(page) =
+        explorer::serve_request(&server, request.method(), request.uri().path()).await
+    {
+        return Ok(page.map(|body| Full::new(body).boxed_unsync()));
+    }
     request.extensions_mut().insert(client.id);
     let mut reservation = Reservation::new(&client.buffered_bytes);
     let response = match call_rpc(server.rpc.clone(), request, &mut reservation).await {

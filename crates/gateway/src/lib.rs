@@ -8,6 +8,7 @@ mod claims;
 mod clients;
 mod cors;
 mod dispatch_clock;
+mod explorer;
 mod gateway;
 mod http;
 mod listings;

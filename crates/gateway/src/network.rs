@@ -41,6 +41,16 @@ impl Gateway {
         fetch.result.insert(result).clone()
     }
 
+    pub async fn fetch_network_health(
+        &self,
+        scope: proto::ReplicaScope,
+    ) -> Result<NetworkHealth, ApiError> {
+        let status = Arc::unwrap_or_clone(self.fetch_network_status().await?);
+        let mut health = NetworkHealth::from(status);
+        self.replica_survey.add_reports(&*self.backend, &mut health, scope).await;
+        Ok(health)
+    }
+
     pub async fn get_network_status(
         &self,
         _: ClientId,
@@ -48,10 +58,7 @@ impl Gateway {
     ) -> CallResult<proto::GetNetworkStatusResponse> {
         let scope = request.replica_scope.as_known();
         let scope = scope.ok_or_else(|| refuse_field("replica_scope", "the value is unknown"))?;
-        let status = Arc::unwrap_or_clone(self.fetch_network_status().await?);
-        let mut health = NetworkHealth::from(status);
-        self.replica_survey.add_reports(&*self.backend, &mut health, scope).await;
-        Ok((&health).into())
+        Ok((&self.fetch_network_health(scope).await?).into())
     }
 
     pub async fn get_network_info(

@@ -12,6 +12,7 @@ use tower_http::cors::CorsLayer;
 
 use crate::clients::{Clients, Peer};
 use crate::cors::build_cors_layer;
+use crate::explorer::SummaryCache;
 use crate::gateway::Gateway;
 use crate::http::{RpcService, build_rpc_service, handle_request};
 use crate::metrics::ServerMetrics;
@@ -37,6 +38,7 @@ pub struct ApiServer {
     pub(crate) tls: Option<Arc<Tls>>,
     pub(crate) rpc: RpcService,
     pub(crate) metrics: ServerMetrics,
+    pub(crate) explorer_summary: SummaryCache,
     /// The accept loop holds a receiver until its last connection has closed.
     pub(crate) is_draining: watch::Sender<bool>,
     /// Whether it is a chain replica's port, whose readiness is the replica's.
@@ -63,6 +65,7 @@ impl ApiServer {
             cors: build_cors_layer(&settings.allowed_origins).expect("the settings are valid"),
             clients: Clients::new(settings),
             metrics: ServerMetrics::default(),
+            explorer_summary: SummaryCache::default(),
             is_draining: watch::Sender::new(false),
             gateway,
             tls,

@@ -144,6 +144,7 @@ impl Devnet {
             "network": deployment.get_network_id().to_string(),
             "chain_count": deployment.get_chain_count(),
             "gateways": deployment.list_gateway_urls(),
+            "explorer": deployment.list_gateway_urls().first().map(|url| format!("{url}/explorer/")),
             "wallets": Vec::from_iter(wallets),
             "genesis_funds": format!("each wallet: {} of token N:0 (DEVN) on each chain N", WALLET_BALANCE.0 / BASE_UNITS_PER_TOKEN),
         }))

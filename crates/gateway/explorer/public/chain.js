@@ -1,0 +1,149 @@
+// A chain's page: its live state, its balance tree and its epochs.
+
+/** @import { Chain } from "./summary.js" */
+import { callApi } from "./api.js";
+import {
+  buildRoute,
+  createAlert,
+  createBadge,
+  createElement,
+  createFigures,
+  createNote,
+  createNumberForm,
+  createSection,
+  createShortCode,
+  createTable,
+} from "./dom.js";
+import { formatCount, formatDuration, formatRate, formatTime } from "./format.js";
+import { createLoadedView, createPagedView } from "./loading.js";
+import { createStateBadge, createSummaryView } from "./summary.js";
+import { createAmount, describeToken, loadListings } from "./tokens.js";
+
+const EPOCH_PAGE_SIZE = 15;
+const TOKEN_PAGE_SIZE = 100;
+
+/** @param {Chain} chain */
+function renderState(chain) {
+  return [
+    createElement("p", {}, createStateBadge(chain), ` ${chain.cause}`),
+    createFigures([
+      ["Certified height", formatCount(chain.height)],
+      ["Settlement lag", formatDuration(chain.lagMs)],
+      ["Sent a second", formatRate(chain.exitsPerSecond)],
+      ["Received a second", formatRate(chain.claimsPerSecond)],
+      ["Sent in all", formatCount(chain.totalExits)],
+      ["Received in all", formatCount(chain.totalClaims)],
+    ]),
+  ];
+}
+
+/**
+ * @param {number} chain
+ * @param {AbortSignal} signal
+ */
+function createBalanceTree(chain, signal) {
+  return createPagedView({
+    async fetchPage(pageToken) {
+      const request = { chain, pageToken, pageSize: TOKEN_PAGE_SIZE };
+      const page = await callApi("GetBalanceTree", request, signal);
+      const { entries = [], height } = page;
+      await loadListings(entries, signal);
+      return { ...page, items: entries.map((entry) => ({ ...entry, height })) };
+    },
+    render(entries) {
+      const rows = entries.map(({ token, amount, issuedAmount, supplyCap, height }) => [
+        describeToken(token),
+        ...[amount, issuedAmount, supplyCap].map((amount) =>
+          amount === undefined ? "" : createAmount({ token, amount }),
+        ),
+        formatCount(BigInt(height)),
+      ]);
+      return [
+        createTable(
+          {
+            Token: "text",
+            "Held on this chain": "number",
+            "Issued here": "number",
+            "Supply cap": "number",
+            "At height": "number",
+          },
+          rows,
+        ),
+      ];
+    },
+    emptyText: "This chain holds no tokens.",
+  });
+}
+
+/**
+ * @param {number} chain
+ * @param {string | undefined} fromHeight
+ * @param {AbortSignal} signal
+ */
+async function loadEpochs(chain, fromHeight, signal) {
+  const request = { chain, fromHeight, pageSize: EPOCH_PAGE_SIZE };
+  const { epochs, nextHeight } = await callApi("ListCertificates", request, signal);
+  const rows = epochs.map(({ certificate, operationCount, witnessBytes }) => [
+    formatCount(BigInt(certificate.header.height)),
+    formatTime(certificate.header.timestampMs),
+    createShortCode(certificate.header.hash),
+    formatCount(operationCount),
+    createElement(
+      "span",
+      {},
+      ...(certificate.overQuota ? [createBadge("warning", "over quota"), " "] : []),
+      formatCount(certificate.header.exitCount),
+    ),
+    formatCount(certificate.header.claimCount),
+    formatCount(witnessBytes),
+    formatCount(BigInt(certificate.checkpoint.sequence)),
+  ]);
+  const table = createTable(
+    {
+      Height: "text",
+      Time: "text",
+      Hash: "text",
+      Operations: "number",
+      Exits: "number",
+      Claims: "number",
+      "Witness bytes": "number",
+      Checkpoint: "number",
+    },
+    rows,
+  );
+  const older = buildRoute(["chain", chain], { height: nextHeight ?? "" });
+  return [
+    table,
+    ...(nextHeight
+      ? [createElement("p", {}, createElement("a", { href: older }, "Older epochs"))]
+      : []),
+  ];
+}
+
+/**
+ * @param {number} chain
+ * @param {string | undefined} fromHeight
+ * @param {AbortSignal} signal
+ */
+export function createChainPage(chain, fromHeight, signal) {
+  const state = createSummaryView(signal, (chains) => {
+    const found = chains[chain];
+    if (found) return renderState(found);
+    return [createAlert(`There is no chain ${chain}. The chains are 0 to ${chains.length - 1}.`)];
+  });
+  const form = createNumberForm("From height", 1, (height) =>
+    buildRoute(["chain", chain], { height }),
+  );
+  form.append(createElement("a", { href: buildRoute(["chain", chain]) }, "Latest epochs"));
+  return [
+    createElement("h1", {}, `Chain ${chain}`),
+    state,
+    createNote(`The tables were requested at ${formatTime(Date.now())} and do not update.`),
+    createSection(
+      "Epochs",
+      form,
+      createLoadedView(() => loadEpochs(chain, fromHeight, signal)),
+    ),
+    createSection("Balance tree", createBalanceTree(chain, signal)),
+  ];
+}

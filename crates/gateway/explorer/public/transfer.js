@@ -1,0 +1,198 @@
+// Finds a transfer by its id, and shows where it is and what it waits for.
+
+/** @import { Exit, OutputStatus, TransferStatus } from "./types.js" */
+import { callApi } from "./api.js";
+import {
+  createBadge,
+  createElement,
+  createEpochLink,
+  createNote,
+  createSection,
+  createTable,
+  createTransferLink,
+  createWalletLink,
+} from "./dom.js";
+import { formatTime } from "./format.js";
+import { createLiveView, createPagedView } from "./loading.js";
+import { createAmount, loadListings } from "./tokens.js";
+
+const MIN_POLL_INTERVAL_MS = 1_000;
+/** A transfer may wait for days, so the interval grows to this. */
+const MAX_POLL_INTERVAL_MS = 10_000;
+const POLL_INTERVAL_FACTOR = 1.25;
+/** The gateway asks a chain about each output, so a transfer with many is polled less often. */
+const POLL_INTERVAL_PER_OUTPUT_MS = 30;
+
+/** In their order. A local operation has only the first two. */
+const STAGES = new Map([
+  ["STAGE_COMMITTED", "Committed on the source"],
+  ["STAGE_EXIT_CERTIFIED", "Certified on the source"],
+  ["STAGE_CLAIM_COMMITTED", "Claimed on the destination"],
+  ["STAGE_SETTLED", "Settled"],
+]);
+
+const WAITS = new Map([
+  ["WAITING_FOR_SUBMISSION", "its sender to submit it"],
+  ["WAITING_FOR_SOURCE_CERTIFICATION", "the source's epoch to be certified"],
+  ["WAITING_FOR_AUTOMATIC_DELIVERY", "a relayer to deliver it, and the destination to accept it"],
+  ["WAITING_FOR_MANUAL_CLAIM", "a manual claim"],
+  ["WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA", "a manual claim, because its source was over its quota"],
+  ["WAITING_FOR_POLICY_BLOCKED_SOURCE", "the destination to unblock its source"],
+  ["WAITING_FOR_POLICY_UNACCEPTED_TOKEN", "the destination to accept its token"],
+  [
+    "WAITING_FOR_POLICY_BELOW_MINIMUM",
+    "a manual claim, because it is below the destination's minimum",
+  ],
+  ["WAITING_FOR_DESTINATION_CERTIFICATION", "the destination's epoch to be certified"],
+]);
+
+/** @param {string} waitingFor */
+export function describeWait(waitingFor) {
+  return `Waits for ${WAITS.get(waitingFor) ?? waitingFor}`;
+}
+
+/**
+ * @param {Exit} exit
+ * @param {OutputStatus} output
+ */
+function describeOutput({ source, destination, position }, output) {
+  const { stage, waitingFor = "", destinationHeight, receipt } = output;
+  const cell = createElement("span");
+  cell.append(
+    stage === "STAGE_SETTLED" ? createBadge("good", "Settled") : `${describeWait(waitingFor)}.`,
+  );
+  if (destinationHeight) cell.append(" ", createEpochLink(destination, destinationHeight));
+  if (receipt) cell.append(`, ${formatTime(receipt.certificate.checkpoint.timeMs)}`);
+  if (/MANUAL_CLAIM|BELOW_MINIMUM/.test(waitingFor)) {
+    const command = `buttonwood claim --source ${source} --position ${position}`;
+    cell.append(" Anyone can run ", createElement("code", {}, command));
+  }
+  return cell;
+}
+
+/**
+ * @param {TransferStatus} status
+ * @param {number} source
+ */
+function renderStatus({ stage, waitingFor = "", sourceHeight, receipt, outputs = [] }, source) {
+  if (sourceHeight === undefined) {
+    return [
+      createSection(
+        "Status",
+        createElement("p", {}, `Chain ${source} has no transfer with this id from this sender.`),
+      ),
+    ];
+  }
+  const exits = receipt?.exits ?? [];
+  const isLocal = receipt !== undefined && exits.length === 0;
+  const reachedIndex = [...STAGES.keys()].indexOf(stage);
+  const steps = [...STAGES.values()].slice(0, isLocal ? 2 : undefined).map((name, index) => {
+    const [severity, state] =
+      index <= reachedIndex
+        ? ["good", "Done"]
+        : index === reachedIndex + 1
+          ? ["warning", "Next"]
+          : ["", "Later"];
+    return createElement("li", { class: severity }, createElement("small", {}, state), name);
+  });
+  const verdict = stage === "STAGE_SETTLED" ? "Settled" : describeWait(waitingFor);
+  const time = receipt ? `, certified ${formatTime(receipt.certificate.checkpoint.timeMs)}` : "";
+  const summary = createSection(
+    "Status",
+    createElement("p", { role: "status" }, createElement("strong", {}, verdict)),
+    createElement("ol", { class: "steps" }, ...steps),
+    createElement("p", {}, "Source: ", createEpochLink(source, sourceHeight), time),
+  );
+  if (isLocal)
+    summary.append(
+      createNote("This operation stays on its chain. The sender's history has its amount."),
+    );
+  const rows = exits.flatMap((exit, index) => {
+    const output = outputs[index];
+    const recipient = createWalletLink(exit.recipient, exit.destination);
+    return output
+      ? [[createAmount(exit), recipient, exit.position, describeOutput(exit, output)]]
+      : [];
+  });
+  if (rows.length === 0) return [summary];
+  const table = createTable(
+    { Amount: "number", To: "text", Position: "number", Status: "prose" },
+    rows,
+  );
+  return [summary, createSection("Outputs", table)];
+}
+
+/** @param {string} transferId */
+function createHeading(transferId) {
+  return createElement("h1", {}, "Transfer ", createElement("code", {}, transferId));
+}
+
+/**
+ * @param {{ transferId: string, source: number, sender: string }} transfer
+ * @param {AbortSignal} signal
+ */
+function createStatusView(transfer, signal) {
+  let backoffMs = MIN_POLL_INTERVAL_MS;
+  const view = createLiveView(signal, async () => {
+    const status = await callApi("GetTransferStatus", transfer, signal);
+    const exits = status.receipt?.exits ?? [];
+    await loadListings(exits, signal);
+    const intervalMs = Math.max(backoffMs, exits.length * POLL_INTERVAL_PER_OUTPUT_MS);
+    backoffMs = Math.min(backoffMs * POLL_INTERVAL_FACTOR, MAX_POLL_INTERVAL_MS);
+    const nodes = renderStatus(status, transfer.source);
+    return status.stage === "STAGE_SETTLED" ? { nodes } : { nodes, intervalMs };
+  });
+  return [
+    createElement("p", {}, "From ", createWalletLink(transfer.sender, transfer.source)),
+    view,
+  ];
+}
+
+/**
+ * @param {{ transferId: string, source: number, sender: string }} transfer
+ * @param {AbortSignal} signal
+ */
+export function createTransferPage(transfer, signal) {
+  return [createHeading(transfer.transferId), ...createStatusView(transfer, signal)];
+}
+
+/**
+ * Senders choose their ids, so an id may belong to several transfers.
+ * @param {string} transferId
+ * @param {AbortSignal} signal
+ */
+export function createTransferSearchPage(transferId, signal) {
+  const onlyMatchStatus = createElement("div");
+  const matches = createPagedView({
+    async fetchPage(pageToken) {
+      const page = await callApi("FindTransfers", { transferId, pageToken }, signal);
+      return { ...page, items: page.matches ?? [] };
+    },
+    render(found) {
+      const transfers = found.map(({ source, sender }) => ({ transferId, source, sender }));
+      const [first, second] = transfers;
+      onlyMatchStatus.hidden = second !== undefined;
+      if (first && !second) {
+        if (!onlyMatchStatus.hasChildNodes())
+          onlyMatchStatus.append(...createStatusView(first, signal));
+        return [];
+      }
+      const rows = transfers.map((transfer) => [
+        createTransferLink(transfer),
+        createWalletLink(transfer.sender, transfer.source),
+      ]);
+      const note = createNote(
+        "Senders choose their ids, and several have used this one. Check the sender.",
+      );
+      return [
+        createSection(
+          "Transfers with this id",
+          note,
+          createTable({ Transfer: "text", From: "text" }, rows),
+        ),
+      ];
+    },
+    emptyText: "No chain has a transfer with this id. It was not submitted, or it was refused.",
+  });
+  return [createHeading(transferId), matches, onlyMatchStatus];
+}

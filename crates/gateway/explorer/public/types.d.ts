@@ -1,0 +1,93 @@
+// The JSON that the explorer reads. It leaves out unused fields, and protobuf omits empty lists.
+
+/** The response of `summary.json`, from `gateway/src/explorer/summary.rs`. */
+export interface Summary {
+  sequence: number;
+  timeMs: number;
+  exitsPerSecond: number;
+  claimsPerSecond: number;
+  /** By chain id. */
+  chains: [
+    height: number,
+    lagMs: number,
+    exitsPerSecond: number,
+    claimsPerSecond: number,
+    totalExits: number,
+    totalClaims: number,
+    problems: [kind: string, cause: string][],
+  ][];
+}
+
+export interface Payment {
+  source: number;
+  destination: number;
+  sender: string;
+  recipient: string;
+  token: string;
+  amount: string;
+  transferId: string;
+}
+
+export type Exit = Payment & { position: string };
+
+export interface Certificate {
+  header: {
+    height: string;
+    hash: string;
+    timestampMs: string;
+    exitCount: number;
+    claimCount: number;
+  };
+  checkpoint: { sequence: string; timeMs: string };
+  overQuota: boolean;
+}
+
+export interface Page {
+  nextPageToken?: string;
+  unansweredChains?: { chain: number }[];
+}
+
+export interface OutputStatus {
+  stage: string;
+  waitingFor?: string;
+  destinationHeight?: string;
+  receipt?: { certificate: Certificate };
+}
+
+export interface TransferStatus {
+  stage: string;
+  waitingFor?: string;
+  sourceHeight?: string;
+  receipt?: { certificate: Certificate; exits?: Exit[] };
+  outputs?: OutputStatus[];
+}
+
+export interface TokenListing {
+  token: string;
+  symbol: string;
+  decimals: number;
+}
+
+/** By method of the public API. */
+export interface Responses {
+  GetNetworkInfo: { listedTokens?: TokenListing[] };
+  ListCertificates: {
+    epochs: { certificate: Certificate; operationCount: number; witnessBytes: number }[];
+    nextHeight?: string;
+  };
+  GetBalanceTree: Page & {
+    entries?: { token: string; amount: string; issuedAmount?: string; supplyCap?: string }[];
+    height: string;
+    balanceRoot: string;
+  };
+  FindTransfers: Page & { matches?: { source: number; sender: string }[] };
+  GetTransferStatus: TransferStatus;
+  FindWallet: Page & { chains?: number[] };
+  GetBalances: { height: string; wallets: { balances?: { token: string; amount: string }[] }[] };
+  ListHistory: Page & {
+    entries?: (Payment & { kind: string; height: string; timestampMs: string })[];
+  };
+  ListUnclaimedTransfers: Page & {
+    transfers?: { exit: Exit; waitingFor: string; timestampMs: string }[];
+  };
+}

@@ -1,0 +1,186 @@
+// A wallet's page: its chains and, on one of them, its balances, unclaimed transfers and history.
+
+import { callApi } from "./api.js";
+import {
+  buildRoute,
+  createElement,
+  createNote,
+  createNumberForm,
+  createSection,
+  createTable,
+  createTransferLink,
+  createWalletLink,
+} from "./dom.js";
+import { formatCount, formatTime } from "./format.js";
+import { createLoadedView, createPagedView } from "./loading.js";
+import { createAmount, describeToken, loadListings } from "./tokens.js";
+import { describeWait } from "./transfer.js";
+
+const PAGE_SIZE = 25;
+
+/** @typedef {{ wallet: string, chain: number }} Account */
+
+/**
+ * @param {Account} account
+ * @param {AbortSignal} signal
+ */
+async function loadBalances({ wallet, chain }, signal) {
+  const { height, wallets } = await callApi("GetBalances", { chain, wallets: [wallet] }, signal);
+  const balances = wallets[0]?.balances ?? [];
+  await loadListings(balances, signal);
+  const rows = balances.map((balance) => [describeToken(balance.token), createAmount(balance)]);
+  const asOf = `certified height ${formatCount(BigInt(height))}`;
+  if (rows.length === 0) return [createNote(`No balance at ${asOf}.`)];
+  return [createTable({ Token: "text", Balance: "number" }, rows), createNote(`At ${asOf}.`)];
+}
+
+/**
+ * @param {Account} account
+ * @param {"WALLET_ROLE_SENDER" | "WALLET_ROLE_RECIPIENT"} role
+ * @param {AbortSignal} signal
+ */
+function createUnclaimedView(account, role, signal) {
+  const isSender = role === "WALLET_ROLE_SENDER";
+  return createPagedView({
+    async fetchPage(pageToken) {
+      const request = { ...account, role, pageToken, pageSize: PAGE_SIZE };
+      const page = await callApi("ListUnclaimedTransfers", request, signal);
+      const items = page.transfers ?? [];
+      await loadListings(
+        items.map(({ exit }) => exit),
+        signal,
+      );
+      return { ...page, items };
+    },
+    render(transfers) {
+      const rows = transfers.map(({ exit, waitingFor, timestampMs }) => [
+        createTransferLink(exit),
+        createAmount(exit),
+        isSender
+          ? createWalletLink(exit.recipient, exit.destination)
+          : createWalletLink(exit.sender, exit.source),
+        formatTime(timestampMs),
+        describeWait(waitingFor),
+      ]);
+      return [
+        createTable(
+          {
+            Transfer: "text",
+            Amount: "number",
+            [isSender ? "To" : "From"]: "text",
+            Sent: "text",
+            Status: "prose",
+          },
+          rows,
+        ),
+      ];
+    },
+    emptyText: "None.",
+  });
+}
+
+/**
+ * @param {Account} account
+ * @param {AbortSignal} signal
+ */
+function createHistoryView(account, signal) {
+  return createPagedView({
+    async fetchPage(pageToken) {
+      const request = { ...account, pageToken, pageSize: PAGE_SIZE };
+      const page = await callApi("ListHistory", request, signal);
+      const items = page.entries ?? [];
+      await loadListings(items, signal);
+      return { ...page, items };
+    },
+    render(entries) {
+      const rows = entries.map((entry) => [
+        createTransferLink(entry),
+        entry.kind.replace("ENTRY_KIND_", "").toLowerCase(),
+        createAmount(entry),
+        createWalletLink(entry.sender, entry.source),
+        createWalletLink(entry.recipient, entry.destination),
+        formatTime(entry.timestampMs),
+      ]);
+      return [
+        createTable(
+          {
+            Transfer: "text",
+            Kind: "text",
+            Amount: "number",
+            From: "text",
+            To: "text",
+            Time: "text",
+          },
+          rows,
+        ),
+      ];
+    },
+    emptyText: "No transfers.",
+  });
+}
+
+/**
+ * @param {Account} account
+ * @param {AbortSignal} signal
+ */
+function createAccountSections(account, signal) {
+  const onChain = `on chain ${account.chain}`;
+  return [
+    createNote(`The tables were requested at ${formatTime(Date.now())} and do not update.`),
+    createSection(
+      `Balances ${onChain}`,
+      createLoadedView(() => loadBalances(account, signal)),
+    ),
+    createSection(
+      `Unclaimed transfers to this wallet ${onChain}`,
+      createUnclaimedView(account, "WALLET_ROLE_RECIPIENT", signal),
+    ),
+    createSection(
+      `Unclaimed transfers from this wallet ${onChain}`,
+      createUnclaimedView(account, "WALLET_ROLE_SENDER", signal),
+    ),
+    createSection(`History ${onChain}`, createHistoryView(account, signal)),
+  ];
+}
+
+/**
+ * @param {string} wallet
+ * @param {number | undefined} requestedChain Default: the wallet's first chain.
+ * @param {AbortSignal} signal
+ */
+export function createWalletPage(wallet, requestedChain, signal) {
+  const details = createElement("div");
+  /** @param {number} chain */
+  const getRoute = (chain) => buildRoute(["wallet", wallet], { chain });
+  /** @param {number | undefined} chain */
+  function showChain(chain) {
+    if (chain === undefined || details.hasChildNodes()) return;
+    details.append(...createAccountSections({ wallet, chain }, signal));
+  }
+  showChain(requestedChain);
+  const chainList = createPagedView({
+    async fetchPage(pageToken) {
+      const page = await callApi("FindWallet", { wallet, pageToken }, signal);
+      return { ...page, items: page.chains ?? [] };
+    },
+    render(chains) {
+      const shownChain = requestedChain ?? chains[0];
+      showChain(shownChain);
+      const links = chains.map((chain) => {
+        const link = createElement("a", { href: getRoute(chain) }, String(chain));
+        if (chain === shownChain) link.setAttribute("aria-current", "page");
+        return link;
+      });
+      return [createElement("div", { class: "row choices" }, ...links)];
+    },
+    emptyText: "This wallet has no balance or history on any chain.",
+  });
+  const form = createNumberForm("Another chain", 0, getRoute);
+  const hint = "An unclaimed transfer may wait for the wallet on a chain that is not listed.";
+  form.append(createElement("span", { class: "muted" }, hint));
+  return [
+    createElement("h1", {}, "Wallet ", createElement("code", {}, wallet)),
+    createSection("Chains with a balance or history", chainList, form),
+    details,
+  ];
+}

@@ -1,0 +1,325 @@
+// The explorer in Chromium, against a devnet with transfers flowing from chain 0 to chain 1.
+
+import assert from "node:assert/strict";
+import { after, test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { type Action, type ClaimMode, generateTransferId } from "@buttonwood/sdk";
+import { launchBrowser } from "@buttonwood/test-support/browser";
+import { startDevnet } from "@buttonwood/test-support/devnet";
+import { waitUntil } from "@buttonwood/test-support/wait";
+import type { Locator, Page } from "playwright-core";
+import { formatAmount } from "../public/format.js";
+import { connectAlice, generateAddress, startTraffic } from "./traffic.js";
+
+const TIMEOUT_MS = 120_000;
+const MAX_AMOUNT = 2n ** 128n - 1n;
+
+const devnet = await startDevnet(3);
+const browser = await launchBrowser();
+const { client, alice } = await connectAlice(devnet);
+const stopTraffic = await startTraffic(client, alice);
+after(async () => {
+  await browser.close();
+  await stopTraffic().finally(devnet.stop);
+});
+
+/** Fails the test after a script error, a policy violation or a request to another origin. */
+async function openPage(context: TestContext, fragment = "", width = 1280): Promise<Page> {
+  const page = await browser.newPage({ viewport: { width, height: 800 } });
+  const errors: string[] = [];
+  page.setDefaultTimeout(TIMEOUT_MS);
+  page.on("pageerror", (error) => errors.push(error.message));
+  page.on("console", (message) => {
+    if (/Content.Security.Policy|Trusted/i.test(message.text())) errors.push(message.text());
+  });
+  page.on("request", (request) => {
+    if (new URL(request.url()).origin !== devnet.urls[0]) errors.push(request.url());
+  });
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(errors, []);
+  });
+  await page.goto(devnet.explorerUrl + fragment);
+  return page;
+}
+
+async function submitAction(chain: number, action: Action, transferId = generateTransferId()) {
+  const receipt = await client.submit(
+    await client.signAction(alice, chain, action, { transferId }),
+  );
+  return { receipt, transferId };
+}
+
+function buildWithdrawal(
+  recipient: string,
+  amounts: bigint[],
+  claimMode: ClaimMode,
+  destination = 1,
+): Action {
+  const outputs = amounts.map((amount) => ({
+    destination,
+    recipient,
+    token: "0:0",
+    amount,
+    claimMode,
+  }));
+  return { kind: "withdraw", outputs };
+}
+
+async function submitSearch(page: Page, query: string): Promise<void> {
+  await page.getByRole("searchbox").fill(query);
+  await page.keyboard.press("Enter");
+}
+
+function findSection(page: Page, name: string): Locator {
+  return page.getByRole("region", { name });
+}
+
+function waitForText(scope: Page | Locator, text: string | RegExp): Promise<void> {
+  return scope.getByText(text).first().waitFor();
+}
+
+async function readColumn(section: Locator, columnNumber: number): Promise<string[]> {
+  const cells = section.locator(`td:nth-child(${columnNumber})`);
+  await cells.first().waitFor();
+  return cells.allTextContents();
+}
+
+/** Suspends `nodes` while `check` runs. */
+async function runWhileSuspended(nodes: string[], check: () => Promise<void>): Promise<void> {
+  for (const node of nodes) await devnet.killNode(node, "SIGSTOP");
+  try {
+    await check();
+  } finally {
+    for (const node of nodes) await devnet.killNode(node, "SIGCONT");
+  }
+}
+
+test("amounts are exact", () => {
+  assert.equal(formatAmount("0", 6), "0");
+  assert.equal(formatAmount("1", 18), "0.000000000000000001");
+  assert.equal(formatAmount("1000", 0), "1,000");
+  assert.equal(formatAmount("1000500000", 6), "1,000.5");
+  assert.equal(formatAmount(String(MAX_AMOUNT), 38), "3.40282366920938463463374607431768211455");
+});
+
+test("only a gateway serves the explorer, under a strict policy", async () => {
+  const response = await fetch(devnet.urls[0] ?? "");
+  assert.equal(response.url, devnet.explorerUrl);
+  assert.match(response.headers.get("content-security-policy") ?? "", /^default-src 'none';/);
+  assert.equal((await fetch(`${devnet.explorerUrl}missing.js`)).status, 404);
+  const status = (await devnet.runCommand("devnet", "status")) as {
+    explorer: string;
+    nodes: { node: string; url: string }[];
+  };
+  assert.equal(status.explorer, devnet.explorerUrl);
+  const replica = status.nodes.find(({ node }) => node === "chain-0-replica-0");
+  assert.equal((await fetch(`${replica?.url ?? ""}/explorer/`)).ok, false);
+});
+
+test("all explorers share at most one new summary a second", async () => {
+  const summaries = new Set<string>();
+  const startMs = performance.now();
+  while (summaries.size < 3) {
+    const bodies = Array.from({ length: 20 }, async () =>
+      (await fetch(`${devnet.explorerUrl}summary.json`)).text(),
+    );
+    for (const body of await Promise.all(bodies)) summaries.add(body);
+  }
+  assert.ok(performance.now() - startMs >= 1_000 * (summaries.size - 2));
+});
+
+test("the overview shows live throughput, and polls only while it is visible", async (context) => {
+  const page = await openPage(context);
+  await waitForText(page, "3 of 3");
+  await waitForText(findSection(page, "Busiest chains"), "Chain 1");
+  const total = page.locator("dt:text('Settled in all') + dd");
+  const cell = page.getByRole("link", { name: "Chain 2: healthy" });
+  await cell.focus();
+  const firstTotal = Number(await total.textContent());
+  await waitUntil("a higher total", async () => Number(await total.textContent()) > firstTotal);
+  assert.equal(await cell.evaluate((element) => element === document.activeElement), true);
+  assert.ok(Number(await page.locator("dt:text('Settled a second') + dd").textContent()) > 0);
+  assert.match((await page.locator("path.settled").getAttribute("d")) ?? "", /^M.*L/);
+
+  // A headless page is always visible.
+  const setHidden = (value: boolean) =>
+    page.evaluate((value) => {
+      Object.defineProperty(document, "hidden", { value, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }, value);
+  await setHidden(true);
+  await page.locator(".stale").waitFor();
+  let requestCount = 0;
+  page.on("request", () => requestCount++);
+  await setTimeout(3_000);
+  assert.equal(requestCount, 0);
+  await setHidden(false);
+  await page.locator(".stale").waitFor({ state: "detached" });
+});
+
+test("a search follows a manual transfer until it settles", async (context) => {
+  const recipient = await generateAddress();
+  const { transferId } = await submitAction(
+    0,
+    buildWithdrawal(recipient, [1_234_000_001n], "manual"),
+  );
+  const page = await openPage(context);
+  await page.keyboard.press("/");
+  await page.keyboard.type(`  ${recipient.toUpperCase()} \n`);
+  await waitForText(page, "no balance or history on any chain");
+  await page.getByLabel("Another chain").fill("1");
+  await page.keyboard.press("Enter");
+  await waitForText(findSection(page, "Unclaimed transfers to"), "1,234.000001 DEV0");
+  const walletUrl = page.url();
+
+  await submitSearch(page, ` ${transferId.toUpperCase()}\t`);
+  await waitForText(findSection(page, "Status"), "Waits for a manual claim");
+  const command = (await page.getByText("buttonwood claim").last().textContent()) ?? "";
+  await devnet.runCommand(...command.split(" ").slice(1));
+  await page.getByRole("status").getByText("Settled").waitFor();
+
+  await page.goBack();
+  assert.equal(page.url(), walletUrl);
+  await waitForText(findSection(page, "Balances on chain 1"), "1,234.000001 DEV0");
+  await waitForText(findSection(page, "Unclaimed transfers to"), "None.");
+  await findSection(page, "History").locator("td a").first().click();
+  const sharedPage = await openPage(context, new URL(page.url()).hash);
+  await waitForText(findSection(sharedPage, "Outputs"), "1,234.000001 DEV0");
+});
+
+test("an id that is used twice lists both transfers", async (context) => {
+  const recipient = await generateAddress();
+  const { transferId } = await submitAction(0, {
+    kind: "transfer",
+    recipient,
+    token: "0:0",
+    amount: 1n,
+  });
+  await submitAction(2, { kind: "transfer", recipient, token: "2:0", amount: 1n }, transferId);
+  const page = await openPage(context, `#/transfer/${transferId}`);
+  const matches = findSection(page, "Transfers with this id");
+  assert.deepEqual(
+    (await readColumn(matches, 2)).map((text) => text.at(-1)),
+    ["0", "2"],
+  );
+  await matches.locator("td:first-child a").last().click();
+  await waitForText(findSection(page, "Status"), "This operation stays on its chain");
+  await waitForText(findSection(page, "Status"), /Chain 2, epoch \d+/);
+});
+
+test("a wallet's history and unclaimed transfers are paged without a gap or repeat", async (context) => {
+  const recipient = await generateAddress();
+  const amounts = Array.from({ length: 30 }, (_, index) => BigInt(index + 1) * 1_000_000n);
+  await submitAction(0, buildWithdrawal(recipient, amounts, "manual"));
+  const { receipt } = await submitAction(0, buildWithdrawal(recipient, amounts, "automatic"));
+  await client.waitForSettlement(receipt);
+  const page = await openPage(context, `#/wallet/${recipient}`);
+  const expected = amounts.map((_, index) => `${index + 1} DEV0`).sort();
+  for (const [name, columnNumber] of [
+    ["History", 3],
+    ["Unclaimed transfers to", 2],
+  ] as const) {
+    const section = findSection(page, name);
+    await section.getByRole("button", { name: "Show more" }).click();
+    await section.locator("tbody tr").nth(25).waitFor();
+    assert.deepEqual((await readColumn(section, columnNumber)).sort(), expected);
+  }
+});
+
+test("a chain shows its epochs in pages and its balance tree exactly", async (context) => {
+  const operation = { kind: "create", index: 7, amount: MAX_AMOUNT, cap: MAX_AMOUNT } as const;
+  await submitAction(0, { kind: "issue", recipient: alice.address, operation });
+  await waitUntil("height 31", async () => (await client.getCertificate(0)).header.height > 30n);
+  const page = await openPage(context);
+  await submitSearch(page, " Chain 0 ");
+  const tree = findSection(page, "Balance tree");
+  assert.deepEqual(await readColumn(tree, 4), [
+    "1,000,000,000 DEV0",
+    "340,282,366,920,938,463,463,374,607,431,768,211,455 base units of 0:7",
+  ]);
+  const epochs = findSection(page, "Epochs");
+  const latest = await readColumn(epochs, 1);
+  await page.getByRole("link", { name: "Older epochs" }).click();
+  await epochs
+    .locator(`tr:first-child td:first-child:text-is("${Number(latest.at(-1)) - 1}")`)
+    .waitFor();
+  await page.getByLabel("From height").fill("2");
+  await page.keyboard.press("Enter");
+  await epochs.locator(`tr:first-child td:first-child:text-is("2")`).waitFor();
+  assert.deepEqual(await readColumn(epochs, 1), ["2", "1"]);
+  assert.equal(await page.getByRole("link", { name: "Older epochs" }).count(), 0);
+});
+
+test("a search that finds nothing says why, and markup stays text", async (context) => {
+  const page = await openPage(context);
+  const wrongChecksum = alice.address.slice(0, -1) + (alice.address.endsWith("q") ? "p" : "q");
+  for (const [query, expected] of [
+    ["3", "There is no chain 3. The chains are 0 to 2."],
+    ["0".repeat(32), "No chain has a transfer with this id"],
+    [wrongChecksum, "INVALID_ADDRESS"],
+    ["<b>100% & more</b>", "“<b>100% & more</b>” is not a transfer id"],
+  ] as const) {
+    await submitSearch(page, query);
+    await waitForText(page, expected);
+  }
+});
+
+test("every page fits a phone's width", async (context) => {
+  const { transferId } = await submitAction(0, buildWithdrawal(alice.address, [1n], "manual"));
+  for (const fragment of [
+    "#/",
+    "#/chain/0",
+    `#/wallet/${alice.address}`,
+    `#/transfer/${transferId}`,
+  ]) {
+    const page = await openPage(context, fragment, 320);
+    await page.locator("table:visible").first().waitFor();
+    await waitUntil("the page", async () => (await page.getByText("Loading…").count()) === 0);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320, fragment);
+  }
+});
+
+test("a paused or dead chain is listed as a problem, and a search says that it is incomplete", async (context) => {
+  const overview = await openPage(context);
+  const problems = findSection(overview, "Problems");
+  await devnet.runCommand("operator", "pause-chain", "2");
+  await waitForText(problems, "the operator has paused it");
+  await devnet.runCommand("operator", "resume-chain", "2");
+  await runWhileSuspended(
+    [0, 1, 2].map((index) => `chain-2-replica-${index}`),
+    async () => {
+      const page = await openPage(context, `#/transfer/${"0".repeat(32)}`);
+      await waitForText(page, /incomplete: chains? (\d, )*2 did not answer/);
+      assert.equal(await page.getByText("No chain has").count(), 0);
+      await waitForText(problems, /no certificate for \d+ s; replica 0 is unreachable/);
+      await overview.getByRole("link", { name: "Chain 2: behind" }).waitFor();
+    },
+  );
+  await waitForText(overview, "3 of 3");
+});
+
+test("figures are marked as stale while the gateway or the aggregator is down", async (context) => {
+  const page = await openPage(context);
+  await waitForText(page, "Healthy chains");
+  for (const [nodes, cause] of [
+    [["gateway-0"], /^Not live: the gateway does not answer\. The figures below are from/],
+    [[0, 1, 2].map((index) => `aggregator-${index}`), /^Not live: .*aggregator/],
+  ] as const) {
+    await runWhileSuspended([...nodes], async () => {
+      await waitForText(page.getByRole("alert"), cause);
+      await waitForText(page.locator(".stale"), "Healthy chains");
+    });
+    await page.locator(".stale").waitFor({ state: "detached" });
+  }
+});
+
+test("a table that failed to load can be loaded again", async (context) => {
+  const page = await openPage(context);
+  await page.route("**/ListCertificates", (route) => route.abort(), { times: 1 });
+  await submitSearch(page, "1");
+  const epochs = findSection(page, "Epochs");
+  await waitForText(epochs, "Cannot load this: the gateway does not answer");
+  await epochs.getByRole("button", { name: "Try again" }).click();
+  assert.ok((await readColumn(epochs, 1)).length > 0);
+});

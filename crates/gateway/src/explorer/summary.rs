@@ -1,0 +1,81 @@
+//! The network's status in the compact form that explorers poll. All of them share one fetch and one
+//! encoding, so a further explorer costs only the bytes that it is sent.
+//!
+//! `explorer/public/types.d.ts` declares the same form.
+
+use std::time::Duration;
+
+use buttonwood_api::proto::ReplicaScope;
+use buttonwood_api::{ChainProblem, NetworkHealth};
+use buttonwood_messages::aggregator::ChainStanding;
+use bytes::Bytes;
+use hyper::StatusCode;
+use serde_json::{Value, json};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::gateway::Gateway;
+
+/// How long a response, or a failure, is reused after its fetch has completed.
+const MAX_SUMMARY_AGE: Duration = Duration::from_secs(1);
+/// Below the page's own timeout, so that the page can tell a dead aggregator from a dead gateway.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
+
+type SummaryResponse = (StatusCode, Bytes);
+
+/// The lock is held during a fetch.
+#[derive(Default)]
+pub(crate) struct SummaryCache(Mutex<Option<(Instant, SummaryResponse)>>);
+
+impl SummaryCache {
+    pub async fn get_response(&self, gateway: &Gateway) -> SummaryResponse {
+        let called_at = Instant::now();
+        let mut cached = self.0.lock().await;
+        if let Some((fetched_at, response)) = &*cached
+            && called_at < *fetched_at + MAX_SUMMARY_AGE
+        {
+            return response.clone();
+        }
+        let (status, body) = match fetch_summary(gateway).await {
+            Ok(summary) => (StatusCode::OK, summary),
+            Err(message) => (StatusCode::SERVICE_UNAVAILABLE, json!({ "message": message })),
+        };
+        let response = (status, Bytes::from(body.to_string()));
+        *cached = Some((Instant::now(), response.clone()));
+        response
+    }
+}
+
+async fn fetch_summary(gateway: &Gateway) -> Result<Value, String> {
+    let fetch = gateway.fetch_network_health(ReplicaScope::REPLICA_SCOPE_STALLED_CHAINS);
+    let health = timeout(FETCH_TIMEOUT, fetch).await;
+    let health =
+        health.map_err(|_| format!("the aggregator did not answer within {FETCH_TIMEOUT:?}"))?;
+    let health = health.map_err(|error| error.message)?;
+    let checkpoint = &health.status.checkpoint.checkpoint;
+    let [exits_per_second, claims_per_second] = health.status.sum_recent_counts().compute_rates();
+    let chains = health.status.chains.iter().map(|chain| summarize_chain(&health, chain));
+    Ok(json!({
+        "sequence": checkpoint.sequence,
+        "timeMs": checkpoint.time_ms,
+        "exitsPerSecond": exits_per_second,
+        "claimsPerSecond": claims_per_second,
+        "chains": Vec::from_iter(chains),
+    }))
+}
+
+/// An array, because field names would make the response four times as large.
+fn summarize_chain(health: &NetworkHealth, chain: &ChainStanding) -> Value {
+    let problems = health.list_problems(chain).into_iter();
+    let problems = problems.map(|ChainProblem { kind, cause }| json!([kind.get_name(), cause]));
+    let [exits_per_second, claims_per_second] = chain.recent.compute_rates();
+    json!([
+        chain.header.height.0,
+        health.get_lag_ms(chain),
+        exits_per_second,
+        claims_per_second,
+        chain.total.exits,
+        chain.total.claims,
+        Vec::from_iter(problems),
+    ])
+}
