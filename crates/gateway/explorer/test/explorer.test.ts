@@ -286,6 +286,7 @@ test("a paused or dead chain is listed as a problem, and a search says that it i
   await devnet.runCommand("operator", "pause-chain", "2");
   await waitForText(problems, "the operator has paused it");
   await devnet.runCommand("operator", "resume-chain", "2");
+  await waitForText(overview, "3 of 3");
   await runWhileSuspended(
     [0, 1, 2].map((index) => `chain-2-replica-${index}`),
     async () => {
@@ -304,7 +305,7 @@ test("figures are marked as stale while the gateway or the aggregator is down", 
   await waitForText(page, "Healthy chains");
   for (const [nodes, cause] of [
     [["gateway-0"], /^Not live: the gateway does not answer\. The figures below are from/],
-    [[0, 1, 2].map((index) => `aggregator-${index}`), /^Not live: .*aggregator/],
+    [[0, 1, 2].map((index) => `aggregator-replica-${index}`), /^Not live: .*aggregator/],
   ] as const) {
     await runWhileSuspended([...nodes], async () => {
       await waitForText(page.getByRole("alert"), cause);
