@@ -46,9 +46,9 @@ function createBalanceTree(chain, signal) {
     async fetchPage(pageToken) {
       const request = { chain, pageToken, pageSize: TOKEN_PAGE_SIZE };
       const page = await callApi("GetBalanceTree", request, signal);
-      const { entries = [], height } = page;
+      const { entries = [], height, balanceRoot } = page;
       await loadListings(entries, signal);
-      return { ...page, items: entries.map((entry) => ({ ...entry, height })) };
+      return { ...page, items: entries.map((entry) => ({ ...entry, height, balanceRoot })) };
     },
     render(entries) {
       const rows = entries.map(({ token, amount, issuedAmount, supplyCap, height }) => [
@@ -69,6 +69,14 @@ function createBalanceTree(chain, signal) {
           },
           rows,
         ),
+        ...entries
+          .slice(-1)
+          .map(({ height, balanceRoot }) =>
+            createNote(
+              `Root at height ${formatCount(BigInt(height))}: `,
+              createElement("code", {}, balanceRoot),
+            ),
+          ),
       ];
     },
     emptyText: "This chain holds no tokens.",

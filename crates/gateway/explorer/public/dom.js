@@ -76,6 +76,11 @@ export function createAlert(...children) {
   return createElement("p", { class: "alert", role: "alert" }, ...children);
 }
 
+/** @param {Content[]} children */
+export function createWarning(...children) {
+  return setAttributes(createAlert(...children), { class: "alert warning" });
+}
+
 /**
  * @param {"good" | "warning" | "error"} severity
  * @param {string} text
@@ -97,13 +102,16 @@ export function createFigures(figures) {
  * @param {Content[][]} rows
  */
 export function createTable(columns, rows) {
-  const classes = Object.values(columns);
+  const attributes = Object.entries(columns).map(([title, name]) => ({
+    class: name,
+    "data-column": title,
+  }));
   /** @type {(tag: "th" | "td", cells: Content[]) => Element} */
   const createRow = (tag, cells) =>
     createElement(
       "tr",
       {},
-      ...cells.map((cell, index) => createElement(tag, { class: classes[index] ?? "" }, cell)),
+      ...cells.map((cell, index) => createElement(tag, attributes[index], cell)),
     );
   const head = createElement("thead", {}, createRow("th", Object.keys(columns)));
   const body = createElement("tbody");

@@ -2,7 +2,7 @@
 
 /** @import { Content } from "./dom.js" */
 /** @import { Page } from "./types.js" */
-import { createAlert, createElement, createNote, patchChildren } from "./dom.js";
+import { createAlert, createElement, createNote, createWarning, patchChildren } from "./dom.js";
 import { formatError, formatTime } from "./format.js";
 
 /** The API may return an empty page before the end. This many are read before the user is asked. */
@@ -52,12 +52,12 @@ export function createLoadedView(load) {
 }
 
 /** @param {number[]} chains */
-function createIncompleteAlert(chains) {
+function createIncompleteWarning(chains) {
   const excessCount = chains.length - MAX_NAMED_CHAINS;
   const names = chains.slice(0, MAX_NAMED_CHAINS).join(", ");
   const rest = excessCount > 0 ? ` and ${excessCount} more` : "";
   const noun = chains.length === 1 ? "chain" : "chains";
-  return createAlert(`This may be incomplete: ${noun} ${names}${rest} did not answer.`);
+  return createWarning(`The search is incomplete: ${noun} ${names}${rest} did not answer.`);
 }
 
 /**
@@ -88,7 +88,7 @@ export function createPagedView({ fetchPage, render, emptyText }) {
     const emptyNote = createNote(isComplete ? emptyText : "Nothing found so far.");
     patchChildren(content, [
       ...(items.length > 0 ? render(items) : [emptyNote]),
-      ...(unansweredChains.size > 0 ? [createIncompleteAlert([...unansweredChains])] : []),
+      ...(unansweredChains.size > 0 ? [createIncompleteWarning([...unansweredChains])] : []),
     ]);
     return pageToken ? [createLoadButton("Show more", footer, () => loadMore(footer))] : [];
   };

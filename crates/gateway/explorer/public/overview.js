@@ -18,16 +18,18 @@ const BUSIEST_CHAIN_COUNT = 5;
 
 /** @param {Chain[]} chains */
 function createProblemSection(chains) {
-  const rows = chains
-    .toSorted((left, right) => left.rank - right.rank)
-    .map((chain) => [
-      createChainLink(chain.id),
-      createStateBadge(chain),
-      formatDuration(chain.lagMs),
-      chain.cause,
-    ]);
+  const sorted = chains.toSorted((left, right) => left.rank - right.rank);
+  const counts = [...new Set(sorted.map((chain) => chain.state))].map(
+    (state) => `${formatCount(sorted.filter((chain) => chain.state === state).length)} ${state}`,
+  );
+  const rows = sorted.map((chain) => [
+    createChainLink(chain.id),
+    createStateBadge(chain),
+    formatDuration(chain.lagMs),
+    chain.cause,
+  ]);
   const table = createTable({ Chain: "text", State: "text", Lag: "number", Cause: "prose" }, rows);
-  const section = createSection("Problems", table);
+  const section = createSection(`Problems: ${counts.join(", ")}`, table);
   section.className = "problems";
   section.hidden = rows.length === 0;
   return section;

@@ -66,6 +66,6 @@ export function createThroughputChart() {
   return [
     createAxis(`${formatRate(maximum)} a second`, legend),
     chart,
-    createAxis(`${formatDuration(windowMs)} ago`, "now"),
+    createAxis(`${formatDuration(windowMs)} ago`, "latest"),
   ];
 }

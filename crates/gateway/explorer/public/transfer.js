@@ -4,6 +4,8 @@
 import { callApi } from "./api.js";
 import {
   createBadge,
+  createChainLink,
+  createWarning,
   createElement,
   createEpochLink,
   createNote,
@@ -14,6 +16,7 @@ import {
 } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createLiveView, createPagedView } from "./loading.js";
+import { createSummaryView } from "./summary.js";
 import { createAmount, loadListings } from "./tokens.js";
 
 const MIN_POLL_INTERVAL_MS = 1_000;
@@ -133,6 +136,15 @@ function createHeading(transferId) {
  */
 function createStatusView(transfer, signal) {
   let backoffMs = MIN_POLL_INTERVAL_MS;
+  let awaitedChains = new Set([transfer.source]);
+  const settlement = new AbortController();
+  const problems = createSummaryView(AbortSignal.any([signal, settlement.signal]), (chains) =>
+    chains
+      .filter(({ id, severity }) => awaitedChains.has(id) && severity !== "good")
+      .map(({ id, state, cause }) =>
+        createWarning(createChainLink(id), ` is not healthy (${state}): ${cause}.`),
+      ),
+  );
   const view = createLiveView(signal, async () => {
     const status = await callApi("GetTransferStatus", transfer, signal);
     const exits = status.receipt?.exits ?? [];
@@ -140,11 +152,19 @@ function createStatusView(transfer, signal) {
     const intervalMs = Math.max(backoffMs, exits.length * POLL_INTERVAL_PER_OUTPUT_MS);
     backoffMs = Math.min(backoffMs * POLL_INTERVAL_FACTOR, MAX_POLL_INTERVAL_MS);
     const nodes = renderStatus(status, transfer.source);
-    return status.stage === "STAGE_SETTLED" ? { nodes } : { nodes, intervalMs };
+    const openExits = exits.filter(
+      (_, index) => status.outputs?.[index]?.stage !== "STAGE_SETTLED",
+    );
+    if (openExits.length > 0) awaitedChains = new Set(openExits.map((exit) => exit.destination));
+    if (status.stage !== "STAGE_SETTLED") return { nodes, intervalMs };
+    settlement.abort();
+    problems.remove();
+    return { nodes };
   });
   return [
     createElement("p", {}, "From ", createWalletLink(transfer.sender, transfer.source)),
     view,
+    problems,
   ];
 }
 

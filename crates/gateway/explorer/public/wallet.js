@@ -28,10 +28,10 @@ async function loadBalances({ wallet, chain }, signal) {
   const { height, wallets } = await callApi("GetBalances", { chain, wallets: [wallet] }, signal);
   const balances = wallets[0]?.balances ?? [];
   await loadListings(balances, signal);
-  const rows = balances.map((balance) => [describeToken(balance.token), createAmount(balance)]);
+  const rows = balances.map((balance) => [createAmount(balance), describeToken(balance.token)]);
   const asOf = `certified height ${formatCount(BigInt(height))}`;
   if (rows.length === 0) return [createNote(`No balance at ${asOf}.`)];
-  return [createTable({ Token: "text", Balance: "number" }, rows), createNote(`At ${asOf}.`)];
+  return [createTable({ Balance: "number", Token: "prose" }, rows), createNote(`At ${asOf}.`)];
 }
 
 /**

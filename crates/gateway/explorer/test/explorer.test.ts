@@ -285,7 +285,15 @@ test("a paused or dead chain is listed as a problem, and a search says that it i
   const problems = findSection(overview, "Problems");
   await devnet.runCommand("operator", "pause-chain", "2");
   await waitForText(problems, "the operator has paused it");
+  const { transferId } = await submitAction(
+    0,
+    buildWithdrawal(alice.address, [1n], "automatic", 2),
+  );
+  const transfer = await openPage(context, `#/transfer/${transferId}`);
+  await waitForText(transfer, "Chain 2 is not healthy (paused)");
+  await waitForText(findSection(transfer, "Status"), /Waits for .*destination/);
   await devnet.runCommand("operator", "resume-chain", "2");
+  await transfer.getByRole("status").getByText("Settled").waitFor();
   await waitForText(overview, "3 of 3");
   await runWhileSuspended(
     [0, 1, 2].map((index) => `chain-2-replica-${index}`),
