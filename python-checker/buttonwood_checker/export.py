@@ -16,6 +16,7 @@ from .witness_types import Witness
 
 FILE_PREFIX = b"buttonwood-export\x01"
 _CHUNK_BYTES = 2**20
+_RANGE_BYTES = 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,53 +25,48 @@ class ExportSummary:
     last_header: EpochHeader
 
 
-class _FrameReader:
-    def __init__(self, stream: BinaryIO) -> None:
-        self._stream = stream
-        self._checksum = hashlib.sha256()
+def _read_bytes(stream: BinaryIO, length: int) -> bytes:
+    """Read in chunks, so that a corrupt `length` allocates no more than the file holds."""
+    data = bytearray()
+    while len(data) < length:
+        chunk = stream.read(min(length - len(data), _CHUNK_BYTES))
+        if not chunk:
+            raise VerificationError(
+                f"file is truncated: expected {length} bytes, found {len(data)}"
+            )
+        data += chunk
+    return bytes(data)
 
-    def read_bytes(self, length: int) -> bytes:
-        """Read in chunks, so that a corrupt `length` allocates no more than the file holds."""
-        data = bytearray()
-        while len(data) < length:
-            chunk = self._stream.read(min(length - len(data), _CHUNK_BYTES))
-            if not chunk:
-                raise VerificationError(
-                    f"file is truncated: expected {length} bytes, found {len(data)}"
-                )
-            data += chunk
-        self._checksum.update(data)
-        return bytes(data)
 
-    def read_frame(self) -> bytes:
-        return self.read_bytes(int.from_bytes(self.read_bytes(4), "little"))
-
-    def verify_checksum(self) -> None:
-        expected = self._checksum.digest()
-        stored = self.read_bytes(32)
-        if stored != expected:
-            raise VerificationError(f"file has {stored.hex()}, expected {expected.hex()}")
-        if self._stream.read(1):
-            raise VerificationError("file has trailing bytes")
+def _read_frame(stream: BinaryIO) -> bytes:
+    frame = _read_bytes(stream, int.from_bytes(_read_bytes(stream, 4), "little"))
+    stored, expected = _read_bytes(stream, 32), hashlib.sha256(frame).digest()
+    if stored != expected:
+        raise VerificationError(f"checksum is {stored.hex()}, expected {expected.hex()}")
+    return frame
 
 
 def verify_export(stream: BinaryIO, expected_network_id: bytes | None = None) -> ExportSummary:
-    frames = _FrameReader(stream)
     with prefix_errors("file prefix"):
-        prefix = frames.read_bytes(len(FILE_PREFIX))
+        prefix = _read_bytes(stream, len(FILE_PREFIX))
         if prefix != FILE_PREFIX:
             raise VerificationError(f"found {prefix!r}, expected {FILE_PREFIX!r}")
     with prefix_errors("origin (epoch 0)"):
-        registry, header = _verify_origin(frames.read_frame(), expected_network_id)
-    while True:
+        frame = _read_frame(stream)
+        base_height, last_height = decode_exact(frame[:_RANGE_BYTES], _decode_range)
+        registry, header = _verify_origin(frame[_RANGE_BYTES:], expected_network_id)
+    if base_height != 0:
+        raise VerificationError(f"file starts at epoch {base_height + 1}, expected epoch 1")
+    while header.height < last_height:
         with prefix_errors(f"epoch {header.height + 1}"):
-            frame = frames.read_frame()
-            if not frame:
-                break
-            header = _verify_epoch(registry, header, frame)
-    with prefix_errors(f"checksum after epoch {header.height}"):
-        frames.verify_checksum()
+            header = _verify_epoch(registry, header, _read_frame(stream))
+    if stream.read(1):
+        raise VerificationError(f"file has trailing bytes after epoch {header.height}")
     return ExportSummary(registry.network_id, header)
+
+
+def _decode_range(reader: Reader) -> tuple[int, int]:
+    return reader.read_uint(64), reader.read_uint(64)
 
 
 def _decode_origin(reader: Reader) -> tuple[Genesis, tuple[RegistryEntry, ...], ChainGenesis]:

@@ -135,7 +135,10 @@ def encode_witness(
     return b"\x01" + state + bytes(8 + 4 + 8 + 32) + b"".join(map(encode_list, lists))
 
 
-def encode_export(frames: Iterable[bytes]) -> bytes:
-    body = FILE_PREFIX + b"".join(encode_uint(len(frame), 32) + frame for frame in frames)
-    body += bytes(4)
-    return body + hashlib.sha256(body).digest()
+def encode_export(frames: Iterable[bytes], base_height: int = 0) -> bytes:
+    origin, *epochs = frames
+    header = encode_uint(base_height, 64) + encode_uint(base_height + len(epochs), 64) + origin
+    return FILE_PREFIX + b"".join(
+        encode_uint(len(frame), 32) + frame + hashlib.sha256(frame).digest()
+        for frame in [header, *epochs]
+    )

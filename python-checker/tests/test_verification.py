@@ -120,7 +120,8 @@ class ExportTest(unittest.TestCase):
             ("epoch 1: witness does not yield", builders.encode_export([self.ORIGIN, other_epoch])),
             ("epoch 1: certificate", builders.encode_export([self.ORIGIN, unsigned_epoch])),
             ("epoch 1: file is truncated", self.EXPORT[:-40]),
-            ("checksum after epoch 1", self.EXPORT[:-32] + bytes(32)),
+            ("epoch 1: checksum", self.EXPORT[:-32] + bytes(32)),
+            ("starts at epoch 2", builders.encode_export([self.ORIGIN, self.EPOCH], 1)),
             ("trailing bytes", self.EXPORT + b"\x00"),
         ):
             with self.subTest(cause), self.assertRaisesRegex(VerificationError, cause):

@@ -1,16 +1,24 @@
 //! [`Auditor`]: follows one chain from its genesis, and replays its wallet ledger.
 
+use std::io::Read;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, CertifiedEpoch, ChainGenesis, CheckpointCache, EpochHeader, Exit, Genesis,
-    Height, Ledger, NetworkId, Registry, RegistryEntry, TokenId, TransferId,
+    Address, Amount, CertifiedEpoch, ChainGenesis, CheckpointCache, EpochHeader, Genesis, Hash,
+    Height, Ledger, NetworkId, Registry, RegistryEntry, TokenId, encode,
 };
-use foldhash::HashSet;
 use rayon::prelude::*;
+use sha2::{Digest, Sha256};
 
-use crate::epoch_check::check_epoch;
+use crate::epoch_check::{CheckedEpoch, check_epoch};
+use crate::tables::{self, CreditGroup, EpochHashes};
 use crate::wallets::Wallets;
-use crate::{AuditError, EpochFault};
+use crate::{
+    AuditError, AuditSummary, AuditTotals, EpochFault, ExportError, ExportReader, Holdings,
+};
+
+/// The fewest transfer ids that are worth a task of their own.
+const MIN_LOOKUP_BATCH_SIZE: usize = 128;
 
 /// What an audit starts from. The network id, which is the hash of `genesis`, vouches for the rest.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,13 +29,31 @@ pub struct ChainOrigin {
     pub chain_genesis: ChainGenesis,
 }
 
+pub(crate) fn build_registry(
+    genesis: &Genesis,
+    entries: &[RegistryEntry],
+) -> Result<Registry, AuditError> {
+    let mut registry = Registry::from_genesis(genesis)?;
+    entries.iter().try_for_each(|entry| registry.apply_entry(entry.clone()))?;
+    Ok(registry)
+}
+
 impl ChainOrigin {
-    pub(crate) fn build_registry(&self) -> Result<Registry, AuditError> {
-        let mut registry = Registry::from_genesis(&self.genesis)?;
-        for entry in &self.registry_entries {
-            registry.apply_entry(entry.clone())?;
+    /// Returns the registry, and the chain's first header.
+    pub(crate) fn verify(&self) -> Result<(Registry, EpochHeader), AuditError> {
+        let registry = build_registry(&self.genesis, &self.registry_entries)?;
+        let chain = self.chain_genesis.chain;
+        let record = registry.get_chain(chain).ok_or(AuditError::UnknownChain(chain))?;
+        let header = self.chain_genesis.build_state()?.get_header().clone();
+        if header != record.first_header {
+            return Err(AuditError::GenesisMismatch(chain));
         }
-        Ok(registry)
+        Ok((registry, header))
+    }
+
+    pub fn check_network(&self, expected: NetworkId) -> Result<(), AuditError> {
+        let found = self.genesis.compute_network_id();
+        (found == expected).then_some(()).ok_or(AuditError::WrongNetwork { expected, found })
     }
 }
 
@@ -43,46 +69,54 @@ pub struct EpochFigures {
     pub witness_bytes: u64,
 }
 
-/// Sums over the verified epochs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct AuditTotals {
-    pub epoch_count: u64,
-    pub operation_count: u64,
-    pub claim_count: u64,
-    pub exit_count: u64,
-    pub witness_bytes: u64,
+/// Outside a [`crate::SavedAudit`], its memory grows with the chain's wallets and operations.
+pub struct Auditor {
+    /// The version under which the next epochs were exported.
+    pub(crate) registry: Registry,
+    cache: CheckpointCache,
+    pub(crate) summary: AuditSummary,
+    pub(crate) ledger: Ledger<Wallets>,
+    /// A failed epoch may be partly replayed, so nothing can be verified or saved after it.
+    pub(crate) failure: Option<AuditError>,
 }
 
-/// Its memory grows with the chain's nonzero balances and with its operations (their transfer ids).
-pub struct Auditor {
-    registry: Registry,
-    cache: CheckpointCache,
-    header: EpochHeader,
-    ledger: Ledger<Wallets>,
-    used_transfer_ids: HashSet<(Address, TransferId)>,
-    totals: AuditTotals,
-    /// A failed epoch may be partly replayed, so nothing can be verified after it.
-    failure: Option<AuditError>,
+/// What the store contributes to the replay of an epoch.
+#[derive(Default)]
+struct StoreLookup {
+    /// The index of the first operation whose transfer id is in the store.
+    repeated_index: Option<usize>,
+    content_hash: Hash,
 }
 
 impl Auditor {
     pub fn new(origin: &ChainOrigin) -> Result<Self, AuditError> {
-        let registry = origin.build_registry()?;
-        let chain = origin.chain_genesis.chain;
-        let record = registry.get_chain(chain).ok_or(AuditError::UnknownChain(chain))?;
-        let header = origin.chain_genesis.build_state()?.get_header().clone();
-        if header != record.first_header {
-            return Err(AuditError::GenesisMismatch(chain));
-        }
-        Ok(Self {
-            registry,
-            cache: CheckpointCache::default(),
+        let (registry, header) = origin.verify()?;
+        let wallets = Wallets::new(header.chain, Holdings::default());
+        let mut ledger = Ledger::from_genesis(&origin.chain_genesis, wallets);
+        ledger.state.compute_balance_root();
+        let summary = AuditSummary {
+            genesis: origin.genesis.clone(),
+            registry_entries: origin.registry_entries.clone(),
+            token_authority: ledger.token_authority,
             header,
-            ledger: Ledger::from_genesis(&origin.chain_genesis, Wallets::new(chain)),
-            used_transfer_ids: HashSet::default(),
             totals: AuditTotals::default(),
-            failure: None,
-        })
+            exits: Default::default(),
+            credits: Default::default(),
+            latest_sources: Default::default(),
+        };
+        Ok(Self { registry, cache: CheckpointCache::default(), summary, ledger, failure: None })
+    }
+
+    /// The caller attaches the store that holds the balances and transfer ids.
+    pub(crate) fn restore(summary: AuditSummary, holdings: Holdings) -> Result<Self, AuditError> {
+        let registry = build_registry(&summary.genesis, &summary.registry_entries)?;
+        let (chain, token_authority) = (summary.header.chain, summary.token_authority);
+        let mut state = Wallets::new(chain, holdings);
+        if state.compute_balance_root() != summary.header.balance_root {
+            return Err(AuditError::CorruptState(EpochFault::BalanceMismatch.to_string()));
+        }
+        let ledger = Ledger { chain, token_authority, state };
+        Ok(Self { registry, cache: CheckpointCache::default(), summary, ledger, failure: None })
     }
 
     /// Verifies the next `epochs`, on all cores. After an error, every call returns that error.
@@ -93,37 +127,67 @@ impl Auditor {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
-        let checked = epochs
-            .par_iter()
-            .map(|epoch| (check_epoch(epoch, &self.registry, &self.cache), measure_epoch(epoch)))
-            .collect::<Vec<_>>();
-        let results = epochs.iter().zip(checked).map(|(epoch, (credits, figures))| {
-            let (chain, height) = (self.header.chain, self.header.height.next());
-            if let Err(fault) = credits.and_then(|credits| self.replay_epoch(epoch, &credits)) {
-                let error = AuditError::Epoch { chain, height, fault: Box::new(fault) };
-                return Err(self.failure.insert(error).clone());
-            }
-            self.totals.epoch_count += 1;
-            self.totals.operation_count += figures.operation_count;
-            self.totals.claim_count += u64::from(figures.claim_count);
-            self.totals.exit_count += u64::from(figures.exit_count);
-            self.totals.witness_bytes += figures.witness_bytes;
-            Ok(figures)
+        let prepare_epoch = |epoch| {
+            let checked = self.check_epoch(epoch);
+            let lookup = checked.as_ref().ok().map(|checked| self.look_up_epoch(epoch, checked));
+            (checked, lookup.transpose())
+        };
+        let prepared = epochs.par_iter().map(prepare_epoch).collect::<Vec<_>>();
+        let results = epochs.iter().zip(prepared).map(|(epoch, (checked, lookup))| {
+            let height = self.summary.header.height.next();
+            let lookup = lookup?.unwrap_or_default();
+            let checked = checked.map_err(|fault| self.locate_fault(height, fault))?;
+            let replayed = self.replay_epoch(epoch, &checked, lookup.repeated_index);
+            self.ledger.state.read_failure.take().map_or(Ok(()), Err)?;
+            replayed.map_err(|fault| self.locate_fault(height, fault))?;
+            Ok(self.record_epoch(&epoch.certificate.header, checked, lookup.content_hash))
         });
-        results.collect()
+        let result = results.collect::<Result<_, AuditError>>();
+        result.inspect_err(|error| self.failure = Some(error.clone()))
     }
 
-    fn replay_epoch(&mut self, epoch: &CertifiedEpoch, credits: &[Exit]) -> Result<(), EpochFault> {
+    pub(crate) fn check_epoch(&self, epoch: &CertifiedEpoch) -> Result<CheckedEpoch, EpochFault> {
+        check_epoch(epoch, &self.registry, &self.cache)
+    }
+
+    pub(crate) fn locate_fault(&self, height: Height, fault: EpochFault) -> AuditError {
+        AuditError::Epoch { chain: self.ledger.chain, height, fault: Box::new(fault) }
+    }
+
+    fn look_up_epoch(
+        &self,
+        epoch: &CertifiedEpoch,
+        checked: &CheckedEpoch,
+    ) -> Result<StoreLookup, AuditError> {
+        let Some(store) = &self.ledger.state.store else { return Ok(StoreLookup::default()) };
+        let operations = epoch.record.operations.par_iter().zip(&checked.senders).enumerate();
+        let repeated = operations.with_min_len(MIN_LOOKUP_BATCH_SIZE).find_map_first(
+            |(index, (signed, sender))| {
+                let is_used = tables::has_transfer_id(store, *sender, signed.operation.transfer_id);
+                is_used.map(|is_used| is_used.then_some(index)).transpose()
+            },
+        );
+        Ok(StoreLookup { repeated_index: repeated.transpose()?, content_hash: hash_epoch(epoch) })
+    }
+
+    fn replay_epoch(
+        &mut self,
+        epoch: &CertifiedEpoch,
+        checked: &CheckedEpoch,
+        repeated_index: Option<usize>,
+    ) -> Result<(), EpochFault> {
         let header = &epoch.certificate.header;
-        if epoch.record.witness.previous.header != self.header {
+        if epoch.record.witness.previous.header != self.summary.header {
             return Err(EpochFault::NotLinked { chain: header.chain, height: header.height });
         }
-        for credit in credits {
+        for credit in &checked.credits {
             self.ledger.apply_credit(&credit.payment);
         }
-        for (index, signed) in epoch.record.operations.iter().enumerate() {
-            let (sender, transfer_id) = (signed.compute_sender(), signed.operation.transfer_id);
-            if !self.used_transfer_ids.insert((sender, transfer_id)) {
+        let operations = epoch.record.operations.iter().zip(&checked.senders);
+        for (index, (signed, &sender)) in operations.enumerate() {
+            let transfer_id = signed.operation.transfer_id;
+            let is_new = self.ledger.state.new_transfer_ids.insert((sender, transfer_id));
+            if !is_new || repeated_index == Some(index) {
                 return Err(EpochFault::RepeatedTransferId { index, sender, transfer_id });
             }
             self.ledger
@@ -133,45 +197,71 @@ impl Auditor {
         if self.ledger.state.compute_balance_root() != header.balance_root {
             return Err(EpochFault::BalanceMismatch);
         }
-        self.header = header.clone();
         Ok(())
     }
 
-    pub fn get_network(&self) -> NetworkId {
-        self.registry.get_network()
+    fn record_epoch(
+        &mut self,
+        header: &EpochHeader,
+        checked: CheckedEpoch,
+        content_hash: Hash,
+    ) -> EpochFigures {
+        self.summary.add_epoch(header, &checked);
+        if let Some(store) = &mut self.ledger.state.store {
+            let (height, header_hash) = (header.height, header.compute_hash());
+            tables::put_epoch_hashes(store, height, &EpochHashes { header_hash, content_hash });
+            for (index, (source, flows)) in (0..).zip(checked.credit_flows) {
+                let group = CreditGroup {
+                    source: source.chain,
+                    source_height: source.height,
+                    source_header_hash: source.compute_header_hash(),
+                    height,
+                    flows,
+                };
+                tables::put_credit_group(store, index, &group);
+            }
+        }
+        checked.figures
     }
 
     /// Returns the header of the last verified epoch.
     pub fn get_header(&self) -> &EpochHeader {
-        &self.header
+        &self.summary.header
     }
 
     pub fn get_totals(&self) -> AuditTotals {
-        self.totals
+        self.summary.totals
     }
 
     /// Returns every nonzero wallet balance, in no particular order.
     pub fn iterate_balances(&self) -> impl Iterator<Item = (Address, TokenId, Amount)> {
         let balances = self.ledger.state.balances.iter();
-        balances.map(|(&(wallet, token), &amount)| (wallet, token, amount))
+        let balances = balances.map(|(&(wallet, token), balance)| (wallet, token, balance.amount));
+        balances.filter(|(_, _, amount)| *amount != Amount::ZERO)
     }
 
-    /// Returns what the chain's wallets hold of each token in all, in token order, without zeros.
-    pub fn iterate_token_sums(&self) -> impl Iterator<Item = (TokenId, Amount)> {
-        let sums = self.ledger.state.sums.iter().map(|(&token, &sum)| (token, sum));
-        sums.filter(|(_, sum)| *sum != Amount::ZERO)
+    pub fn get_holdings(&self) -> &Holdings {
+        &self.ledger.state.holdings
     }
 }
 
-fn measure_epoch(CertifiedEpoch { certificate, record }: &CertifiedEpoch) -> EpochFigures {
-    let witness_bytes = borsh::object_length(&record.witness).expect("a witness can be encoded");
-    EpochFigures {
-        height: certificate.header.height,
-        certified_at_ms: certificate.inclusion.get_checkpoint().time_ms,
-        is_over_quota: certificate.inclusion.is_over_quota,
-        operation_count: record.operations.len() as u64,
-        claim_count: certificate.header.claim_count,
-        exit_count: certificate.header.exit_count,
-        witness_bytes: witness_bytes as u64,
+pub(crate) fn hash_epoch(epoch: &CertifiedEpoch) -> Hash {
+    Sha256::digest(encode(epoch)).into()
+}
+
+/// Audits, in memory, an export that starts at epoch 1. Without `expected_network` it accepts any
+/// network, and anyone can create one.
+pub fn audit_export(
+    input: impl Read,
+    expected_network: Option<NetworkId>,
+) -> Result<Auditor, ExportError> {
+    let (mut reader, header) = ExportReader::open(input)?;
+    expected_network.map_or(Ok(()), |expected| header.origin.check_network(expected))?;
+    header.check_start(Height(0))?;
+    let mut auditor = Auditor::new(&header.origin)?;
+    drop(header);
+    while let Some(epochs) = reader.read_epochs()? {
+        auditor.verify_epochs(&epochs)?;
     }
+    Ok(auditor)
 }

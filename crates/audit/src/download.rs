@@ -3,11 +3,12 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use buttonwood_client::{ApiError, Client};
+use buttonwood_client::{ApiError, Client, ErrorCode};
 use buttonwood_protocol::{CertifiedEpoch, ChainId, Height, Registry};
 use tokio::task::spawn_blocking;
 
-use crate::{AuditError, Auditor, ChainOrigin, EpochFigures, ExportWriter};
+use crate::auditor::build_registry;
+use crate::{AuditError, Auditor, ChainOrigin, EpochFigures, ExportHeader, ExportWriter};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DownloadError {
@@ -19,28 +20,60 @@ pub enum DownloadError {
     Io(#[from] io::Error),
 }
 
-/// A chain's epochs, up to the one that was the latest when the download began.
-struct Download<'a> {
+/// A range of a chain's epochs.
+pub(crate) struct Download<'a> {
     client: &'a Client,
     chain: ChainId,
     /// The version of the origin, under which the epochs are verified.
     registry: Registry,
-    fetched_height: Height,
+    pub fetched_height: Height,
     last_height: Height,
 }
 
 impl<'a> Download<'a> {
-    async fn start(client: &'a Client, chain: ChainId) -> Result<(Self, ChainOrigin), ApiError> {
-        let last_height = client.get_certificate(chain, None).await?.header.height;
+    /// The range starts after `base_height`. `last_height` must be certified, and defaults to the
+    /// latest height that is.
+    pub async fn start(
+        client: &'a Client,
+        chain: ChainId,
+        base_height: Height,
+        last_height: Option<Height>,
+    ) -> Result<(Self, ExportHeader), ApiError> {
+        let last_height = match last_height {
+            Some(Height(0)) => Height(0),
+            _ => client.get_certificate(chain, last_height).await?.header.height,
+        };
+        if base_height > last_height {
+            let message = format!(
+                "the range of chain {chain} starts after epoch {base_height}, but ends at epoch \
+                 {last_height}"
+            );
+            return Err(ApiError::new(ErrorCode::InvalidArgument, message));
+        }
         // Fetched after the certificate, so it covers every epoch.
         let network = client.get_network_info().await?;
+        let registry = build_registry(&network.genesis, &network.registry_entries)
+            .expect("the client has verified the registry");
         let origin = ChainOrigin {
             genesis: Arc::unwrap_or_clone(network.genesis),
             registry_entries: network.registry_entries,
             chain_genesis: client.get_chain_genesis(chain).await?,
         };
-        let registry = origin.build_registry().expect("the client has verified the registry");
-        Ok((Self { client, chain, registry, fetched_height: Height(0), last_height }, origin))
+        let download = Self { client, chain, registry, fetched_height: base_height, last_height };
+        Ok((download, ExportHeader { base_height, last_height, origin }))
+    }
+
+    /// Writes the remaining epochs, and passes the last height of each page to `observe_height`.
+    pub async fn write_epochs(
+        &mut self,
+        mut writer: ExportWriter<impl Write>,
+        mut observe_height: impl FnMut(Height),
+    ) -> Result<(), DownloadError> {
+        while self.fetched_height < self.last_height {
+            self.fetch_epochs().await?.iter().try_for_each(|epoch| writer.write_epoch(epoch))?;
+            observe_height(self.fetched_height);
+        }
+        Ok(writer.finish().map(drop)?)
     }
 
     /// Returns no epochs after the last.
@@ -78,8 +111,9 @@ pub async fn audit_chain(
     mut observe_epoch: impl FnMut(&CertifiedEpoch, EpochFigures),
 ) -> Result<Auditor, DownloadError> {
     const NO_PANIC: &str = "the auditor does not panic";
-    let (mut download, origin) = Download::start(client, chain).await?;
-    let mut auditor = spawn_blocking(move || Auditor::new(&origin)).await.expect(NO_PANIC)?;
+    let (mut download, header) = Download::start(client, chain, Height(0), None).await?;
+    let mut auditor =
+        spawn_blocking(move || Auditor::new(&header.origin)).await.expect(NO_PANIC)?;
     let mut epochs = download.fetch_epochs().await?;
     while !epochs.is_empty() {
         let verification = spawn_blocking(move || {
@@ -99,13 +133,7 @@ pub async fn export_chain(
     chain: ChainId,
     output: impl Write,
 ) -> Result<Height, DownloadError> {
-    let (mut download, origin) = Download::start(client, chain).await?;
-    let mut writer = ExportWriter::new(output, &origin)?;
-    while download.fetched_height < download.last_height {
-        for epoch in download.fetch_epochs().await? {
-            writer.write_epoch(&epoch)?;
-        }
-    }
-    writer.finish()?;
-    Ok(download.last_height)
+    let (mut download, header) = Download::start(client, chain, Height(0), None).await?;
+    download.write_epochs(ExportWriter::new(output, &header)?, |_| {}).await?;
+    Ok(header.last_height)
 }

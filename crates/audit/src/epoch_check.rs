@@ -1,22 +1,34 @@
 //! The checks of one epoch that need no other epoch, so that epochs can be checked in parallel.
 
+use std::collections::BTreeMap;
+
 use buttonwood_protocol::{
-    CertifiedEpoch, CheckpointCache, EpochRecord, Exit, LedgerBatch, NetworkId, Registry,
-    SignedOperation, verify_signatures, verify_witness_cached,
+    Address, CertifiedEpoch, CheckpointCache, EpochRecord, Exit, ExitSummary, LedgerBatch,
+    NetworkId, Registry, SignedOperation, TokenId, verify_signatures, verify_witness_cached,
 };
 use rayon::prelude::*;
 
-use crate::EpochFault;
+use crate::flows::{Flows, sum_exits};
+use crate::{EpochFault, EpochFigures, Flow};
 
 /// Large enough to reach the speed of batch verification, small enough to share out a big epoch.
 const SIGNATURE_BATCH_SIZE: usize = 512;
 
-/// Returns the exits that the epoch credits.
+pub(crate) struct CheckedEpoch {
+    pub figures: EpochFigures,
+    pub credits: Vec<Exit>,
+    /// By operation.
+    pub senders: Vec<Address>,
+    pub exit_flows: Flows,
+    /// The credits under each epoch of a source.
+    pub credit_flows: Vec<(ExitSummary, BTreeMap<TokenId, Flow>)>,
+}
+
 pub(crate) fn check_epoch(
     epoch: &CertifiedEpoch,
     registry: &Registry,
     cache: &CheckpointCache,
-) -> Result<Vec<Exit>, EpochFault> {
+) -> Result<CheckedEpoch, EpochFault> {
     let EpochRecord { witness, operations } = &epoch.record;
     let executed = verify_witness_cached(registry, witness, cache)?;
     let header = &epoch.certificate.header;
@@ -40,10 +52,23 @@ pub(crate) fn check_epoch(
             return Err(EpochFault::OperationsMismatch(field));
         }
     }
-    match find_invalid_signature(operations, registry.get_network()) {
-        Some(index) => Err(EpochFault::InvalidSignature { index }),
-        None => Ok(executed.credits),
+    if let Some(index) = find_invalid_signature(operations, registry.get_network()) {
+        return Err(EpochFault::InvalidSignature { index });
     }
+
+    let mut remaining = &executed.credits[..];
+    let sources = witness.input.claims.iter().flat_map(|claims| &claims.sources);
+    let credit_flows = Vec::from_iter(sources.map(|claims| {
+        let credits = remaining.split_off(..claims.exits.len()).expect("each claim is a credit");
+        (claims.source, sum_exits(credits, |exit| exit.payment.token))
+    }));
+    Ok(CheckedEpoch {
+        figures: measure_epoch(epoch),
+        senders: operations.iter().map(SignedOperation::compute_sender).collect(),
+        exit_flows: sum_exits(&executed.exits, |exit| (exit.destination, exit.payment.token)),
+        credit_flows,
+        credits: executed.credits,
+    })
 }
 
 fn find_invalid_signature(operations: &[SignedOperation], network: NetworkId) -> Option<usize> {
@@ -54,4 +79,17 @@ fn find_invalid_signature(operations: &[SignedOperation], network: NetworkId) ->
         let offset = verify_signatures(&checks, seed).iter().position(|is_valid| !is_valid)?;
         Some(number * SIGNATURE_BATCH_SIZE + offset)
     })
+}
+
+fn measure_epoch(CertifiedEpoch { certificate, record }: &CertifiedEpoch) -> EpochFigures {
+    let witness_bytes = borsh::object_length(&record.witness).expect("a witness can be encoded");
+    EpochFigures {
+        height: certificate.header.height,
+        certified_at_ms: certificate.inclusion.get_checkpoint().time_ms,
+        is_over_quota: certificate.inclusion.is_over_quota,
+        operation_count: record.operations.len() as u64,
+        claim_count: certificate.header.claim_count,
+        exit_count: certificate.header.exit_count,
+        witness_bytes: witness_bytes as u64,
+    }
 }

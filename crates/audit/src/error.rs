@@ -1,9 +1,10 @@
 //! The reasons for which an audit fails.
 
 use buttonwood_protocol::{
-    Address, CertificateError, ChainId, GenesisError, Height, LedgerError, OperationError,
-    RegistryError, TransferId, WitnessError,
+    Address, CertificateError, ChainId, GenesisError, Height, LedgerError, NetworkId,
+    OperationError, RegistryError, RegistryVersion, TransferId, WitnessError,
 };
+use buttonwood_storage::StorageError;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AuditError {
@@ -17,6 +18,37 @@ pub enum AuditError {
     GenesisMismatch(ChainId),
     #[error("epoch {height} of chain {chain}: {fault}")]
     Epoch { chain: ChainId, height: Height, fault: Box<EpochFault> },
+    #[error("the export is of network {found}, not of the expected network {expected}")]
+    WrongNetwork { expected: NetworkId, found: NetworkId },
+    #[error("the export is of chain {found}, but the audit is of chain {expected}")]
+    WrongChain { expected: ChainId, found: ChainId },
+    #[error("the export starts at epoch {first_height}, but the audit needs epoch {expected} next")]
+    Gap { expected: Height, first_height: Height },
+    #[error("the operator has signed two different registry entries for version {0}")]
+    RegistryFork(usize),
+    #[error(
+        "the export's registry lacks the aggregator key rotation of version {0}, which an earlier \
+         export had; export the range again"
+    )]
+    RetiredKey(RegistryVersion),
+    #[error("cannot use the audit state: {0}")]
+    UnusableState(String),
+    #[error("the audit state is corrupt: {0}; restore it, or delete it and audit from epoch 1")]
+    CorruptState(String),
+}
+
+impl From<StorageError> for AuditError {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Corrupt { path, cause } => {
+                Self::CorruptState(format!("{}: {cause}", path.display()))
+            }
+            StorageError::IdentityMismatch { path, field, found, expected } => Self::UnusableState(
+                format!("{} has {field} {found}, not {expected}", path.display()),
+            ),
+            error => Self::UnusableState(error.to_string()),
+        }
+    }
 }
 
 /// What is wrong with one epoch. An `index` counts the epoch's operations from 0.
@@ -42,4 +74,8 @@ pub enum EpochFault {
     Ledger { index: usize, cause: LedgerError },
     #[error("the wallets' sums and token supplies do not match balance_root")]
     BalanceMismatch,
+    #[error(
+        "the header differs from the one that was audited at this height: the chain has forked"
+    )]
+    Fork,
 }

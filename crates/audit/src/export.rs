@@ -1,21 +1,23 @@
-//! The export file: one chain's history, with all that an offline audit needs.
+//! The export file: a range of one chain's epochs, with all that an offline audit needs.
 //!
-//! `MAGIC`, the version byte, then frames: a little-endian `u32` length and that many bytes. The
-//! first frame is a [`ChainOrigin`], and each later one a [`CertifiedEpoch`]. An empty frame and the
-//! SHA-256 of all earlier bytes end the file.
+//! `MAGIC`, the version byte, then frames: a little-endian `u32` length, that many bytes, and their
+//! SHA-256. The first frame is an [`ExportHeader`], and each later one a [`CertifiedEpoch`].
 
 use std::io::{self, Read, Write};
 
-use buttonwood_protocol::{CertifiedEpoch, DecodeError, NetworkId, decode, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{CertifiedEpoch, DecodeError, Hash, Height, decode, encode};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
-use crate::{AuditError, Auditor, ChainOrigin};
+use crate::{AuditError, ChainOrigin};
 
 const MAGIC: &[u8; 17] = b"buttonwood-export";
 const EXPORT_VERSION: u8 = 1;
 /// [`ExportReader::read_epochs`] stops after the epoch that passes this.
-const READ_BATCH_BYTES: usize = 8 << 20;
+const READ_BATCH_BYTES: usize = 16 << 20;
+/// The most that a frame's length allocates before its bytes have been read.
+const MAX_RESERVED_BYTES: usize = 8 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
@@ -25,32 +27,59 @@ pub enum ExportError {
     NotAnExport,
     #[error("export version {0} is not the supported version {EXPORT_VERSION}")]
     UnsupportedVersion(u8),
-    #[error("the export is truncated: it ends after {epoch_count} epochs without its end marker")]
-    Truncated { epoch_count: u64 },
-    #[error("the export's genesis and registry cannot be decoded: {0}")]
-    MalformedOrigin(DecodeError),
-    #[error("epoch {height} cannot be decoded: {cause}")]
-    MalformedEpoch { height: u64, cause: DecodeError },
-    #[error("the export's checksum does not match its contents, or bytes follow it")]
-    ChecksumMismatch,
-    #[error("the export is of network {found}, not of the expected network {expected}")]
-    WrongNetwork { expected: NetworkId, found: NetworkId },
+    #[error("the export's header, before the first epoch, {0}")]
+    Header(FrameFault),
+    #[error("epoch {height} {fault}")]
+    Epoch { height: Height, fault: FrameFault },
+    #[error("bytes follow epoch {0}, which is the export's last")]
+    TrailingBytes(Height),
     #[error(transparent)]
     Audit(#[from] AuditError),
 }
 
-/// Without [`Self::finish`], the output is a truncated export.
+#[derive(Debug, thiserror::Error)]
+pub enum FrameFault {
+    #[error("is incomplete: the file is truncated, or the frame's length is altered")]
+    Truncated,
+    #[error("is altered: its checksum does not match")]
+    ChecksumMismatch,
+    #[error("cannot be decoded: {0}")]
+    Malformed(DecodeError),
+    #[error("has a range that ends before it starts")]
+    InvalidRange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExportHeader {
+    /// The first epoch is the one after this.
+    pub base_height: Height,
+    /// Equals `base_height` in an export without epochs.
+    pub last_height: Height,
+    pub origin: ChainOrigin,
+}
+
+impl ExportHeader {
+    /// Refuses a gap between `audited_height` and the first epoch.
+    pub(crate) fn check_start(&self, audited_height: Height) -> Result<(), AuditError> {
+        if self.base_height <= audited_height {
+            return Ok(());
+        }
+        let first_height = Height(self.base_height.0.saturating_add(1));
+        Err(AuditError::Gap { expected: audited_height.next(), first_height })
+    }
+}
+
+/// The caller writes exactly the epochs of the header's range.
 pub struct ExportWriter<W> {
-    output: W,
-    checksum: Sha256,
+    pub(crate) output: W,
 }
 
 impl<W: Write> ExportWriter<W> {
-    pub fn new(output: W, origin: &ChainOrigin) -> io::Result<Self> {
-        let mut writer = Self { output, checksum: Sha256::new() };
-        writer.write_bytes(MAGIC)?;
-        writer.write_bytes(&[EXPORT_VERSION])?;
-        writer.write_frame(&encode(origin))?;
+    pub fn new(mut output: W, header: &ExportHeader) -> io::Result<Self> {
+        output.write_all(MAGIC)?;
+        output.write_all(&[EXPORT_VERSION])?;
+        let mut writer = Self { output };
+        writer.write_frame(&encode(header))?;
         Ok(writer)
     }
 
@@ -59,111 +88,113 @@ impl<W: Write> ExportWriter<W> {
     }
 
     pub fn finish(mut self) -> io::Result<W> {
-        self.write_frame(&[])?;
-        self.output.write_all(&self.checksum.finalize())?;
-        self.output.flush()?;
-        Ok(self.output)
+        self.output.flush().map(|()| self.output)
     }
 
     fn write_frame(&mut self, bytes: &[u8]) -> io::Result<()> {
         let length = u32::try_from(bytes.len()).map_err(io::Error::other)?;
-        self.write_bytes(&length.to_le_bytes())?;
-        self.write_bytes(bytes)
+        self.output.write_all(&length.to_le_bytes())?;
+        self.output.write_all(bytes)?;
+        self.output.write_all(&Sha256::digest(bytes))
+    }
+}
+
+/// Returns the export of `epochs`, which follow `base_height`.
+pub fn encode_export(
+    origin: &ChainOrigin,
+    base_height: Height,
+    epochs: &[CertifiedEpoch],
+) -> Vec<u8> {
+    let last_height = Height(base_height.0 + epochs.len() as u64);
+    let header = ExportHeader { base_height, last_height, origin: origin.clone() };
+    let export = ExportWriter::new(Vec::new(), &header).and_then(|mut writer| {
+        epochs.iter().try_for_each(|epoch| writer.write_epoch(epoch))?;
+        writer.finish()
+    });
+    export.expect("a frame is below 4 GiB")
+}
+
+/// A frame's bytes, followed by their checksum.
+pub(crate) struct Frame(Vec<u8>);
+
+impl Frame {
+    /// Returns `None` if `input` ends first.
+    pub fn read(input: &mut impl Read) -> io::Result<Option<Self>> {
+        let Ok(length) = read_at_most(input, 4)?.try_into() else { return Ok(None) };
+        let length = u32::from_le_bytes(length) as usize + size_of::<Hash>();
+        let bytes = read_at_most(input, length)?;
+        Ok((bytes.len() == length).then_some(Self(bytes)))
     }
 
-    fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.checksum.update(bytes);
-        self.output.write_all(bytes)
+    pub fn verify_checksum(&self) -> Result<&[u8], FrameFault> {
+        let (bytes, checksum) = self.0.split_at(self.0.len() - size_of::<Hash>());
+        (Sha256::digest(bytes)[..] == *checksum)
+            .then_some(bytes)
+            .ok_or(FrameFault::ChecksumMismatch)
     }
+
+    fn decode_value<T: BorshDeserialize>(frame: Option<Self>) -> Result<T, FrameFault> {
+        let frame = frame.ok_or(FrameFault::Truncated)?;
+        decode(frame.verify_checksum()?).map_err(FrameFault::Malformed)
+    }
+}
+
+fn read_at_most(input: &mut impl Read, length: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(length.min(MAX_RESERVED_BYTES));
+    input.take(length as u64).read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 pub struct ExportReader<R> {
     input: R,
-    checksum: Sha256,
-    epoch_count: u64,
-    has_ended: bool,
+    read_height: Height,
+    last_height: Height,
+    /// Returned after the epochs that precede it.
+    failure: Option<ExportError>,
 }
 
 impl<R: Read> ExportReader<R> {
-    pub fn open(input: R) -> Result<(Self, ChainOrigin), ExportError> {
-        let mut reader = Self { input, checksum: Sha256::new(), epoch_count: 0, has_ended: false };
-        if reader.read_at_most(MAGIC.len())? != MAGIC {
-            return Err(ExportError::NotAnExport);
+    pub fn open(mut input: R) -> Result<(Self, ExportHeader), ExportError> {
+        match read_at_most(&mut input, MAGIC.len() + 1)?.strip_prefix(MAGIC) {
+            Some([EXPORT_VERSION]) => {}
+            Some([version]) => return Err(ExportError::UnsupportedVersion(*version)),
+            _ => return Err(ExportError::NotAnExport),
         }
-        match reader.read_exactly(1)?[0] {
-            EXPORT_VERSION => {}
-            version => return Err(ExportError::UnsupportedVersion(version)),
+        let header: ExportHeader =
+            Frame::decode_value(Frame::read(&mut input)?).map_err(ExportError::Header)?;
+        let (read_height, last_height) = (header.base_height, header.last_height);
+        if read_height > last_height {
+            return Err(ExportError::Header(FrameFault::InvalidRange));
         }
-        let origin = decode(&reader.read_frame()?).map_err(ExportError::MalformedOrigin)?;
-        Ok((reader, origin))
+        Ok((Self { input, read_height, last_height, failure: None }, header))
     }
 
-    /// Returns the next few megabytes of epochs, and `None` once the end marker has been verified.
+    /// Returns the next few megabytes of epochs, and `None` at the end of an intact file. The reader
+    /// is unusable after an error.
     pub fn read_epochs(&mut self) -> Result<Option<Vec<CertifiedEpoch>>, ExportError> {
-        let (mut frames, mut batch_bytes) = (Vec::new(), 0);
-        while !self.has_ended && batch_bytes < READ_BATCH_BYTES {
-            let frame = self.read_frame()?;
-            if frame.is_empty() {
-                self.has_ended = true;
-            } else {
-                self.epoch_count += 1;
-                batch_bytes += frame.len();
-                frames.push((self.epoch_count, frame));
-            }
+        self.failure.take().map_or(Ok(()), Err)?;
+        if self.read_height == self.last_height {
+            let has_ended = read_at_most(&mut self.input, 1)?.is_empty();
+            return has_ended.then_some(None).ok_or(ExportError::TrailingBytes(self.last_height));
         }
-        // The checksum comes after the last epochs are returned, so that an audit names an altered
-        // epoch.
-        if frames.is_empty() {
-            return self.verify_checksum().map(|()| None);
+        let (mut frames, mut batch_bytes) = (Vec::new(), 0);
+        while self.read_height < self.last_height && batch_bytes < READ_BATCH_BYTES {
+            self.read_height = self.read_height.next();
+            let frame = Frame::read(&mut self.input)?;
+            batch_bytes += frame.as_ref().map_or(READ_BATCH_BYTES, |frame| frame.0.len());
+            frames.push((self.read_height, frame));
         }
         let decoded = frames.into_par_iter().map(|(height, frame)| {
-            decode(&frame).map_err(|cause| ExportError::MalformedEpoch { height, cause })
+            Frame::decode_value(frame).map(Box::new).map_err(|fault| (height, fault))
         });
-        decoded.collect::<Vec<_>>().into_iter().collect::<Result<_, _>>().map(Some)
+        let epochs = decoded.collect::<Vec<_>>().into_iter().map_while(|result| match result {
+            Ok(epoch) => Some(*epoch),
+            Err((height, fault)) => {
+                self.failure = Some(ExportError::Epoch { height, fault });
+                None
+            }
+        });
+        let epochs = Vec::from_iter(epochs);
+        if epochs.is_empty() { self.read_epochs() } else { Ok(Some(epochs)) }
     }
-
-    fn verify_checksum(&mut self) -> Result<(), ExportError> {
-        let expected = self.checksum.clone().finalize();
-        let is_intact =
-            self.read_exactly(expected.len())? == expected[..] && self.read_at_most(1)?.is_empty();
-        is_intact.then_some(()).ok_or(ExportError::ChecksumMismatch)
-    }
-
-    fn read_frame(&mut self) -> Result<Vec<u8>, ExportError> {
-        let length = self.read_exactly(4)?.try_into().expect("4 bytes were read");
-        self.read_exactly(u32::from_le_bytes(length) as usize)
-    }
-
-    fn read_exactly(&mut self, length: usize) -> Result<Vec<u8>, ExportError> {
-        let bytes = self.read_at_most(length)?;
-        let error = ExportError::Truncated { epoch_count: self.epoch_count };
-        (bytes.len() == length).then_some(bytes).ok_or(error)
-    }
-
-    /// Allocates for the bytes that are present, whatever `length` claims.
-    fn read_at_most(&mut self, length: usize) -> io::Result<Vec<u8>> {
-        let mut bytes = Vec::with_capacity(length.min(READ_BATCH_BYTES));
-        self.input.by_ref().take(length as u64).read_to_end(&mut bytes)?;
-        self.checksum.update(&bytes);
-        Ok(bytes)
-    }
-}
-
-/// Audits a whole export. Without `expected_network`, the caller compares
-/// [`Auditor::get_network`] with an id that it trusts: anyone can create a network.
-pub fn audit_export(
-    input: impl Read,
-    expected_network: Option<NetworkId>,
-) -> Result<Auditor, ExportError> {
-    let (mut reader, origin) = ExportReader::open(input)?;
-    let found = origin.genesis.compute_network_id();
-    if let Some(expected) = expected_network.filter(|expected| *expected != found) {
-        return Err(ExportError::WrongNetwork { expected, found });
-    }
-    let mut auditor = Auditor::new(&origin)?;
-    drop(origin);
-    while let Some(epochs) = reader.read_epochs()? {
-        auditor.verify_epochs(&epochs)?;
-    }
-    Ok(auditor)
 }

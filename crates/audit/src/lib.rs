@@ -1,16 +1,31 @@
-//! The audit of one chain: every witness, certificate and wallet operation, from public data alone.
+//! The audit of a chain's witnesses, certificates and wallet operations from public data alone, and
+//! the reconciliation of supply over several chains.
 //!
-//! [`Auditor`] does no IO. [`audit_export`] feeds it from a file, [`audit_chain`] from a running
-//! network, and [`export_chain`] writes the file.
+//! [`Auditor`] works in memory: [`audit_export`] feeds it from a file, and [`audit_chain`] from a
+//! running network. [`SavedAudit`] keeps its state on disk, so that it can follow any length of
+//! history and continue later. [`reconcile_chains`] compares saved audits.
 
 mod auditor;
 mod download;
 mod epoch_check;
 mod error;
 mod export;
+mod flows;
+mod partial_export;
+mod reconciliation;
+mod saved_audit;
+mod summary;
+mod tables;
 mod wallets;
 
-pub use auditor::{AuditTotals, Auditor, ChainOrigin, EpochFigures};
+pub use auditor::{Auditor, ChainOrigin, EpochFigures, audit_export};
 pub use download::{DownloadError, audit_chain, export_chain};
 pub use error::{AuditError, EpochFault};
-pub use export::{ExportError, ExportReader, ExportWriter, audit_export};
+pub use export::{
+    ExportError, ExportHeader, ExportReader, ExportWriter, FrameFault, encode_export,
+};
+pub use flows::{Flow, Total};
+pub use partial_export::PartialExport;
+pub use reconciliation::{Reconciliation, RouteReport, SupplyReport, Verdict, reconcile_chains};
+pub use saved_audit::{SavedAudit, list_saved_chains};
+pub use summary::{AuditSummary, AuditTotals, Holdings};

@@ -1,70 +1,133 @@
-//! The replayed wallet balances, and the balance tree that their sums imply.
+//! The replayed wallet balances and transfer ids, and the balance tree that the balances imply.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use buttonwood_merkle::map::NoSource;
 use buttonwood_protocol::{
-    Address, Amount, BalanceTree, ChainId, Hash, LedgerState, TokenId, TokenSupply,
+    Address, Amount, BalanceTree, ChainId, Hash, LedgerState, TokenId, TokenSupply, TransferId,
 };
-use foldhash::HashMap;
+use buttonwood_storage::Store;
+use foldhash::{HashMap, HashSet};
+use rayon::prelude::*;
+
+use crate::{AuditError, Holdings, tables};
 
 const TREE_IS_IN_MEMORY: &str = "the whole balance tree is in memory";
+/// [`Wallets::write_changes`] empties a cache that has more balances than this.
+const MAX_CACHED_BALANCES: usize = 1 << 20;
+
+#[derive(Clone, Copy)]
+pub(crate) struct CachedBalance {
+    pub amount: Amount,
+    is_changed: bool,
+}
 
 pub(crate) struct Wallets {
     chain: ChainId,
-    /// Holds no zero.
-    pub balances: HashMap<(Address, TokenId), Amount>,
-    pub sums: BTreeMap<TokenId, Amount>,
-    /// The tokens whose entry in `tree` is behind `sums`.
+    /// Without a store, `balances` and `new_transfer_ids` hold everything.
+    pub store: Option<Store>,
+    /// A failed read of `store`, which [`LedgerState`] cannot return. It invalidates the replay.
+    pub read_failure: Option<AuditError>,
+    pub balances: HashMap<(Address, TokenId), CachedBalance>,
+    changed_balance_count: usize,
+    /// Those that `store` does not have yet.
+    pub new_transfer_ids: HashSet<(Address, TransferId)>,
+    pub holdings: Holdings,
+    /// The tokens whose entry in `tree` is behind `holdings`.
     changed_tokens: BTreeSet<TokenId>,
     tree: BalanceTree,
 }
 
 impl Wallets {
-    pub fn new(chain: ChainId) -> Self {
-        Self {
+    pub fn new(chain: ChainId, holdings: Holdings) -> Self {
+        let mut wallets = Self {
             chain,
+            store: None,
+            read_failure: None,
             balances: HashMap::default(),
-            sums: BTreeMap::new(),
-            changed_tokens: BTreeSet::new(),
+            changed_balance_count: 0,
+            new_transfer_ids: HashSet::default(),
+            changed_tokens: holdings.sums.keys().copied().collect(),
+            holdings: Holdings { sums: holdings.sums, ..Holdings::default() },
             tree: BalanceTree::default(),
-        }
+        };
+        holdings.supplies.into_iter().for_each(|(index, supply)| wallets.set_supply(index, supply));
+        wallets
     }
 
     /// Returns the `balance_root` of a chain that holds exactly what its wallets hold.
     pub fn compute_balance_root(&mut self) -> Hash {
         for token in std::mem::take(&mut self.changed_tokens) {
-            self.tree.set_balance(token, self.sums[&token], &NoSource).expect(TREE_IS_IN_MEMORY);
+            let sum = self.holdings.sums[&token];
+            self.tree.set_balance(token, sum, &NoSource).expect(TREE_IS_IN_MEMORY);
+            if sum == Amount::ZERO {
+                self.holdings.sums.remove(&token);
+            }
         }
         self.tree.compute_root()
+    }
+
+    /// Returns how many entries [`Self::write_changes`] would write.
+    pub fn count_changes(&self) -> usize {
+        self.changed_balance_count + self.new_transfer_ids.len()
+    }
+
+    /// Moves the changed balances and the new transfer ids to `store`, if there is one.
+    pub fn write_changes(&mut self) {
+        let Some(store) = &mut self.store else { return };
+        for (&(wallet, token), balance) in &mut self.balances {
+            if std::mem::take(&mut balance.is_changed) {
+                tables::put_balance(store, wallet, token, balance.amount);
+            }
+        }
+        self.changed_balance_count = 0;
+        if self.balances.len() > MAX_CACHED_BALANCES {
+            self.balances.clear();
+        }
+        // The store inserts ascending keys several times faster than random ones.
+        let mut transfer_ids = Vec::from_iter(std::mem::take(&mut self.new_transfer_ids));
+        transfer_ids.par_sort_unstable();
+        transfer_ids
+            .into_iter()
+            .for_each(|(sender, id)| tables::put_transfer_id(store, sender, id));
+    }
+
+    fn load_balance(&mut self, wallet: Address, token: TokenId) -> &mut CachedBalance {
+        self.balances.entry((wallet, token)).or_insert_with(|| {
+            let stored = self.store.as_ref().map(|store| tables::get_balance(store, wallet, token));
+            let amount = stored.unwrap_or(Ok(Amount::ZERO)).unwrap_or_else(|failure| {
+                self.read_failure = Some(failure);
+                Amount::ZERO
+            });
+            CachedBalance { amount, is_changed: false }
+        })
     }
 }
 
 impl LedgerState for Wallets {
     fn get_balance(&mut self, wallet: Address, token: TokenId) -> Amount {
-        self.balances.get(&(wallet, token)).copied().unwrap_or_default()
+        self.load_balance(wallet, token).amount
     }
 
     fn set_balance(&mut self, wallet: Address, token: TokenId, amount: Amount) {
-        let previous = match amount {
-            Amount::ZERO => self.balances.remove(&(wallet, token)),
-            _ => self.balances.insert((wallet, token), amount),
-        };
-        let sum = self.sums.entry(token).or_default();
+        let balance = self.load_balance(wallet, token);
+        let previous = std::mem::replace(balance, CachedBalance { amount, is_changed: true });
+        self.changed_balance_count += usize::from(!previous.is_changed);
+        let sum = self.holdings.sums.entry(token).or_default();
         *sum = sum
-            .checked_sub(previous.unwrap_or_default())
+            .checked_sub(previous.amount)
             .and_then(|others| others.checked_add(amount))
             .expect("the verified witness bounds the sum of a token's balances and credits");
         self.changed_tokens.insert(token);
     }
 
     fn get_supply(&mut self, index: u32) -> Option<TokenSupply> {
-        let token = TokenId { issuer: self.chain, index };
-        self.tree.get_supply(token, &NoSource).expect(TREE_IS_IN_MEMORY)
+        self.holdings.supplies.get(&index).copied()
     }
 
     fn set_supply(&mut self, index: u32, supply: TokenSupply) {
         let token = TokenId { issuer: self.chain, index };
+        self.holdings.supplies.insert(index, supply);
         self.tree.set_supply(token, supply, &NoSource).expect(TREE_IS_IN_MEMORY);
     }
 }

@@ -1,7 +1,7 @@
 //! Audits the history of a chain that is certified whatever it does to its wallets.
 
 use buttonwood_audit::{
-    AuditError, Auditor, ChainOrigin, EpochFault, ExportError, ExportWriter, audit_export,
+    AuditError, Auditor, ChainOrigin, EpochFault, ExportError, audit_export, encode_export,
 };
 use buttonwood_merkle::log::compute_root;
 use buttonwood_merkle::map::NoSource;
@@ -144,9 +144,7 @@ impl History {
     }
 
     fn export(&self) -> Vec<u8> {
-        let mut writer = ExportWriter::new(Vec::new(), &self.origin).unwrap();
-        self.epochs.iter().for_each(|epoch| writer.write_epoch(epoch).unwrap());
-        writer.finish().unwrap()
+        encode_export(&self.origin, Height(0), &self.epochs)
     }
 
     fn find_fault(&self) -> (u64, EpochFault) {
@@ -170,7 +168,7 @@ fn honest_history_yields_its_balances_and_figures() {
         Vec::from_iter(auditor.iterate_balances()),
         [(get_address(ALICE), TOKEN, Amount(127))]
     );
-    assert_eq!(Vec::from_iter(auditor.iterate_token_sums()), [(TOKEN, Amount(127))]);
+    assert_eq!(auditor.get_holdings().sums, [(TOKEN, Amount(127))].into());
     let totals = auditor.get_totals();
     assert_eq!((totals.epoch_count, totals.operation_count, totals.exit_count), (3, 3, 1));
 }
@@ -256,7 +254,7 @@ fn export_fails_with_any_byte_changed_missing_or_added() {
     let (export, network) = (history.export(), history.origin.genesis.compute_network_id());
     assert_eq!(audit_export(&export[..], Some(network)).unwrap().get_header().height, Height(3));
     let other_network = audit_export(&export[..], Some(NetworkId([0; 32])));
-    assert!(matches!(other_network, Err(ExportError::WrongNetwork { .. })));
+    assert!(matches!(other_network, Err(ExportError::Audit(AuditError::WrongNetwork { .. }))));
     for index in 0..export.len() {
         let mut altered = export.clone();
         altered[index] ^= 0x80;

@@ -70,8 +70,13 @@ fn parse_decimal(text: &str, decimals: u8) -> Result<Amount, String> {
 }
 
 pub fn format_decimal(amount: Amount, decimals: u8) -> String {
+    insert_decimal_point(&amount.to_string(), decimals)
+}
+
+/// Converts the `digits` of a number of base units to tokens.
+pub fn insert_decimal_point(digits: &str, decimals: u8) -> String {
     let decimals = usize::from(decimals);
-    let digits = format!("{:0width$}", amount.0, width = decimals + 1);
+    let digits = format!("{digits:0>width$}", width = decimals + 1);
     let (integer, fraction) = digits.split_at(digits.len() - decimals);
     match fraction.trim_end_matches('0') {
         "" => integer.to_owned(),

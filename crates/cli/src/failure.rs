@@ -4,7 +4,7 @@ use std::error::Error;
 use std::fmt::Display;
 use std::io;
 
-use buttonwood_audit::{DownloadError, ExportError};
+use buttonwood_audit::{AuditError, DownloadError, ExportError};
 use buttonwood_client::{ApiError, ErrorCode};
 use buttonwood_deployment::{ConfigError, DeploymentError};
 use clap::error::ErrorKind;
@@ -25,6 +25,8 @@ pub enum FailureClass {
     Verification = 6,
     /// Nothing was paid, because a payout could have been paid twice.
     Duplicate = 7,
+    /// A reconciliation found nothing wrong, but its input does not cover everything.
+    Incomplete = 8,
     Interrupted = 130,
 }
 
@@ -76,8 +78,17 @@ impl Failure {
     /// Rebuilds the failure of another `buttonwood` process.
     pub fn from_json(error: &Value, exit_code: Option<i32>) -> Self {
         use FailureClass::*;
-        let classes =
-            [Local, Usage, Refused, Retriable, Configuration, Verification, Duplicate, Interrupted];
+        let classes = [
+            Local,
+            Usage,
+            Refused,
+            Retriable,
+            Configuration,
+            Verification,
+            Duplicate,
+            Incomplete,
+            Interrupted,
+        ];
         let class = classes.into_iter().find(|class| Some(*class as i32) == exit_code);
         let get_text = |field| error[field].as_str().unwrap_or_default();
         Self::new(class.unwrap_or(Local), get_text("code"), get_text("message"))
@@ -115,9 +126,22 @@ impl From<DeploymentError> for Failure {
     }
 }
 
+impl From<AuditError> for Failure {
+    fn from(error: AuditError) -> Self {
+        match error {
+            AuditError::Gap { .. } => Self::new(FailureClass::Usage, "EXPORT_GAP", error),
+            AuditError::UnusableState(_) | AuditError::CorruptState(_) => {
+                Self::new(FailureClass::Local, "AUDIT_STATE_UNUSABLE", error)
+            }
+            _ => Self::new(FailureClass::Verification, "AUDIT_FAILED", error),
+        }
+    }
+}
+
 impl From<ExportError> for Failure {
     fn from(error: ExportError) -> Self {
         match error {
+            ExportError::Audit(error) => error.into(),
             ExportError::Io(_) => Self::new(FailureClass::Local, "IO_ERROR", error),
             _ => Self::new(FailureClass::Verification, "AUDIT_FAILED", error),
         }
@@ -128,7 +152,7 @@ impl From<DownloadError> for Failure {
     fn from(error: DownloadError) -> Self {
         match error {
             DownloadError::Api(error) => error.into(),
-            DownloadError::Audit(error) => ExportError::from(error).into(),
+            DownloadError::Audit(error) => error.into(),
             DownloadError::Io(_) => Self::new(FailureClass::Local, "IO_ERROR", error),
         }
     }

@@ -1,9 +1,11 @@
 //! Prints reports and failures. A report is a JSON object, and its text form is derived from it.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use serde_json::{Map, Value, json};
 use tempfile::NamedTempFile;
@@ -12,6 +14,7 @@ use crate::failure::{Failure, FailureClass, IoContext};
 
 /// A list whose table would be wider than this is printed as one block for each item.
 const MAX_TABLE_WIDTH: usize = 140;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Printer {
@@ -58,6 +61,29 @@ impl Printer {
 /// Prints to standard error, which may be closed.
 pub fn print_notice(text: &str) {
     writeln!(io::stderr(), "{text}").ok();
+}
+
+/// Runs `work`, and prints the line that `describe` returns at its start and then at an interval.
+pub async fn show_progress<T>(describe: impl Fn() -> String, work: impl Future<Output = T>) -> T {
+    tokio::pin!(work);
+    loop {
+        print_notice(&describe());
+        if let Ok(output) = tokio::time::timeout(PROGRESS_INTERVAL, &mut work).await {
+            return output;
+        }
+    }
+}
+
+/// Keeps a spreadsheet from running `text` as a formula, and a terminal from interpreting it.
+pub fn escape_cell(text: &str) -> Cow<'_, str> {
+    let text = match text.contains(char::is_control) {
+        true => Cow::from(text.replace(char::is_control, " ")),
+        false => Cow::from(text),
+    };
+    match text.trim_start().starts_with(['=', '+', '-', '@']) {
+        true => format!("'{text}").into(),
+        false => text,
+    }
 }
 
 /// A file that appears under its name only when it is complete.

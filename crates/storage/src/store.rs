@@ -75,15 +75,40 @@ impl Store {
     /// [`Self::get`] for a key that is known to be absent from `absent_from`. It reads no table
     /// while that is the last flush.
     pub fn get_since(&self, key: &[u8], absent_from: Option<&StoreSnapshot>) -> Option<Value> {
+        panic_on_failure(self.try_get_since(key, absent_from))
+    }
+
+    /// [`Self::get`] for a caller that reports a storage failure.
+    pub fn try_get(&self, key: &[u8]) -> Result<Option<Value>> {
+        self.try_get_since(key, None)
+    }
+
+    fn try_get_since(
+        &self,
+        key: &[u8],
+        absent_from: Option<&StoreSnapshot>,
+    ) -> Result<Option<Value>> {
         if let Some(value) = self.overlay.get(key) {
-            return value.clone();
+            return Ok(value.clone());
         }
         let layers = self.lower_layers.read().expect(LOCK_IS_NOT_POISONED);
         match layers.frozen.as_ref().and_then(|frozen| frozen.get(key)) {
-            Some(value) => value.clone(),
-            None if absent_from.is_some_and(|it| Arc::ptr_eq(&it.tables, &layers.tables)) => None,
-            None => panic_on_failure(layers.tables.get(key)),
+            Some(value) => Ok(value.clone()),
+            None if absent_from.is_some_and(|it| Arc::ptr_eq(&it.tables, &layers.tables)) => {
+                Ok(None)
+            }
+            None => layers.tables.get(key),
         }
+    }
+
+    /// Iterates over the range as of the last flush, in ascending key order.
+    pub fn iterate_flushed(
+        &self,
+        start: &[u8],
+        end_exclusive: &[u8],
+    ) -> impl Iterator<Item = Result<(Value, Value)>> + use<> {
+        let range = (Bound::Included(start), Bound::Excluded(end_exclusive));
+        self.get_flushed_snapshot().tables.iterate_range(range, Direction::Ascending)
     }
 
     /// `key` has 1 to `MAX_KEY_BYTES` bytes, and `value` at most `MAX_VALUE_BYTES`.
@@ -226,6 +251,11 @@ impl FlushJob {
     /// Makes the frozen state durable, compacts the tables, and returns that state. It blocks for
     /// at least eight fsyncs, and panics on a storage failure.
     pub fn run(self) -> StoreSnapshot {
+        panic_on_failure(self.try_run())
+    }
+
+    /// [`Self::run`] for a caller that reports a storage failure and then drops the store.
+    pub fn try_run(self) -> Result<StoreSnapshot> {
         let Self { frozen, lower_layers, generation, _flush_token } = self;
         let publish_tables = || {
             let layers = LowerLayers { frozen: None, tables: generation.get_view() };
@@ -239,15 +269,15 @@ impl FlushJob {
             layers.tables
         };
         // A crash after this sync leaves an archive tail that the next start truncates.
-        panic_on_failure(generation.archive.sync());
+        generation.archive.sync()?;
         let mut batch = frozen.iter().map(|(key, value)| (&key[..], value.as_ref()));
-        panic_on_failure(generation.write_batch(&mut batch));
+        generation.write_batch(&mut batch)?;
         drop(frozen);
         publish_tables();
-        panic_on_failure(generation.compact());
+        generation.compact()?;
         let tables = publish_tables();
-        panic_on_failure(generation.parent.remove_unused_generations());
-        StoreSnapshot { tables, generation }
+        generation.parent.remove_unused_generations()?;
+        Ok(StoreSnapshot { tables, generation })
     }
 }
 

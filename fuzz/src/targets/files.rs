@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use buttonwood_audit::{ExportWriter, audit_export};
+use buttonwood_audit::{audit_export, encode_export};
 use buttonwood_deployment::{
     ChainSpec, Deployment, LoadedNode, NetworkSpec, NodeAddresses, NodeConfig, generate_network,
 };
@@ -17,6 +17,8 @@ use crate::encodings::{prefix_inputs, select_choice};
 use crate::fixture::FIXTURE;
 
 const REPLICA: NodeId = NodeId::Replica { group: GroupId::Chain(ChainId(1)), index: 0 };
+/// The magic text and the version byte.
+const EXPORT_PREFIX_BYTES: usize = 18;
 const DISK_WORKS: &str = "the test's own disk works";
 /// The files that the configuration of `REPLICA` names.
 const NODE_FILES: [&str; 5] = [
@@ -145,16 +147,21 @@ pub fn run_text(input: &[u8]) -> bool {
 }
 
 pub fn list_exports() -> Vec<Vec<u8>> {
-    let write_export = |epoch_count| {
-        let mut writer = ExportWriter::new(Vec::new(), &FIXTURE.origin)?;
-        FIXTURE.epochs[..epoch_count].iter().try_for_each(|epoch| writer.write_epoch(epoch))?;
-        writer.finish()
-    };
-    let exports = (0..=FIXTURE.epochs.len()).map(write_export);
-    exports.collect::<Result<_, _>>().expect("memory is writable")
+    let encode = |count| encode_export(&FIXTURE.origin, Height(0), &FIXTURE.epochs[..count]);
+    (0..=FIXTURE.epochs.len()).map(encode).collect()
 }
 
-/// The audit checks the checksum last, so a mutated epoch reaches every rule before it.
+/// Repairs the frames' checksums first, so that a mutated epoch reaches every rule.
 pub fn run_export(input: &[u8]) -> bool {
-    AUDIT_POOL.with(|pool| pool.install(|| audit_export(input, None).is_ok()))
+    let mut export = input.to_vec();
+    let mut rest = export.get_mut(EXPORT_PREFIX_BYTES..).unwrap_or_default();
+    while let Some((length, frame)) = rest.split_first_chunk_mut()
+        && let Some((bytes, tail)) =
+            frame.split_at_mut_checked(u32::from_le_bytes(*length) as usize)
+        && let Some((checksum, tail)) = tail.split_first_chunk_mut()
+    {
+        *checksum = buttonwood_merkle::hash_parts(&[bytes]);
+        rest = tail;
+    }
+    AUDIT_POOL.with(|pool| pool.install(|| audit_export(&export[..], None).is_ok()))
 }

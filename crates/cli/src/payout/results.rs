@@ -1,6 +1,5 @@
 //! The outcome of each row of a payout, and the results file that lists them.
 
-use std::borrow::Cow;
 use std::io::Write;
 use std::path::Path;
 
@@ -10,7 +9,7 @@ use buttonwood_protocol::{Height, Position};
 use super::plan::Plan;
 use super::sheet::Sheet;
 use crate::failure::{Failure, IoContext};
-use crate::output::OutputFile;
+use crate::output::{OutputFile, escape_cell};
 
 const RESULT_COLUMNS: [&str; 6] =
     ["status", "paid_by", "transfer_id", "position", "credit_height", "error"];
@@ -52,18 +51,6 @@ pub struct Outcome {
 impl Outcome {
     pub fn record_credit(&mut self, height: Height) {
         (self.status, self.credit_height) = (Status::Settled, Some(height));
-    }
-}
-
-/// Keeps a spreadsheet from running `text` as a formula, and a terminal from interpreting it.
-fn escape_cell(text: &str) -> Cow<'_, str> {
-    let text = match text.contains(char::is_control) {
-        true => Cow::from(text.replace(char::is_control, " ")),
-        false => Cow::from(text),
-    };
-    match text.trim_start().starts_with(['=', '+', '-', '@']) {
-        true => format!("'{text}").into(),
-        false => text,
     }
 }
 

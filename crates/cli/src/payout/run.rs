@@ -15,7 +15,7 @@ use super::results::{Status, write_results};
 use super::sheet::Sheet;
 use crate::amounts::{format_amount, format_token};
 use crate::failure::{Failure, FailureClass};
-use crate::output::print_notice;
+use crate::output::{print_notice, show_progress};
 use crate::signals::StopSignals;
 use crate::signer::Signer;
 use crate::transfer::TransferArguments;
@@ -23,7 +23,6 @@ use crate::views::add_amount;
 
 /// After this, an unnamed payout's file is more likely a new payout than a retry.
 const MAX_UNNAMED_RESUME_AGE: Duration = Duration::from_secs(12 * 60 * 60);
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Payout<'a> {
     pub name: &'a str,
@@ -134,20 +133,14 @@ impl Payout<'_> {
     }
 
     async fn show_progress<T>(&self, activity: &str, work: impl Future<Output = T>) -> T {
-        let print_progress = || {
+        let describe = || {
             let counts = Status::ALL.map(|status| {
                 format!("{} {}", self.execution.count_rows(status), status.get_name())
             });
             let row_count = self.sheet.rows.len();
-            print_notice(&format!("{activity} {row_count} rows: {}", counts.join(", ")));
+            format!("{activity} {row_count} rows: {}", counts.join(", "))
         };
-        tokio::pin!(work);
-        loop {
-            print_progress();
-            if let Ok(output) = tokio::time::timeout(PROGRESS_INTERVAL, &mut work).await {
-                return output;
-            }
-        }
+        show_progress(describe, work).await
     }
 
     fn write_results(&self, minimum_status: Status) -> Result<(), Failure> {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use buttonwood_audit::{ExportReader, ExportWriter};
+use buttonwood_audit::{ExportReader, encode_export};
 use buttonwood_protocol::{Amount, Witness};
 use serde_json::{Value, json};
 
@@ -235,19 +235,21 @@ fn check_export(network: &Network) {
     assert_eq!((&report["height"], &report["exit_count"]), (&exported["height"], &json!(4)));
     assert_eq!(
         report["holdings"],
-        json!([{ "token": "0:0", "base_units": (SUPPLY - 16).to_string() }])
+        json!([{ "token": "0:0", "symbol": "T0-0", "amount": (SUPPLY - 16).to_string(), "base_units": (SUPPLY - 16).to_string() }])
     );
     let other_network = format!("audit chain.export --json --network {}", "0".repeat(64));
     run(directory, &other_network).expect_error(6, "AUDIT_FAILED", &network_id.to_string());
     audit(&bytes[..bytes.len() - 36]).expect_error(6, "AUDIT_FAILED", "truncated");
 
     // The doctored file has a valid checksum.
-    let (mut reader, origin) = ExportReader::open(&bytes[..]).unwrap();
+    let (mut reader, header) = ExportReader::open(&bytes[..]).unwrap();
     let mut epochs = reader.read_epochs().unwrap().unwrap();
     let epoch = epochs.iter_mut().find(|epoch| epoch.certificate.header.exit_count > 0).unwrap();
     epoch.record.witness.input.withdrawals[0].payment.amount = Amount(11);
     let cause = format!("epoch {} of chain 0", epoch.certificate.header.height);
-    let mut writer = ExportWriter::new(Vec::new(), &origin).unwrap();
-    epochs.iter().for_each(|epoch| writer.write_epoch(epoch).unwrap());
-    audit(&writer.finish().unwrap()).expect_error(6, "AUDIT_FAILED", &cause);
+    audit(&encode_export(&header.origin, header.base_height, &epochs)).expect_error(
+        6,
+        "AUDIT_FAILED",
+        &cause,
+    );
 }

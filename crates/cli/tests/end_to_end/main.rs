@@ -1,6 +1,7 @@
 //! Tests of the `buttonwood` binary, on clusters of real processes.
 
 mod api;
+mod auditor;
 mod commands;
 mod curl;
 mod differential;

@@ -59,9 +59,9 @@ impl History {
         for chain in (0..3).map(ChainId) {
             let mut export = Vec::new();
             export_chain(&chains.client, chain, &mut export).await.unwrap();
-            let (mut reader, origin) = ExportReader::open(&export[..]).unwrap();
+            let (mut reader, header) = ExportReader::open(&export[..]).unwrap();
             epochs.extend(std::iter::from_fn(|| reader.read_epochs().unwrap()).flatten());
-            origins.push(origin);
+            origins.push(header.origin);
             exports.push(export);
         }
         let deployment = chains.cluster.get_deployment();

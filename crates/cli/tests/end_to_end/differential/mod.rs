@@ -8,7 +8,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use buttonwood_audit::{ExportWriter, audit_export};
+use buttonwood_audit::{audit_export, encode_export};
 use buttonwood_fuzz::mutation::mutate_bytes;
 use buttonwood_fuzz::witness_mutation::mutate_witness;
 use buttonwood_protocol::*;
@@ -92,7 +92,7 @@ fn compare_exports(history: &History, path: &Path) {
         let mut origin = history.origin.clone();
         origin.chain_genesis.tokens = tokens.into();
         origin.genesis.chains[0].first_header = build_unchecked_header(&origin.chain_genesis);
-        let export = ExportWriter::new(Vec::new(), &origin).unwrap().finish().unwrap();
+        let export = encode_export(&origin, Height(0), &[]);
         assert_eq!(compare_export(path, &export), is_valid, "{tokens:?}");
     }
 }

@@ -148,6 +148,6 @@ async fn admitted_chain_exchanges_tokens_through_restarts_and_a_replacement() {
         assert_eq!(balance, Ok(Amount(expected)));
     }
     hosts.run_client("export --chain 4 --output-file chain-4.export").expect_json();
-    hosts.run("audit chain-4.export").expect_json();
+    hosts.run(&format!("audit chain-4.export --network {}", client.get_network_id())).expect_json();
     admit_other_software(&hosts);
 }

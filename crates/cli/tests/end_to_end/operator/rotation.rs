@@ -101,7 +101,7 @@ async fn rotations_keep_old_exits_claimable_audits_passing_and_nodes_restartable
     let rotate_keys = || rotations.iter().for_each(|rotation| drop(hosts.apply_change(rotation)));
     let file = fs::File::create(hosts.get_path("during.export")).unwrap();
     export_chain(&client, ChainId(1), InterruptedOutput(Some(rotate_keys), file)).await.unwrap();
-    hosts.run("audit during.export").expect_json();
+    hosts.run(&format!("audit during.export --network {}", client.get_network_id())).expect_json();
     let back = format!("rotate-key aggregator --public-key {}", old_key.get_public_key());
     hosts.run_operator(&back).expect_error(3, "CHANGE_REFUSED", "is or was the key of aggregator");
     assert_eq!(hosts.get_process_ids(), process_ids);
@@ -136,6 +136,8 @@ async fn rotations_keep_old_exits_claimable_audits_passing_and_nodes_restartable
         hosts
             .run_client(&format!("export --chain {chain} --output-file after.export"))
             .expect_json();
-        hosts.run("audit after.export").expect_json();
+        hosts
+            .run(&format!("audit after.export --network {}", client.get_network_id()))
+            .expect_json();
     }
 }

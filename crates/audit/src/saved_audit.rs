@@ -1,0 +1,240 @@
+//! [`SavedAudit`]: the audit of one chain with its state on disk, in bounded memory.
+
+use std::io::Read;
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use buttonwood_protocol::{
+    CertifiedEpoch, ChainId, GroupId, Height, NetworkId, NodeId, Registry, RegistryEntry,
+};
+use buttonwood_runtime::Host;
+use buttonwood_storage::{DataDirectory, DirectoryIdentity, StorageError, Store, StoreSettings};
+use rayon::prelude::*;
+
+use crate::auditor::{build_registry, hash_epoch};
+use crate::summary::find_registry_fork;
+use crate::{
+    AuditError, AuditSummary, Auditor, ChainOrigin, EpochFault, ExportError, ExportHeader,
+    ExportReader, Holdings, tables,
+};
+
+const DIRECTORY_PREFIX: &str = "chain-";
+/// No replica has this index, so an audit state and a replica refuse each other's directory.
+const AUDITOR_INDEX: u8 = u8::MAX;
+/// The state is saved at this interval, or earlier at one of the two limits.
+const SAVE_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_UNSAVED_CHANGES: usize = 500_000;
+const MAX_UNSAVED_RECORD_BYTES: usize = 64 << 20;
+
+/// Each save is atomic, and is of the state after a verified epoch.
+pub struct SavedAudit {
+    auditor: Auditor,
+    flush: Option<JoinHandle<Result<(), StorageError>>>,
+    last_save_time: Instant,
+    has_unsaved_changes: bool,
+}
+
+/// Returns the chains that have a directory in `state_directory`, in id order.
+pub fn list_saved_chains(state_directory: &Path) -> io::Result<Vec<ChainId>> {
+    let mut chains = Vec::new();
+    for entry in fs::read_dir(state_directory)? {
+        let name = entry?.file_name();
+        let id = name.to_str().and_then(|name| name.strip_prefix(DIRECTORY_PREFIX)?.parse().ok());
+        chains.extend(id.map(ChainId));
+    }
+    chains.sort_unstable();
+    chains.dedup();
+    Ok(chains)
+}
+
+impl SavedAudit {
+    /// Locks and opens the state of `chain` in `state_directory`. If none is saved, it starts one from
+    /// `origin`, or returns `None` without that. `cache_bytes` bounds the cache of disk blocks.
+    pub fn open(
+        state_directory: &Path,
+        (network, chain): (NetworkId, ChainId),
+        origin: Option<&ChainOrigin>,
+        cache_bytes: u64,
+    ) -> Result<Option<Self>, AuditError> {
+        origin.map_or(Ok(()), |origin| origin.check_network(network))?;
+        let node = NodeId::Replica { group: GroupId::Chain(chain), index: AUDITOR_INDEX };
+        let path = state_directory.join(format!("{DIRECTORY_PREFIX}{chain}"));
+        let directory =
+            DataDirectory::open(&Host::real(), path, DirectoryIdentity { network, node })?;
+        let settings = StoreSettings { block_cache_bytes: cache_bytes };
+        let store = Store::open_with_settings(&directory, settings)?;
+        let saved = tables::get_summary(&store)?;
+        let has_unsaved_changes = saved.is_none();
+        let mut auditor = match (saved, origin) {
+            (Some((summary, holdings)), _) => Auditor::restore(summary, holdings)?,
+            (None, Some(origin)) => Auditor::new(origin)?,
+            (None, None) => return Ok(None),
+        };
+        let found = (auditor.registry.get_network(), auditor.ledger.chain);
+        if found != (network, chain) {
+            let cause = format!("chain-{chain} holds chain {} of network {}", found.1, found.0);
+            return Err(AuditError::CorruptState(cause));
+        }
+        auditor.ledger.state.store = Some(store);
+        Ok(Some(Self { auditor, flush: None, last_save_time: Instant::now(), has_unsaved_changes }))
+    }
+
+    /// Verifies the export's epochs above the audited height, and that the others are the audited
+    /// ones. After each batch `observe_height` gets the last height, and may stop the audit there.
+    /// The caller then calls [`Self::save`], also after an error.
+    pub fn verify_export(
+        &mut self,
+        mut reader: ExportReader<impl Read + Send>,
+        header: ExportHeader,
+        mut observe_height: impl FnMut(Height) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>, ExportError> {
+        self.adopt_registry(&header)?;
+        let mut height = header.base_height;
+        drop(header);
+        let mut batch = reader.read_epochs()?;
+        while let Some(epochs) = batch {
+            let (verified, next_batch) =
+                rayon::join(|| self.verify_epochs(height, &epochs), || reader.read_epochs());
+            verified?;
+            height.0 += epochs.len() as u64;
+            batch = next_batch?;
+            if self.is_save_due() {
+                self.start_save()?;
+            }
+            if observe_height(height).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// Checks that an export continues this audit, and switches to the registry of its epochs.
+    fn adopt_registry(&mut self, header: &ExportHeader) -> Result<(), AuditError> {
+        let (origin, auditor) = (&header.origin, &mut self.auditor);
+        origin.check_network(auditor.registry.get_network())?;
+        let (expected, found) = (auditor.ledger.chain, origin.chain_genesis.chain);
+        if found != expected {
+            return Err(AuditError::WrongChain { expected, found });
+        }
+        header.check_start(auditor.summary.header.height)?;
+        let (registry, _) = origin.verify()?;
+        let (known, entries) = (&mut auditor.summary.registry_entries, &origin.registry_entries);
+        if let Some(version) = find_registry_fork(known, entries) {
+            return Err(AuditError::RegistryFork(version));
+        }
+        // Under an earlier registry, the holder of a retired key could forge the new epochs.
+        let is_rotation = |entry: &&RegistryEntry| entry.retirement.is_some();
+        if let Some(rotation) = known.iter().skip(entries.len()).find(is_rotation)
+            && header.last_height > auditor.summary.header.height
+        {
+            return Err(AuditError::RetiredKey(rotation.update.version));
+        }
+        self.has_unsaved_changes |= entries.len() > known.len();
+        known.extend(entries.iter().skip(known.len()).cloned());
+        auditor.registry = registry;
+        Ok(())
+    }
+
+    /// `epochs` follow `base_height`, which is at most the audited height.
+    fn verify_epochs(
+        &mut self,
+        base_height: Height,
+        epochs: &[CertifiedEpoch],
+    ) -> Result<(), AuditError> {
+        let audited_count = self.get_summary().header.height.0 - base_height.0;
+        let (audited, new) = epochs.split_at(audited_count.min(epochs.len() as u64) as usize);
+        let failure = audited.par_iter().enumerate().find_map_first(|(index, epoch)| {
+            self.compare_epoch(Height(base_height.0 + 1 + index as u64), epoch).err()
+        });
+        failure.map_or(Ok(()), Err)?;
+        self.has_unsaved_changes |= !new.is_empty();
+        self.auditor.verify_epochs(new).map(drop)
+    }
+
+    /// A key rotation adds retirement proofs to an epoch, so other bytes are verified again.
+    fn compare_epoch(&self, height: Height, epoch: &CertifiedEpoch) -> Result<(), AuditError> {
+        let (audited, header) =
+            (tables::get_epoch_hashes(self.get_store(), height)?, &epoch.certificate.header);
+        if hash_epoch(epoch) == audited.content_hash {
+            return Ok(());
+        }
+        let fault = match self.auditor.check_epoch(epoch) {
+            Err(fault) => fault,
+            Ok(_) if header.compute_hash() == audited.header_hash => return Ok(()),
+            Ok(_) if (header.chain, header.height) == (self.auditor.ledger.chain, height) => {
+                EpochFault::Fork
+            }
+            Ok(_) => EpochFault::NotLinked { chain: header.chain, height: header.height },
+        };
+        Err(self.auditor.locate_fault(height, fault))
+    }
+
+    fn is_save_due(&self) -> bool {
+        self.last_save_time.elapsed() >= SAVE_INTERVAL
+            || self.auditor.ledger.state.count_changes() >= MAX_UNSAVED_CHANGES
+            || self.get_store().get_unflushed_bytes() >= MAX_UNSAVED_RECORD_BYTES
+    }
+
+    /// Does nothing after a failed epoch, which may be partly replayed.
+    fn start_save(&mut self) -> Result<(), AuditError> {
+        self.wait_for_flush()?;
+        if self.auditor.failure.is_some() || !std::mem::take(&mut self.has_unsaved_changes) {
+            return Ok(());
+        }
+        let wallets = &mut self.auditor.ledger.state;
+        wallets.write_changes();
+        let store = wallets.store.as_mut().expect("a saved audit has a store");
+        tables::put_summary(store, &self.auditor.summary, &wallets.holdings);
+        let job = store.freeze();
+        self.flush = Some(thread::spawn(move || job.try_run().map(drop)));
+        self.last_save_time = Instant::now();
+        Ok(())
+    }
+
+    fn wait_for_flush(&mut self) -> Result<(), AuditError> {
+        let Some(flush) = self.flush.take() else { return Ok(()) };
+        let result = flush.join().expect("a flush does not panic").map_err(AuditError::from);
+        result.inspect_err(|error| self.auditor.failure = Some(error.clone()))
+    }
+
+    /// Makes the verified epochs durable, and frees the cached balances. After a failed epoch the
+    /// state stays at the previous save.
+    pub fn save(&mut self) -> Result<(), AuditError> {
+        self.start_save()?;
+        self.auditor.ledger.state.balances = Default::default();
+        self.wait_for_flush()
+    }
+
+    /// Saves, and returns the error of a failed epoch, if there was one.
+    pub(crate) fn save_verified(&mut self) -> Result<(), AuditError> {
+        self.save()?;
+        self.auditor.failure.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn get_summary(&self) -> &AuditSummary {
+        &self.auditor.summary
+    }
+
+    pub fn get_holdings(&self) -> &Holdings {
+        self.auditor.get_holdings()
+    }
+
+    /// Returns the latest version that any export had.
+    pub fn build_registry(&self) -> Result<Registry, AuditError> {
+        build_registry(&self.get_summary().genesis, &self.get_summary().registry_entries)
+    }
+
+    pub(crate) fn get_store(&self) -> &Store {
+        self.auditor.ledger.state.store.as_ref().expect("a saved audit has a store")
+    }
+}
+
+impl Drop for SavedAudit {
+    /// The directory stays locked, and is written to, until the flush ends.
+    fn drop(&mut self) {
+        self.wait_for_flush().ok();
+    }
+}

@@ -1,0 +1,121 @@
+//! The keys and values of a saved audit.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{
+    Address, Amount, ChainId, Hash, Height, TokenId, TransferId, decode, encode,
+};
+use buttonwood_storage::{Key, MAX_VALUE_BYTES, Store};
+
+use crate::{AuditError, AuditSummary, Flow, Holdings};
+
+const BALANCES: u8 = b'b';
+const CREDITS: u8 = b'c';
+const EPOCHS: u8 = b'e';
+const SUMMARY: u8 = b's';
+const TRANSFER_IDS: u8 = b't';
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct EpochHashes {
+    pub header_hash: Hash,
+    /// Of the encoded certificate and record.
+    pub content_hash: Hash,
+}
+
+/// What one epoch credited under one epoch of a source.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct CreditGroup {
+    pub source: ChainId,
+    pub source_height: Height,
+    pub source_header_hash: Hash,
+    pub height: Height,
+    pub flows: BTreeMap<TokenId, Flow>,
+}
+
+fn build_key(table: u8, parts: &[&[u8]]) -> Key {
+    let mut key = Key::from_slice(&[table]);
+    parts.iter().for_each(|part| key.extend_from_slice(part));
+    key
+}
+
+fn build_balance_key(wallet: Address, token: TokenId) -> Key {
+    build_key(BALANCES, &[&wallet.0, &token.issuer.0.to_be_bytes(), &token.index.to_be_bytes()])
+}
+
+fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, AuditError> {
+    decode(bytes).map_err(|cause| AuditError::CorruptState(cause.to_string()))
+}
+
+pub(crate) fn get_balance(
+    store: &Store,
+    wallet: Address,
+    token: TokenId,
+) -> Result<Amount, AuditError> {
+    let value = store.try_get(&build_balance_key(wallet, token))?;
+    value.map_or(Ok(Amount::ZERO), |bytes| decode_value(&bytes))
+}
+
+pub(crate) fn put_balance(store: &mut Store, wallet: Address, token: TokenId, amount: Amount) {
+    match amount {
+        Amount::ZERO => store.delete(&build_balance_key(wallet, token)),
+        _ => store.put(&build_balance_key(wallet, token), &amount.0.to_le_bytes()),
+    }
+}
+
+pub(crate) fn has_transfer_id(
+    store: &Store,
+    sender: Address,
+    transfer_id: TransferId,
+) -> Result<bool, AuditError> {
+    Ok(store.try_get(&build_key(TRANSFER_IDS, &[&sender.0, &transfer_id.0]))?.is_some())
+}
+
+pub(crate) fn put_transfer_id(store: &mut Store, sender: Address, transfer_id: TransferId) {
+    store.put(&build_key(TRANSFER_IDS, &[&sender.0, &transfer_id.0]), &[]);
+}
+
+/// `height` is from 1 to the audited height.
+pub(crate) fn get_epoch_hashes(store: &Store, height: Height) -> Result<EpochHashes, AuditError> {
+    let value = store.try_get(&build_key(EPOCHS, &[&height.0.to_be_bytes()]))?;
+    decode_value(
+        &value.ok_or_else(|| AuditError::CorruptState(format!("epoch {height} is missing")))?,
+    )
+}
+
+pub(crate) fn put_epoch_hashes(store: &mut Store, height: Height, hashes: &EpochHashes) {
+    store.put(&build_key(EPOCHS, &[&height.0.to_be_bytes()]), &encode(hashes));
+}
+
+/// `index` counts the groups of one epoch.
+pub(crate) fn put_credit_group(store: &mut Store, index: u32, group: &CreditGroup) {
+    let key = build_key(CREDITS, &[&group.height.0.to_be_bytes(), &index.to_be_bytes()]);
+    store.put(&key, &encode(group));
+}
+
+/// Sees only flushed groups.
+pub(crate) fn iterate_credit_groups(
+    store: &Store,
+) -> impl Iterator<Item = Result<CreditGroup, AuditError>> {
+    store.iterate_flushed(&[CREDITS], &[CREDITS + 1]).map(|entry| decode_value(&entry?.1))
+}
+
+/// The summary is split into values of the largest size, and a shorter value is the last.
+pub(crate) fn put_summary(store: &mut Store, summary: &AuditSummary, holdings: &Holdings) {
+    let bytes = encode(&(summary, holdings));
+    for (index, chunk) in (0u32..).zip(bytes.chunks(MAX_VALUE_BYTES).chain([&[][..]])) {
+        store.put(&build_key(SUMMARY, &[&index.to_be_bytes()]), chunk);
+    }
+}
+
+pub(crate) fn get_summary(store: &Store) -> Result<Option<(AuditSummary, Holdings)>, AuditError> {
+    let mut bytes = Vec::new();
+    for index in 0u32.. {
+        let chunk = store.try_get(&build_key(SUMMARY, &[&index.to_be_bytes()]))?;
+        bytes.extend_from_slice(chunk.as_deref().unwrap_or_default());
+        if chunk.is_none_or(|chunk| chunk.len() < MAX_VALUE_BYTES) {
+            break;
+        }
+    }
+    (!bytes.is_empty()).then(|| decode_value(&bytes)).transpose()
+}

@@ -1,0 +1,5 @@
+//! Saved audits and their reconciliation, on a network in memory.
+
+mod continuation;
+mod network;
+mod reconciliation;

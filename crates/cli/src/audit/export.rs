@@ -1,0 +1,164 @@
+//! `export`: downloads epochs to files, and continues an interrupted download.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use buttonwood_audit::{DownloadError, PartialExport, SavedAudit, list_saved_chains};
+use buttonwood_client::Client;
+use buttonwood_deployment::raise_open_file_limit;
+use buttonwood_protocol::{ChainId, Height};
+use clap::{ArgGroup, Args, value_parser};
+use futures::{StreamExt, stream};
+use serde_json::{Value, json};
+
+use super::run::MIN_CACHE_BYTES;
+use crate::arguments::GlobalOptions;
+use crate::connection::connect;
+use crate::failure::{Failure, IoContext};
+use crate::output::show_progress;
+use crate::signals::StopSignals;
+
+const MAX_CONCURRENT_CHAINS: usize = 8;
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("scope").required(true).args(["chain", "all_chains"])))]
+pub struct ExportArguments {
+    #[arg(long, requires = "output_file")]
+    chain: Option<ChainId>,
+    #[arg(long, value_name = "FILE", conflicts_with = "all_chains")]
+    output_file: Option<PathBuf>,
+    /// The first epoch [default: 1]
+    #[arg(long, value_name = "HEIGHT", value_parser = value_parser!(u64).range(1..))]
+    #[arg(conflicts_with_all = ["all_chains", "state"])]
+    from_height: Option<u64>,
+    /// The last epoch [default: the latest certified one]
+    #[arg(long, value_name = "HEIGHT", conflicts_with = "all_chains")]
+    to_height: Option<u64>,
+    /// Export every chain up to one checkpoint, so that `reconcile` can match every credit
+    #[arg(long, requires = "output_directory")]
+    all_chains: bool,
+    /// Where --all-chains writes chain-N-from-HEIGHT.export
+    #[arg(long, value_name = "DIRECTORY", conflicts_with = "chain")]
+    output_directory: Option<PathBuf>,
+    /// Start after the epochs that this audit state has verified
+    #[arg(long, value_name = "DIRECTORY")]
+    state: Option<PathBuf>,
+}
+
+struct Job {
+    chain: ChainId,
+    base_height: Height,
+    last_height: Option<Height>,
+    path: PathBuf,
+}
+
+pub async fn run_export(
+    arguments: ExportArguments,
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    raise_open_file_limit();
+    let client = connect(options).await?;
+    let jobs = list_jobs(&client, &arguments).await?;
+    let download = StopSignals::install()?
+        .run_until_signal(async { Ok(download_all(&client, &jobs).await) })
+        .await;
+    let results = download.map_err(|failure| failure.with_note("run it again to continue"))?;
+
+    // No file gets its name earlier, so that an interrupted run continues every chain.
+    let (mut rows, mut failures) = (Vec::new(), Vec::new());
+    for (job, result) in results.into_values() {
+        match result.and_then(|export| Ok(export.finish().map(|()| export)?)) {
+            Ok(export) => rows.push(json!({
+                "chain": job.chain.0,
+                "first_height": job.base_height.next().0,
+                "height": export.last_height.0,
+                "reused_epoch_count": export.reused_epoch_count,
+                "file": job.path.display().to_string(),
+            })),
+            Err(error) => failures.push((job, Failure::from(error))),
+        }
+    }
+    let mut report = match (arguments.all_chains, rows.first()) {
+        (false, Some(row)) => row.clone(),
+        _ => json!({ "exports": rows }),
+    };
+    report["network"] = json!(client.get_network_id().to_string());
+    let Some((job, failure)) = failures.first() else { return Ok(report) };
+    let failure = failure.clone().with_note(format_args!("{} was not written", job.path.display()));
+    report["failed_chains"] = json!(Vec::from_iter(failures.iter().map(|(job, _)| job.chain.0)));
+    Err(if arguments.all_chains { failure.with_partial_report(report) } else { failure })
+}
+
+async fn list_jobs(client: &Client, arguments: &ExportArguments) -> Result<Vec<Job>, Failure> {
+    let audited_heights = match &arguments.state {
+        Some(directory) => read_audited_heights(client, directory, arguments.chain)?,
+        None => BTreeMap::new(),
+    };
+    let get_base_height = |chain| {
+        let base_height = arguments.from_height.map(|height| Height(height - 1));
+        base_height.or(audited_heights.get(&chain).copied()).unwrap_or_default()
+    };
+    if let (Some(chain), Some(path)) = (arguments.chain, arguments.output_file.clone()) {
+        let last_height = arguments.to_height.map(Height);
+        return Ok(vec![Job { chain, base_height: get_base_height(chain), last_height, path }]);
+    }
+    let directory = arguments.output_directory.as_ref().expect("--all-chains requires it");
+    fs::create_dir_all(directory).with_action(format_args!("create {}", directory.display()))?;
+    // A credit's exit was certified by an earlier checkpoint, so it lies within these heights.
+    let status = client.get_network_status().await?;
+    Ok(Vec::from_iter(status.chains.iter().map(|status| {
+        let (chain, last_height) = (status.header.chain, Some(status.header.height));
+        let base_height = get_base_height(chain);
+        let path = directory.join(format!("chain-{chain}-from-{}.export", base_height.next()));
+        Job { chain, base_height, last_height, path }
+    })))
+}
+
+fn read_audited_heights(
+    client: &Client,
+    directory: &Path,
+    only_chain: Option<ChainId>,
+) -> Result<BTreeMap<ChainId, Height>, Failure> {
+    let mut heights = BTreeMap::new();
+    if !directory.exists() {
+        return Ok(heights);
+    }
+    let chains =
+        list_saved_chains(directory).with_action(format_args!("read {}", directory.display()))?;
+    for chain in chains.into_iter().filter(|chain| only_chain.is_none_or(|only| only == *chain)) {
+        let audit =
+            SavedAudit::open(directory, (client.get_network_id(), chain), None, MIN_CACHE_BYTES)?;
+        heights.extend(audit.map(|audit| (chain, audit.get_summary().header.height)));
+    }
+    Ok(heights)
+}
+
+async fn download_all<'a>(
+    client: &Client,
+    jobs: &'a [Job],
+) -> BTreeMap<ChainId, (&'a Job, Result<PartialExport, DownloadError>)> {
+    // By chain: how many epochs are written, and how many the range has.
+    let counts = &RefCell::new(BTreeMap::from_iter(jobs.iter().map(|job| {
+        let last_height = job.last_height.unwrap_or_default();
+        (job.chain, (0, last_height.0.saturating_sub(job.base_height.0)))
+    })));
+    let downloads = stream::iter(jobs).map(|job| async move {
+        let Job { chain, base_height, last_height, ref path } = *job;
+        let observe = |height: Height, last_height: Height| {
+            let count = (height.0 - base_height.0, last_height.0 - base_height.0);
+            counts.borrow_mut().insert(chain, count);
+        };
+        let range = (base_height, last_height);
+        (chain, (job, PartialExport::download(client, chain, range, path, observe).await))
+    });
+    let describe = || {
+        let add = |sum: (u64, u64), count: &(u64, u64)| (sum.0 + count.0, sum.1 + count.1);
+        match counts.borrow().values().fold((0, 0), add) {
+            (_, 0) => "exporting".to_owned(),
+            (written, total) => format!("exporting: {written} of {total} epochs"),
+        }
+    };
+    show_progress(describe, downloads.buffer_unordered(MAX_CONCURRENT_CHAINS).collect()).await
+}

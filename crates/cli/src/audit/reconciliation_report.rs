@@ -1,0 +1,226 @@
+//! `reconcile`: verifies several chains, and reports their credits, exits and supplies together.
+
+use std::path::PathBuf;
+
+use buttonwood_audit::{
+    Reconciliation, RouteReport, SavedAudit, Verdict, list_saved_chains, reconcile_chains,
+};
+use buttonwood_client::ErrorCode;
+use buttonwood_protocol::{ChainId, Registry, TokenId};
+use clap::Args;
+use serde_json::{Value, json};
+use tokio::task::spawn_blocking;
+
+use super::run::AuditRun;
+use super::tables::{add_token, format_total, write_csv};
+use crate::arguments::GlobalOptions;
+use crate::failure::{Failure, FailureClass, IoContext};
+use crate::output::show_progress;
+use crate::signals::StopSignals;
+
+/// A list of chains in an error message ends after this many. The report has them all.
+const MAX_NAMED_CHAINS: usize = 10;
+const SUPPLY_COLUMNS: [&str; 9] = [
+    "token",
+    "symbol",
+    "result",
+    "issued",
+    "held",
+    "in_flight",
+    "sent_to_missing",
+    "unmatched",
+    "difference",
+];
+const ROUTE_COLUMNS: [&str; 12] = [
+    "destination",
+    "source",
+    "token",
+    "symbol",
+    "result",
+    "exit_count",
+    "exited",
+    "credit_count",
+    "credited",
+    "in_flight",
+    "unmatched",
+    "conflicting",
+];
+
+#[derive(Args)]
+pub struct ReconcileArguments {
+    /// Ranges of any chains, in any order. They may overlap
+    #[arg(required_unless_present = "state", value_name = "EXPORT_FILE")]
+    export_files: Vec<PathBuf>,
+    /// Continue from the state in this directory, save it there, and include all of its chains
+    #[arg(long, value_name = "DIRECTORY")]
+    state: Option<PathBuf>,
+    /// Report this chain's credits against each source's exits; repeat it for more chains
+    #[arg(long, value_name = "CHAIN")]
+    credits_of: Vec<ChainId>,
+    /// Also write every chain's credits against each source's exits as CSV
+    #[arg(long, value_name = "FILE")]
+    credits_csv: Option<PathBuf>,
+    /// Also write each token's supply as CSV
+    #[arg(long, value_name = "FILE")]
+    supply_csv: Option<PathBuf>,
+}
+
+pub async fn run_reconciliation(
+    arguments: ReconcileArguments,
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    let run = AuditRun::new(options, arguments.state.as_deref())?;
+    let mut files = run.group_files(&arguments.export_files)?;
+    if let Some(directory) = arguments.state.as_deref().filter(|directory| directory.exists()) {
+        let chains = list_saved_chains(directory);
+        for chain in chains.with_action(format_args!("read {}", directory.display()))? {
+            files.entry(chain).or_default();
+        }
+    }
+    let chains = run.audit_chains(files).await?;
+    let mut audits = Vec::from_iter(chains.into_iter().map(|chain| chain.audit));
+    if audits.is_empty() {
+        let message = "no export is given, and --state holds no audited chain";
+        return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
+    }
+    let chain_rows = Vec::from_iter(audits.iter().map(describe_chain));
+    let matching = spawn_blocking(move || reconcile_chains(&mut audits));
+    let matching = show_progress(|| "matching credits with exits".to_owned(), async {
+        Ok(matching.await.expect("a reconciliation does not panic")?)
+    });
+    let result = StopSignals::install()?.run_until_signal(matching).await?;
+    if let Some(chain) =
+        arguments.credits_of.iter().find(|it| result.registry.get_chain(**it).is_none())
+    {
+        let message = format!("--credits-of {chain} is not a chain in the exports' registry");
+        return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
+    }
+
+    let describe = |(key, route)| describe_route(key, route, &result.registry);
+    if let Some(path) = &arguments.credits_csv {
+        write_csv(path, &ROUTE_COLUMNS, result.routes.iter().map(describe))?;
+    }
+    if let Some(path) = &arguments.supply_csv {
+        write_csv(path, &SUPPLY_COLUMNS, list_supply_rows(&result))?;
+    }
+    let routes = result.routes.iter().filter(|((destination, ..), route)| {
+        arguments.credits_of.contains(destination)
+            || route.compute_verdict() == Verdict::Discrepancy
+    });
+    let routes = Vec::from_iter(routes.map(describe));
+    let missing = Vec::from_iter(result.missing_chains.iter().map(|chain| chain.0));
+    let short = Vec::from_iter(
+        result
+            .required_heights
+            .iter()
+            .map(|(chain, height)| json!({ "chain": chain.0, "required_height": height.0 })),
+    );
+    let forks = Vec::from_iter(result.forks.iter().map(|((source, destination), height)| {
+        json!({ "source": source.0, "source_height": height.0, "destination": destination.0 })
+    }));
+    let report = json!({
+        "network": run.get_network().to_string(),
+        "registry_version": result.registry.get_version().0,
+        "chains": chain_rows,
+        "missing_chains": (!missing.is_empty()).then_some(missing),
+        "short_exports": (!short.is_empty()).then_some(short),
+        "forks": (!forks.is_empty()).then_some(forks),
+        "credits": (!routes.is_empty() || !arguments.credits_of.is_empty()).then_some(routes),
+        "supply": Vec::from_iter(list_supply_rows(&result)),
+        "result": describe_verdict(result.verdict),
+    });
+    match explain_verdict(&result) {
+        Some(failure) => Err(failure.with_partial_report(report)),
+        None => Ok(report),
+    }
+}
+
+fn describe_verdict(verdict: Verdict) -> &'static str {
+    match verdict {
+        Verdict::Balanced => "balanced",
+        Verdict::Incomplete => "incomplete",
+        Verdict::Discrepancy => "discrepancy",
+    }
+}
+
+fn describe_chain(audit: &SavedAudit) -> Value {
+    let header = &audit.get_summary().header;
+    let header_hash = hex::encode(header.compute_hash());
+    json!({ "chain": header.chain.0, "height": header.height.0, "header_hash": header_hash })
+}
+
+fn describe_route(
+    &(destination, source, token): &(ChainId, ChainId, TokenId),
+    route: &RouteReport,
+    registry: &Registry,
+) -> Value {
+    let format = |total| format_total(total, token, registry);
+    let mut credits = route.matched;
+    credits += route.unmatched;
+    credits += route.conflicting;
+    let credits = route.is_destination_audited.then_some(credits);
+    let mut row =
+        add_token(json!({ "destination": destination.0, "source": source.0 }), token, registry);
+    row["result"] = json!(describe_verdict(route.compute_verdict()));
+    row["exit_count"] = json!(route.exits.map(|flow| flow.count));
+    row["exited"] = json!(route.exits.map(|flow| format(flow.amount)));
+    row["credit_count"] = json!(credits.map(|flow| flow.count));
+    row["credited"] = json!(credits.map(|flow| format(flow.amount)));
+    row["in_flight"] = json!(route.compute_in_flight().map(format));
+    row["unmatched"] = json!(credits.map(|_| format(route.unmatched.amount)));
+    row["conflicting"] = json!(credits.map(|_| format(route.conflicting.amount)));
+    row
+}
+
+fn list_supply_rows(result: &Reconciliation) -> impl Iterator<Item = Value> {
+    result.supplies.iter().map(|(&token, supply)| {
+        let format = |total| format_total(total, token, &result.registry);
+        let mut row = add_token(json!({}), token, &result.registry);
+        row["result"] = json!(describe_verdict(supply.verdict));
+        row["issued"] = json!(supply.issued.map(format));
+        row["held"] = json!(format(supply.held));
+        row["in_flight"] = json!(format(supply.in_flight));
+        row["sent_to_missing"] = json!(format(supply.sent_to_missing));
+        row["unmatched"] = json!(format(supply.unmatched));
+        row["difference"] = json!(supply.compute_difference().map(format));
+        row
+    })
+}
+
+fn name_chains<'a>(chains: impl ExactSizeIterator<Item = &'a ChainId>) -> Option<String> {
+    let count = chains.len();
+    let names = Vec::from_iter(chains.take(MAX_NAMED_CHAINS).map(ChainId::to_string)).join(", ");
+    match count {
+        0 => None,
+        1 => Some(format!("chain {names}")),
+        2..=MAX_NAMED_CHAINS => Some(format!("chains {names}")),
+        _ => Some(format!("chains {names} and {} more", count - MAX_NAMED_CHAINS)),
+    }
+}
+
+fn explain_verdict(result: &Reconciliation) -> Option<Failure> {
+    if let Some(((source, destination), height)) = result.forks.first_key_value() {
+        let message = format!(
+            "chain {destination} credited exits under another epoch {height} of chain {source} than \
+             the audited one: the aggregator has certified both"
+        );
+        return Some(Failure::new(FailureClass::Verification, "SUPPLY_DISCREPANCY", message));
+    }
+    let mut supplies = result.supplies.iter();
+    if let Some((token, _)) = supplies.find(|(_, supply)| supply.verdict == Verdict::Discrepancy) {
+        let message =
+            format!("the holdings and transfers of token {token} contradict its issued amount");
+        return Some(Failure::new(FailureClass::Verification, "SUPPLY_DISCREPANCY", message));
+    }
+    let missing =
+        name_chains(result.missing_chains.iter()).map(|it| format!("there is no export of {it}"));
+    let short = name_chains(result.required_heights.keys())
+        .map(|it| format!("credits come from later epochs of {it} than are exported"));
+    let causes = Vec::from_iter(missing.into_iter().chain(short)).join(", and ");
+    (result.verdict != Verdict::Balanced).then(|| {
+        let message = format!(
+            "found no discrepancy, but {causes}; `export --all-chains` writes a complete set"
+        );
+        Failure::new(FailureClass::Incomplete, "RECONCILIATION_INCOMPLETE", message)
+    })
+}
