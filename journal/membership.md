@@ -50,3 +50,20 @@ fix is a way to abandon a committed epoch that can never be certified.
 
 An export fetched the registry first. After a rotation, later pages carried retirement proofs that this registry
 calls unused. The download now drops them, so the export is exactly what it would have been without the rotation.
+
+## Initializing an admitted chain
+
+The first version let any replica's credential make admin calls in its own chain. The credentials test refused
+that, rightly: the operator's chains need the operator's key. Members now have a service of their own, which only
+a chain that joined after the genesis serves.
+
+## Timings
+
+One run each, of an unoptimized build on a busy 32-core machine. The network had 1,000 chains, of which 3 ran and
+997 refused connections, so these figures do not show the cost of 3,000 TLS handshakes.
+
+| Command | Time |
+|---|---|
+| `status`, with 2,991 replicas probed | 0.3 to 0.4 s; 0.1 to 0.2 s on a devnet of 3 chains |
+| `operator set-quota`, `admit-chain` | 0.4 s; 0.04 s on that devnet |
+| `operator rotate-key operator`, which pushes three times | 1.0 s; 0.08 s on that devnet |

@@ -83,6 +83,6 @@ pub async fn start(
     let clocks = ReplicaClocks::start(endpoint, index, replica.watch_role());
     tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());
     aggregator.clone().start_serving(endpoint);
-    tokio::spawn(async move { replica.serve_admin(|| async { Ok(()) }).await });
+    tokio::spawn(async move { replica.serve_admin(false, || async { Ok(()) }).await });
     Ok(AggregatorHandle(aggregator))
 }

@@ -123,6 +123,7 @@ async fn check_genesis(
 /// A chain that the aggregator has certified must never start again from its genesis.
 async fn serve_admin(chain: Arc<Chain>) {
     let replica = chain.replica.clone();
+    let is_run_by_member = chain.id.0 as usize >= chain.context.genesis.chains.len();
     let check_initialization = move || {
         let chain = chain.clone();
         async move {
@@ -136,7 +137,7 @@ async fn serve_admin(chain: Arc<Chain>) {
             }
         }
     };
-    replica.serve_admin(check_initialization).await;
+    replica.serve_admin(is_run_by_member, check_initialization).await;
 }
 
 fn get_leader(role: &Role) -> Option<u8> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{GroupId, NodeId};
 use buttonwood_runtime::BoxFuture;
-use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
+use buttonwood_transport::{Endpoint, RpcClient, Service, TransportError, serve_rpc};
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -35,20 +35,34 @@ pub struct ReplicaStatus {
     pub purged_index: Option<u64>,
 }
 
-struct AdminService;
+/// With `FOR_MEMBER`, the same calls from a replica of the same chain, in place of the operator.
+struct AdminService<const FOR_MEMBER: bool>;
 
-impl Service for AdminService {
-    const ID: u8 = 4;
+impl<const FOR_MEMBER: bool> Service for AdminService<FOR_MEMBER> {
+    const ID: u8 = if FOR_MEMBER { 5 } else { 4 };
     const NAME: &str = "replica-admin";
     type Request = AdminRequest;
     type Response = AdminResponse;
     const MAX_REQUEST_BYTES: usize = 1 << 10;
     const MAX_RESPONSE_BYTES: usize = 64 << 10;
 
-    /// A member initializes its own chain, with the credential of one of its replicas.
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        let is_member = client.get_chain().is_some() && client.get_chain() == server.get_chain();
-        (client == NodeId::Operator || is_member) && matches!(server, NodeId::Replica { .. })
+        match FOR_MEMBER {
+            true => client.get_chain().is_some() && client.get_chain() == server.get_chain(),
+            false => client == NodeId::Operator && matches!(server, NodeId::Replica { .. }),
+        }
+    }
+}
+
+async fn call_admin(
+    caller: &Endpoint,
+    node: NodeId,
+    request: &AdminRequest,
+    timeout: Duration,
+) -> Result<AdminResponse, TransportError> {
+    match AdminService::<true>::is_allowed(caller.get_node_id(), node) {
+        true => RpcClient::<AdminService<true>>::new(caller, node).call(request, timeout).await,
+        false => RpcClient::<AdminService<false>>::new(caller, node).call(request, timeout).await,
     }
 }
 
@@ -78,11 +92,10 @@ pub async fn initialize_group(
     first_leader: u8,
 ) -> Result<(), AdminError> {
     let node = NodeId::Replica { group, index: first_leader };
-    let client = RpcClient::<AdminService>::new(operator, node);
     let request = AdminRequest::Initialize { request_id: operator.get_host().get_random_u64() };
     let deadline = Instant::now() + INITIALIZE_TIMEOUT;
     loop {
-        let error = match client.call(&request, INITIALIZE_TIMEOUT).await {
+        let error = match call_admin(operator, node, &request, INITIALIZE_TIMEOUT).await {
             Ok(AdminResponse::Initialized) => return Ok(()),
             Ok(AdminResponse::HasData { index }) => {
                 return Err(AdminError::AlreadyInitialized(NodeId::Replica { group, index }));
@@ -103,8 +116,7 @@ pub async fn get_replica_status(
     operator: &Endpoint,
     node: NodeId,
 ) -> Result<ReplicaStatus, AdminError> {
-    let client = RpcClient::<AdminService>::new(operator, node);
-    match client.call(&AdminRequest::GetStatus, STATUS_TIMEOUT).await {
+    match call_admin(operator, node, &AdminRequest::GetStatus, STATUS_TIMEOUT).await {
         Ok(AdminResponse::Status(status)) => Ok(status),
         Ok(_) => Err(report_unexpected_response(node)),
         Err(cause) => Err(AdminError::Unreachable { node, cause }),
@@ -124,11 +136,15 @@ struct AdminServer {
     initialized_by: Mutex<Option<u64>>,
 }
 
-pub(crate) async fn serve_admin(member: &Arc<Member>, check_initialization: InitializationCheck) {
+pub(crate) async fn serve_admin(
+    member: &Arc<Member>,
+    check_initialization: InitializationCheck,
+    is_run_by_member: bool,
+) {
     let initialized_by = Mutex::new(None);
     let server =
         Arc::new(AdminServer { member: member.clone(), check_initialization, initialized_by });
-    serve_rpc::<AdminService>(&member.peers.endpoint, move |_operator, request| {
+    let handle_request = move |_caller, request| {
         let server = server.clone();
         async move {
             match request {
@@ -136,8 +152,12 @@ pub(crate) async fn serve_admin(member: &Arc<Member>, check_initialization: Init
                 AdminRequest::GetStatus => AdminResponse::Status(get_status(&server.member)),
             }
         }
-    })
-    .await;
+    };
+    let endpoint = &member.peers.endpoint;
+    if is_run_by_member {
+        tokio::spawn(serve_rpc::<AdminService<true>>(endpoint, handle_request.clone()));
+    }
+    serve_rpc::<AdminService<false>>(endpoint, handle_request).await;
 }
 
 impl AdminServer {

@@ -108,12 +108,21 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Serves the operator's calls forever. The group is initialized only if all three replicas
-    /// are empty and `check_initialization` succeeds.
-    pub async fn serve_admin<F>(&self, check_initialization: impl Fn() -> F + Send + Sync + 'static)
-    where
+    /// are empty and `check_initialization` succeeds. With `is_run_by_member`, the credential of
+    /// any of the chain's replicas may make these calls too.
+    pub async fn serve_admin<F>(
+        &self,
+        is_run_by_member: bool,
+        check_initialization: impl Fn() -> F + Send + Sync + 'static,
+    ) where
         F: Future<Output = Result<(), String>> + Send + 'static,
     {
-        serve_admin(&self.handle.member, Box::new(move || check_initialization().boxed())).await;
+        serve_admin(
+            &self.handle.member,
+            Box::new(move || check_initialization().boxed()),
+            is_run_by_member,
+        )
+        .await;
     }
 
     /// Before a planned stop: if this replica leads, hands over to a follower that is up to

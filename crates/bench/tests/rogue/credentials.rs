@@ -113,6 +113,10 @@ async fn check_impostors(deployment: &Deployment) {
 }
 
 async fn check_roles(deployment: &Deployment) {
+    // Only an admitted chain serves its member's admin calls.
+    let refusal =
+        get_refusal::<5>(&create_endpoint(deployment, INTRUDER), build_replica(0, 1)).await;
+    assert_eq!(refusal, Refusal::ServiceUnavailable { service_id: 5 });
     for node in [INTRUDER, NodeId::Checker(1), NodeId::Relayer(1), NodeId::Gateway(1)] {
         let endpoint = &create_endpoint(deployment, node);
         let mut refusals = list_replica_refusals(endpoint, VICTIM).await;

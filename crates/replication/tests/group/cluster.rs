@@ -111,7 +111,9 @@ impl Cluster {
                 let replica =
                     Replica::start(&endpoint, directory, settings, load_history).await.unwrap();
                 *slot.lock().unwrap() = Some((replica.clone(), Handle::current()));
-                replica.serve_admin(move || std::future::ready(check.lock().unwrap().clone())).await
+                replica
+                    .serve_admin(false, move || std::future::ready(check.lock().unwrap().clone()))
+                    .await
             }
         }));
     }

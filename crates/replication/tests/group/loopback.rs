@@ -50,7 +50,7 @@ async fn restart_and_wipe() {
         replicas.push(start_replica(endpoint, &root.path().join(name)).await);
     }
     tokio::select! {
-        () = replicas[0].serve_admin(|| async { Ok(()) }) => unreachable!(),
+        () = replicas[0].serve_admin(false, || async { Ok(()) }) => unreachable!(),
         result = initialize_group(&endpoints[3], GROUP, 0) => result.unwrap(),
     }
     for id in 0..30 {
