@@ -65,7 +65,7 @@ Not covered:
   stops the process.
 - Inputs above 64 KiB, apart from three written by hand: the JSON request above, 4 MiB of empty protobuf
   operations (peak 67 MB), and a 47 MiB witness of empty retirement proofs (peak 802 MB, including the
-  target's second encoding). The last is linear but large: a checker needs memory for it on each worker.
+  target's second encoding). The decoder now refuses more than 1,024 of them.
 
 ## Differential test
 

@@ -16,6 +16,33 @@ The first reading of the third failure was a safety bug, because the checker rep
 exits and wrong balances. It knows an exit only from its receipt or status, so missing receipts look like
 that.
 
-A larger cache was rejected, since any size can be exceeded. Storing each epoch's tree in chunks would make
-a proof logarithmic in the epoch's size. It costs every replica more writes for every epoch, and was not
-built.
+A larger cache was rejected, since any size can be exceeded.
+
+## Random access
+
+A page of history touches up to 1,000 epochs, so no cache could have served it. An archive record is now a
+sequence of checksummed 4 KiB blocks, and each epoch has a second record, its *layout*: where its credits,
+exits and operations start, and the root of each 32 leaves of its three Merkle logs. A proof rehashes one
+group of 32 leaves and the group roots. The replica has all of these when it applies the epoch, so it hashes
+nothing more.
+
+`user_calls` with a million transfers in epochs of about 10,000, three runs each on a busy machine:
+
+| Median | Rebuilding (`cde3782`) | Random access |
+|---|---|---|
+| Claim proof | 21 to 30 ms | 0.5 to 1.0 ms |
+| Transfer status | 26 to 40 ms | 2.3 to 2.6 ms |
+| Subscription from height 1 | 2.0 to 3.3 s | under 1 s |
+
+The layout is read whole, about 6 bytes a transfer, so a read still grows with its epoch, about 40 times
+more slowly. The caches and shared loads remain for the callers that need much of an epoch: delivery to a
+destination that catches up, and retries of more than 8 items.
+
+## Snapshots
+
+A snapshot carried the whole archive, even to a follower that had been away for a minute, and an
+interrupted one started again. An archive depends only on the committed log, so the follower now offers the
+length of its own, or of its last unfinished import, with a checksum of the last 64 KiB. It hard-links that
+archive's full segments and receives the rest. Hashing the whole prefix was rejected, because it reads as
+much as it saves. The gain is tested in bytes, not timed. The tables are still sent whole, a restart of the
+receiver loses an unfinished import, and a snapshot no longer replaces a follower's corrupt archive.

@@ -1,6 +1,5 @@
-//! Measures a posting index against one row for each posting, flushes and compactions included.
-
-use std::time::Instant;
+//! Measures the CPU time of a posting index against one row for each posting, flushes and compactions
+//! included. It needs Linux.
 
 use buttonwood_protocol::{NetworkId, NodeId};
 use buttonwood_runtime::Host;
@@ -18,13 +17,18 @@ fn build_key(item: u64) -> [u8; 16] {
     xxh3_128(&(item % KEY_COUNT).to_le_bytes()).to_be_bytes()
 }
 
+fn read_cpu_ns() -> u64 {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    statistics.split(' ').next().unwrap().parse().unwrap()
+}
+
 fn main() {
     for is_batched in [false, true] {
         let root = tempfile::tempdir().unwrap();
         let identity = DirectoryIdentity { network: NetworkId([1; 32]), node: NodeId::Checker(1) };
         let directory = DataDirectory::open(&Host::real(), root.path(), identity).unwrap();
         let mut store = Store::open(&directory).unwrap();
-        let (mut index, started_at) = (PostingIndex::load(&store, 1), Instant::now());
+        let (mut index, start_ns) = (PostingIndex::load(&store, 1), read_cpu_ns());
         for item in 0..POSTING_COUNT {
             match is_batched {
                 true => index.add_item(&mut store, item, &[&build_key(item)]),
@@ -37,9 +41,9 @@ fn main() {
                 store.freeze().run();
             }
         }
-        let write_ns = started_at.elapsed().as_nanos() as u64 / POSTING_COUNT;
+        let write_ns = (read_cpu_ns() - start_ns) / POSTING_COUNT;
 
-        let (started_at, mut match_count) = (Instant::now(), 0);
+        let (start_ns, mut match_count) = (read_cpu_ns(), 0);
         for key in (0..SEARCH_COUNT).map(build_key) {
             match_count += if is_batched {
                 let (items, direction) = (0..u64::MAX, Direction::Ascending);
@@ -52,7 +56,7 @@ fn main() {
                 store.scan(&start, &end, 100).len()
             };
         }
-        let search_us = started_at.elapsed().as_micros() as u64 / SEARCH_COUNT;
+        let search_us = (read_cpu_ns() - start_ns) / 1_000 / SEARCH_COUNT;
         println!(
             "is_batched={is_batched}: {write_ns} ns a posting, {search_us} µs a search, \
              {match_count} matches"

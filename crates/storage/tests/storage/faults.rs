@@ -179,3 +179,19 @@ fn corrupt_table_manifest_never_yields_an_older_value() {
     }
     assert_eq!(open_native_store(root.path()).get(b"key").as_deref(), Some(&b"new"[..]));
 }
+
+#[test]
+fn import_shares_the_full_segments_of_its_base_on_a_native_disk() {
+    let root = tempfile::tempdir().unwrap();
+    let mut store = open_native_store(root.path());
+    let locations = [1, 2, 3, 4].map(|byte| store.append_record(&vec![byte; MAX_RECORD_BYTES]));
+    store.freeze().run();
+    let base = store.get_flushed_snapshot().get_archive_prefix();
+    let (imported, sent_bytes) = import_on_base(&store, &store, base);
+    assert!(sent_bytes < 1_000, "{sent_bytes} bytes were sent");
+    let segment = root.path().join("state/generation-1/archive-00000000");
+    assert_eq!(std::os::unix::fs::MetadataExt::nlink(&segment.metadata().unwrap()), 2);
+    drop((store, imported));
+    let record = open_native_store(root.path()).get_archive().read_record(locations[3]);
+    assert!(record == vec![4; MAX_RECORD_BYTES]);
+}

@@ -1,0 +1,72 @@
+# Indexing history by wallet without slowing settlement
+
+**Problem.** History needs three postings for each transfer: its sender and its recipient at the source,
+and its recipient at the destination. Three replicas write each. A row in the LSM tree costs about 3 µs with
+its flush and compactions, so one row a posting would add 29 µs to a transfer whose budget is 160.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One row for each posting | Built for comparison. The cheapest search and the dearest write. |
+| One row for each wallet and epoch, or wallet and flush | Not built. With 2 million wallets, few repeat in that time, and the recipients at a source hardly ever do. |
+| A linked list through the balance rows | Not built. It cannot be read oldest first, and a zero balance has no row. |
+| Sorted runs of postings, merged in tiers | Not built. It is a second LSM tree, with its own incremental merge on the apply path. |
+| One row for each *bucket* of wallets and batch of 16,384 postings | Chosen |
+
+A search reads one of 1,024 buckets, so it scans 1/1,024 of the index: about 23 bytes for each 1,000
+transfers. That is linear in history, and 23 MB at a billion transfers, so a call stops after 16 MB and
+returns a page token. A wallet with more than 32 postings in a batch gets its own row, so a busy wallet does
+not slow its bucket. A posting holds a 32-bit hash of its wallet, and the reader drops entries of other
+wallets.
+
+`cargo run --release -p buttonwood-storage --example measure_posting_index`: 5 million postings of 500,000
+keys, CPU time, three runs at once on a busy machine.
+
+| | Write, a posting | Search, 10 matches |
+|---|---|---|
+| A row for each posting | 3,210 to 3,280 ns | 19 to 47 µs |
+| Buckets | 560 to 580 ns | 210 to 320 µs |
+
+That predicts 5 µs a transfer instead of 29. The first estimate was 2 µs; it took a row of 16 postings to
+cost as much as a row of one.
+
+## The whole change
+
+The indexes and the [epoch layouts](old-epochs.md#random-access) together, `cde3782` against `446862c`:
+`highest-rate --scale 0.04 --rate 20000 --duration-s 30 --seed 3` (12 chains), three runs each, alternately,
+at a load average of 40 to 65.
+
+| | Before | After |
+|---|---|---|
+| CPU of the chains, a transfer | 80 to 87 µs | 78 to 85 µs |
+| Disk writes | 2,342 to 2,358 MiB | 2,454 to 2,461 MiB |
+| RSS of 45 nodes | 1,969 to 2,053 MiB | 2,094 to 2,133 MiB |
+
+The noise hides the predicted 5 µs. The two unfinished batches take at most 0.4 MB a replica, which does not
+explain the 2.5 MB more RSS; the cause was not found, and it was not measured at 300 chains. Both sides ran
+under the older `buttonwood-bench`, whose final comparison of replicas cannot decode the newer node's calls
+and so failed. One run of a later, matching pair passed.
+
+## Look-up by transfer id
+
+It costs no write: the key of the table that detects repeats became id, then sender. Ids are the clients'
+own, so no hash can route one to a chain, and a gateway asks all chains at once. The first version also
+waited for the latest registry, whose fetches are 250 ms apart, so searches in a row took 251 ms each. They
+now share a registry for 0.5 s, and take 2 ms on 3 chains.
+
+## Unclaimed transfers
+
+A destination may store nothing about exits that it has not claimed, and a source does not learn of claims.
+So a source lists the positions of its exits to the recipient, from the index alone. The destination
+intersects them with its gaps, skipping each claimed run with one look-up, and only what remains is read
+from the source's archive. Asking the destination for its gaps first was rejected: with a quarter of the
+exits unclaimed there are millions.
+
+Limits:
+
+- A sender's listing reads every exit that it has sent, 1,000 to a page, because a posting does not hold
+  the destination.
+- Pages go by source, so a source with endless results, real or invented, hides the later ones. Asking for
+  one chain at a time gets around it.
+- All clients of a gateway share its budget for searches, so one can use it up.
