@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use tokio::task::block_in_place;
 
 use super::Injection;
-use super::filler::{MAX_CONCURRENT_CALLS, run_calls};
+use super::filler::{MAX_CONCURRENT_CALLS, list_filler_transfers, run_calls};
 use crate::history::Route;
 use crate::trace::Transfer;
 
@@ -107,7 +107,7 @@ impl Injection<'_> {
         pattern: ClaimPattern,
     ) -> anyhow::Result<()> {
         let batch_exits = claim_count.div_ceil(TARGET_CALL_COUNT).clamp(1, MAX_BATCH_EXITS);
-        let transfers = self.list_filler_transfers(destination)?;
+        let transfers = list_filler_transfers(self.get_trace(), destination)?;
         let batches = plan_batches(&transfers, claim_count, pattern, batch_exits);
         let mut exit_counts = vec![0; self.get_trace().chain_count as usize];
         let registry = self.load.get_client().get_unrecorded_client(destination).get_registry();

@@ -7,69 +7,65 @@ use tokio::time::{Duration, timeout};
 
 use super::Injection;
 use crate::history::Route;
-use crate::trace::{AccountIndex, NEVER_MS, Transfer};
+use crate::trace::{AccountIndex, NEVER_MS, Trace, Transfer};
 
 /// At a fixed cadence, only this many complete in 10 s.
 pub(super) const MAX_CONCURRENT_CALLS: usize = 16_384;
 const CALL_TIMEOUT: Duration = Duration::from_secs(300);
 
+pub(super) fn find_reserved_account(trace: &Trace, chain: ChainId) -> Option<AccountIndex> {
+    trace.reserved_accounts.get(chain.0 as usize).copied().flatten()
+}
+
+/// Returns the funded reserved wallets of the honest chains other than `destination`.
+fn list_filler_senders(trace: &Trace, destination: ChainId) -> Vec<(ChainId, AccountIndex)> {
+    let dishonest_chains = super::list_dishonest_chains(trace);
+    let funded =
+        trace.allocations.iter().filter(|row| row.token == trace.filler_token && row.amount > 0);
+    let senders = funded.map(|row| (trace.accounts[row.account as usize].chain, row.account));
+    let senders = senders.filter(|&(source, account)| {
+        source != destination
+            && !dishonest_chains.contains(&source)
+            && find_reserved_account(trace, source) == Some(account)
+    });
+    senders.collect()
+}
+
+/// Returns a transfer of one unit to `destination` from each source, which nobody claims unasked.
+pub(super) fn list_filler_transfers(
+    trace: &Trace,
+    destination: ChainId,
+) -> anyhow::Result<Vec<Transfer>> {
+    let (senders, token) = (list_filler_senders(trace, destination), trace.filler_token);
+    ensure!(
+        !senders.is_empty(),
+        "no other honest chain has a reserved wallet with filler_token {token}"
+    );
+    let recipient = find_reserved_account(trace, destination);
+    let recipient = recipient.with_context(|| {
+        format!("reserved_wallet_by_chain has no wallet of chain {destination}")
+    })?;
+    let build_transfer = |(source, sender)| Transfer {
+        time_ms: 0,
+        source,
+        sender,
+        destination,
+        recipient,
+        token,
+        amount: 1,
+        claim_delay_ms: Some(NEVER_MS),
+    };
+    Ok(senders.into_iter().map(build_transfer).collect())
+}
+
 impl Injection<'_> {
-    fn find_reserved_account(&self, chain: ChainId) -> Option<AccountIndex> {
-        self.get_trace().reserved_accounts.get(chain.0 as usize).copied().flatten()
-    }
-
-    /// Returns the funded reserved wallets of the honest chains other than `destination`.
-    fn list_filler_senders(&self, destination: ChainId) -> Vec<(ChainId, AccountIndex)> {
-        let trace = self.get_trace();
-        let dishonest_chains = super::list_dishonest_chains(trace);
-        let funded = trace
-            .allocations
-            .iter()
-            .filter(|row| row.token == trace.filler_token && row.amount > 0);
-        let senders = funded.map(|row| (trace.accounts[row.account as usize].chain, row.account));
-        let senders = senders.filter(|&(source, account)| {
-            source != destination
-                && !dishonest_chains.contains(&source)
-                && self.find_reserved_account(source) == Some(account)
-        });
-        senders.collect()
-    }
-
-    /// Returns a transfer of one unit to `destination` from each source, which nobody claims unasked.
-    pub(super) fn list_filler_transfers(
-        &self,
-        destination: ChainId,
-    ) -> anyhow::Result<Vec<Transfer>> {
-        let (senders, token) =
-            (self.list_filler_senders(destination), self.get_trace().filler_token);
-        ensure!(
-            !senders.is_empty(),
-            "no other honest chain has a reserved wallet with filler_token {token}"
-        );
-        let recipient = self.find_reserved_account(destination);
-        let recipient = recipient.with_context(|| {
-            format!("reserved_wallet_by_chain has no wallet of chain {destination}")
-        })?;
-        let build_transfer = |(source, sender)| Transfer {
-            time_ms: 0,
-            source,
-            sender,
-            destination,
-            recipient,
-            token,
-            amount: 1,
-            claim_delay_ms: Some(NEVER_MS),
-        };
-        Ok(senders.into_iter().map(build_transfer).collect())
-    }
-
     /// Certifies `exit_count` exits, spread over all sources, and returns a proof of each.
     pub(super) async fn create_filler_exits(
         &self,
         destination: ChainId,
         exit_count: u32,
     ) -> anyhow::Result<Vec<ClaimBundle>> {
-        let transfers = self.list_filler_transfers(destination)?;
+        let transfers = list_filler_transfers(self.get_trace(), destination)?;
         let create_exit = |transfer| {
             let load = self.load.clone();
             let index = load.get_client().get_table().add_transfer(transfer);

@@ -16,10 +16,11 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::FaultContext;
+use super::filler::{find_reserved_account, list_filler_transfers};
 use super::injection::Injection;
 use super::nodes::Condition;
 use crate::history::{Event, FaultImpact, Route};
-use crate::trace::{AccountIndex, Fault, FaultTarget, LyingMode, Trace, Transfer};
+use crate::trace::{Fault, FaultTarget, LyingMode, Trace, Transfer};
 
 /// A lie is repeated at this interval for the fault's duration.
 const LIE_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,10 +70,6 @@ pub(super) fn compute_duration(trace: &Trace, fault: &Fault) -> Duration {
     let end_ms = fault.get_end_time_ms().filter(|_| fault.duration_ms > 0);
     let end_ms = end_ms.unwrap_or_else(|| trace.get_end_time_ms());
     Duration::from_millis(end_ms.saturating_sub(fault.time_ms.into())).max(MIN_DURATION)
-}
-
-fn find_reserved_account(trace: &Trace, chain: ChainId) -> Option<AccountIndex> {
-    trace.reserved_accounts.get(chain.0 as usize).copied().flatten()
 }
 
 pub(super) fn record_violation(context: &FaultContext, description: String) {
@@ -245,30 +242,11 @@ pub(super) async fn start_lying(
     Ok(())
 }
 
-/// Gives `destination` an exit to claim, if it and another chain have reserved wallets with funds.
+/// Gives `destination` an exit to claim, if it and another honest chain have reserved wallets with funds.
 fn send_filler_transfer(context: &FaultContext, destination: ChainId, time_ms: u32) {
     let table = context.load.get_client().get_table();
-    let trace = table.get_trace();
-    let token = trace.filler_token;
-    let funded = trace.allocations.iter().filter(|row| row.token == token && row.amount > 0);
-    let mut senders = funded.map(|row| (trace.accounts[row.account as usize].chain, row.account));
-    let sender = senders.find(|&(source, account)| {
-        source != destination && find_reserved_account(trace, source) == Some(account)
-    });
-    let Some(((source, sender), recipient)) = sender.zip(find_reserved_account(trace, destination))
-    else {
-        return;
-    };
-    let transfer = Transfer {
-        time_ms,
-        source,
-        sender,
-        destination,
-        recipient,
-        token,
-        amount: 1,
-        claim_delay_ms: None,
-    };
+    let Ok(transfers) = list_filler_transfers(table.get_trace(), destination) else { return };
+    let transfer = Transfer { time_ms, claim_delay_ms: None, ..transfers[0] };
     let (index, load) = (table.add_transfer(transfer), context.load.clone());
     context
         .load
