@@ -99,7 +99,11 @@ pub fn read_log_tail(path: &Path) -> String {
         file.take(LOG_TAIL_BYTES).read_to_end(&mut bytes)
     });
     match result {
-        Ok(_) => String::from_utf8_lossy(&bytes).trim_end().to_owned(),
-        Err(error) => format!("(cannot read {}: {error})", path.display()),
+        // A supervisor creates the file at the node's first line.
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            format!("(cannot read {}: {error})", path.display())
+        }
+        _ if bytes.is_empty() => "(no output)".to_owned(),
+        _ => String::from_utf8_lossy(&bytes).trim_end().to_owned(),
     }
 }
