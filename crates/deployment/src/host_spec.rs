@@ -60,7 +60,7 @@ pub struct HostSpec {
     pub roles: Vec<HostRole>,
     /// Where clients reach this host's gateways, if not at `address`.
     pub public_address: Option<String>,
-    /// `None` stands for every interface.
+    /// `None` stands for every interface, and for metrics for `address`.
     pub listen_address: Option<IpAddr>,
     #[serde(default = "get_default_first_port")]
     pub first_port: u16,
@@ -109,7 +109,7 @@ pub struct HostAddresses {
     pub address: String,
     /// A gateway with this address listens for clients on every interface.
     pub public_address: Option<String>,
-    /// `None` stands for every interface.
+    /// `None` stands for every interface, and for metrics for `address`.
     pub listen_address: Option<IpAddr>,
 }
 
@@ -138,7 +138,10 @@ impl HostAddresses {
         monitoring_port: Option<u16>,
     ) -> NodeAddresses {
         let listen_host = self.listen_address.unwrap_or(get_wildcard(&self.address)).to_string();
-        // The ports without authentication stay off the interface that is known to face clients.
+        // Metrics have no authentication, so by default they never listen on every interface.
+        let monitoring_host =
+            if self.listen_address.is_some() { &listen_host } else { &self.address };
+        // A replica's API stays off the interface that is known to face clients.
         let private_host = match (self.listen_address, &self.public_address) {
             (None, Some(_)) => &self.address,
             _ => &listen_host,
@@ -152,7 +155,7 @@ impl HostAddresses {
             listen_address: join_port(&listen_host, port),
             public_address: public_port.map(|port| join_port(public_host, port)),
             public_listen_address: public_port.map(|port| join_port(&public_listen_host, port)),
-            monitoring_address: monitoring_port.map(|port| join_port(private_host, port)),
+            monitoring_address: monitoring_port.map(|port| join_port(monitoring_host, port)),
         }
     }
 }

@@ -98,6 +98,17 @@ fn only_gateways_use_the_public_address() {
 }
 
 #[test]
+fn metrics_listen_only_on_the_address_of_their_host() {
+    let (deployment, _root) = generate_deployment();
+    for (host, prefix) in [("a1", "10.0.0.1:"), ("b1", "10.0.0.2:"), ("c1", "[fd00::3]:")] {
+        for node in deployment.list_host_nodes(host).unwrap() {
+            let address = deployment.load_node(node).unwrap().config.monitoring_listen_address;
+            assert!(address.as_ref().unwrap().starts_with(prefix), "{node}: {address:?}");
+        }
+    }
+}
+
+#[test]
 fn a_replaced_host_gets_new_records_and_monitoring_targets() {
     let (deployment, root) = generate_deployment();
     let nodes = deployment.list_host_nodes("b1").unwrap();
