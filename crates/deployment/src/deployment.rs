@@ -190,9 +190,14 @@ impl Deployment {
         self.lock_records().get(&node).cloned().ok_or(DeploymentError::UnknownNode(node))
     }
 
-    /// Returns the URL of the public API of a gateway or chain replica.
+    /// Returns the URL of the public API of a gateway or chain replica. Its scheme is `https` if the
+    /// node's configuration file in this deployment names a certificate.
     pub fn get_public_url(&self, node: NodeId) -> Option<String> {
-        Some(format!("http://{}", self.get_record(node).ok()?.record.public_address?))
+        let address = self.get_record(node).ok()?.record.public_address?;
+        let config = NodeConfig::read(&self.get_config_path(node)).ok();
+        let certificate_file = config.and_then(|config| config.gateway?.tls_certificate_file);
+        let scheme = if certificate_file.is_some() { "https" } else { "http" };
+        Some(format!("{scheme}://{address}"))
     }
 
     /// By gateway index.

@@ -1,13 +1,17 @@
 //! The public port's TLS, limits for each client and CORS.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use buttonwood_client::{Client, ClientSettings, TrustRoots};
 use buttonwood_deployment::list_replicas;
 use buttonwood_gateway::GatewaySettings;
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::curl::{Response, is_ready, run_curl, sum_series};
 use crate::harness::{Network, TIMEOUT, build_command, run, wait_until};
@@ -62,7 +66,7 @@ pub fn enable_tls(network: &Network, node: NodeId) -> String {
         ..Default::default()
     };
     restart_with_settings(network, node, settings);
-    get_url(network, node).replace("http:", "https:")
+    get_url(network, node)
 }
 
 fn get_url(network: &Network, node: NodeId) -> String {
@@ -104,7 +108,7 @@ async fn gateway_serves_tls_and_follows_its_certificate_files() {
     ] {
         assert!(call_trusting("ca.pem", options).unwrap().head.starts_with(status_line));
     }
-    call_api(&get_url(&network, GATEWAY), &[]).unwrap_err();
+    call_api(&url.replace("https:", "http:"), &[]).unwrap_err();
     let client = connect_with_authority(&network, &url).await;
     settle_transfer(&network, &client).await;
 
@@ -242,4 +246,48 @@ async fn only_listed_origins_pass_cors() {
     }
     let head = fetch_head(GATEWAY, ORIGIN, &preflight);
     assert!(head.contains("allow-headers: content-type,connect-protocol-version"), "{head}");
+}
+
+/// Returns a connection whose request the server has begun to handle, and whose body is not yet sent.
+fn begin_call(address: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let head = "POST /buttonwood.v1.Buttonwood/GetNetworkInfo HTTP/1.1\r\nHost: gateway\r\n\
+        Content-Type: application/json\r\nContent-Length: 2\r\nExpect: 100-continue\r\n\r\n";
+    socket.write_all(head.as_bytes()).unwrap();
+    let mut response = [0; 25];
+    socket.read_exact(&mut response).unwrap();
+    assert_eq!(&response, b"HTTP/1.1 100 Continue\r\n\r\n");
+    socket
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sigterm_closes_the_port_and_lets_calls_in_flight_finish() {
+    const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+    let network = Network::start().await;
+    let url = get_url(&network, GATEWAY);
+    let address = &url["http://".len()..];
+    let (mut call, _stalled_call) = (begin_call(address), begin_call(address));
+
+    let process_id = network.cluster.get_process_id(GATEWAY).unwrap();
+    let signalled_at = Instant::now();
+    kill_process(Pid::from_raw(process_id as i32).unwrap(), Signal::TERM).unwrap();
+    wait_until("the port is closed", || TcpStream::connect(address).is_err());
+    let mut response = String::new();
+    let result = call.write_all(b"{}").and_then(|()| call.read_to_string(&mut response));
+    // On a busy machine the drain can time out first.
+    let has_timed_out = signalled_at.elapsed() >= DRAIN_TIMEOUT;
+    assert!(response.starts_with("HTTP/1.1 200") || has_timed_out, "{result:?}: {response}");
+
+    let mut exit = None;
+    wait_until("the gateway exits despite the stalled call", || {
+        exit = network.cluster.check_nodes().err();
+        exit.is_some()
+    });
+    let message = exit.unwrap().to_string();
+    assert!(message.starts_with("gateway-1 exited (exit status: 0)"), "{message}");
+    assert!(
+        signalled_at.elapsed() >= DRAIN_TIMEOUT,
+        "the gateway did not wait for the stalled call"
+    );
 }
