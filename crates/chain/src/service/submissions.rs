@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_messages::chain::{
     MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS, SubmitClaim, SubmitOperations,
@@ -23,6 +24,8 @@ use crate::state::tables::{self, ItemLocation};
 
 /// A call with up to this many items reads each from its archived epoch without rebuilding that.
 const MAX_PARTIAL_READS: usize = 8;
+const CONTENT_HASH_COST: Duration = Duration::from_micros(1);
+const RECEIPT_COST: Duration = Duration::from_micros(2);
 
 type BuildReceipt<I, R> = fn(&dyn EpochReader, Arc<Certificate>, u32, I) -> Result<R, ApiError>;
 
@@ -47,14 +50,19 @@ impl Call<'_> {
         check_count("outputs", output_count, MAX_BATCH_OUTPUTS)?;
         let registry = self.get_registry_for(&operations).await?;
         let (chain, chain_count) = (self.sequencer.chain.id, registry.get_chain_count());
-        let identities = Vec::from_iter(operations.iter().map(|signed| {
-            (signed.signer, signed.operation.transfer_id, signed.compute_content_hash())
-        }));
-        let validated = operations.into_iter().map(|signed| {
-            signed.operation.validate(chain, chain_count)?;
-            Ok(signed)
+        let cost = CONTENT_HASH_COST * operations.len() as u32;
+        let host = self.sequencer.chain.context.get_host();
+        let prepared = host.run_computation(cost, move || {
+            let identities = Vec::from_iter(operations.iter().map(|signed| {
+                (signed.signer, signed.operation.transfer_id, signed.compute_content_hash())
+            }));
+            let validated = operations.into_iter().map(|signed| {
+                signed.operation.validate(chain, chain_count)?;
+                Ok(signed)
+            });
+            (identities, OperationJob::new(validated.collect()))
         });
-        let (job, decisions) = OperationJob::new(validated.collect());
+        let (identities, (job, decisions)) = prepared.await;
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let decisions = decisions.await.map_err(report_dropped_job)?;
         self.charge_waste(identities.len(), decisions.executed_count);
@@ -164,11 +172,14 @@ impl Call<'_> {
             loads.push(self.sequencer.load_certified(self.client, height));
         }
         while let Some((epoch, certificate)) = loads.try_next().await? {
-            for (order, index, item) in
-                items_by_height.remove(&certificate.header.height).into_iter().flatten()
-            {
-                results.push((order, build_receipt(&*epoch, certificate.clone(), index, item)));
-            }
+            let items = items_by_height.remove(&certificate.header.height).unwrap_or_default();
+            let host = self.sequencer.chain.context.get_host();
+            let built = host.run_computation(RECEIPT_COST * items.len() as u32, move || {
+                Vec::from_iter(items.into_iter().map(|(order, index, item)| {
+                    (order, build_receipt(&*epoch, certificate.clone(), index, item))
+                }))
+            });
+            results.extend(built.await);
         }
         results.sort_by_key(|(order, _)| *order);
         Ok(results.into_iter().map(|(_, result)| result).collect())
