@@ -1,7 +1,8 @@
 //! Hands out worker permits to async tasks in the order of a [`Scheduler`].
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::scheduler::{Job, Scheduler, SchedulerLimits};
@@ -26,26 +27,22 @@ impl WorkerPool {
     /// Waits for a worker. Returns `None` at once if the chain's queue is full.
     pub async fn acquire_permit(&self, job: Job) -> Option<WorkerPermit> {
         let (sender, receiver) = oneshot::channel();
-        if !self.lock_scheduler().push(job, sender) {
+        if !self.0.lock().push(job, sender) {
             return None;
         }
         self.deliver_permits();
         receiver.await.ok()
     }
 
-    fn lock_scheduler(&self) -> MutexGuard<'_, PermitScheduler> {
-        self.0.lock().expect("no holder of the lock panics")
-    }
-
     fn deliver_permits(&self) {
         loop {
-            let Some((job, sender)) = self.lock_scheduler().start_job() else { return };
+            let Some((job, sender)) = self.0.lock().start_job() else { return };
             if let Err(mut permit) =
                 sender.send(WorkerPermit { pool: self.clone(), job: Some(job) })
             {
                 // The permit's `drop` would recurse once for each cancelled job.
                 permit.job = None;
-                self.lock_scheduler().finish_job(job);
+                self.0.lock().finish_job(job);
             }
         }
     }
@@ -54,7 +51,7 @@ impl WorkerPool {
 impl Drop for WorkerPermit {
     fn drop(&mut self) {
         if let Some(job) = self.job {
-            self.pool.lock_scheduler().finish_job(job);
+            self.pool.0.lock().finish_job(job);
             self.pool.deliver_permits();
         }
     }

@@ -1,8 +1,7 @@
 //! A bounded memory of checkpoint signatures that have been verified.
 
-use std::sync::{Mutex, MutexGuard};
-
 use foldhash::HashSet;
+use parking_lot::Mutex;
 
 use crate::keys::verify_batch_deterministically;
 use crate::{Hash, PublicKey, Signature, SignatureCheck};
@@ -43,16 +42,12 @@ impl CheckpointCache {
         }
     }
 
-    fn lock_generations(&self) -> MutexGuard<'_, [HashSet<Entry>; 2]> {
-        self.generations.lock().expect("no holder of the lock panics")
-    }
-
     fn contains_entry(&self, entry: &Entry) -> bool {
-        self.lock_generations().iter().any(|generation| generation.contains(entry))
+        self.generations.lock().iter().any(|generation| generation.contains(entry))
     }
 
     fn insert_entry(&self, entry: Entry) {
-        let mut generations = self.lock_generations();
+        let mut generations = self.generations.lock();
         if generations[0].len() >= GENERATION_SIZE {
             generations.swap(0, 1);
             generations[0].clear();

@@ -1,13 +1,14 @@
 //! Shares the router between a relayer's tasks, and wakes the ones that it has work for.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::ChainId;
 use buttonwood_runtime::BoxFuture;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -34,7 +35,7 @@ struct State {
 
 impl Monitored for Relay {
     fn collect_metrics<'a>(&'a self, scrape: &'a mut Scrape) -> BoxFuture<'a, ()> {
-        Box::pin(async { self.lock_state().router.collect_metrics(scrape) })
+        Box::pin(async { self.state.lock().router.collect_metrics(scrape) })
     }
 }
 
@@ -44,7 +45,7 @@ impl Relay {
     }
 
     pub fn modify_router<R>(self: &Arc<Self>, modify: impl FnOnce(&mut Router) -> R) -> R {
-        let mut state = self.lock_state();
+        let mut state = self.state.lock();
         let result = modify(&mut state.router);
         let wakeups = state.router.take_wakeups();
         for (source, path) in wakeups.sources {
@@ -66,7 +67,7 @@ impl Relay {
     /// Calls for one `key` must not overlap.
     pub fn open_session(self: &Arc<Self>, key: SessionKey) -> (SessionId, Arc<Notify>) {
         let (id, wakeup) = (self.modify_router(|router| router.open_session(key)), Arc::default());
-        if let Some(replaced) = self.lock_state().session_wakeups.insert(key, Arc::clone(&wakeup)) {
+        if let Some(replaced) = self.state.lock().session_wakeups.insert(key, Arc::clone(&wakeup)) {
             replaced.notify_one();
         }
         (id, wakeup)
@@ -81,15 +82,11 @@ impl Relay {
                 sleep(linger + self.context.get_host().get_collection_delay()).await;
             }
             let wakeups = {
-                let mut state = self.lock_state();
+                let mut state = self.state.lock();
                 let keys = std::mem::take(&mut state.lingering_sessions);
                 keys.iter().map(|key| state.session_wakeups[key].clone()).collect::<Vec<_>>()
             };
             wakeups.iter().for_each(|wakeup| wakeup.notify_one());
         }
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no holder of the lock panics")
     }
 }

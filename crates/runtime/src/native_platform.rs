@@ -2,9 +2,9 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::sync::Mutex;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
+use parking_lot::Mutex;
 use procfs_core::{ExplicitSystemInfo, FromReadSI, KernelStats};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -65,7 +65,7 @@ impl Platform for NativePlatform {
     }
 
     fn get_congestion_factor(&self) -> f64 {
-        let (controller, sampled_at) = &mut *self.congestion.lock().expect("no holder panics");
+        let (controller, sampled_at) = &mut *self.congestion.lock();
         let elapsed = sampled_at.elapsed();
         if elapsed >= SAMPLE_INTERVAL {
             *sampled_at += elapsed;

@@ -1,6 +1,6 @@
 //! A simulated client: calls the chains as a gateway does, and records every answer.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{
@@ -20,10 +20,10 @@ use buttonwood_protocol::{
 use buttonwood_runtime::simulation::get_running_process;
 use buttonwood_transport::testing::list_replicas;
 use buttonwood_transport::{Endpoint, GroupClient, RpcClient, Service};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::history::{Call, CheckpointRead, History};
-use crate::lock;
 use crate::network::Network;
 
 const MIN_RETRY_DELAY_MS: u64 = 50;
@@ -108,7 +108,7 @@ impl Client {
         request: ChainRequest,
     ) -> Result<ChainReply, ApiError> {
         let request = ClientRequest { client: ClientId(self.draw_below(CLIENT_ID_COUNT)), request };
-        let preceding_count = lock(&self.history).calls.len();
+        let preceding_count = self.history.lock().calls.len();
         let connections = &self.chains[chain.0 as usize];
         let result = match target {
             Target::Leader => connections.group.call(&request, CALL_TIMEOUT).await,
@@ -117,7 +117,7 @@ impl Client {
             }
         };
         let result = result.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))?;
-        lock(&self.history).calls.push(Call {
+        self.history.lock().calls.push(Call {
             chain,
             preceding_count,
             answered_at_ms: get_running_process().map_or(0, |process| process.elapsed_ms),
@@ -192,12 +192,12 @@ impl Client {
 
     /// Records the latest checkpoint of the aggregator replica at `index`, if it answers as leader.
     pub(crate) async fn read_checkpoint(&self, index: usize) {
-        let preceding_count = lock(&self.history).calls.len();
+        let preceding_count = self.history.lock().calls.len();
         let result =
             self.aggregator_replicas[index].call(&GetNetworkStatus.into(), CALL_TIMEOUT).await;
         if let Ok(Ok(AggregatorReply::GetNetworkStatus(status))) = result {
             let checkpoint = status.checkpoint.checkpoint;
-            lock(&self.history).checkpoints.push(CheckpointRead { preceding_count, checkpoint });
+            self.history.lock().checkpoints.push(CheckpointRead { preceding_count, checkpoint });
         }
     }
 }

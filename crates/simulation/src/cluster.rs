@@ -1,7 +1,7 @@
 //! A running simulated network: its machines, and the tasks that a test runs on its clients.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_node::FIRST_INCARNATION;
@@ -11,6 +11,7 @@ use buttonwood_replication::initialize_group;
 use buttonwood_runtime::BoxFuture;
 use buttonwood_runtime::simulation::{MachineId, ProcessStatus, Simulation};
 use buttonwood_transport::testing::{TestNetwork, list_replicas};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tracing::subscriber::DefaultGuard;
 
@@ -18,7 +19,7 @@ use crate::history::{History, get_group};
 use crate::network::Network;
 use crate::node::NodeProgram;
 use crate::observer::{Observations, ObservedRole, Observer};
-use crate::{Client, Configuration, Counters, lock};
+use crate::{Client, Configuration, Counters};
 
 /// Two, so that one can be cut off together with a stale leader.
 pub(crate) const GATEWAYS: [NodeId; 2] = [NodeId::Gateway(0), NodeId::Gateway(1)];
@@ -32,7 +33,7 @@ pub struct Task<T>(Arc<Mutex<Option<T>>>);
 
 impl<T> Task<T> {
     pub fn is_finished(&self) -> bool {
-        lock(&self.0).is_some()
+        self.0.lock().is_some()
     }
 }
 
@@ -116,7 +117,7 @@ impl Cluster {
         self.machines.insert(node, machine);
         for (other, program) in &self.programs {
             if *other == machine || get_group(program.record.record.node) != get_group(node) {
-                *lock(&program.records) = self.issued.clone();
+                *program.records.lock() = self.issued.clone();
             }
         }
         machine
@@ -127,7 +128,7 @@ impl Cluster {
         self.clients.insert(program.record.record.node, sender);
         let state = Mutex::new(Some((program, jobs, self.history.clone())));
         self.simulation.add_machine(name, move |host| {
-            let (program, mut jobs, history) = lock(&state).take().expect("no client restarts");
+            let (program, mut jobs, history) = state.lock().take().expect("no client restarts");
             async move {
                 let endpoint = program.create_context(host).await.endpoint;
                 let client = Client::new(endpoint, program.network, history);
@@ -141,7 +142,7 @@ impl Cluster {
     /// Writes the latest records to the file of every machine.
     pub(crate) fn publish_records(&mut self) {
         for program in self.programs.values() {
-            *lock(&program.records) = self.issued.clone();
+            *program.records.lock() = self.issued.clone();
         }
     }
 
@@ -156,7 +157,7 @@ impl Cluster {
         let job: Job = Box::new(move |client| {
             Box::pin(async move {
                 let output = run(client).await;
-                *lock(&result) = Some(output);
+                *result.lock() = Some(output);
             })
         });
         assert!(self.clients[&node].send(job).is_ok(), "client {node} is running");
@@ -166,7 +167,7 @@ impl Cluster {
     /// Runs the simulation until `task` finishes, and fails it after a timeout.
     pub fn wait_for_task<T>(&mut self, description: &str, task: Task<T>) -> T {
         self.wait_until(description, |_| task.is_finished());
-        lock(&task.0).take().expect("the task has finished")
+        task.0.lock().take().expect("the task has finished")
     }
 
     pub fn run_as_operator<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
@@ -213,13 +214,13 @@ impl Cluster {
     /// Returns `None` unless the replica is running and has reported a role.
     pub(crate) fn get_role(&self, node: NodeId) -> Option<ObservedRole> {
         let machine = self.get_machine(node);
-        let role = lock(&self.observations).roles.get(&machine).copied();
+        let role = self.observations.lock().roles.get(&machine).copied();
         role.filter(|_| self.simulation.get_status(machine) == ProcessStatus::Running)
     }
 
     /// Starts the program of `machine` again. A process that still exists crashes first.
     pub fn restart_machine(&mut self, machine: MachineId) {
-        lock(&self.observations).roles.remove(&machine);
+        self.observations.lock().roles.remove(&machine);
         self.simulation.restart_process(machine);
     }
 
@@ -254,11 +255,11 @@ impl Cluster {
 
     /// Lists the message of each chain replica that has halted.
     pub fn list_halts(&self) -> Vec<String> {
-        lock(&self.observations).halts.clone()
+        self.observations.lock().halts.clone()
     }
 
     pub fn get_counters(&self) -> Counters {
-        lock(&self.observations).counters.clone()
+        self.observations.lock().counters.clone()
     }
 
     /// Prints an action of the test in a replay.

@@ -30,7 +30,3 @@ pub use workload::Workload;
 
 /// The same sequence on every platform and in every release of `rand`.
 type Random = rand::rngs::Xoshiro256PlusPlus;
-
-fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}

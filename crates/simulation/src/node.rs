@@ -1,7 +1,7 @@
 //! The program of a simulated machine: starts one node's real role.
 
 use std::error::Error;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use buttonwood_chain::ChainConfig;
 use buttonwood_checker::CheckerSettings;
@@ -11,9 +11,9 @@ use buttonwood_protocol::{GroupId, NodeId, NodeRecord, SignedNodeRecord};
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity};
 use buttonwood_transport::testing::TestNetwork;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::lock;
 use crate::network::Network;
 
 pub(crate) const DATA_DIRECTORY: &str = "/data";
@@ -31,7 +31,7 @@ pub(crate) struct NodeProgram {
 impl NodeProgram {
     pub async fn create_context(&self, host: Host) -> NodeContext {
         let NodeRecord { node, address, .. } = &self.record.record;
-        let mut known = lock(&self.records).clone();
+        let mut known = self.records.lock().clone();
         known.records.insert(*node, self.record.clone());
         let endpoint = known.build_endpoint(host, *node);
         start_announcements(&endpoint);

@@ -2,16 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use buttonwood_runtime::simulation::{MachineId, get_running_process};
+use parking_lot::Mutex;
 use tracing::field::Field;
 use tracing::level_filters::LevelFilter;
 use tracing::span::{Attributes, Id, Record};
 use tracing::subscriber::Interest;
 use tracing::{Event, Level, Metadata, Subscriber};
-
-use crate::lock;
 
 /// How often each fault, log event and kind of answer occurred.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -108,7 +107,7 @@ impl Subscriber for Observer {
         if !is_own_event(event.metadata()) {
             return;
         }
-        let mut observations = lock(&self.observations);
+        let mut observations = self.observations.lock();
         if let Some(problem) = fields.get("problem").filter(|text| text.contains("halted")) {
             observations.halts.push(format!("{} {problem}", process.name));
         }

@@ -17,7 +17,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::checks::{list_credits, list_exits};
-use crate::{Client, Cluster, Outcome, Target, lock};
+use crate::{Client, Cluster, Outcome, Target};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -50,7 +50,7 @@ fn export_outcome(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
             }
             // Taken first, so that the export covers every height in these answers.
             let (calls, checkpoints) = {
-                let history = lock(&history);
+                let history = history.lock();
                 (history.calls.clone(), history.checkpoints.clone())
             };
             extend_epochs(&client, &mut epochs).await;
@@ -58,7 +58,7 @@ fn export_outcome(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
             (epochs, entries, calls, checkpoints)
         })
     };
-    let elections = lock(&cluster.observations).elections.clone();
+    let elections = cluster.observations.lock().elections.clone();
     let elections = elections.into_iter().map(|(machine, term)| {
         let record = &cluster.get_record(machine).record;
         (record.node, record.incarnation, term)

@@ -4,9 +4,10 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use buttonwood_runtime::{File, FileSystem};
+use parking_lot::Mutex;
 
 use crate::error::{IoContext, Result, StorageError};
 use crate::record::{BLOCK_BYTES, HEADER_BYTES, MAX_RECORD_BYTES, RecordLocation};
@@ -79,18 +80,18 @@ impl Archive {
             file.set_length(expected).with_path("truncate", &path)?;
             tail.segment = Some((index, file));
         }
-        *self.lock_tail() = tail;
+        *self.tail.lock() = tail;
         Ok(())
     }
 
     pub fn get_length(&self) -> u64 {
-        self.lock_tail().get_length()
+        self.tail.lock().get_length()
     }
 
     pub fn append_record(&self, payload: &[u8]) -> Result<RecordLocation> {
         let length = payload.len();
         assert!(length <= MAX_RECORD_BYTES, "record length {length} exceeds {MAX_RECORD_BYTES}");
-        let mut tail = self.lock_tail();
+        let mut tail = self.tail.lock();
         let location = RecordLocation { offset: tail.get_length(), length: length as u32 };
         tail.buffer.reserve(length + HEADER_BYTES * (length / BLOCK_BYTES + 1));
         for block in location.list_blocks(0..length) {
@@ -106,7 +107,7 @@ impl Archive {
 
     /// Appends a piece of another archive's byte sequence.
     pub fn append_bytes(&self, bytes: &[u8]) -> Result<()> {
-        let mut tail = self.lock_tail();
+        let mut tail = self.tail.lock();
         self.write_buffer(&mut tail)?;
         self.write_to_segments(&mut tail, bytes)
     }
@@ -114,7 +115,7 @@ impl Archive {
     /// Fills this empty archive with the first `length` bytes of `source`. A full segment never
     /// changes, so the two share its file.
     pub fn adopt_prefix(&self, source: &Self, length: u64) -> Result<()> {
-        source.write_buffer(&mut source.lock_tail())?;
+        source.write_buffer(&mut source.tail.lock())?;
         let full_count = length / self.segment_bytes;
         for index in 0..full_count {
             let path = self.get_segment_path(index);
@@ -123,7 +124,7 @@ impl Archive {
                 .with_path("link", &path)?;
         }
         let shared_length = full_count * self.segment_bytes;
-        self.lock_tail().written_length = shared_length;
+        self.tail.lock().written_length = shared_length;
         for offset in (shared_length..length).step_by(COPY_BYTES) {
             let count = (length - offset).min(COPY_BYTES as u64) as usize;
             self.append_bytes(&source.read_bytes(offset, count)?)?;
@@ -161,7 +162,7 @@ impl Archive {
     }
 
     pub fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
-        let tail = self.lock_tail();
+        let tail = self.tail.lock();
         let (end, archive_length) = (offset.saturating_add(length as u64), tail.get_length());
         if end > archive_length {
             let cause = format!("range {offset}..{end} exceeds archive length {archive_length}");
@@ -183,7 +184,7 @@ impl Archive {
 
     /// Makes everything that was appended before the call durable. Calls must not overlap.
     pub fn sync(&self) -> Result<()> {
-        let mut tail = self.lock_tail();
+        let mut tail = self.tail.lock();
         self.write_buffer(&mut tail)?;
         let (start, end) = (tail.synced_length, tail.written_length);
         let open_segment = tail.segment.clone();
@@ -194,7 +195,7 @@ impl Archive {
         if end.div_ceil(self.segment_bytes) > start.div_ceil(self.segment_bytes) {
             self.file_system.sync_directory(&self.directory).with_path("sync", &self.directory)?;
         }
-        self.lock_tail().synced_length = end;
+        self.tail.lock().synced_length = end;
         Ok(())
     }
 
@@ -249,10 +250,6 @@ impl Archive {
 
     fn get_segment_path(&self, index: u64) -> PathBuf {
         self.directory.join(format!("{SEGMENT_PREFIX}{index:08}"))
-    }
-
-    fn lock_tail(&self) -> MutexGuard<'_, Tail> {
-        self.tail.lock().expect("no archive operation panicked")
     }
 }
 

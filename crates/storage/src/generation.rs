@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Weak};
 
 use buttonwood_runtime::FileSystem;
+use parking_lot::Mutex;
 
 use crate::archive::Archive;
 use crate::data_directory::create_directory_durably;
@@ -81,7 +82,7 @@ impl StateDirectory {
 
     pub fn create_generation(self: &Arc<Self>) -> Result<Arc<Generation>> {
         self.remove_unused_generations()?;
-        let mut catalog = self.lock_catalog();
+        let mut catalog = self.catalog.lock();
         let number = catalog.next_number;
         catalog.next_number += 1;
         drop(catalog);
@@ -90,7 +91,7 @@ impl StateDirectory {
 
     /// Removes the generations that are neither current nor in use.
     pub fn remove_unused_generations(&self) -> Result<()> {
-        let mut catalog = self.lock_catalog();
+        let mut catalog = self.catalog.lock();
         let current_number = catalog.current_number;
         let mut unused_numbers = Vec::new();
         catalog.generations.retain(|number, generation| {
@@ -116,19 +117,15 @@ impl StateDirectory {
         let generation = Arc::new(Generation { archive, tables, number, path, parent });
         let names = file_system.list(&generation.path).with_path("list", &generation.path)?;
         if names.iter().any(|name| name == TABLES_NAME) {
-            *generation.lock_tables() = Some(generation.open_tables()?);
+            *generation.tables.lock() = Some(generation.open_tables()?);
         }
         generation.archive.recover(generation.read_archive_length(&*generation.get_view())?)?;
-        self.lock_catalog().generations.insert(number, Arc::downgrade(&generation));
+        self.catalog.lock().generations.insert(number, Arc::downgrade(&generation));
         Ok(generation)
     }
 
     fn get_file_system(&self) -> &Arc<dyn FileSystem> {
         self.data_directory.get_host().get_file_system()
-    }
-
-    fn lock_catalog(&self) -> MutexGuard<'_, Catalog> {
-        self.catalog.lock().expect("no catalog operation panicked")
     }
 }
 
@@ -143,7 +140,7 @@ fn parse_generation_name(name: &str) -> Option<u64> {
 impl Generation {
     /// Durably makes this the generation that the next start opens.
     pub fn make_current(&self) -> Result<()> {
-        let mut catalog = self.parent.lock_catalog();
+        let mut catalog = self.parent.catalog.lock();
         let (path, name) =
             (self.parent.path.join(CURRENT_FILE), format_generation_name(self.number));
         let result = self.parent.get_file_system().write_file_atomically(&path, name.as_bytes());
@@ -153,19 +150,19 @@ impl Generation {
     }
 
     pub fn write_batch(&self, batch: Batch) -> Result<()> {
-        match &mut *self.lock_tables() {
+        match &mut *self.tables.lock() {
             Some(tables) => tables.write_batch(batch),
             absent => absent.insert(self.open_tables()?).write_batch(batch),
         }
     }
 
     pub fn compact(&self) -> Result<()> {
-        self.lock_tables().as_mut().map_or(Ok(()), |tables| tables.compact())
+        self.tables.lock().as_mut().map_or(Ok(()), |tables| tables.compact())
     }
 
     /// Returns a view of the last batch. Waits for a running batch or compaction.
     pub fn get_view(&self) -> Arc<dyn TableView> {
-        self.lock_tables().as_ref().map_or_else(build_empty_view, |tables| tables.get_view())
+        self.tables.lock().as_ref().map_or_else(build_empty_view, |tables| tables.get_view())
     }
 
     pub fn read_archive_length(&self, view: &dyn TableView) -> Result<u64> {
@@ -180,9 +177,5 @@ impl Generation {
         let tables = open_tables(file_system, &self.path.join(TABLES_NAME), self.parent.settings)?;
         file_system.sync_directory(&self.path).with_path("sync", &self.path)?;
         Ok(tables)
-    }
-
-    fn lock_tables(&self) -> MutexGuard<'_, Option<Box<dyn Tables>>> {
-        self.tables.lock().expect("no table operation panicked")
     }
 }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
-use std::sync::{Arc, RwLock};
+use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
+use parking_lot::RwLock;
 
 use crate::error::{Result, panic_on_failure};
 use crate::generation::{ARCHIVE_LENGTH_KEY, Generation, StateDirectory};
@@ -16,7 +17,6 @@ use crate::{
 
 /// The memory of one overlay entry apart from its value's bytes, in a B-tree that is 2/3 full.
 const OVERLAY_ENTRY_BYTES: usize = size_of::<(Key, Option<Value>)>() * 3 / 2;
-const LOCK_IS_NOT_POISONED: &str = "nothing panics while it holds the lower layers";
 
 /// Unflushed writes. `None` is a deletion.
 type Overlay = BTreeMap<Key, Option<Value>>;
@@ -91,7 +91,7 @@ impl Store {
         if let Some(value) = self.overlay.get(key) {
             return Ok(value.clone());
         }
-        let layers = self.lower_layers.read().expect(LOCK_IS_NOT_POISONED);
+        let layers = self.lower_layers.read();
         match layers.frozen.as_ref().and_then(|frozen| frozen.get(key)) {
             Some(value) => Ok(value.clone()),
             None if absent_from.is_some_and(|it| Arc::ptr_eq(&it.tables, &layers.tables)) => {
@@ -141,7 +141,7 @@ impl Store {
             return read(&mut std::iter::empty());
         }
         let range = (Bound::Included(start), Bound::Excluded(end_exclusive));
-        let layers = self.lower_layers.read().expect(LOCK_IS_NOT_POISONED);
+        let layers = self.lower_layers.read();
         let clone_entry = |(key, value): (&Key, &Option<Value>)| (key.clone(), value.clone());
         let overlay = direction.orient(self.overlay.range::<[u8], _>(range)).map(clone_entry);
         let frozen = layers.frozen.iter().flat_map(|frozen| frozen.range::<[u8], _>(range));
@@ -186,7 +186,7 @@ impl Store {
         self.put(ARCHIVE_LENGTH_KEY, &self.generation.archive.get_length().to_le_bytes());
         self.unflushed_bytes = 0;
         let frozen = Arc::new(std::mem::take(&mut self.overlay));
-        let mut layers = self.lower_layers.write().expect(LOCK_IS_NOT_POISONED);
+        let mut layers = self.lower_layers.write();
         let previous = layers.frozen.replace(frozen.clone());
         assert!(previous.is_none(), "the previous FlushJob was dropped before it ran");
         FlushJob {
@@ -199,7 +199,7 @@ impl Store {
 
     /// Returns the state of the last durable flush, without IO.
     pub fn get_flushed_snapshot(&self) -> StoreSnapshot {
-        let tables = self.lower_layers.read().expect(LOCK_IS_NOT_POISONED).tables.clone();
+        let tables = self.lower_layers.read().tables.clone();
         StoreSnapshot { tables, generation: self.generation.clone() }
     }
 
@@ -260,10 +260,7 @@ impl FlushJob {
         let publish_tables = || {
             let layers = LowerLayers { frozen: None, tables: generation.get_view() };
             let replacement = layers.clone();
-            let previous = std::mem::replace(
-                &mut *lower_layers.write().expect(LOCK_IS_NOT_POISONED),
-                replacement,
-            );
+            let previous = std::mem::replace(&mut *lower_layers.write(), replacement);
             // Frees the overlay and deletes obsolete table files, outside the lock.
             drop(previous);
             layers.tables

@@ -4,17 +4,18 @@
 //! replica of its previous one has caught up.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use buttonwood_deployment::{Role, list_replicas};
 use buttonwood_protocol::{GroupId, NodeId};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 use tokio::time::{sleep, timeout_at};
 
-use super::{FaultContext, Injection, lock_mutex};
+use super::{FaultContext, Injection};
 use crate::trace::ReplicaRole;
 
 /// From the trace's end: until then, a fault on a peer may keep the replica behind its gate.
@@ -37,7 +38,7 @@ impl Injection<'_> {
         let mut permits = Vec::new();
         // In ascending order, so that two faults cannot wait for each other.
         for group in self.list_groups() {
-            let lock = lock_mutex(&self.harness.disk_budget.0).entry(group).or_default().clone();
+            let lock = self.harness.disk_budget.0.lock().entry(group).or_default().clone();
             let permit = timeout_at(deadline, lock.lock_owned()).await.with_context(|| {
                 format!("{group} has not recovered from its previous disk fault")
             })?;

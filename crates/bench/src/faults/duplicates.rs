@@ -1,16 +1,17 @@
 //! The actions that send withdrawals and claims again. The check of the history judges the answers.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use buttonwood_client::ApiError;
 use buttonwood_protocol::{ChainId, ClaimBundle, REPLICA_COUNT};
 use foldhash::HashSet;
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Injection, lock_mutex};
+use super::Injection;
 use crate::history::Route;
 use crate::load::Load;
 use crate::trace::{FaultTarget, Transfer, TransferIndex};
@@ -117,7 +118,7 @@ impl Injection<'_> {
             if indexes.contains(&index) {
                 let bundle =
                     receipt.build_claim_bundle(0).expect("the SDK has verified the receipt");
-                lock_mutex(&proofs).push((index, bundle));
+                proofs.lock().push((index, bundle));
             }
         });
     }
@@ -132,7 +133,9 @@ impl Injection<'_> {
         let wait_for_claims = async {
             loop {
                 let bundles = Vec::from_iter(
-                    lock_mutex(&self.state.proofs)
+                    self.state
+                        .proofs
+                        .lock()
                         .iter()
                         .filter(|(index, _)| table.is_credited(*index))
                         .map(|(_, bundle)| Arc::new(bundle.clone())),

@@ -2,16 +2,17 @@
 //! methods, in the other files of this module.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_deployment::LocalCluster;
 use buttonwood_protocol::{ChainId, ClaimBundle};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::duplicates::KeptProofs;
-use super::{FaultContext, Harness, lock_mutex};
+use super::{FaultContext, Harness};
 use crate::history::FaultRecord;
 use crate::load::Load;
 use crate::trace::{Fault, FaultAction, Trace};
@@ -55,7 +56,7 @@ impl<'a> Injection<'a> {
     }
 
     pub fn edit_record(&self, edit: impl FnOnce(&mut FaultRecord)) {
-        edit(&mut lock_mutex(&self.state.record));
+        edit(&mut self.state.record.lock());
     }
 
     pub fn add_note(&self, note: String) {
@@ -99,7 +100,7 @@ impl<'a> Injection<'a> {
         if self.fault.get_end_time_ms().is_none() {
             return self.harness.load_ended.cancelled().await;
         }
-        let injected_us = lock_mutex(&self.state.record).injected_us;
+        let injected_us = self.state.record.lock().injected_us;
         let injected_at = self.load.get_client().get_recorder().convert_to_instant(injected_us);
         sleep_until(
             Instant::from(injected_at) + Duration::from_millis(self.fault.duration_ms.into()),

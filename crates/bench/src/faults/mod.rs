@@ -21,7 +21,7 @@ mod rogue;
 mod selection;
 mod window;
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use buttonwood_deployment::{ClusterOptions, Deployment, LocalCluster};
 use buttonwood_protocol::{ChainId, NodeId};
@@ -36,10 +36,6 @@ pub use commands::{SkewedNodeOptions, run_skewed_node};
 use injection::{FaultState, Injection};
 use nodes::{Condition, NodeControl};
 pub use power_loss::{ClusterDisk, UNSYNCED_WRITES_DROPPED};
-
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder of the lock panics")
-}
 
 /// What the faults of one run share.
 pub struct Harness {
@@ -191,10 +187,10 @@ impl Injection<'_> {
     }
 
     async fn run_fault(&self) {
-        if lock_mutex(&self.state.record).skip_reason.is_none() {
+        if self.state.record.lock().skip_reason.is_none() {
             self.record_failure(self.perform_fault().await);
         }
-        let mut record = lock_mutex(&self.state.record).clone();
+        let mut record = self.state.record.lock().clone();
         record.ended_us = self.get_time_us();
         self.load.get_client().get_recorder().record_event(&Event::Fault(record));
     }

@@ -2,13 +2,13 @@
 //! last fault on it is undone.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use buttonwood_deployment::{DeploymentError, LocalCluster};
 use buttonwood_protocol::{ChainId, NodeId};
+use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
-use super::lock_mutex;
 use crate::history::{Event, Recorder};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +48,7 @@ impl NodeControl {
     }
 
     pub fn add_rogue_process(&self, node: NodeId) {
-        lock_mutex(&self.rogue_processes).insert(node);
+        self.rogue_processes.lock().insert(node);
     }
 
     pub fn is_honest_chain(&self, chain: ChainId) -> bool {
@@ -61,17 +61,17 @@ impl NodeControl {
 
     /// Returns whether no fault acts on the node's process.
     pub fn is_running(&self, node: NodeId) -> bool {
-        lock_mutex(&self.conditions).get(&node).is_none_or(Vec::is_empty)
+        self.conditions.lock().get(&node).is_none_or(Vec::is_empty)
     }
 
     /// Records each honest node that has exited although no fault allows that.
     pub fn record_exits(&self, cluster: &LocalCluster) {
-        self.record_exits_under(cluster, &lock_mutex(&self.conditions));
+        self.record_exits_under(cluster, &self.conditions.lock());
     }
 
     /// Returns whether `node`, on which only `Failing` conditions act, has exited by itself.
     pub fn has_failed(&self, cluster: &LocalCluster, node: NodeId) -> bool {
-        let conditions = lock_mutex(&self.conditions);
+        let conditions = self.conditions.lock();
         self.record_exits_under(cluster, &conditions);
         conditions[&node].iter().all(|added| *added == Condition::Failing)
             && cluster.get_process_id(node).is_none()
@@ -98,13 +98,13 @@ impl NodeControl {
         condition: Condition,
     ) -> Result<(), DeploymentError> {
         block_in_place(|| {
-            let mut conditions = lock_mutex(&self.conditions);
+            let mut conditions = self.conditions.lock();
             // Killing a node would hide that it had exited before.
             self.record_exits_under(cluster, &conditions);
             for node in nodes {
                 conditions.entry(*node).or_default().push(condition);
             }
-            let rogue_processes = lock_mutex(&self.rogue_processes);
+            let rogue_processes = self.rogue_processes.lock();
             let (paused, killed): (Vec<_>, Vec<_>) = match condition {
                 Condition::Killed => nodes.iter().partition(|node| rogue_processes.contains(node)),
                 Condition::Paused => (nodes.to_vec(), Vec::new()),
@@ -122,7 +122,7 @@ impl NodeControl {
         condition: Condition,
     ) -> Result<(), DeploymentError> {
         block_in_place(|| {
-            let mut conditions = lock_mutex(&self.conditions);
+            let mut conditions = self.conditions.lock();
             for &node in nodes {
                 let remaining = conditions.entry(node).or_default();
                 let index = remaining.iter().position(|added| *added == condition);

@@ -22,10 +22,10 @@ use futures::future::join_all;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::Injection;
 use super::nodes::Condition;
 use super::partition::Peers;
 use super::proxy::{Hold, Party};
-use super::{Injection, lock_mutex};
 use crate::history::Route;
 use crate::trace::{Direction, PipelineStep, ReplicaRole};
 
@@ -83,7 +83,7 @@ impl Injection<'_> {
         for chain in chains {
             let chain = chain?;
             let bundles = self.create_filler_exits(chain, claim_count).await?;
-            lock_mutex(&self.state.claims).insert(chain, bundles);
+            self.state.claims.lock().insert(chain, bundles);
         }
         Ok(())
     }
@@ -121,7 +121,7 @@ impl Injection<'_> {
         step: Option<PipelineStep>,
     ) -> anyhow::Result<()> {
         let GroupId::Chain(chain) = group else { unreachable!("the preparation refuses it") };
-        let bundles = lock_mutex(&self.state.claims).remove(&chain).expect("they are prepared");
+        let bundles = self.state.claims.lock().remove(&chain).expect("they are prepared");
         let (leader, claims, hold) = match step {
             Some(step) => self.bring_claims_to_step(chain, bundles, step).await?,
             None => {

@@ -6,17 +6,16 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 
 use buttonwood_protocol::NodeId;
+use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
-
-use super::lock_mutex;
 
 /// The proxies have their own threads, so that the load generator's work does not delay them.
 const WORKER_THREAD_COUNT: usize = 2;
@@ -105,7 +104,7 @@ impl Proxies {
 
     /// Returns the sequence number of the last message that a matching flow has forwarded.
     pub fn find_last_message(&self, matches_flow: impl Fn(Flow) -> bool) -> Option<u64> {
-        let messages = lock_mutex(&self.shared.last_messages);
+        let messages = self.shared.last_messages.lock();
         messages.iter().filter(|(flow, _)| matches_flow(**flow)).map(|(_, last)| *last).max()
     }
 }
@@ -134,7 +133,7 @@ impl Hold {
     /// Returns the size of each chunk that is waiting.
     pub fn list_held_sizes(&self) -> Vec<usize> {
         let rules = self.shared.rules.borrow();
-        let chunks = lock_mutex(&self.shared.held_chunks);
+        let chunks = self.shared.held_chunks.lock();
         let held = chunks.iter().filter(|(at, (flow, _))| rules[&self.id].holds_chunk(*flow, **at));
         held.map(|(_, (_, size_bytes))| *size_bytes).collect()
     }
@@ -157,7 +156,7 @@ struct HeldChunk<'a>(&'a Shared, u64);
 
 impl Drop for HeldChunk<'_> {
     fn drop(&mut self) {
-        lock_mutex(&self.0.held_chunks).remove(&self.1);
+        self.0.held_chunks.lock().remove(&self.1);
     }
 }
 
@@ -226,7 +225,7 @@ impl Shared {
                 return Ok(());
             }
             if chunk.len() >= MIN_MESSAGE_BYTES {
-                lock_mutex(&self.last_messages).insert(flow, sequence);
+                self.last_messages.lock().insert(flow, sequence);
             }
         }
     }
@@ -245,7 +244,7 @@ impl Shared {
                 None => return Ok(sequence),
                 Some(true) => return Err(io::ErrorKind::ConnectionAborted.into()),
                 Some(false) => held_chunk.get_or_insert_with(|| {
-                    lock_mutex(&self.held_chunks).insert(sequence, (flow, size_bytes));
+                    self.held_chunks.lock().insert(sequence, (flow, size_bytes));
                     HeldChunk(self, sequence)
                 }),
             };

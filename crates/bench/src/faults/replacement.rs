@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::process::Child;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -12,13 +11,14 @@ use buttonwood_protocol::NodeId;
 use buttonwood_runtime::Host;
 use buttonwood_transport::{Directory, Endpoint, Refusal, TransportError};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Injection;
 use super::partition::{Peers, resolve_node, route_through_proxies};
 use super::proxy::Party;
 use super::selection::get_group;
-use super::{Injection, lock_mutex};
 use crate::trace::{Direction, ReplicaRole};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,7 +33,7 @@ pub(super) struct ReplacedProcesses(Mutex<BTreeMap<Party, Child>>);
 
 impl ReplacedProcesses {
     fn kill_matching(&self, is_match: impl Fn(&Party) -> bool) {
-        lock_mutex(&self.0).retain(|party, child| {
+        self.0.lock().retain(|party, child| {
             if is_match(party)
                 && let Err(error) = child.kill().and_then(|()| child.wait())
             {
@@ -109,7 +109,7 @@ impl Injection<'_> {
         let servers = old.loaded.config.address_overrides.keys().copied();
         route_through_proxies(self.get_proxies(), deployment, node, servers)?;
         let process = self.cluster.detach_node(node).map(|child| (old.party, child));
-        lock_mutex(&self.harness.replaced_processes.0).extend(process);
+        self.harness.replaced_processes.0.lock().extend(process);
         Ok(old)
     }
 

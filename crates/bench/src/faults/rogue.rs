@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -12,6 +12,7 @@ use buttonwood_client::GetClaimProof;
 use buttonwood_deployment::NodeCommand;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, Position, encode};
 use buttonwood_rogue::{Distortion, Liar, Lie, LyingRelayer, RogueChain, RogueError, SpamPlan};
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -45,7 +46,7 @@ pub struct RogueChains(Arc<Mutex<BTreeMap<ChainId, Arc<Takeover>>>>);
 
 impl RogueChains {
     fn get_takeover(&self, chain: ChainId) -> Arc<Takeover> {
-        self.0.lock().expect("no holder of the lock panics").entry(chain).or_default().clone()
+        self.0.lock().entry(chain).or_default().clone()
     }
 
     pub(super) fn find_chain(&self, chain: ChainId) -> Option<RogueChain> {

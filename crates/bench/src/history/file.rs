@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
-use std::sync::Mutex;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -11,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lz4_flex::frame::{FrameDecoder, FrameEncoder, FrameInfo};
+use parking_lot::Mutex;
 
 use super::Event;
 
@@ -79,14 +79,14 @@ impl Recorder {
     }
 
     pub fn record_event(&self, event: &Event) {
-        if let Some(output) = &mut *self.output.lock().expect("no holder of the lock panics") {
+        if let Some(output) = &mut *self.output.lock() {
             output.append_event(Some(event));
         }
     }
 
     /// Completes the file. Later events are dropped.
     pub fn finish(&self) -> anyhow::Result<()> {
-        let output = self.output.lock().expect("no holder of the lock panics").take();
+        let output = self.output.lock().take();
         let Some(mut output) = output else { return Ok(()) };
         output.append_event(None);
         drop(output.blocks);

@@ -3,7 +3,7 @@
 //! A call through the gateways retries until it has a final result, so its caller bounds it with a
 //! timeout or cancels it. A call to a replica makes one attempt.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -16,6 +16,7 @@ use buttonwood_protocol::{
     OperationReceipt, Position, TransferKind,
 };
 use foldhash::HashMap;
+use parking_lot::Mutex;
 
 use super::{TransferTable, build_transfer_id};
 use crate::history::{Call, Event, Failure, Receipt, Recorder, Reply, Request, Route};
@@ -102,7 +103,7 @@ impl RecordingClient {
 
     fn get_replica_client(&self, chain: ChainId, index: u8) -> Result<Client, ApiError> {
         let node = NodeId::Replica { group: GroupId::Chain(chain), index };
-        let mut clients = self.replica_clients.lock().expect("no holder of the lock panics");
+        let mut clients = self.replica_clients.lock();
         if let Some(client) = clients.get(&node) {
             return Ok(client.clone());
         }

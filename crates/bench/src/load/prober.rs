@@ -2,10 +2,11 @@
 //!
 //! The prober ignores the answers: the history holds them, and its check judges them.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_protocol::{ChainId, Position, REPLICA_COUNT};
+use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::Load;
@@ -29,13 +30,13 @@ impl<T> Default for Latest<T> {
 impl<T> Latest<T> {
     /// Never waits: any recent value is as good.
     fn set_value(&self, value: T) {
-        if let Ok(mut latest) = self.0.try_lock() {
+        if let Some(mut latest) = self.0.try_lock() {
             *latest = Some(value);
         }
     }
 
     fn take_value(&self) -> Option<T> {
-        self.0.lock().expect("no holder of the lock panics").take()
+        self.0.lock().take()
     }
 }
 

@@ -2,12 +2,13 @@
 //! stream of each of its shard's chains.
 
 use std::pin::pin;
-use std::sync::{Arc, OnceLock, RwLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
 use buttonwood_client::RetryPolicy;
 use buttonwood_protocol::{ChainId, Height, OperationReceipt};
+use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::future::FutureExt;
@@ -104,7 +105,7 @@ impl Load {
         &self,
         observer: impl Fn(&Arc<Self>, TransferIndex, &OperationReceipt) + Send + Sync + 'static,
     ) {
-        self.receipt_observers.write().expect("no observer panics").push(Box::new(observer));
+        self.receipt_observers.write().push(Box::new(observer));
     }
 
     /// Converts a time of the trace's clock, which must have started.
@@ -188,7 +189,7 @@ impl Load {
     fn follow_receipt(self: &Arc<Self>, index: TransferIndex, receipt: OperationReceipt) {
         let row = self.client.get_table().get_transfer(index);
         self.probe_targets.set_withdrawn_row(index, receipt.get_exits()[0].position);
-        for observer in self.receipt_observers.read().expect("no observer panics").iter() {
+        for observer in self.receipt_observers.read().iter() {
             observer(self, index, &receipt);
         }
         let needs_claim =

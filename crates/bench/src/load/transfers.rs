@@ -1,13 +1,14 @@
 //! [`TransferTable`]: every transfer of a run with its signature, and how far each has come.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
-use std::sync::{Arc, RwLock};
 
 use buttonwood_protocol::{
     Action, Amount, Exit, Genesis, NetworkId, Operation, Output, Position, SecretKey, Signature,
     SignedOperation, TransferId, WalletKey,
 };
+use parking_lot::RwLock;
 use rayon::prelude::*;
 use tokio::sync::Notify;
 
@@ -19,7 +20,6 @@ use crate::trace::{Trace, Transfer, TransferIndex};
 const OPERATION_LIFETIME_MS: u64 = 30 * 86_400_000;
 const ROWS_PER_SIGNING_TASK: usize = 1_024;
 const ROWS_PER_EVENT: usize = 10_000;
-const NO_PANIC: &str = "no holder of the lock panics";
 
 /// The source has given a receipt or a final error.
 const ANSWERED: u8 = 1;
@@ -148,7 +148,7 @@ impl TransferTable {
 
     /// Defines `count` equal transfers, and returns the index of the first.
     pub(super) fn add_copies(&self, transfer: Transfer, count: u32) -> TransferIndex {
-        let mut added_transfers = self.added_transfers.write().expect(NO_PANIC);
+        let mut added_transfers = self.added_transfers.write();
         let first_index = (self.flags.len() + added_transfers.len()) as TransferIndex;
         // Recorded under the lock, because the order of the events assigns the indexes.
         self.recorder.record_event(&Event::Transfers(vec![transfer; count as usize]));
@@ -176,12 +176,12 @@ impl TransferTable {
         first_position: Position,
         count: u32,
     ) {
-        self.batches.write().expect(NO_PANIC).insert(first_index, (first_position, count));
+        self.batches.write().insert(first_index, (first_position, count));
     }
 
     /// Returns whether the transfer is a later output of a batch, so that its index is no transfer id.
     pub(super) fn is_later_output(&self, index: TransferIndex) -> bool {
-        let batches = self.batches.read().expect(NO_PANIC);
+        let batches = self.batches.read();
         let batch = batches.range(..index).next_back();
         batch.is_some_and(|(first_index, (_, count))| index - first_index < *count)
     }
@@ -191,8 +191,7 @@ impl TransferTable {
         if (index as usize) < self.flags.len() {
             return Some(index);
         }
-        let Some(&(first_position, count)) = self.batches.read().expect(NO_PANIC).get(&index)
-        else {
+        let Some(&(first_position, count)) = self.batches.read().get(&index) else {
             return Some(index);
         };
         let offset = u32::try_from(position.0.checked_sub(first_position.0)?).ok()?;
@@ -208,7 +207,7 @@ impl TransferTable {
         let Some(added_index) = index.checked_sub(self.flags.len()) else {
             return Some(visit(&self.trace.transfers[index], &self.flags[index]));
         };
-        let added_transfers = self.added_transfers.read().expect(NO_PANIC);
+        let added_transfers = self.added_transfers.read();
         added_transfers.get(added_index).map(|(transfer, flags)| visit(transfer, flags))
     }
 
@@ -282,7 +281,7 @@ impl TransferTable {
     }
 
     pub(super) fn list_unanswered_transfers(&self) -> Vec<TransferIndex> {
-        let added_transfers = self.added_transfers.read().expect(NO_PANIC);
+        let added_transfers = self.added_transfers.read();
         let all_flags = self.flags.iter().chain(added_transfers.iter().map(|(_, flags)| flags));
         let is_unanswered = |flags: &AtomicU8| flags.load(Ordering::Relaxed) & ANSWERED == 0;
         (0..)

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::path::{Component, Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rand::SeedableRng;
 
 use super::Random;
@@ -43,7 +44,7 @@ impl SimulatedDisk {
     /// Returns the disk that a process crash leaves: unsynced changes are visible and still
     /// unsynced. If a scheduled crash has been reached, returns the disk as of that moment.
     pub fn copy(&self) -> Self {
-        let state = self.lock_state();
+        let state = self.0.lock();
         let image = state.crash_image.as_ref().unwrap_or(&state.image).clone();
         Self(Arc::new(Mutex::new(DiskState { image, ..DiskState::default() })))
     }
@@ -51,7 +52,7 @@ impl SimulatedDisk {
     /// Like `copy`, but unsynced writes and directory operations are dropped or torn at random.
     pub fn copy_after_power_loss(&self, seed: u64) -> Self {
         let (disk, mut random) = (self.copy(), Random::seed_from_u64(seed));
-        for inode in &mut disk.lock_state().image.inodes {
+        for inode in &mut disk.0.lock().image.inodes {
             match inode {
                 Inode::File(file) => file.lose_power(&mut random),
                 Inode::Directory(directory) => directory.lose_power(&mut random),
@@ -63,21 +64,21 @@ impl SimulatedDisk {
     /// Lets `operation_count` more writes, syncs or directory changes take effect. Later ones
     /// appear to succeed, but no copy of the disk contains them.
     pub fn schedule_crash(&self, operation_count: u64) {
-        self.lock_state().operations_until_crash = Some(operation_count);
+        self.0.lock().operations_until_crash = Some(operation_count);
     }
 
     pub fn has_crashed(&self) -> bool {
-        self.lock_state().crash_image.is_some()
+        self.0.lock().crash_image.is_some()
     }
 
     /// On a full disk, creating a file or directory and extending a file fail with `StorageFull`.
     pub fn set_full(&self, is_full: bool) {
-        self.lock_state().image.is_full = is_full;
+        self.0.lock().image.is_full = is_full;
     }
 
     /// Inverts the byte at `offset`, if the file has one.
     pub fn corrupt_byte(&self, path: &Path, offset: u64) -> io::Result<()> {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         let inode = state.resolve_path(path)?;
         state.get_file(inode)?.corrupt_byte(offset as usize);
         Ok(())
@@ -96,18 +97,14 @@ impl SimulatedDisk {
     }
 
     pub fn get_sync_count(&self) -> u64 {
-        self.lock_state().sync_count
+        self.0.lock().sync_count
     }
 
     fn open_file(&self, path: &Path, alignment: usize) -> io::Result<Arc<dyn File>> {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         let inode = state.resolve_path(path)?;
         state.get_file(inode)?;
         Ok(Arc::new(SimulatedFile { disk: self.clone(), inode, alignment }))
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, DiskState> {
-        self.0.lock().expect("no disk operation panicked")
     }
 }
 
@@ -206,7 +203,7 @@ impl FileSystem for SimulatedDisk {
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         let (parent, name) = state.resolve_parent(path)?;
         match state.find_child(parent, &name) {
             Ok(inode) => state.change_file(inode, 0, FileChange::SetLength(0))?,
@@ -218,7 +215,7 @@ impl FileSystem for SimulatedDisk {
 
     /// A rename between two directories is two changes, which a power loss keeps independently.
     fn rename(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         let (source_parent, source_name) = state.resolve_parent(source)?;
         let (parent, name) = state.resolve_parent(destination)?;
         let added = Some((name, state.find_child(source_parent, &source_name)?));
@@ -230,7 +227,7 @@ impl FileSystem for SimulatedDisk {
     }
 
     fn link(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         let inode = state.resolve_path(source)?;
         let (parent, name) = state.resolve_parent(destination)?;
         state.change_directory(parent, None, Some((name, inode)))
@@ -241,20 +238,20 @@ impl FileSystem for SimulatedDisk {
         for name in self.list(path).unwrap_or_default() {
             self.remove(&path.join(name))?;
         }
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         let (parent, name) = state.resolve_parent(path)?;
         state.find_child(parent, &name)?;
         state.change_directory(parent, Some(name), None)
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         let inode = state.resolve_path(directory)?;
         Ok(state.get_directory(inode)?.get_visible().keys().cloned().collect())
     }
 
     fn create_directory(&self, directory: &Path) -> io::Result<()> {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         let inode = split_path(directory).try_fold(ROOT, |parent, name| {
             let child = state.find_child(parent, &name);
             child.or_else(|_| state.create_child(parent, name, Inode::Directory(Cached::new())))
@@ -263,14 +260,14 @@ impl FileSystem for SimulatedDisk {
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         let inode = state.resolve_path(directory)?;
         state.sync_inode(inode);
         Ok(())
     }
 
     fn lock_directory(&self, directory: &Path) -> io::Result<FileLock> {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         let inode = state.resolve_path(directory)?;
         if !state.locked_directories.insert(inode) {
             return Err(ErrorKind::WouldBlock.into());
@@ -290,7 +287,7 @@ struct DirectoryLock {
 
 impl Drop for DirectoryLock {
     fn drop(&mut self) {
-        self.disk.lock_state().locked_directories.remove(&self.inode);
+        self.disk.0.lock().locked_directories.remove(&self.inode);
     }
 }
 
@@ -311,7 +308,7 @@ impl SimulatedFile {
 impl File for SimulatedFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let offset = self.check_alignment(offset, buffer.len())?;
-        let mut state = self.disk.lock_state();
+        let mut state = self.disk.0.lock();
         let contents = state.get_file(self.inode)?.get_visible();
         let bytes = contents.get(offset..).unwrap_or_default().get(..buffer.len());
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
@@ -321,20 +318,20 @@ impl File for SimulatedFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let offset = self.check_alignment(offset, bytes.len())?;
         let change = FileChange::Write { offset, bytes: bytes.into() };
-        self.disk.lock_state().change_file(self.inode, offset + bytes.len(), change)
+        self.disk.0.lock().change_file(self.inode, offset + bytes.len(), change)
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.disk.lock_state().get_file(self.inode)?.get_visible().len() as u64)
+        Ok(self.disk.0.lock().get_file(self.inode)?.get_visible().len() as u64)
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         let length = length as usize;
-        self.disk.lock_state().change_file(self.inode, length, FileChange::SetLength(length))
+        self.disk.0.lock().change_file(self.inode, length, FileChange::SetLength(length))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.disk.lock_state().sync_inode(self.inode);
+        self.disk.0.lock().sync_inode(self.inode);
         Ok(())
     }
 }

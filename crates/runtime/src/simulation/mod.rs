@@ -16,11 +16,12 @@ mod running;
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use disk::SimulatedDisk;
 use network::Network;
+use parking_lot::{Mutex, MutexGuard};
 use platform::ProcessContext;
 use process::{Process, Program};
 use rand::{RngExt, SeedableRng};
@@ -33,7 +34,7 @@ type Random = rand::rngs::Xoshiro256PlusPlus;
 type SharedNetwork = Arc<Mutex<Network>>;
 
 fn lock_network(network: &SharedNetwork) -> MutexGuard<'_, Network> {
-    network.lock().expect("no network operation panicked")
+    network.lock()
 }
 
 #[derive(Clone, Debug)]

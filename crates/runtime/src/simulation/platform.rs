@@ -4,10 +4,11 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -42,7 +43,7 @@ impl ProcessContext {
     }
 
     fn use_random<T>(&self, action: impl FnOnce(&mut super::Random) -> T) -> T {
-        action(&mut self.random.lock().expect("drawing a random number does not panic"))
+        action(&mut self.random.lock())
     }
 
     async fn run_blocking(self: Arc<Self>, work: Box<dyn FnOnce() + Send>) {

@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::partitions::Links;
 use crate::configuration::choose;
-use crate::{Cluster, Random, Task, lock};
+use crate::{Cluster, Random, Task};
 
 /// The longest wait for an election or a gate in the middle of a compound fault.
 const STEP_TIMEOUT_MS: u64 = 4_000;
@@ -156,7 +156,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn record_fault(&self, name: &str) {
-        lock(&self.cluster.observations).counters.add_count(format!("fault: {name}"), 1);
+        self.cluster.observations.lock().counters.add_count(format!("fault: {name}"), 1);
         self.cluster.log_action(format_args!("{name}"));
     }
 

@@ -4,11 +4,12 @@
 mod reads;
 mod writes;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use buttonwood_protocol::{ChainId, Exit, Height, REPLICA_COUNT, SignedOperation};
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 

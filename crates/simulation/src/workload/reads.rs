@@ -7,7 +7,7 @@ use buttonwood_messages::chain::{
 use buttonwood_protocol::{ChainId, Height, REPLICA_COUNT, TransferKind};
 
 use super::Generator;
-use crate::{Target, get_token, lock};
+use crate::{Target, get_token};
 
 impl Generator {
     pub(super) async fn run_read(self) {
@@ -20,7 +20,7 @@ impl Generator {
 
     /// Returns `None` for a read of the aggregator.
     fn draw_read(&self) -> Option<(ChainId, ChainRequest)> {
-        let knowledge = lock(&self.knowledge);
+        let knowledge = self.knowledge.lock();
         let draw_exit = || self.draw_item(&knowledge.exits);
         let draw_claim = || match self.draw_one_in(2) {
             true => self.draw_item(&knowledge.acknowledged_claims),

@@ -9,8 +9,8 @@ use buttonwood_protocol::{
 use futures::future::join_all;
 
 use super::Generator;
+use crate::get_token;
 use crate::network::{MAX_PAYMENT_AMOUNT, WALLET_COUNT};
-use crate::{get_token, lock};
 
 /// Enough of the largest withdrawals to overflow the smallest epoch.
 const BURST_OPERATION_COUNT: usize = 8;
@@ -23,7 +23,7 @@ impl Generator {
         let chain = self.draw_chain();
         if self.client.network.configuration.has_bursts
             && self.draw_one_in(30)
-            && !std::mem::replace(&mut lock(&self.knowledge).has_sent_burst, true)
+            && !std::mem::replace(&mut self.knowledge.lock().has_sent_burst, true)
         {
             return self.send_burst(chain).await;
         }
@@ -32,7 +32,7 @@ impl Generator {
         if self.draw_one_in(10) {
             operations.push(operations[0].clone());
         }
-        lock(&self.knowledge).operations.extend(operations.iter().cloned());
+        self.knowledge.lock().operations.extend(operations.iter().cloned());
         tokio::join!(biased; self.transfer(operations.clone()), self.repeat_operations(operations));
     }
 
@@ -84,7 +84,7 @@ impl Generator {
     /// exits stay open gaps until the end of the run.
     async fn claim_exit(&self, receipt: &OperationReceipt, index: usize) {
         let exit = receipt.get_exits()[index];
-        lock(&self.knowledge).exits.push((exit, receipt.certificate.header.height));
+        self.knowledge.lock().exits.push((exit, receipt.certificate.header.height));
         if self.draw_one_in(4) == (exit.payment.claim_mode == ClaimMode::Manual) {
             return;
         }
@@ -102,7 +102,7 @@ impl Generator {
         let claim = async {
             let receipts = self.client.submit_claim(bundle.clone()).await;
             let exits = receipts.iter().map(|receipt| receipt.exit);
-            lock(&self.knowledge).acknowledged_claims.extend(exits);
+            self.knowledge.lock().acknowledged_claims.extend(exits);
         };
         let duplicate = async {
             if self.draw_one_in(2) {

@@ -2,11 +2,12 @@
 //! monitors have measured. A run on one machine has a coordinator without peers.
 
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio::task::block_in_place;
@@ -25,7 +26,6 @@ use crate::trace::Trace;
 const START_DELAY: Duration = Duration::from_millis(250);
 /// A host that was destroyed never answers.
 const MONITOR_TIMEOUT: Duration = Duration::from_secs(5);
-const NO_PANIC: &str = "no holder of the lock panics";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
@@ -62,7 +62,7 @@ impl Admission {
             Greeting::Fault(mark) => {
                 let is_loading = *phase.borrow() == Phase::Load;
                 let answer = match is_loading {
-                    true => faults.lock().expect(NO_PANIC).apply_mark(mark, recorder),
+                    true => faults.lock().apply_mark(mark, recorder),
                     false => Err("the load is not running".to_owned()),
                 };
                 connection.send_message(&answer).await
@@ -96,7 +96,7 @@ impl Admission {
         monitor.send_message(&()).await?;
         let usage = timeout(MONITOR_TIMEOUT, monitor.receive_message()).await;
         let usage = usage.context("a monitor did not report")??;
-        self.session.hosts.lock().expect(NO_PANIC).push(usage);
+        self.session.hosts.lock().push(usage);
         Ok(())
     }
 }
@@ -185,7 +185,7 @@ impl Coordinator {
         self.wait_for_shards().await?;
         let Session { recorder, phase, faults, .. } = &*self.session;
         phase.send_replace(Phase::FinalState);
-        faults.lock().expect(NO_PANIC).end_lasting_faults(recorder);
+        faults.lock().end_lasting_faults(recorder);
         Ok(())
     }
 
@@ -202,9 +202,9 @@ impl Coordinator {
         let mut usages = try_join_all((1..).zip(&mut self.machines).map(collect)).await?;
         monitors.close();
         monitors.wait().await;
-        usages.append(&mut hosts.lock().expect(NO_PANIC));
+        usages.append(&mut hosts.lock());
         // A fault of the operator's may stop any node.
-        if faults.lock().expect(NO_PANIC).is_empty() {
+        if faults.lock().is_empty() {
             for HostUsage { name, exited_nodes, .. } in &usages {
                 for node in exited_nodes {
                     let description = format!("{node} exited on host {name}");
