@@ -145,6 +145,7 @@ function createStatusView(transfer, signal) {
         createWarning(createChainLink(id), ` is not healthy (${state}): ${cause}.`),
       ),
   );
+  problems.className = "supplement";
   const view = createLiveView(signal, async () => {
     const status = await callApi("GetTransferStatus", transfer, signal);
     const exits = status.receipt?.exits ?? [];
@@ -163,8 +164,8 @@ function createStatusView(transfer, signal) {
   });
   return [
     createElement("p", {}, "From ", createWalletLink(transfer.sender, transfer.source)),
-    view,
     problems,
+    view,
   ];
 }
 

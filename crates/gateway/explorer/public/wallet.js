@@ -109,7 +109,7 @@ function createHistoryView(account, signal) {
             Amount: "number",
             From: "text",
             To: "text",
-            Time: "text",
+            Time: "prose",
           },
           rows,
         ),
