@@ -21,7 +21,7 @@ use std::time::Duration;
 
 pub use disk::SimulatedDisk;
 use network::Network;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use platform::ProcessContext;
 use process::{Process, Program};
 use rand::{RngExt, SeedableRng};
@@ -32,10 +32,6 @@ use crate::Host;
 /// The same sequence on every platform and in every release of `rand`.
 type Random = rand::rngs::Xoshiro256PlusPlus;
 type SharedNetwork = Arc<Mutex<Network>>;
-
-fn lock_network(network: &SharedNetwork) -> MutexGuard<'_, Network> {
-    network.lock()
-}
 
 #[derive(Clone, Debug)]
 pub struct SimulationSettings {
@@ -159,12 +155,12 @@ impl Simulation {
     }
 
     pub fn get_elapsed(&self) -> Duration {
-        Duration::from_millis(lock_network(&self.network).now_ms)
+        Duration::from_millis(self.network.lock().now_ms)
     }
 
     /// Returns a hash of the time, order and size of every delivery and blocking job so far.
     pub fn get_trace_hash(&self) -> u64 {
-        lock_network(&self.network).trace_hash
+        self.network.lock().trace_hash
     }
 
     /// Draws a seeded number, for choosing faults.
@@ -192,8 +188,8 @@ impl Simulation {
     /// Starts the machine's program again. A process that still exists crashes first.
     pub fn restart_process(&mut self, id: MachineId) {
         self.fail_machine(id, Failure::ProcessCrash);
-        lock_network(&self.network).powered_off_machines.remove(&id);
-        let now_ms = lock_network(&self.network).now_ms;
+        self.network.lock().powered_off_machines.remove(&id);
+        let now_ms = self.network.lock().now_ms;
         let machine = &mut self.machines[id.0];
         let context = ProcessContext {
             machine: id,
@@ -222,7 +218,7 @@ impl Simulation {
     /// Resumes a paused process whose monotonic clock stood still meanwhile, as that of a suspended
     /// virtual machine does. Its timeouts and leases have not expired.
     pub fn resume_from_suspension(&mut self, id: MachineId) {
-        let now_ms = lock_network(&self.network).now_ms;
+        let now_ms = self.network.lock().now_ms;
         if let Some(process) = &mut self.machines[id.0].process {
             process.skip_time_until(now_ms);
         }
@@ -253,7 +249,7 @@ impl Simulation {
 
     /// Blocks traffic from `sources` to `destinations`, in that direction only.
     pub fn block_links(&mut self, sources: &[MachineId], destinations: &[MachineId]) {
-        let mut network = lock_network(&self.network);
+        let mut network = self.network.lock();
         for source in sources {
             let others = destinations.iter().filter(|destination| *destination != source);
             network.blocked_links.extend(others.map(|destination| (*source, *destination)));
@@ -269,19 +265,19 @@ impl Simulation {
     }
 
     pub fn heal_network(&mut self) {
-        lock_network(&self.network).blocked_links.clear();
+        self.network.lock().blocked_links.clear();
     }
 
     pub fn reset_connections(&mut self, machine: MachineId) {
-        lock_network(&self.network).reset_connections(machine);
+        self.network.lock().reset_connections(machine);
     }
 
     pub fn set_network_delay_ms(&mut self, delay_ms: RangeInclusive<u64>) {
-        lock_network(&self.network).delay_ms = delay_ms;
+        self.network.lock().delay_ms = delay_ms;
     }
 
     fn run_tick(&mut self) {
-        let mut network = lock_network(&self.network);
+        let mut network = self.network.lock();
         network.deliver_due_segments();
         let (start_ms, end_ms) = (network.now_ms, network.now_ms + self.settings.tick_ms);
         drop(network);
@@ -306,7 +302,7 @@ impl Simulation {
             };
             self.stop_process(MachineId(index), status);
         }
-        lock_network(&self.network).now_ms = end_ms;
+        self.network.lock().now_ms = end_ms;
     }
 
     fn stop_process(&mut self, id: MachineId, status: ProcessStatus) {
@@ -318,7 +314,7 @@ impl Simulation {
             false => machine.disk.copy_after_power_loss(self.random.random()),
         };
         (machine.process, machine.status) = (None, status);
-        let mut network = lock_network(&self.network);
+        let mut network = self.network.lock();
         network.close_machine(id, has_power);
         if !has_power {
             network.powered_off_machines.insert(id);

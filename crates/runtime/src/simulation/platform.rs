@@ -13,7 +13,7 @@ use rand::RngExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::network::{Network, SocketId};
-use super::{MachineId, SharedNetwork, SimulatedDisk, SimulationSettings, lock_network};
+use super::{MachineId, SharedNetwork, SimulatedDisk, SimulationSettings};
 use crate::{Acceptor, BoxFuture, Listener, Platform, Socket};
 
 pub(super) struct ProcessContext {
@@ -35,7 +35,7 @@ impl ProcessContext {
     /// effect outside the process.
     fn use_network<T>(&self, action: impl FnOnce(&mut Network) -> T) -> Option<T> {
         let is_stopped = self.is_stopped.load(Ordering::Relaxed) || self.disk.has_crashed();
-        (!is_stopped).then(|| action(&mut lock_network(&self.network)))
+        (!is_stopped).then(|| action(&mut self.network.lock()))
     }
 
     fn poll_network<T>(&self, action: impl FnOnce(&mut Network) -> Poll<T>) -> Poll<T> {
@@ -66,7 +66,7 @@ async fn sleep_ms(duration_ms: u64) {
 
 impl Platform for Arc<ProcessContext> {
     fn get_unix_time_ms(&self) -> u64 {
-        let true_time_ms = self.settings.start_unix_time_ms + lock_network(&self.network).now_ms;
+        let true_time_ms = self.settings.start_unix_time_ms + self.network.lock().now_ms;
         true_time_ms.saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed))
     }
 
