@@ -17,8 +17,9 @@ use crate::server::Server;
 use crate::{TrustRoots, lock_mutex};
 
 /// Further calls to an overloaded chain wait their turn in the client. Otherwise the rate of retries
-/// grows with the backlog, until refusing them is all that the servers do.
-const MAX_OVERLOAD_RETRIES: usize = 8_192;
+/// grows with the backlog, until refusing them is all that the servers do. It equals a client's
+/// queue at a sequencer: with fewer, a backlog drains slower than the chain can settle it.
+const MAX_OVERLOAD_RETRIES: usize = 32_768;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Routes {
