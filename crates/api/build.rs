@@ -6,8 +6,12 @@ use std::path::PathBuf;
 use buffa_codegen::BytesRepr;
 use connectrpc_build::{CodeGenConfig, Config};
 
-const SCHEMA_FILES: [&str; 3] =
-    ["buttonwood/v1/types.proto", "buttonwood/v1/history.proto", "buttonwood/v1/service.proto"];
+const SCHEMA_FILES: [&str; 4] = [
+    "buttonwood/v1/types.proto",
+    "buttonwood/v1/history.proto",
+    "buttonwood/v1/chain_operator.proto",
+    "buttonwood/v1/service.proto",
+];
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo:rerun-if-changed=proto");

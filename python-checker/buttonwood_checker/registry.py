@@ -116,7 +116,7 @@ class Registry:
 
     def _apply_change(self, entry: types.RegistryEntry) -> None:
         match entry.change:
-            case types.AdmitChain(key, quota, ledger_hash):
+            case types.AdmitChain(key, quota, ledger_hash, _):
                 first_header = build_first_header(len(self._chains), ledger_hash)
                 self._add_chain(key, quota, _Chain(first_header, entry.version))
             case types.SetChainActive(chain, _):

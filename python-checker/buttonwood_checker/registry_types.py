@@ -76,6 +76,7 @@ class AdmitChain:
     key: bytes
     quota: Quota
     ledger_hash: bytes
+    has_replicas: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -150,7 +151,8 @@ RegistryChange = (
 def _decode_change(reader: Reader) -> RegistryChange:
     match reader.read_variant("RegistryChange", 11):
         case 0:
-            return AdmitChain(reader.read_public_key(), Quota.decode(reader), reader.read_hash())
+            key, quota = reader.read_public_key(), Quota.decode(reader)
+            return AdmitChain(key, quota, reader.read_hash(), reader.read_bool())
         case 1:
             return SetChainActive(reader.read_uint(32), reader.read_bool())
         case 2:

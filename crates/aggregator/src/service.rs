@@ -10,7 +10,7 @@ use buttonwood_messages::aggregator::{
 };
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_node::{Keyring, NodeContext};
-use buttonwood_protocol::{ChainId, NodeId, NodeRecord, RegistryUpdate, RegistryVersion};
+use buttonwood_protocol::{ChainId, GroupId, NodeId, NodeRecord, RegistryUpdate, RegistryVersion};
 use buttonwood_replication::{NotLeader, Replica, ReplicatedState, Role};
 use buttonwood_runtime::RateLimiter;
 use buttonwood_transport::{Endpoint, serve_rpc};
@@ -133,7 +133,14 @@ impl Aggregator {
             }
             AggregatorRequest::GetChain(call) => {
                 let read = |view: &StateView| view.build_chain_view(call.chain);
-                self.read_state(caller, read, AggregatorReply::GetChain).await
+                // A gateway calls for the chain, whose reads must not use up the gateway's budget.
+                let payer = match caller {
+                    NodeId::Gateway(_) => {
+                        NodeId::Replica { group: GroupId::Chain(call.chain), index: 0 }
+                    }
+                    _ => caller,
+                };
+                self.read_state(payer, read, AggregatorReply::GetChain).await
             }
             AggregatorRequest::GetRegistry(call) => {
                 let read = |view: &StateView| {
@@ -180,7 +187,11 @@ impl Aggregator {
         caller: NodeId,
         headers: Vec<AttestedHeader>,
     ) -> Result<Certifications, AggregatorError> {
-        let chain = caller.get_chain().ok_or_else(|| {
+        let chain = match caller {
+            NodeId::Gateway(_) => headers.first().map(|attested| attested.signed.header.chain),
+            _ => caller.get_chain(),
+        };
+        let chain = chain.ok_or_else(|| {
             AggregatorError::PermissionDenied(format!("{caller} is not a chain replica"))
         })?;
         let mut submission = Submission::new(chain, headers)?;

@@ -10,3 +10,5 @@ pub const MAX_REQUEST_OPERATIONS: usize = 10_000;
 pub const MAX_REQUEST_CLAIMS: usize = 1_000;
 /// The largest encoded claim proof. A valid one is smaller.
 pub const MAX_CLAIM_PROOF_BYTES: usize = 1 << 20;
+/// The largest payload of a `HubRequest`, and so the largest witness of a chain without replicas.
+pub const MAX_HUB_PAYLOAD_BYTES: usize = MAX_REQUEST_BYTES - (1 << 10);

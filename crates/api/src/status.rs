@@ -70,6 +70,8 @@ pub enum ClaimWait {
     /// A manual claim, because the exit's epoch exceeded the source's quota.
     OverQuota,
     DestinationPolicy(PolicyHold),
+    /// The destination has no replicas to ask, and may have claimed the exit already.
+    ExternalDestination,
 }
 
 impl fmt::Display for Stage {
@@ -89,6 +91,10 @@ impl fmt::Display for ClaimWait {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::AutomaticDelivery => write!(formatter, "automatic delivery"),
+            Self::ExternalDestination => write!(
+                formatter,
+                "the destination, which runs other software and reports no credits here"
+            ),
             Self::ManualClaim => write!(formatter, "a manual claim"),
             Self::OverQuota => write!(formatter, "a manual claim (the source epoch is over quota)"),
             Self::DestinationPolicy(hold) => write!(formatter, "the destination's policy ({hold})"),
@@ -139,6 +145,7 @@ impl ClaimWait {
     pub fn get_waiting_for(&self) -> WaitingFor {
         match self {
             Self::AutomaticDelivery => WAITING_FOR_AUTOMATIC_DELIVERY,
+            Self::ExternalDestination => WAITING_FOR_EXTERNAL_DESTINATION,
             Self::ManualClaim => WAITING_FOR_MANUAL_CLAIM,
             Self::OverQuota => WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA,
             Self::DestinationPolicy(hold) => match hold {
@@ -157,6 +164,7 @@ impl ClaimWait {
     ) -> Result<Self, ApiError> {
         Ok(Self::DestinationPolicy(match waiting_for {
             Some(WAITING_FOR_AUTOMATIC_DELIVERY) => return Ok(Self::AutomaticDelivery),
+            Some(WAITING_FOR_EXTERNAL_DESTINATION) => return Ok(Self::ExternalDestination),
             Some(WAITING_FOR_MANUAL_CLAIM) => return Ok(Self::ManualClaim),
             Some(WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA) => return Ok(Self::OverQuota),
             Some(WAITING_FOR_POLICY_BLOCKED_SOURCE) => PolicyHold::BlockedSource(source),

@@ -64,7 +64,6 @@ pub async fn start(
 ) -> Result<ChainHandle, ChainStartError> {
     let ChainConfig { directory, chain_keys, read_genesis, settings } = config;
     settings.validate().map_err(ChainStartError::Settings)?;
-    let filter = settings.policy.build_filter().map_err(ChainStartError::Settings)?;
     let id = check_genesis(&context, &read_genesis().map_err(ChainStartError::Genesis)?).await?;
     let load_machine = move |store: &mut Store| {
         ChainMachine::load(store).unwrap_or_else(|| {
@@ -83,7 +82,6 @@ pub async fn start(
         replica,
         keys: chain_keys,
         settings,
-        filter,
         publisher,
         checkpoint_cache,
         retirement_cache,

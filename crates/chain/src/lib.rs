@@ -13,5 +13,5 @@ mod settings;
 mod state;
 
 pub use handle::{ChainConfig, ChainHandle, ChainStartError, start};
-pub use settings::{ChainSettings, ClaimPolicy, EpochCadence};
+pub use settings::{ChainSettings, EpochCadence};
 pub use state::Epoch;

@@ -1,10 +1,5 @@
 //! A chain replica's settings. All replicas of a chain should have the same.
 
-use std::collections::BTreeMap;
-use std::str::FromStr;
-
-use buttonwood_delivery::DeliveryFilter;
-use buttonwood_protocol::{ChainId, ParseError};
 use buttonwood_replication::ReplicationSettings;
 use serde::{Deserialize, Serialize};
 
@@ -27,20 +22,7 @@ pub struct ChainSettings {
     pub min_epoch_interval_ms: u64,
     /// An epoch that reaches this size is sealed at once.
     pub max_epoch_bytes: usize,
-    pub policy: ClaimPolicy,
     pub replication: ReplicationSettings,
-}
-
-/// Which exits the chain claims. Tokens are written `issuer:index` and amounts as decimal strings.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ClaimPolicy {
-    pub blocked_sources: Vec<u32>,
-    /// `None` accepts the tokens that the registry lists.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub accepted_tokens: Option<Vec<String>>,
-    /// Each token's smallest amount that is claimed automatically.
-    pub minimum_amounts: BTreeMap<String, String>,
 }
 
 impl Default for ChainSettings {
@@ -49,7 +31,6 @@ impl Default for ChainSettings {
             epoch_cadence: EpochCadence::default(),
             min_epoch_interval_ms: 100,
             max_epoch_bytes: 4 << 20,
-            policy: ClaimPolicy::default(),
             replication: ReplicationSettings::default(),
         }
     }
@@ -70,26 +51,6 @@ impl ChainSettings {
                 return Err(format!("{name} is {value}; it must be from {minimum} to {maximum}"));
             }
         }
-        self.policy.build_filter()?;
         self.replication.validate().map_err(|error| error.to_string())
-    }
-}
-
-impl ClaimPolicy {
-    pub(crate) fn build_filter(&self) -> Result<DeliveryFilter, String> {
-        fn parse_value<T: FromStr<Err = ParseError>>(key: &str, text: &str) -> Result<T, String> {
-            text.parse().map_err(|error| format!("policy.{key}: {error}"))
-        }
-        let accepted_tokens = self.accepted_tokens.as_ref().map(|tokens| {
-            tokens.iter().map(|token| parse_value("accepted_tokens", token)).collect()
-        });
-        let minimum_amounts = self.minimum_amounts.iter().map(|(token, amount)| {
-            Ok((parse_value("minimum_amounts", token)?, parse_value("minimum_amounts", amount)?))
-        });
-        Ok(DeliveryFilter {
-            blocked_sources: self.blocked_sources.iter().copied().map(ChainId).collect(),
-            accepted_tokens: accepted_tokens.transpose()?,
-            minimum_amounts: minimum_amounts.collect::<Result<_, String>>()?,
-        })
     }
 }

@@ -64,8 +64,10 @@ pub fn start(
         }),
     });
     let monitored = checker.clone();
-    let handle_request = move |peer: Arc<NodeRecord>, request| {
-        let chain = peer.node.get_chain().expect("the service admits only chain replicas");
+    let handle_request = move |peer: Arc<NodeRecord>, request: CheckWitness| {
+        // A gateway has authenticated the witness's chain, and so has read its id.
+        let chain =
+            peer.node.get_chain().or(Witness::read_chain(&request.witness)).unwrap_or_default();
         checker.clone().handle_request(chain, request)
     };
     tokio::spawn(serve_rpc::<CheckerService>(&endpoint, handle_request));

@@ -64,6 +64,9 @@ pub enum Command {
     /// List, create or mint tokens
     #[command(subcommand)]
     Token(crate::tokens::TokenCommand),
+    /// Show or set which exits a chain claims
+    #[command(subcommand)]
+    Policy(crate::policy::PolicyCommand),
     #[command(flatten)]
     Claim(crate::claims::ClaimCommand),
     #[command(flatten)]
@@ -84,6 +87,8 @@ pub enum Command {
     Member(crate::member::MemberArguments),
     /// Give a chain's, a checker's or the aggregator's nodes their next signing key
     AddKey(crate::operator::AddKeyArguments),
+    #[command(flatten)]
+    Backup(crate::backup::BackupCommand),
     /// Run one node
     Node {
         /// The node's TOML file

@@ -3,6 +3,7 @@
 mod amounts;
 mod arguments;
 mod audit;
+mod backup;
 mod claims;
 mod completions;
 mod connection;
@@ -17,6 +18,7 @@ mod member;
 mod operator;
 mod output;
 mod payout;
+mod policy;
 mod queries;
 mod signals;
 mod signer;
@@ -77,6 +79,10 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::Token(command) => {
             printer.print_report(&run_async(tokens::run_command(command, options))?)
         }
+        Command::Policy(command) => {
+            printer.print_report(&run_async(policy::run_command(command, options))?)
+        }
+        Command::Backup(command) => printer.print_report(&run_async(backup::run_command(command))?),
         Command::Completions { shell } => completions::print_script(shell, printer),
         Command::Claim(command) => {
             printer.print_report(&run_async(claims::run_command(command, options))?)

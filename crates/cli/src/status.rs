@@ -107,6 +107,9 @@ async fn fetch_health(
         let message = format!("chain {chain} is not among the {chain_count} chains");
         return Err(Failure::from_code(ErrorCode::UnknownChain, message));
     }
+    if client.get_registry().lacks_replicas(chain) {
+        return Ok(health);
+    }
     // A dead replica is part of the answer, and no reason to retry.
     let client = &client.with_retry_policy(RetryPolicy::none());
     let fetch_report = |index| async move {

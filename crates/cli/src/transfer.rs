@@ -113,6 +113,11 @@ pub fn needs_own_claim(status: &OutputStatus) -> bool {
     matches!(status, OutputStatus::ExitCertified(OverQuota | DestinationPolicy(_)))
 }
 
+/// Returns whether the destination runs other software, so that no credit can be waited for.
+pub fn is_external(status: &OutputStatus) -> bool {
+    matches!(status, OutputStatus::ExitCertified(ClaimWait::ExternalDestination))
+}
+
 /// Returns the status of each output: at once, or with `should_settle` when all are credited.
 async fn follow_outputs(
     signer: &Signer,
@@ -141,6 +146,9 @@ async fn follow_outputs(
     }
     for (index, _) in outputs.iter().enumerate().filter(|(_, output)| needs_own_claim(output)) {
         client.claim_output(receipt, index).await?;
+    }
+    if outputs.iter().any(is_external) {
+        return Ok(outputs);
     }
     Ok(client.wait_for_settlement(receipt).await?.into_iter().map(OutputStatus::Settled).collect())
 }

@@ -1,12 +1,10 @@
 //! What delivery needs from a chain's sequencer, as a source and as a destination.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{
-    Amount, Certificate, ChainId, ClaimBundle, ExecutedEpoch, Gap, Payment, Position, TokenId,
-};
+use buttonwood_protocol::{Certificate, ChainId, ClaimBundle, ExecutedEpoch, Gap, Position};
 
 /// A certified epoch of the source.
 #[derive(Clone, Debug)]
@@ -25,26 +23,6 @@ pub trait ExitHistory: Send + Sync + 'static {
         destination: ChainId,
         from: Position,
     ) -> impl Future<Output = Option<CertifiedExits>> + Send;
-}
-
-/// The automatic exits that a destination asks for.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct DeliveryFilter {
-    pub blocked_sources: BTreeSet<ChainId>,
-    /// The accepted tokens. `None` stands for those that the registry lists.
-    pub accepted_tokens: Option<BTreeSet<TokenId>>,
-    /// The smallest amount of a token that is claimed automatically, where it is above 1.
-    pub minimum_amounts: BTreeMap<TokenId, Amount>,
-}
-
-impl DeliveryFilter {
-    pub fn accepts_token(&self, token: TokenId, listed_tokens: &BTreeSet<TokenId>) -> bool {
-        self.accepted_tokens.as_ref().unwrap_or(listed_tokens).contains(&token)
-    }
-
-    pub fn meets_minimum(&self, payment: &Payment) -> bool {
-        self.minimum_amounts.get(&payment.token).is_none_or(|minimum| payment.amount >= *minimum)
-    }
 }
 
 /// Why a destination received a bundle.

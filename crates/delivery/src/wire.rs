@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Amount, ChainId, CheckpointInclusion, ClaimBundle, ClaimedExit, ExitSummary, Hash, NodeId,
-    Payment, TokenId,
+    Amount, ChainId, CheckpointInclusion, ClaimBundle, ClaimPolicy, ClaimedExit, ExitSummary, Hash,
+    NodeId, Payment, TokenId,
 };
 use buttonwood_transport::{Redirect, Service};
 
-use crate::{DeliveryFilter, DeliveryPath, Subscription};
+use crate::{DeliveryPath, Subscription};
 
 /// A sender adds nothing more to a message that has reached this size.
 pub const TARGET_MESSAGE_BYTES: usize = 256 << 10;
@@ -82,7 +82,7 @@ impl Service for PublisherService {
     }
 }
 
-/// The part of a [`DeliveryFilter`] that a source applies. It needs no registry.
+/// The part of a [`ClaimPolicy`] that a source applies. It needs no registry.
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
@@ -95,7 +95,7 @@ pub struct ExitFilter {
 impl ExitFilter {
     /// Beyond [`MAX_FILTER_TOKENS`] the result accepts more than `filter`, and the destination's
     /// policy refuses the rest on arrival.
-    pub fn new(filter: &DeliveryFilter, listed_tokens: &BTreeSet<TokenId>) -> Self {
+    pub fn new(filter: &ClaimPolicy, listed_tokens: &BTreeSet<TokenId>) -> Self {
         let tokens = filter.accepted_tokens.as_ref().unwrap_or(listed_tokens);
         let minimums = filter.minimum_amounts.iter().take(MAX_FILTER_TOKENS);
         Self {

@@ -9,6 +9,7 @@
 
 mod admin;
 mod allocations_file;
+mod backup;
 mod config;
 mod deployment;
 mod error;
@@ -35,6 +36,7 @@ mod topology;
 mod topology_file;
 
 pub use admin::{Publication, RegistryAdmin};
+pub use backup::{BackupError, BackupSummary};
 pub use buttonwood_chain::{ChainSettings, EpochCadence};
 pub use buttonwood_replication::Role;
 pub use config::NodeConfig;

@@ -241,6 +241,19 @@ impl LoadedNode {
         }
     }
 
+    /// Returns an endpoint with this node's credential, for calls to the running node itself.
+    pub(crate) fn create_local_client(&self, host: Host) -> Endpoint {
+        let (record, credential) = (self.own_record.clone(), self.credential.clone());
+        let endpoint = create_endpoint(host, &self.genesis, record, credential, &self.records);
+        let address = match self.config.listen_address.rsplit_once(':') {
+            Some(("0.0.0.0", port)) => format!("127.0.0.1:{port}"),
+            Some(("[::]", port)) => format!("[::1]:{port}"),
+            _ => self.config.listen_address.clone(),
+        };
+        endpoint.get_directory().set_address_override(self.config.node, address);
+        endpoint
+    }
+
     /// Starts listening on `listen_address`.
     pub async fn create_context(&self, host: Host) -> Result<NodeContext, ConfigError> {
         let (record, credential) = (self.own_record.clone(), self.credential.clone());

@@ -6,6 +6,7 @@ use std::time::Duration;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::{ChainReply, ClientRequest};
+use buttonwood_node::NodeContext;
 use buttonwood_protocol::{ChainId, Genesis, NodeId, Registry};
 use futures::future::BoxFuture;
 
@@ -23,6 +24,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns how long calls wait to share a message while the machine is congested.
     fn get_collection_delay(&self) -> Duration {
         Duration::ZERO
+    }
+
+    /// Returns the connections to the checkers and the aggregator, if this server is a gateway.
+    fn get_hub_context(&self) -> Option<&NodeContext> {
+        None
     }
 
     fn get_genesis(&self) -> &Genesis;

@@ -115,7 +115,13 @@ impl Gateway {
         let chains = first_chain.0..chain_count.min(first_chain.0.saturating_add(MAX_PAGE_CHAINS));
         self.check_search_budget(chains.len())?;
         let ask_chain = |chain| {
-            self.ask_chain(chain, ask(chain, first_cursor.filter(|_| chain == first_chain)))
+            let question = ask(chain, first_cursor.filter(|_| chain == first_chain));
+            self.ask_chain(chain, async move {
+                match self.backend.get_registry().lacks_replicas(chain) {
+                    true => Ok(CursorPage { items: Vec::new(), next: None }),
+                    false => question.await,
+                }
+            })
         };
         let (next_chain, _) = tokio::join!(
             page.collect_answers(chains, &search, ask_chain),

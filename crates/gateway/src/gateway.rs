@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use crate::admission::{Admission, Permit};
 use crate::chain_search::SearchBudget;
 use crate::dispatch_clock::DispatchClock;
+use crate::hub::Hub;
 use crate::network::StatusFetch;
 use crate::replica_survey::ReplicaSurvey;
 use crate::subscription::Polls;
@@ -34,6 +35,7 @@ pub(crate) struct Gateway {
     /// Held during a fetch.
     pub last_status: tokio::sync::Mutex<Option<StatusFetch>>,
     pub replica_survey: ReplicaSurvey,
+    pub hub: Hub,
 }
 
 pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -58,6 +60,7 @@ impl Gateway {
             search_budget: SearchBudget::default(),
             last_status: Default::default(),
             replica_survey: ReplicaSurvey::default(),
+            hub: Hub::default(),
         }
     }
 
@@ -86,6 +89,11 @@ impl Gateway {
     ) -> CallResult<C::Output> {
         let chain = permit.chain;
         self.check_chain(chain).await?;
+        if self.backend.get_registry().lacks_replicas(chain) {
+            let message =
+                format!("chain {chain} runs other software, so this API does not serve it");
+            return Err(ApiError::new(ErrorCode::NotFound, message).into());
+        }
         let request = ClientRequest { client: permit.client, request: call.into() };
         let reply = self.backend.call_chain(chain, replica_index, request).await;
         let reply =

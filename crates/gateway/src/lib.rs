@@ -3,6 +3,7 @@
 
 mod admission;
 mod backend;
+mod chain_operator;
 mod chain_search;
 mod claims;
 mod clients;
@@ -11,6 +12,8 @@ mod dispatch_clock;
 mod explorer;
 mod gateway;
 mod http;
+mod hub;
+mod hub_admission;
 mod listings;
 mod lookups;
 mod metrics;

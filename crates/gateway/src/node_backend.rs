@@ -97,6 +97,10 @@ impl Backend for NodeBackend {
         self.context.get_host().get_collection_delay()
     }
 
+    fn get_hub_context(&self) -> Option<&NodeContext> {
+        self.local.is_none().then_some(&self.context)
+    }
+
     fn get_genesis(&self) -> &Genesis {
         &self.context.genesis
     }

@@ -41,7 +41,9 @@ impl ReplicaSurvey {
             ReplicaScope::REPLICA_SCOPE_STALLED_CHAINS => health.is_stalled(chain),
             ReplicaScope::REPLICA_SCOPE_ALL_CHAINS => true,
         });
-        let chains = Vec::from_iter(standings.map(|standing| standing.header.chain));
+        let registry = backend.get_registry();
+        let chains = standings.map(|standing| standing.header.chain);
+        let chains = Vec::from_iter(chains.filter(|chain| !registry.lacks_replicas(*chain)));
         let reports = stream::iter(chains).map(|chain| async move {
             let shared = self.get_current_entry(chain);
             let fetch = || async { (fetch_reports(backend, chain).await, Instant::now()) };

@@ -72,6 +72,14 @@ impl proto::Buttonwood for ApiService {
         find_wallet(FindWalletRequest) -> FindWalletResponse = find_wallet;
         list_certificates(ListCertificatesRequest) -> ListCertificatesResponse = list_certificates;
         get_balance_tree(GetBalanceTreeRequest) -> GetBalanceTreeResponse = get_balance_tree;
+        get_claim_policy(GetClaimPolicyRequest) -> ClaimPolicyResponse = get_claim_policy;
+        set_claim_policy(SetClaimPolicyRequest) -> ClaimPolicyResponse = set_claim_policy;
+        get_incoming_exits(GetIncomingExitsRequest) -> GetIncomingExitsResponse
+            = get_incoming_exits;
+        get_chain_view(HubRequest) -> HubResponse = get_chain_view;
+        check_witness(HubRequest) -> HubResponse = check_witness;
+        submit_headers(HubRequest) -> HubResponse = submit_headers;
+        get_retirement_proof(HubRequest) -> HubResponse = get_retirement_proof;
         get_network_info(GetNetworkInfoRequest) -> GetNetworkInfoResponse = get_network_info;
         get_network_status(GetNetworkStatusRequest) -> GetNetworkStatusResponse
             = get_network_status;

@@ -2,7 +2,7 @@
 //!
 //! Each read is linearizable, and a failed one fails the call, so a status never moves back.
 
-use buttonwood_api::{OutputStatus, TransferQuery, TransferStatus, proto};
+use buttonwood_api::{ClaimWait, OutputStatus, TransferQuery, TransferStatus, proto};
 use buttonwood_messages::chain::{ClientId, GetExitStatus, GetOperation, OperationStatus};
 use buttonwood_protocol::OperationReceipt;
 
@@ -37,6 +37,10 @@ impl Gateway {
     ) -> CallResult<Vec<OutputStatus>> {
         let is_over_quota = receipt.certificate.inclusion.is_over_quota;
         let statuses = receipt.get_exits().iter().map(|&exit| async move {
+            self.check_chain(exit.destination).await?;
+            if self.backend.get_registry().lacks_replicas(exit.destination) {
+                return Ok(OutputStatus::ExitCertified(ClaimWait::ExternalDestination));
+            }
             let status = self.call_chain(client, exit.destination, 1, GetExitStatus { exit }).await;
             status.map(|status| OutputStatus::new(&exit, is_over_quota, status))
         });

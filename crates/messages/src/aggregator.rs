@@ -44,7 +44,8 @@ define_calls! {
 }
 
 /// Consecutive headers of the calling chain, at most `MAX_UNSTORED_EPOCHS`. Answered once a prefix of
-/// at least one is certified, or with the first header's error.
+/// at least one is certified, or with the first header's error. A gateway calls for a chain that
+/// it has authenticated.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SubmitHeaders {
     pub headers: Vec<AttestedHeader>,

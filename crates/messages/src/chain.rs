@@ -9,8 +9,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     Address, Amount, Certificate, CertifiedEpoch, ChainId, ClaimBundle, ClaimReceipt,
-    EpochTransfers, Exit, ExitTreeProof, Height, NodeId, OperationReceipt, Position,
-    SignedOperation, TokenId, TransferId, TransferKind,
+    EpochTransfers, Exit, ExitTreeProof, Height, MAX_POLICY_ENTRIES, NodeId, OperationReceipt,
+    PolicyUpdate, Position, SignedOperation, TokenId, TransferId, TransferKind, VersionedPolicy,
 };
 use buttonwood_transport::{LeaderService, Redirect, Service};
 use bytes::Bytes;
@@ -90,6 +90,9 @@ define_calls! {
     ListCertificates -> CursorPage<EpochSummary, Height>,
     GetBalanceTree -> BalanceTreePage,
     GetReplicaStatus -> ReplicaStatus,
+    GetClaimPolicy -> VersionedPolicy,
+    SetClaimPolicy -> VersionedPolicy,
+    GetIncomingExits -> Option<ClaimBundle>,
 }
 
 /// Answered with one result for each operation, when all have one.
@@ -152,6 +155,37 @@ pub enum PolicyHold {
     /// A manual claim succeeds.
     #[error("the amount is below the destination's minimum for automatic claims of token {0}")]
     BelowMinimum(TokenId),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetClaimPolicy;
+
+/// Answered once the update is committed. Repeating the latest update succeeds.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SetClaimPolicy {
+    pub update: PolicyUpdate,
+}
+
+impl SetClaimPolicy {
+    pub fn check_limits(&self) -> Result<(), ApiError> {
+        let policy = &self.update.next.policy;
+        let token_count = policy.accepted_tokens.as_ref().map_or(0, |tokens| tokens.len());
+        let count = token_count.max(policy.blocked_sources.len()).max(policy.minimum_amounts.len());
+        if count <= MAX_POLICY_ENTRIES {
+            return Ok(());
+        }
+        let message =
+            format!("a list of the policy has {count} entries; the limit is {MAX_POLICY_ENTRIES}");
+        Err(ApiError::new(ErrorCode::RequestTooLarge, message))
+    }
+}
+
+/// Asks a source for its next automatic exits to `destination` that are certified within quota.
+/// The answer is not linearizable: an empty one is only a reason to ask again.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetIncomingExits {
+    pub destination: ChainId,
+    pub from: Position,
 }
 
 /// Asks whether a source position is claimed on this chain.

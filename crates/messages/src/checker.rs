@@ -17,7 +17,8 @@ impl Service for CheckerService {
     const MAX_RESPONSE_BYTES: usize = 4096;
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        client.get_chain().is_some() && matches!(server, NodeId::Checker(_))
+        let is_client = client.get_chain().is_some() || matches!(client, NodeId::Gateway(_));
+        is_client && matches!(server, NodeId::Checker(_))
     }
 }
 
@@ -25,7 +26,8 @@ impl Service for CheckerService {
 pub struct CheckWitness {
     /// The checker fetches this version first, if its own is lower.
     pub minimum_registry_version: RegistryVersion,
-    /// An encoded witness of the calling chain.
+    /// An encoded witness of the calling chain, or of a chain that the calling gateway has
+    /// authenticated.
     pub witness: Bytes,
 }
 

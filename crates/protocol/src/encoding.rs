@@ -46,6 +46,9 @@ pub(crate) enum Domain {
     Authorization = 0x22,
     LedgerAuthorizations = 0x23,
     SignatureBatch = 0x24,
+    HubRequest = 0x25,
+    HubAuthorization = 0x26,
+    PolicyUpdate = 0x27,
 }
 
 struct HashWriter(Sha256);

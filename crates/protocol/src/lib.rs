@@ -8,6 +8,7 @@ mod balance_tree;
 mod checkpoint;
 mod checkpoint_cache;
 mod claim;
+mod claim_policy;
 mod claim_set;
 mod encoding;
 mod epoch;
@@ -15,6 +16,7 @@ mod exit;
 mod exit_tree;
 mod genesis;
 mod header;
+mod hub_authorization;
 mod key_holder;
 mod keys;
 mod ledger;
@@ -36,12 +38,14 @@ pub use address::{Address, WalletKey};
 pub use attestation::{Attestation, SignedHeader};
 pub use balance_tree::{BalanceTree, SupplyError, TokenOperation, TokenSupply};
 pub use buttonwood_merkle::Hash;
+pub use buttonwood_merkle::map::NoSource;
 pub use checkpoint::{
     Certificate, CertificateError, Checkpoint, CheckpointInclusion, SignedCheckpoint,
     hash_checkpoint_leaf, hash_network_leaf, hash_retired_checkpoint_leaf,
 };
 pub use checkpoint_cache::CheckpointCache;
 pub use claim::{ClaimBundle, ClaimError, ClaimedExit, VerifiedClaims, list_claim_runs};
+pub use claim_policy::{ClaimPolicy, MAX_POLICY_ENTRIES, PolicyUpdate, VersionedPolicy};
 pub use claim_set::{CheckpointClaims, SourceClaims, merge_claims};
 pub use encoding::{DecodeError, decode, encode};
 pub use epoch::{ChainState, EpochError, EpochInput, ExecutedEpoch};
@@ -52,6 +56,7 @@ pub use genesis::{
     assign_issued_amounts,
 };
 pub use header::{EpochHeader, ExitSummary};
+pub use hub_authorization::{HubAuthorization, HubMethod, HubNonce};
 pub use key_holder::KeyHolder;
 pub use keys::{PublicKey, SecretKey, Signature, SignatureCheck, verify_signatures};
 pub use ledger::{Ledger, LedgerBatch, LedgerError, LedgerState};

@@ -39,6 +39,8 @@ pub struct ChainRecord {
     pub is_active: bool,
     pub first_header: EpochHeader,
     pub admitted_version: RegistryVersion,
+    /// False for a chain that runs other software and takes part only through the public API.
+    pub has_replicas: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +56,7 @@ pub enum RegistryChange {
         key: PublicKey,
         quota: Quota,
         ledger_hash: Hash,
+        has_replicas: bool,
     },
     SetChainActive {
         chain: ChainId,
@@ -312,9 +315,11 @@ impl Registry {
     ) -> Result<(), RegistryError> {
         let checker_count = self.checkers.iter().filter(|checker| checker.is_active).count();
         match *change {
-            RegistryChange::AdmitChain { key, quota, ledger_hash } => {
+            RegistryChange::AdmitChain { key, quota, ledger_hash, has_replicas } => {
                 let header = EpochHeader::new_empty(ChainId(self.get_chain_count()), ledger_hash);
+                let chain = header.chain;
                 self.add_chain(key, quota, header, version)?;
+                self.get_chain_mut(chain)?.has_replicas = has_replicas;
             }
             RegistryChange::SetChainActive { chain, is_active } => {
                 self.get_chain_mut(chain)?.is_active = is_active;
@@ -368,6 +373,7 @@ impl Registry {
         }
         let (key, quota) = (check_key(key)?, check_quota(quota)?);
         self.chains.push(ChainRecord {
+            has_replicas: true,
             key,
             quota,
             is_active: true,
@@ -492,6 +498,11 @@ impl Registry {
 
     pub fn get_chain(&self, chain: ChainId) -> Option<&ChainRecord> {
         self.chains.get(chain.0 as usize)
+    }
+
+    /// Returns whether `chain` is listed as one that no node of the network serves.
+    pub fn lacks_replicas(&self, chain: ChainId) -> bool {
+        self.get_chain(chain).is_some_and(|record| !record.has_replicas)
     }
 
     pub fn get_chain_count(&self) -> u32 {

@@ -77,6 +77,11 @@ impl Witness {
         Self { version: WITNESS_VERSION, previous, input, retirement_proofs: Vec::new() }
     }
 
+    /// Returns the chain of an encoded witness, without decoding the rest.
+    pub fn read_chain(mut bytes: &[u8]) -> Option<ChainId> {
+        <(u8, ChainId)>::deserialize(&mut bytes).ok().map(|(_version, chain)| chain)
+    }
+
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, WitnessError> {
         if bytes.len() > MAX_WITNESS_BYTES {
             return Err(WitnessError::TooLarge(bytes.len()));

@@ -76,8 +76,12 @@ fn an_address_reads_the_same_in_any_case_and_not_at_all_when_mistyped() {
 fn the_registry_takes_only_the_operators_next_valid_update() {
     let mut network = TestNetwork::new(2, Amount(1), Position(0));
     let key = derive_key("chain", 2).get_public_key();
-    let admission =
-        RegistryChange::AdmitChain { key, quota: Quota::default(), ledger_hash: [0; 32] };
+    let admission = RegistryChange::AdmitChain {
+        key,
+        quota: Quota::default(),
+        ledger_hash: [0; 32],
+        has_replicas: true,
+    };
     let apply_update = |network: &mut TestNetwork, update| {
         network.registry.apply_entry(RegistryEntry { update, retirement: None })
     };

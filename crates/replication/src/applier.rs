@@ -34,7 +34,7 @@ pub(crate) fn decode_applied_id(value: Option<Value>) -> Option<LogId> {
 pub(crate) struct FlushedState {
     /// `None` before the first flush.
     pub id: Option<LogId>,
-    snapshot: StoreSnapshot,
+    pub snapshot: StoreSnapshot,
 }
 
 pub(crate) enum SnapshotData {

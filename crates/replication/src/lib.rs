@@ -7,6 +7,7 @@
 mod admin;
 mod append_stream;
 mod applier;
+mod backup;
 mod error;
 mod failover;
 mod flush_schedule;
@@ -33,6 +34,7 @@ mod state;
 mod types;
 
 pub use admin::{ReplicaStatus, get_replica_status, initialize_group};
+pub use backup::{BackupChunk, BackupStream, MAX_BACKUP_CHUNK_BYTES, import_backup};
 pub use error::{AdminError, NotLeader, ReplicationError};
 pub use replica::Replica;
 pub use role::Role;

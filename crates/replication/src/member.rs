@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::applier::FlushedState;
+use crate::backup::serve_backups;
 use crate::gate::Gate;
 use crate::log::Log;
 use crate::messages::Refusal;
@@ -20,7 +21,7 @@ use crate::startup::run_member;
 use crate::state::SharedState;
 use crate::{ReplicationError, ReplicationSettings, Role};
 
-const LOG_DIRECTORY: &str = "log";
+pub(crate) const LOG_DIRECTORY: &str = "log";
 
 pub(crate) struct Member {
     pub peers: Arc<Peers>,
@@ -81,6 +82,7 @@ impl Member {
         tasks.spawn(writer);
         tasks.spawn(serve_peers(member.clone()));
         tasks.spawn(run_member(member.clone()));
+        tasks.spawn(serve_backups(member.clone()));
         Ok((member, tasks))
     }
 

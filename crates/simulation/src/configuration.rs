@@ -91,7 +91,6 @@ fn draw_chain_settings(random: &mut Random) -> ChainSettings {
         min_epoch_interval_ms: choose(random, &[10, 100, 100, 400]),
         max_epoch_bytes: 1 << 20,
         replication: draw_replication_settings(random),
-        ..ChainSettings::default()
     }
 }
 

@@ -35,7 +35,6 @@ checker-0 = "proxy.invalid:1"
 epoch_cadence = "fixed"
 min_epoch_interval_ms = 50
 max_epoch_bytes = 2_000_000
-policy = { blocked_sources = [0], accepted_tokens = ["0:0"], minimum_amounts = { "0:0" = "5" } }
 replication = { heartbeat_interval_ms = 100, election_timeout_ms = 900 }
 "#;
 

@@ -73,7 +73,12 @@ fn admitted_chain_and_changed_quota_survive_a_reload() {
     let mut leader = Leader::new();
     leader.time_ms += 500;
     let (key, ledger_hash) = (build_chain_key(3).get_public_key(), Hash::default());
-    leader.commit_change(RegistryChange::AdmitChain { key, quota: QUOTA, ledger_hash });
+    leader.commit_change(RegistryChange::AdmitChain {
+        key,
+        quota: QUOTA,
+        ledger_hash,
+        has_replicas: true,
+    });
     let quota = Quota { exits_per_second: 7, burst_seconds: 1 };
     let before = leader.commit_change(RegistryChange::SetChainQuota { chain: ChainId(1), quota });
     let status = leader.build_view().build_network_status(&BTreeMap::new());

@@ -79,6 +79,7 @@ impl Network {
         };
         let state = genesis.build_state().unwrap();
         self.change_registry(RegistryChange::AdmitChain {
+            has_replicas: true,
             key: derive_key("chain", genesis.chain.0).get_public_key(),
             quota: Quota::default(),
             ledger_hash: state.get_header().ledger_hash,

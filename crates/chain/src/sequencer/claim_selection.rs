@@ -1,11 +1,11 @@
 //! Decides which exits of a verified bundle the draft credits: those that are unspent, accepted by
 //! the policy and within their source's budget.
 
-use buttonwood_delivery::{DeliveryFilter, DeliveryPath};
+use buttonwood_delivery::DeliveryPath;
 use buttonwood_messages::chain::PolicyHold;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    ChainId, ClaimedExit, Gap, Payment, Registry, VerifiedClaims, list_claim_runs,
+    ChainId, ClaimPolicy, ClaimedExit, Gap, Payment, Registry, VerifiedClaims, list_claim_runs,
 };
 use tokio::time::Instant;
 
@@ -16,7 +16,7 @@ use crate::state::State;
 
 /// What decides about an unspent exit, beside the draft's own limits.
 pub struct ClaimAdmission<'a> {
-    pub filter: &'a DeliveryFilter,
+    pub filter: &'a ClaimPolicy,
     pub registry: &'a Registry,
     pub budgets: &'a mut ClaimBudgets,
     pub now: Instant,
@@ -24,7 +24,7 @@ pub struct ClaimAdmission<'a> {
 
 /// Returns why the policy would not claim `payment` of `source` automatically.
 pub fn find_policy_hold(
-    filter: &DeliveryFilter,
+    filter: &ClaimPolicy,
     registry: &Registry,
     source: ChainId,
     payment: &Payment,

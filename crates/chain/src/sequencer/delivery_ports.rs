@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use buttonwood_delivery::{CertifiedExits, ClaimSink, DeliveryOutcome, DeliveryPath, ExitHistory};
+use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::{ChainId, ClaimBundle, Gap, Height, Position};
 
@@ -13,8 +14,20 @@ use crate::state::{State, tables};
 
 /// The pause after the queues for reads were full.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const SEARCH_COST: Duration = Duration::from_micros(20);
 
 impl Sequencer {
+    /// Returns the height of the next epoch to deliver to `destination`, in the client's fair turn.
+    pub async fn find_delivery_for_client(
+        &self,
+        client: ClientId,
+        destination: ChainId,
+        from: Position,
+    ) -> Result<Option<Height>, ApiError> {
+        let _turn = self.state_readers.acquire(client, SEARCH_COST).await?;
+        Ok(self.find_delivery_height(&*self.chain.replica.lock_state().await, destination, from))
+    }
+
     fn find_delivery_height(
         &self,
         state: &State,

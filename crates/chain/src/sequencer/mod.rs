@@ -26,11 +26,11 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use buttonwood_delivery::{DeliveryFilter, Publisher, run_subscriber};
+use buttonwood_delivery::{Publisher, run_subscriber};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_node::{Keyring, NodeContext};
-use buttonwood_protocol::{ChainId, CheckpointCache, Height};
+use buttonwood_protocol::{ChainId, CheckpointCache, Height, VersionedPolicy};
 use buttonwood_replication::{NotLeader, Replica};
 use buttonwood_storage::StoreSnapshot;
 pub use certifier::REFUSED;
@@ -60,7 +60,6 @@ pub struct Chain {
     pub replica: Replica<ChainMachine>,
     pub keys: Keyring,
     pub settings: ChainSettings,
-    pub filter: DeliveryFilter,
     pub publisher: Publisher,
     pub checkpoint_cache: CheckpointCache,
     pub retirement_cache: RetirementCache,
@@ -109,6 +108,7 @@ pub struct Sequencer {
     pub inherited_height: Height,
     pub certification: watch::Sender<Certification>,
     pub waste_limiter: Mutex<WasteLimiter>,
+    policy: watch::Receiver<Arc<VersionedPolicy>>,
     intake: Intake,
     /// The store's last flush when the draft was last filled. It is read without the state's lock.
     flushed: Mutex<Option<StoreSnapshot>>,
@@ -153,7 +153,9 @@ impl Sequencer {
     /// Compares the chain with the aggregator's view of it, and prepares to continue from there.
     pub async fn recover(chain: Arc<Chain>) -> Result<Arc<Self>, Interruption> {
         let certification = recovery::recover_certification(&chain).await?;
+        let policy = chain.replica.lock_state().await.machine.watch_policy();
         Ok(Arc::new(Self {
+            policy,
             inherited_height: certification.get_committed_height(),
             certification: watch::Sender::new(certification),
             waste_limiter: Mutex::new(WasteLimiter::new(tokio::time::Instant::now())),
@@ -171,12 +173,12 @@ impl Sequencer {
     pub async fn run(self: &Arc<Self>) -> Interruption {
         let (verified_sender, verified) = mpsc::channel(MAX_VERIFIED_CHUNKS);
         let (certified_sender, certified) = broadcast::channel(2 * MAX_UNCERTIFIED_EPOCHS);
-        let Chain { context, publisher, filter, .. } = &*self.chain;
+        let publisher = &self.chain.publisher;
         let helpers = async {
             tokio::join!(
                 verifier::run_verifier(self, verified_sender),
                 publisher.serve(self.clone(), certified),
-                run_subscriber(context, filter.clone(), self.clone()),
+                self.subscribe_under_policy(),
             );
             std::future::pending::<Infallible>().await
         };
@@ -187,6 +189,25 @@ impl Sequencer {
             never = helpers => match never {},
         };
         interruption
+    }
+
+    /// Returns the applied claim policy.
+    pub fn get_policy(&self) -> Arc<VersionedPolicy> {
+        self.policy.borrow().clone()
+    }
+
+    /// Subscribes anew after each change of the policy. Rescans find the exits that it had held.
+    async fn subscribe_under_policy(self: &Arc<Self>) {
+        let mut policies = self.policy.clone();
+        loop {
+            let policy = policies.borrow_and_update().policy.clone();
+            tokio::select! {
+                biased;
+                () = run_subscriber(&self.chain.context, policy, self.clone()) => {}
+                // Only a snapshot replaces the machine, and a leader installs none.
+                changed = policies.changed() => if changed.is_err() { return },
+            }
+        }
     }
 
     /// Runs a client's read of about `lookup_count` keys on the applied state, in its fair turn.

@@ -18,7 +18,7 @@ use super::draft::{Answer, Draft, ExitAllowance};
 use super::job::{Job, VerifiedJob};
 use super::schedule::Schedule;
 use super::{Interruption, Sequencer, lock};
-use crate::state::BalanceCache;
+use crate::state::{BalanceCache, Command};
 
 /// How often deliveries that wait for their source's budget are tried again.
 const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -87,7 +87,7 @@ async fn fill_draft(
     mut workspace: Box<Workspace>,
 ) -> Result<Box<Workspace>, Interruption> {
     let chain = Arc::clone(&sequencer.chain);
-    let registry = chain.context.registry.get();
+    let (registry, current) = (chain.context.registry.get(), sequencer.get_policy());
     let (available_exits, checkpoint_time_ms, committed_height) = {
         let certification = sequencer.certification.borrow();
         let time_ms = certification.quota.time_ms;
@@ -112,7 +112,7 @@ async fn fill_draft(
             Draft::new(state, std::mem::take(balances), checkpoint_time_ms, max_bytes)
         });
         let mut admission =
-            ClaimAdmission { filter: &chain.filter, registry: &registry, budgets, now };
+            ClaimAdmission { filter: &current.policy, registry: &registry, budgets, now };
         draft.add_jobs(jobs, state, allowance, &mut admission);
         Ok((workspace, state.store.get_flushed_snapshot()))
     });
@@ -136,7 +136,7 @@ async fn commit_draft(
     let (command, answers, balances) = (chain.context.get_host())
         .run_computation(cost, move || {
             let (entry, answers, balances) = draft.seal(registry_version, inclusions);
-            (encode(&entry), answers, balances)
+            (encode(&Command::Epoch(entry)), answers, balances)
         })
         .await;
     let epoch = chain.replica.propose(command.into()).await?.ok_or_else(report_foreign_epoch)?;

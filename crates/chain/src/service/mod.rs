@@ -1,7 +1,9 @@
 //! The sequencer's answers to the calls of the chain service.
 
 mod exports;
+mod incoming_exits;
 mod listings;
+mod policy;
 mod reads;
 mod submissions;
 mod wallet_history;
@@ -63,6 +65,13 @@ impl Call<'_> {
                 self.get_balance_tree(call).await.map(Reply::GetBalanceTree)
             }
             Request::GetPolicyHolds(call) => self.get_policy_holds(call).map(Reply::GetPolicyHolds),
+            Request::GetClaimPolicy(_) => self.get_claim_policy().await.map(Reply::GetClaimPolicy),
+            Request::SetClaimPolicy(call) => {
+                self.set_claim_policy(call).await.map(Reply::SetClaimPolicy)
+            }
+            Request::GetIncomingExits(call) => {
+                self.get_incoming_exits(call).await.map(Reply::GetIncomingExits)
+            }
             Request::GetReplicaStatus(_) => unreachable!("the replica answers this in any role"),
         }
     }

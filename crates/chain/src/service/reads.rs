@@ -67,7 +67,12 @@ impl Call<'_> {
             None => {
                 let registry = chain.context.registry.get();
                 ExitStatus::Unclaimed {
-                    hold: find_policy_hold(&chain.filter, &registry, exit.source, &exit.payment),
+                    hold: find_policy_hold(
+                        &self.sequencer.get_policy().policy,
+                        &registry,
+                        exit.source,
+                        &exit.payment,
+                    ),
                 }
             }
             Some(ItemLocation { height, .. }) if height > self.sequencer.get_certified_height() => {

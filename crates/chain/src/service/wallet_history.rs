@@ -229,8 +229,9 @@ impl Call<'_> {
         check_count("exits", exits.len(), MAX_PAGE_ITEMS)?;
         let chain = &self.sequencer.chain;
         let registry = chain.context.registry.get();
+        let current = self.sequencer.get_policy();
         let find_hold =
-            |exit: &Exit| find_policy_hold(&chain.filter, &registry, exit.source, &exit.payment);
+            |exit: &Exit| find_policy_hold(&current.policy, &registry, exit.source, &exit.payment);
         Ok(exits.iter().map(find_hold).collect())
     }
 }

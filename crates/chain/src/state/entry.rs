@@ -1,12 +1,19 @@
-//! The Raft entry of one epoch.
+//! The Raft entries of a chain: an epoch, or a change of its claim policy.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     ChainId, CheckpointClaims, CheckpointInclusion, Hash, Position, RegistryVersion,
-    SignedOperation,
+    SignedOperation, VersionedPolicy,
 };
 
 use super::ledger::LedgerChanges;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    Epoch(EpochEntry),
+    /// A no-op unless its version follows the current one.
+    SetPolicy(VersionedPolicy),
+}
 
 /// All that a replica needs to build the same header and witness as every other.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

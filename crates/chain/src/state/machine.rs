@@ -8,14 +8,15 @@ use buttonwood_messages::listing::TokenHolding;
 use buttonwood_protocol::{
     Address, Certificate, ChainGenesis, ChainId, ChainState, CheckpointInclusion, EpochHeader,
     EpochInput, EpochRecord, Exit, Gap, Hash, Height, Ledger, LedgerBatch, LedgerState, Position,
-    SignedOperation, TokenId, Witness, encode,
+    SignedOperation, TokenId, VersionedPolicy, Witness, encode,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_storage::{RecordLocation, Store};
+use tokio::sync::watch;
 
 use super::archived_epoch::archive_epoch;
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes, decode_value};
-use super::{DraftLedger, Epoch, EpochEntry, WalletIndex};
+use super::{Command, DraftLedger, Epoch, EpochEntry, WalletIndex};
 
 /// A Merkle map with more nodes than this in memory drops them at the next flush.
 const MAX_LOADED_MAP_NODES: usize = 1 << 16;
@@ -30,6 +31,7 @@ pub struct ChainMachine {
     /// The epochs above `stored_height`, in order.
     unstored_epochs: VecDeque<Arc<Epoch>>,
     wallet_index: WalletIndex,
+    policy: watch::Sender<Arc<VersionedPolicy>>,
 }
 
 /// The part of the machine that is in no other table.
@@ -60,6 +62,9 @@ impl ChainMachine {
             token_authority: snapshot.token_authority,
             genesis_chunks: snapshot.genesis_chunks,
             delivery_cursors: snapshot.delivery_cursors,
+            policy: watch::Sender::new(Arc::new(
+                tables::POLICY.get(store, &()).unwrap_or_default(),
+            )),
             wallet_index: WalletIndex::load(store),
         })
     }
@@ -81,6 +86,7 @@ impl ChainMachine {
                 .collect(),
             delivery_cursors: BTreeMap::new(),
             unstored_epochs: VecDeque::new(),
+            policy: watch::Sender::default(),
             wallet_index: WalletIndex::load(store),
         };
         machine.prepare_flush(store);
@@ -93,6 +99,14 @@ impl ChainMachine {
 
     pub fn get_header_hash(&self) -> Hash {
         self.header_hash
+    }
+
+    pub fn get_token_authority(&self) -> Address {
+        self.token_authority
+    }
+
+    pub fn watch_policy(&self) -> watch::Receiver<Arc<VersionedPolicy>> {
+        self.policy.subscribe()
     }
 
     pub fn get_genesis_chunks(&self) -> &[RecordLocation] {
@@ -204,12 +218,22 @@ impl ChainMachine {
 }
 
 impl StateMachine for ChainMachine {
-    /// `None` for an entry that was built on another header.
+    /// `None` for a policy, and for an epoch that was built on another header.
     type Output = Option<Arc<Epoch>>;
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output {
-        let entry = decode_value::<EpochEntry>(command);
-        (entry.parent_hash == self.header_hash).then(|| self.apply_entry(store, entry))
+        match decode_value(command) {
+            Command::Epoch(entry) => {
+                (entry.parent_hash == self.header_hash).then(|| self.apply_entry(store, entry))
+            }
+            Command::SetPolicy(next) => {
+                if self.policy.borrow().version.checked_add(1) == Some(next.version) {
+                    tables::POLICY.put(store, &(), &next);
+                    self.policy.send_replace(Arc::new(next));
+                }
+                None
+            }
+        }
     }
 
     fn prepare_flush(&mut self, store: &mut Store) {

@@ -11,7 +11,7 @@ mod wallet_index;
 
 pub use archived_epoch::{ArchivedEpoch, EpochReader};
 pub use balance_cache::BalanceCache;
-pub use entry::EpochEntry;
+pub use entry::{Command, EpochEntry};
 pub use epoch::Epoch;
 pub use ledger::DraftLedger;
 pub use machine::ChainMachine;

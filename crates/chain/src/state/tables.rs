@@ -5,7 +5,8 @@ use std::marker::PhantomData;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{NodeSource, StoredNode};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, Hash, Height, Position, TokenId, TokenSupply, TransferId, decode,
+    Address, Amount, ChainId, Hash, Height, Position, TokenId, TokenSupply, TransferId,
+    VersionedPolicy, decode,
 };
 use buttonwood_storage::{RecordLocation, Store, StoreSnapshot};
 
@@ -32,6 +33,8 @@ pub const DELIVERY_EPOCHS: Table<(ChainId, Position), Height> = Table::new(10);
 /// The prefixes of the two posting indexes in `wallet_index.rs`.
 pub const ENTRY_INDEX_PREFIX: u8 = 11;
 pub const RECIPIENT_INDEX_PREFIX: u8 = 12;
+/// Absent until the policy is first set.
+pub const POLICY: Table<(), VersionedPolicy> = Table::new(20);
 
 /// Stored with the transfer id first, so that one range holds every sender of an id.
 type OperationKey = (Address, TransferId);

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::plan::{Batch, MAX_BATCH_OUTPUTS, Plan};
 use super::results::{Outcome, Status};
 use crate::signer::Signer;
-use crate::transfer::needs_own_claim;
+use crate::transfer::{is_external, needs_own_claim};
 
 const MAX_SUBMITTED_ROWS: usize = 10_000;
 const MAX_CONCURRENT_LOOKUPS: usize = 128;
@@ -252,8 +252,11 @@ impl<'a> Execution<'a> {
             let found = self.find_operation(batch.transfer_id, self.plan.build_action(batch));
             if let Some((receipt, outputs)) = found.await? {
                 self.record_receipt(batch, &receipt, &outputs);
-                let is_final =
-                    |output| matches!(output, &OutputStatus::Settled(_)) || needs_own_claim(output);
+                let is_final = |output| {
+                    matches!(output, &OutputStatus::Settled(_))
+                        || needs_own_claim(output)
+                        || is_external(output)
+                };
                 if outputs.iter().all(is_final) {
                     return self.claim_outputs(batch, &receipt, &outputs).await;
                 }

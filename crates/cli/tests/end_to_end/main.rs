@@ -2,6 +2,7 @@
 
 mod api;
 mod auditor;
+mod chain_operator;
 mod commands;
 mod curl;
 mod differential;

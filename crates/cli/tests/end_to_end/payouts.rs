@@ -189,11 +189,10 @@ async fn a_payout_claims_small_rows_itself_and_reports_rows_that_a_policy_refuse
     let network = Network::start_with_spec(|spec| {
         let allocations = &mut spec.chains[0].allocations;
         allocations.push(Allocation { token: refused_token, ..allocations[0] });
-        let policy = &mut spec.settings.chain.policy;
-        policy.accepted_tokens = Some(vec![TOKEN.to_string()]);
-        policy.minimum_amounts.insert(TOKEN.to_string(), "10".to_owned());
     });
     let network = network.await;
+    let policy = format!("--refuse {refused_token} --minimum {TOKEN}=10base");
+    network.run(&format!("policy set --chain 1 --key alice.key {policy}")).expect_json();
     let bob = network.bob.get_address();
     let rows = format!("1,{bob},{refused_token},7\n1,{bob},{TOKEN},20\n1,{bob},{TOKEN},3");
     write_file(&network, "a.csv", format!("{HEADER}\n{rows}"));

@@ -162,7 +162,8 @@ async fn chain_is_unknown_only_under_the_latest_registry() {
     {
         let network = &mut server.lock_chains().network;
         let (key, quota) = (derive_key("chain", 3).get_public_key(), Quota::default());
-        let change = RegistryChange::AdmitChain { key, quota, ledger_hash: [0; 32] };
+        let change =
+            RegistryChange::AdmitChain { key, quota, ledger_hash: [0; 32], has_replicas: true };
         let update = network.sign_update(change);
         network.registry.apply_entry(RegistryEntry { update, retirement: None }).unwrap();
     }

@@ -73,7 +73,14 @@ impl RegistryAdmin {
             sync_parent_directory(&directory)?;
             request.write(&saved_path)?;
             let (key, ledger_hash) = (request.key, request.compute_ledger_hash(chain));
-            self.submit_change(RegistryChange::AdmitChain { key, quota, ledger_hash }).await?;
+            let has_replicas = !request.replicas.is_empty();
+            self.submit_change(RegistryChange::AdmitChain {
+                key,
+                quota,
+                ledger_hash,
+                has_replicas,
+            })
+            .await?;
         }
         // Only now is the id certain to be this member's.
         records.retain(|record| self.deployment.get_record(record.node).is_err());

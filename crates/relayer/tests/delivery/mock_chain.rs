@@ -5,12 +5,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use buttonwood_delivery::{
-    CertifiedExits, ClaimSink, DeliveryFilter, DeliveryOutcome, DeliveryPath, ExitHistory,
-    Publisher, run_subscriber,
+    CertifiedExits, ClaimSink, DeliveryOutcome, DeliveryPath, ExitHistory, Publisher,
+    run_subscriber,
 };
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{
-    ChainId, CheckpointCache, ClaimBundle, ClaimMode, Gap, Position, Registry,
+    ChainId, CheckpointCache, ClaimBundle, ClaimMode, ClaimPolicy, Gap, Position, Registry,
 };
 use tokio::sync::{broadcast, watch};
 
@@ -28,7 +28,7 @@ pub struct MockChain {
 
 #[derive(Default)]
 pub struct ChainState {
-    pub filter: DeliveryFilter,
+    pub filter: ClaimPolicy,
     pub history: Vec<CertifiedExits>,
     pub lookup_count: usize,
     /// Every exit that arrived, in order.

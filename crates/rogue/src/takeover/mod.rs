@@ -15,12 +15,13 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use buttonwood_delivery::{CertifiedExits, DeliveryFilter, run_subscriber};
+use buttonwood_delivery::{CertifiedExits, run_subscriber};
 use buttonwood_deployment::LoadedNode;
 use buttonwood_messages::chain::{ChainService, ClientRequest};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{
-    Certificate, CheckpointCache, ClaimBundle, EpochInput, EpochRecord, ExecutedEpoch, encode,
+    Certificate, CheckpointCache, ClaimBundle, ClaimPolicy, EpochInput, EpochRecord, ExecutedEpoch,
+    encode,
 };
 use buttonwood_transport::serve_rpc;
 use futures::FutureExt;
@@ -79,7 +80,7 @@ pub(crate) async fn run_rogue_chain(
     tokio::select! {
         result = chain.run_pipeline() => result,
         never = chain.publish_exits() => Ok(never),
-        () = run_subscriber(&context, DeliveryFilter::default(), chain.clone()) => {
+        () = run_subscriber(&context, ClaimPolicy::default(), chain.clone()) => {
             unreachable!("the subscriber never returns")
         }
     }

@@ -113,7 +113,12 @@ export const genesisCoder = struct({
 const updateFields = {
   version: U32LE,
   change: createEnumCoder({
-    admitChain: struct({ key: publicKeyCoder, quota: quotaCoder, ledgerHash: hashCoder }),
+    admitChain: struct({
+      key: publicKeyCoder,
+      quota: quotaCoder,
+      ledgerHash: hashCoder,
+      hasReplicas: bool,
+    }),
     setChainActive: struct({ chain: U32LE, isActive: bool }),
     setChainQuota: struct({ chain: U32LE, quota: quotaCoder }),
     rotateChainKey: struct({ chain: U32LE, key: publicKeyCoder }),

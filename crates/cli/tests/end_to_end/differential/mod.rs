@@ -151,7 +151,9 @@ fn add_registry_cases(cases: &mut Cases, history: &History, random: &mut StdRng)
         let (chain, checker) = (ChainId(u32::from(number).pow(2)), CheckerId(number.into()));
         let quota = Quota { exits_per_second: random.random_range(0..3), burst_seconds: 1 };
         let change = match random.random_range(0..10) {
-            0 => RegistryChange::AdmitChain { key, quota, ledger_hash: [1; 32] },
+            0 => {
+                RegistryChange::AdmitChain { key, quota, ledger_hash: [1; 32], has_replicas: true }
+            }
             1 => RegistryChange::SetChainActive { chain, is_active: random.random() },
             2 => RegistryChange::SetChainQuota { chain, quota },
             3 => RegistryChange::RotateChainKey { chain, key },

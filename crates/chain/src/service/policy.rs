@@ -1,0 +1,63 @@
+//! Reads and changes the chain's claim policy.
+
+use buttonwood_messages::chain::SetClaimPolicy;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{PolicyUpdate, VersionedPolicy, encode};
+
+use super::Call;
+use crate::handle::report_not_sequencer;
+use crate::state::{Command, State};
+
+impl Call<'_> {
+    pub(super) async fn get_claim_policy(&self) -> Result<VersionedPolicy, ApiError> {
+        self.confirm_recency().await?;
+        Ok(VersionedPolicy::clone(&self.sequencer.get_policy()))
+    }
+
+    pub(super) async fn set_claim_policy(
+        &self,
+        call: SetClaimPolicy,
+    ) -> Result<VersionedPolicy, ApiError> {
+        call.check_limits()?;
+        let next = self.authorize_update(call.update).await?;
+        let chain = &self.sequencer.chain;
+        if self.get_claim_policy().await?.version.checked_add(1) == Some(next.version) {
+            let command = encode(&Command::SetPolicy(next.clone()));
+            let result = chain.replica.propose(command.into()).await;
+            result.map_err(|error| report_not_sequencer(chain.id, error, error.leader))?;
+        }
+        let current = self.sequencer.get_policy();
+        if *current == next {
+            return Ok(next);
+        }
+        let message = format!(
+            "the update is for version {}, but the policy of chain {} is at version {}",
+            next.version, chain.id, current.version
+        );
+        Err(ApiError::new(ErrorCode::InvalidArgument, message))
+    }
+
+    async fn authorize_update(&self, update: PolicyUpdate) -> Result<VersionedPolicy, ApiError> {
+        let chain = &self.sequencer.chain;
+        if update.chain != chain.id {
+            let message = format!("the update is for chain {}, not {}", update.chain, chain.id);
+            return Err(ApiError::new(ErrorCode::WrongChain, message));
+        }
+        let network = chain.context.endpoint.get_network_id();
+        // In the client's fair turn, because anyone can send an invalid signature.
+        let check = move |state: &mut State| {
+            let signer = update.signer.compute_address();
+            if signer != state.machine.get_token_authority() {
+                let message =
+                    format!("{signer} is not the token authority of chain {}", update.chain);
+                return Err(ApiError::new(ErrorCode::PermissionDenied, message));
+            }
+            if !update.has_valid_signature(network) {
+                let message = "the signature of the update is invalid";
+                return Err(ApiError::new(ErrorCode::InvalidSignature, message));
+            }
+            Ok(update.next)
+        };
+        self.sequencer.read_state(self.client, super::MAX_TURN_LOOKUPS, check).await?
+    }
+}

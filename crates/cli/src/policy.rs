@@ -1,0 +1,131 @@
+//! `policy show` and `policy set`.
+
+use std::path::PathBuf;
+
+use buttonwood_client::{ApiError, ErrorCode};
+use buttonwood_protocol::{ChainId, ClaimPolicy, Registry, VersionedPolicy};
+use clap::{Args, Subcommand};
+use serde_json::{Value, json};
+
+use crate::amounts::{format_token, parse_amount, parse_token, refuse_value};
+use crate::arguments::GlobalOptions;
+use crate::connection::connect;
+use crate::failure::Failure;
+use crate::key_file::{KeyFile, PassphraseArguments};
+use crate::views::add_amount;
+
+#[derive(Subcommand)]
+pub enum PolicyCommand {
+    /// Print a chain's accepted tokens, blocked sources and minimum amounts
+    Show {
+        #[arg(long, env = "BUTTONWOOD_CHAIN")]
+        chain: ChainId,
+    },
+    /// Change parts of a chain's policy, as its token authority; safe to repeat
+    Set {
+        #[arg(long, env = "BUTTONWOOD_CHAIN")]
+        chain: ChainId,
+        /// The key file of the chain's token authority
+        #[arg(long, env = "BUTTONWOOD_KEY", value_name = "FILE")]
+        key: PathBuf,
+        #[command(flatten)]
+        passphrase: PassphraseArguments,
+        #[command(flatten)]
+        changes: PolicyChanges,
+    },
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = true)]
+pub struct PolicyChanges {
+    /// Refuse the exits of these chains
+    #[arg(long, value_name = "CHAIN", value_delimiter = ',')]
+    block: Vec<ChainId>,
+    /// Accept the exits of these chains again
+    #[arg(long, value_name = "CHAIN", value_delimiter = ',')]
+    unblock: Vec<ChainId>,
+    /// Accept these tokens too; later listings in the registry then no longer apply
+    #[arg(long, value_name = "TOKEN", value_delimiter = ',')]
+    accept: Vec<String>,
+    /// Refuse these tokens; later listings in the registry then no longer apply
+    #[arg(long, value_name = "TOKEN", value_delimiter = ',')]
+    refuse: Vec<String>,
+    /// Accept exactly the tokens that the registry lists, now and later
+    #[arg(long, conflicts_with_all = ["accept", "refuse"])]
+    accept_listed: bool,
+    /// Smaller exits of the token need a manual claim; 0base removes the minimum
+    #[arg(long, value_name = "TOKEN=AMOUNT")]
+    minimum: Vec<String>,
+}
+
+impl PolicyChanges {
+    fn apply_to(&self, policy: &mut ClaimPolicy, registry: &Registry) -> Result<(), ApiError> {
+        for source in &self.block {
+            if registry.get_chain(*source).is_none() {
+                let message = format!("chain {source} is not in the registry");
+                return Err(ApiError::new(ErrorCode::UnknownChain, message));
+            }
+            if self.unblock.contains(source) {
+                return Err(refuse_value("chain", &source.to_string(), "is blocked and unblocked"));
+            }
+        }
+        policy.blocked_sources.extend(&self.block);
+        policy.blocked_sources.retain(|source| !self.unblock.contains(source));
+
+        let parse_tokens = |texts: &[String]| -> Result<Vec<_>, ApiError> {
+            texts.iter().map(|text| parse_token(text, registry)).collect()
+        };
+        let (accepted, refused) = (parse_tokens(&self.accept)?, parse_tokens(&self.refuse)?);
+        if let Some(token) = accepted.iter().find(|token| refused.contains(token)) {
+            return Err(refuse_value("token", &token.to_string(), "is accepted and refused"));
+        }
+        if self.accept_listed {
+            policy.accepted_tokens = None;
+        } else if !accepted.is_empty() || !refused.is_empty() {
+            let copy_listed = || registry.get_listed_tokens().clone();
+            let tokens = policy.accepted_tokens.get_or_insert_with(copy_listed);
+            tokens.extend(accepted);
+            tokens.retain(|token| !refused.contains(token));
+        }
+
+        for text in &self.minimum {
+            let refuse_format = || refuse_value("minimum", text, "is not TOKEN=AMOUNT");
+            let (token, amount) = text.split_once('=').ok_or_else(refuse_format)?;
+            let token = parse_token(token, registry)?;
+            policy.minimum_amounts.insert(token, parse_amount(amount, token, registry)?);
+        }
+        policy.minimum_amounts.retain(|_, amount| amount.0 > 1);
+        Ok(())
+    }
+}
+
+pub async fn run_command(
+    command: PolicyCommand,
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    let client = connect(options).await?;
+    let (PolicyCommand::Show { chain } | PolicyCommand::Set { chain, .. }) = command;
+    let (mut current, registry) = (client.get_claim_policy(chain).await?, client.get_registry());
+    if let PolicyCommand::Set { key, passphrase, changes, .. } = command {
+        let wallet = KeyFile::read(&key)?.unlock_wallet(&passphrase)?;
+        let mut policy = current.policy.clone();
+        changes.apply_to(&mut policy, &registry)?;
+        if policy != current.policy {
+            current = VersionedPolicy { version: current.version.saturating_add(1), policy };
+            client.set_claim_policy(&wallet, chain, current.clone()).await?;
+        }
+    }
+    let policy = current.policy;
+    let tokens = policy.accepted_tokens.as_ref().unwrap_or(registry.get_listed_tokens()).iter();
+    let minimums = policy.minimum_amounts.iter();
+    let minimums =
+        minimums.map(|(token, amount)| add_amount(json!({}), *token, *amount, &registry));
+    Ok(json!({
+        "chain": chain.0,
+        "version": current.version,
+        "blocked_sources": Vec::from_iter(policy.blocked_sources.iter().map(|source| source.0)),
+        "accepts_listed_tokens": policy.accepted_tokens.is_none(),
+        "accepted_tokens": Vec::from_iter(tokens.map(|token| format_token(*token, &registry))),
+        "minimum_amounts": Vec::from_iter(minimums),
+    }))
+}

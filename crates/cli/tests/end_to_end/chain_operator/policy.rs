@@ -1,0 +1,72 @@
+//! `policy show` and `policy set`.
+
+use buttonwood_client::{
+    ClaimWait, ErrorCode, OutputStatus, PolicyHold, TransferQuery, TransferStatus,
+};
+use buttonwood_protocol::{ChainId, ClaimMode, OperationReceipt, VersionedPolicy};
+use serde_json::json;
+
+use super::{Payments, get_replica};
+use crate::harness::{Network, TOKEN};
+
+const SET: &str = "policy set --chain 1 --key alice.key";
+
+async fn withdraw_held(network: &Network, amount: u128, expected: PolicyHold) -> OperationReceipt {
+    let outputs = vec![network.build_output(amount, ClaimMode::Automatic)];
+    let receipt = network.client.withdraw(&network.alice, ChainId(0), outputs).await.unwrap();
+    let (source, payment) = (ChainId(0), receipt.get_exits()[0].payment);
+    let (sender, transfer_id) = (payment.sender, payment.transfer_id);
+    let query = TransferQuery { source, sender, transfer_id, valid_until_ms: None };
+    let status = network.client.get_transfer_status(query).await.unwrap();
+    let TransferStatus::Certified { outputs, .. } = status else { panic!("{status:?}") };
+    assert_eq!(outputs, [OutputStatus::ExitCertified(ClaimWait::DestinationPolicy(expected))]);
+    receipt
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn policy_needs_the_authority_survives_restarts_and_releases_held_exits() {
+    // Every entry is flushed on some replica soon, so restarts read the policy from the store.
+    let network = Network::start_with_spec(|spec| {
+        let replication = &mut spec.settings.chain.replication;
+        (replication.flush_interval_bytes, replication.min_flush_interval_ms) = (16 << 10, 0);
+    });
+    let network = network.await;
+    let (client, payments) = (&network.client, Payments::start(&network));
+    let outcome = network.run("policy set --chain 1 --key bob.key --block 0");
+    outcome.expect_error(3, "PERMISSION_DENIED", "is not the token authority");
+    network.run(&format!("{SET} --block 9")).expect_error(3, "UNKNOWN_CHAIN", "chain 9");
+    assert_eq!(network.run("policy show --chain 1").expect_json()["version"], 0);
+
+    network.run(&format!("{SET} --minimum {TOKEN}=5base")).expect_json();
+    let first = client.get_claim_policy(ChainId(1)).await.unwrap();
+    let small = withdraw_held(&network, 3, PolicyHold::BelowMinimum(TOKEN)).await;
+    network.run(&format!("{SET} --refuse {TOKEN}")).expect_json();
+    let refused = withdraw_held(&network, 7, PolicyHold::UnacceptedToken(TOKEN)).await;
+    let block = format!("{SET} --accept-listed --block 0");
+    let expected = network.run(&block).expect_json();
+    assert_eq!(network.run(&block).expect_json(), expected);
+    assert_eq!((&expected["version"], &expected["blocked_sources"]), (&json!(3), &json!([0])));
+    for stale in [first, VersionedPolicy { version: 3, ..VersionedPolicy::default() }] {
+        let error = client.set_claim_policy(&network.alice, ChainId(1), stale).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidArgument);
+    }
+
+    let replicas = [0, 1, 2].map(|index| get_replica(1, index));
+    network.cluster.kill_nodes(&replicas).unwrap();
+    replicas.iter().for_each(|node| network.cluster.start_node(*node).unwrap());
+    assert_eq!(network.run("policy show --chain 1").expect_json(), expected);
+    network.cluster.wait_until_ready().await.unwrap();
+    let sequencer = client.get_replica_status(ChainId(1), None).await.unwrap().node;
+    network.cluster.kill_node(sequencer).unwrap();
+    assert_eq!(network.run("policy show --chain 1").expect_json(), expected);
+    let blocked = withdraw_held(&network, 11, PolicyHold::BlockedSource(ChainId(0))).await;
+    let error = client.claim_output(&blocked, 0).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::RefusedByPolicy);
+
+    network.run(&format!("{SET} --unblock 0 --minimum {TOKEN}=0base")).expect_json();
+    for receipt in [small, refused, blocked] {
+        client.wait_for_settlement(&receipt).await.unwrap();
+    }
+    let paid = payments.stop().await + 3 + 7 + 11;
+    network.check_balances(paid, paid).await;
+}

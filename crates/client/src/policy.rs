@@ -1,0 +1,37 @@
+//! Reads and sets a chain's claim policy.
+
+use buttonwood_api::field::{decode_field, encode_field};
+use buttonwood_api::proto;
+use buttonwood_messages::ApiError;
+use buttonwood_protocol::{ChainId, PolicyUpdate, VersionedPolicy};
+
+use crate::failure::accept_field;
+use crate::{Client, Wallet};
+
+impl Client {
+    /// No proof covers the result.
+    pub async fn get_claim_policy(&self, chain: ChainId) -> Result<VersionedPolicy, ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::GetClaimPolicyRequest { chain: Some(chain.0) };
+            let response = server.stub.get_claim_policy(request).await?.into_owned();
+            accept_field(decode_field("encoded", &response.encoded))
+        });
+        call.await
+    }
+
+    /// `next.version` must follow the current version. Repeating the latest update succeeds.
+    pub async fn set_claim_policy(
+        &self,
+        token_authority: &Wallet,
+        chain: ChainId,
+        next: VersionedPolicy,
+    ) -> Result<(), ApiError> {
+        let (network, key) = (self.get_network_id(), token_authority.get_key());
+        let update = &encode_field(&PolicyUpdate::sign(chain, next, network, key));
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::SetClaimPolicyRequest { update: update.clone() };
+            Ok(server.stub.set_claim_policy(request).await.map(drop)?)
+        });
+        call.await
+    }
+}

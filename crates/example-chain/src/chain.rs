@@ -1,0 +1,178 @@
+//! A chain with one account, which holds all that the chain is sent.
+//!
+//! An epoch's input is durable before its header is signed, and the header follows from the inputs
+//! alone. So a restart signs the same header again, and never another one for that height.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use buttonwood_client::{Client, HubClient, RetryPolicy};
+use buttonwood_protocol::{
+    Amount, Certificate, ChainId, ChainState, CheckpointCache, ClaimBundle, EpochInput,
+    ExecutedEpoch, Height, NoSource, Position, SecretKey, TokenId, TransferId, VerifiedClaims,
+    Withdrawal, Witness, decode, encode, merge_claims,
+};
+use tokio::task::JoinSet;
+
+use crate::journal::Journal;
+
+/// With at most 1,000 exits each, this many bundles fit the public limit on a witness.
+const MAX_EPOCH_BUNDLES: usize = 16;
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Chain {
+    client: Client,
+    hub: HubClient,
+    journal: Journal,
+    /// Unusable after an error, which therefore ends the process.
+    state: ChainState,
+    /// For each source, the position after its last credited exit.
+    cursors: BTreeMap<ChainId, Position>,
+    /// The claim proof of each withdrawal.
+    proofs: BTreeMap<TransferId, ClaimBundle>,
+}
+
+impl Chain {
+    pub fn new(client: Client, id: ChainId, key: SecretKey, journal: Journal) -> Result<Self> {
+        let registry = client.get_registry();
+        let record =
+            registry.get_chain(id).with_context(|| format!("chain {id} is not admitted"))?;
+        ensure!(!record.has_replicas, "chain {id} is run by replicas");
+        let state = ChainState::open(record.first_header.clone(), Vec::new());
+        Ok(Self {
+            hub: HubClient::new(client.clone(), id, key),
+            state: state.context("the first header is not empty")?,
+            client,
+            journal,
+            cursors: BTreeMap::new(),
+            proofs: BTreeMap::new(),
+        })
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.state.get_header().height
+    }
+
+    pub fn get_balance(&mut self, token: TokenId) -> Result<Amount> {
+        Ok(self.state.balances.get_balance(token, &NoSource)?)
+    }
+
+    /// Certifies one epoch, which credits the incoming exits that the sources have now.
+    pub async fn credit_incoming_exits(&mut self) -> Result<()> {
+        let _lock = self.journal.acquire_lock()?;
+        self.certify_pending().await?;
+        self.client.get_network_info().await?;
+        let (id, registry) = (self.state.get_header().chain, self.client.get_registry());
+        // One attempt each, and concurrently, so that a stalled source delays only its own exits.
+        let client = self.client.with_retry_policy(RetryPolicy {
+            attempt_timeout: SOURCE_TIMEOUT,
+            ..RetryPolicy::none()
+        });
+        let mut requests = JoinSet::new();
+        for source in (0..registry.get_chain_count()).map(ChainId) {
+            let (client, from) = (client.clone(), self.cursors.get(&source).copied());
+            if !registry.lacks_replicas(source) {
+                let from = from.unwrap_or_default();
+                requests.spawn(async move { client.get_incoming_exits(source, id, from).await });
+            }
+        }
+        let mut claims = Vec::new();
+        for bundle in requests.join_all().await.into_iter().flatten().flatten() {
+            claims.extend(self.select_unclaimed(bundle)?);
+        }
+        claims.truncate(MAX_EPOCH_BUNDLES);
+        self.seal_epoch(claims, Vec::new()).await
+    }
+
+    /// Pays `withdrawal` unless its transfer id has been paid, and returns its claim proof.
+    pub async fn withdraw(&mut self, withdrawal: Withdrawal) -> Result<ClaimBundle> {
+        let _lock = self.journal.acquire_lock()?;
+        self.certify_pending().await?;
+        let Withdrawal { destination, payment } = withdrawal;
+        if !self.proofs.contains_key(&payment.transfer_id) {
+            self.seal_epoch(Vec::new(), vec![withdrawal]).await?;
+        }
+        let mut proof = self.proofs[&payment.transfer_id].clone();
+        if (proof.destination, proof.exits[0].payment) != (destination, payment) {
+            bail!("transfer id {} was used for another withdrawal", payment.transfer_id);
+        }
+        let sequence = proof.inclusion.get_checkpoint().sequence;
+        proof.inclusion.retirement_proof = self.hub.get_retirement_proof(sequence).await?;
+        Ok(proof)
+    }
+
+    fn select_unclaimed(&mut self, bundle: ClaimBundle) -> Result<Option<VerifiedClaims>> {
+        let (source, nullifiers) = (bundle.source.chain, &mut self.state.nullifiers);
+        let claims = bundle.verify(&self.client.get_registry(), &CheckpointCache::default())?;
+        Ok(claims.retain_exits(|exit| {
+            let gap = nullifiers.find_gap(source, exit.position, &NoSource);
+            gap.is_ok_and(|gap| gap.start <= exit.range_start)
+        }))
+    }
+
+    async fn seal_epoch(
+        &mut self,
+        claims: Vec<VerifiedClaims>,
+        withdrawals: Vec<Withdrawal>,
+    ) -> Result<()> {
+        let (view, header) = (self.hub.get_chain_view().await?, self.state.get_header());
+        ensure!(
+            view.header == *header,
+            "the journal ends at height {} but the aggregator holds another header, at height {}; \
+             stopping to prevent a fork",
+            header.height,
+            view.header.height
+        );
+        let registry = self.client.get_registry();
+        for Withdrawal { destination, .. } in &withdrawals {
+            ensure!(registry.get_chain(*destination).is_some(), "there is no chain {destination}");
+        }
+        let (height, input) = (
+            header.height.next(),
+            EpochInput {
+                timestamp_ms: view.quota.time_ms,
+                registry_version: registry.get_version().max(header.registry_version),
+                stored_height: header.height,
+                claims: merge_claims(claims),
+                withdrawals,
+                ..EpochInput::default()
+            },
+        );
+        // An invalid input must never become durable: the chain could not get past it.
+        let (epoch, previous) = self.state.execute(&input, &NoSource)?;
+        self.journal.write_record(&format!("input-{height}"), &encode(&input))?;
+        self.finish_epoch(epoch, Witness::new(previous, input)).await
+    }
+
+    /// Replays the epochs that this process has not seen, and gets the last one certified.
+    async fn certify_pending(&mut self) -> Result<()> {
+        while let Some(bytes) =
+            self.journal.read_record(&format!("input-{}", self.get_height().next()))?
+        {
+            let input = decode(&bytes)?;
+            let (epoch, previous) = self.state.execute(&input, &NoSource)?;
+            self.finish_epoch(epoch, Witness::new(previous, input)).await?;
+        }
+        Ok(())
+    }
+
+    async fn finish_epoch(&mut self, epoch: ExecutedEpoch, witness: Witness) -> Result<()> {
+        let name = format!("certificate-{}", epoch.header.height);
+        let certificate: Certificate = match self.journal.read_record(&name)? {
+            Some(bytes) => decode(&bytes)?,
+            None => {
+                let certificate = self.hub.certify_epoch(&witness, epoch.header.clone()).await?;
+                self.journal.write_record(&name, &encode(&certificate))?;
+                certificate
+            }
+        };
+        ensure!(certificate.header == epoch.header, "record {name} does not match its input");
+        self.cursors.extend(epoch.credits.iter().map(|exit| (exit.source, exit.position.next())));
+        for (index, exit) in (0..).zip(&epoch.exits) {
+            let proof = ClaimBundle::from_epoch(&epoch, &certificate.inclusion, &[index]);
+            self.proofs.insert(exit.payment.transfer_id, proof);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,194 @@
+//! The public calls to the checkers and the aggregator, for a chain that runs other software.
+//!
+//! The gateway authenticates the chain. The checker and the aggregator then put the call in that
+//! chain's own queues, as they do for a replica.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use buttonwood_api::field::{check_length, decode_field, encode_field, refuse_field};
+use buttonwood_api::proto::{HubRequest, HubResponse};
+use buttonwood_messages::aggregator::{
+    AggregatorError, AggregatorService, AttestedHeader, GetChain, GetRetirementProof, SubmitHeaders,
+};
+use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_node::{HubError, NodeContext};
+use buttonwood_protocol::{
+    Attestation, ChainId, HubAuthorization, HubMethod, NodeId, Registry, Witness,
+};
+use buttonwood_transport::{RpcClient, Service};
+use bytes::Bytes;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::gateway::{CallResult, Gateway, lock_mutex};
+use crate::hub_admission::HubAdmission;
+
+/// The transport notices a dead checker sooner.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Hub {
+    admission: HubAdmission,
+    /// Filled on first use, and bounded by the registry.
+    checkers: Mutex<BTreeMap<u16, RpcClient<CheckerService>>>,
+}
+
+/// An authenticated call, which counts towards its chain's limit until it is dropped.
+struct HubCall<'a> {
+    context: &'a NodeContext,
+    chain: ChainId,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl HubCall<'_> {
+    fn check_subject(&self, subject: ChainId) -> Result<(), ApiError> {
+        if subject == self.chain {
+            return Ok(());
+        }
+        let message = format!("chain {} cannot submit an epoch of chain {subject}", self.chain);
+        Err(ApiError::new(ErrorCode::PermissionDenied, message))
+    }
+}
+
+fn convert_hub_error(error: HubError) -> ApiError {
+    use AggregatorError::*;
+    let code = match &error {
+        HubError::Unreachable(_) | HubError::MismatchedReply => ErrorCode::Unavailable,
+        HubError::Refused(refusal) => match refusal {
+            NotLeader { .. } => ErrorCode::Unavailable,
+            Overloaded => ErrorCode::Overloaded,
+            PermissionDenied(_) => ErrorCode::PermissionDenied,
+            UnknownChain(_) => ErrorCode::UnknownChain,
+            InactiveChain(_) => ErrorCode::ChainStopped,
+            InvalidSignature(_) => ErrorCode::InvalidSignature,
+            // The registry has changed since the check, so a new check succeeds.
+            InsufficientAttestations(_) => ErrorCode::UnknownRegistryVersion,
+            InvalidRequest(_)
+            | FutureTimestamp { .. }
+            | NotNextHeader { .. }
+            | Equivocation { .. }
+            | AlreadyStored { .. } => ErrorCode::InvalidArgument,
+        },
+    };
+    ApiError::new(code, error)
+}
+
+impl Gateway {
+    async fn authenticate_chain(
+        &self,
+        method: HubMethod,
+        request: &HubRequest,
+    ) -> Result<HubCall<'_>, ApiError> {
+        let context = self.backend.get_hub_context().ok_or_else(|| {
+            ApiError::new(ErrorCode::WrongChain, "this server is a chain's replica; use a gateway")
+        })?;
+        let authorization: HubAuthorization =
+            decode_field("authorization", &request.authorization)?;
+        let chain = authorization.chain;
+        self.check_chain(chain).await?;
+        let find_key = |registry: Arc<Registry>| {
+            let key = registry.get_chain(chain)?.key;
+            authorization.is_signed_by(registry.get_network(), key).then_some(key)
+        };
+        let key = match find_key(self.backend.get_registry()) {
+            Some(key) => Some(key),
+            // The key may have been rotated since this node read the registry.
+            None => self.backend.fetch_registry().await.and_then(find_key),
+        };
+        let key = key.ok_or_else(|| {
+            let message = format!("authorization: the signer is not the key of chain {chain}");
+            ApiError::new(ErrorCode::InvalidSignature, message)
+        })?;
+        let permit = self.hub.admission.admit_call(chain, key, authorization.nonce)?;
+        if method.compute_request_hash(&request.payload) != authorization.request_hash {
+            let message = "authorization: request_hash is not that of this method and payload";
+            return Err(ApiError::new(ErrorCode::InvalidSignature, message));
+        }
+        Ok(HubCall { context, chain, _permit: permit })
+    }
+
+    pub async fn get_chain_view(
+        &self,
+        _: ClientId,
+        request: HubRequest,
+    ) -> CallResult<HubResponse> {
+        let call = self.authenticate_chain(HubMethod::GetChainView, &request).await?;
+        let view = call.context.aggregator.call(GetChain { chain: call.chain }).await;
+        Ok(HubResponse { encoded: encode_field(&view.map_err(convert_hub_error)?) })
+    }
+
+    pub async fn get_retirement_proof(
+        &self,
+        _: ClientId,
+        request: HubRequest,
+    ) -> CallResult<HubResponse> {
+        let call = self.authenticate_chain(HubMethod::GetRetirementProof, &request).await?;
+        let sequence = decode_field("payload", &request.payload)?;
+        let proof = call.context.aggregator.call(GetRetirementProof { sequence }).await;
+        Ok(HubResponse { encoded: encode_field(&proof.map_err(convert_hub_error)?) })
+    }
+
+    pub async fn submit_headers(
+        &self,
+        _: ClientId,
+        request: HubRequest,
+    ) -> CallResult<HubResponse> {
+        let call = self.authenticate_chain(HubMethod::SubmitHeaders, &request).await?;
+        let limit = AggregatorService::MAX_REQUEST_BYTES - 1;
+        check_length("payload", request.payload.len(), limit)?;
+        let headers: Vec<AttestedHeader> = decode_field("payload", &request.payload)?;
+        let first = headers.first().ok_or_else(|| refuse_field("payload", "there is no header"))?;
+        // The aggregator requires the other headers to be of the first one's chain.
+        call.check_subject(first.signed.header.chain)?;
+        let result = call.context.aggregator.call(SubmitHeaders { headers }).await;
+        Ok(HubResponse { encoded: encode_field(&result.map_err(convert_hub_error)?) })
+    }
+
+    pub async fn check_witness(&self, _: ClientId, request: HubRequest) -> CallResult<HubResponse> {
+        let call = self.authenticate_chain(HubMethod::CheckWitness, &request).await?;
+        let subject = Witness::read_chain(&request.payload);
+        call.check_subject(subject.ok_or_else(|| refuse_field("payload", "it is truncated"))?)?;
+        let attestations = self.collect_attestations(&call, request.payload).await?;
+        Ok(HubResponse { encoded: encode_field(&attestations) })
+    }
+
+    /// Asks the active checkers in turn until the registry's threshold of them has attested.
+    async fn collect_attestations(
+        &self,
+        call: &HubCall<'_>,
+        witness: Bytes,
+    ) -> Result<Vec<Attestation>, ApiError> {
+        let registry = self.backend.get_registry();
+        let records = (0..=u16::MAX).zip(registry.get_checkers());
+        let mut ids =
+            Vec::from_iter(records.filter(|entry| entry.1.is_active).map(|entry| entry.0));
+        // A random first checker, so that a retry does not wait for the same silent one.
+        let first_index = call.context.get_host().get_random_u64() as usize % ids.len();
+        ids.rotate_left(first_index);
+        let request = CheckWitness { minimum_registry_version: registry.get_version(), witness };
+        let mut attestations = Vec::new();
+        let mut failure = ApiError::new(ErrorCode::Unavailable, "too few checkers are active");
+        for id in ids {
+            let connect = || RpcClient::new(&call.context.endpoint, NodeId::Checker(id));
+            let checker = lock_mutex(&self.hub.checkers).entry(id).or_insert_with(connect).clone();
+            match checker.call(&request, CHECK_TIMEOUT).await {
+                Ok(Ok(attestation)) => attestations.push(attestation),
+                Ok(Err(error @ CheckError::InvalidWitness { .. })) => {
+                    return Err(ApiError::new(ErrorCode::InvalidProof, error));
+                }
+                Ok(Err(error @ CheckError::Overloaded)) => {
+                    failure = ApiError::new(ErrorCode::Overloaded, error);
+                }
+                Ok(Err(error)) => failure = ApiError::new(ErrorCode::Unavailable, error),
+                Err(error) => failure = ApiError::new(ErrorCode::Unavailable, error),
+            }
+            if attestations.len() == usize::from(registry.get_attestation_threshold()) {
+                return Ok(attestations);
+            }
+        }
+        Err(failure)
+    }
+}

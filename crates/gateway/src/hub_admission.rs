@@ -1,0 +1,91 @@
+//! Limits each chain's authenticated hub calls, and admits each signed call once, so that a copy of
+//! one cannot use up the chain's allowance.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{ChainId, HubNonce, PublicKey};
+use buttonwood_runtime::RateLimiter;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+use crate::gateway::lock_mutex;
+
+const CALLS_PER_SECOND: u64 = 100;
+const MAX_CONCURRENT_CALLS: usize = 4;
+/// The highest nonces that are kept. A lower one is refused.
+const MAX_NONCES: usize = 512;
+
+/// Holds an entry only for chains of the registry.
+#[derive(Default)]
+pub(crate) struct HubAdmission(Mutex<BTreeMap<ChainId, ChainUsage>>);
+
+struct ChainUsage {
+    key: PublicKey,
+    nonces: BTreeSet<HubNonce>,
+    limiter: RateLimiter,
+    permits: Arc<Semaphore>,
+}
+
+impl HubAdmission {
+    /// `key` is the registry's key of `chain`, and has signed `nonce`.
+    pub fn admit_call(
+        &self,
+        chain: ChainId,
+        key: PublicKey,
+        nonce: HubNonce,
+    ) -> Result<OwnedSemaphorePermit, ApiError> {
+        let (mut chains, now) = (lock_mutex(&self.0), Instant::now());
+        let usage = chains.entry(chain).or_insert_with(|| ChainUsage {
+            key,
+            nonces: BTreeSet::new(),
+            limiter: RateLimiter::new(CALLS_PER_SECOND, CALLS_PER_SECOND, now),
+            permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)),
+        });
+        // The holder of a stolen key may have signed the highest possible nonces.
+        if std::mem::replace(&mut usage.key, key) != key {
+            usage.nonces.clear();
+        }
+        let is_new = usage.nonces.insert(nonce);
+        let evicted = if usage.nonces.len() > MAX_NONCES { usage.nonces.pop_first() } else { None };
+        if !is_new || evicted == Some(nonce) {
+            let message = format!(
+                "authorization: the nonce is used or below the last {MAX_NONCES} of chain {chain}"
+            );
+            return Err(ApiError::new(ErrorCode::PermissionDenied, message));
+        }
+        let permit = usage.permits.clone().try_acquire_owned().ok();
+        permit.filter(|_| usage.limiter.try_take(1, now)).ok_or_else(|| {
+            let message = format!(
+                "chain {chain} exceeds {CALLS_PER_SECOND} hub calls a second or \
+                 {MAX_CONCURRENT_CALLS} at once"
+            );
+            ApiError::new(ErrorCode::Overloaded, message)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admit_call(admission: &HubAdmission, chain: u32, time_ms: u64) -> Option<ErrorCode> {
+        let nonce = HubNonce { time_ms, random: 0 };
+        let result = admission.admit_call(ChainId(chain), PublicKey([1; 32]), nonce);
+        result.err().map(|error| error.code)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn replays_use_no_allowance_and_a_flood_uses_only_its_own() {
+        let admission = HubAdmission::default();
+        assert_eq!(admit_call(&admission, 0, 0), None);
+        for _ in 0..1_000 {
+            assert_eq!(admit_call(&admission, 0, 0), Some(ErrorCode::PermissionDenied));
+        }
+        let admitted = (1..1_000).filter(|time_ms| admit_call(&admission, 0, *time_ms).is_none());
+        assert_eq!(admitted.count() as u64, CALLS_PER_SECOND - 1);
+        assert_eq!(admit_call(&admission, 0, 0), Some(ErrorCode::PermissionDenied));
+        assert_eq!(admit_call(&admission, 1, 0), None);
+    }
+}

@@ -1,0 +1,69 @@
+//! Which exits a chain claims, and its token authority's signature on a change of that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::{Domain, hash_value};
+use crate::keys::Statement;
+use crate::{Amount, ChainId, NetworkId, Payment, SecretKey, Signature, TokenId, WalletKey};
+
+/// The most entries in each list of a [`ClaimPolicy`].
+pub const MAX_POLICY_ENTRIES: usize = 10_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClaimPolicy {
+    pub blocked_sources: BTreeSet<ChainId>,
+    /// The accepted tokens. `None` stands for those that the registry lists.
+    pub accepted_tokens: Option<BTreeSet<TokenId>>,
+    /// The smallest amount of a token that is claimed automatically, where it is above 1.
+    pub minimum_amounts: BTreeMap<TokenId, Amount>,
+}
+
+impl ClaimPolicy {
+    pub fn accepts_token(&self, token: TokenId, listed_tokens: &BTreeSet<TokenId>) -> bool {
+        self.accepted_tokens.as_ref().unwrap_or(listed_tokens).contains(&token)
+    }
+
+    pub fn meets_minimum(&self, payment: &Payment) -> bool {
+        self.minimum_amounts.get(&payment.token).is_none_or(|minimum| payment.amount >= *minimum)
+    }
+}
+
+/// A chain starts with the default policy at version 0. Only the next version can replace one, so
+/// an old update cannot be replayed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VersionedPolicy {
+    pub version: u64,
+    pub policy: ClaimPolicy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PolicyUpdate {
+    pub signer: WalletKey,
+    pub chain: ChainId,
+    pub next: VersionedPolicy,
+    pub signature: Signature,
+}
+
+fn build_statement(network: NetworkId, chain: ChainId, next: &VersionedPolicy) -> Statement {
+    let hash = hash_value(Domain::PolicyUpdate, &(chain, next));
+    Statement::new(Domain::PolicyUpdate, network, &hash)
+}
+
+impl PolicyUpdate {
+    pub fn sign(
+        chain: ChainId,
+        next: VersionedPolicy,
+        network: NetworkId,
+        key: &SecretKey,
+    ) -> Self {
+        let signature = key.sign(build_statement(network, chain, &next));
+        Self { signer: WalletKey::Ed25519(key.get_public_key()), chain, next, signature }
+    }
+
+    pub fn has_valid_signature(&self, network: NetworkId) -> bool {
+        let WalletKey::Ed25519(key) = self.signer;
+        build_statement(network, self.chain, &self.next).to_check(key, self.signature).is_valid()
+    }
+}
