@@ -86,3 +86,25 @@ pub(crate) fn check_range(
     }
     Err(EpochError::InvalidRange { chain: source, range_start, position })
 }
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_merkle::map::NoSource;
+
+    use super::*;
+
+    #[test]
+    fn the_witness_of_an_in_order_claim_does_not_grow_with_the_closed_gaps() {
+        let count_witness_nodes = |gap_count: u64| {
+            let mut set = NullifierSet::default();
+            let spend_position = |set: &mut NullifierSet, position| {
+                set.spend_range(ChainId(1), Position(position), Position(position), &NoSource)
+            };
+            (0..gap_count).for_each(|index| spend_position(&mut set, 2 * index + 1).unwrap());
+            set.0.start_recording();
+            spend_position(&mut set, 2 * gap_count).unwrap();
+            set.0.finish_recording().nodes.len()
+        };
+        assert_eq!([1, 1_000].map(count_witness_nodes), [3, 3]);
+    }
+}

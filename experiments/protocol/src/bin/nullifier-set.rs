@@ -47,8 +47,8 @@ impl ClaimGenerator {
 #[derive(Clone, Copy, Debug)]
 enum Design {
     GapMap,
-    /// The gap map, but reading the open-ended gap by its key instead of searching for a successor.
-    OpenGapFirst,
+    /// The gap map, but searching for a successor instead of reading the open-ended gap by its key.
+    SuccessorSearch,
     SparseTrie,
 }
 
@@ -85,12 +85,13 @@ impl Nullifiers {
                 }
             }
             // Every claim of this workload lies in the open-ended gap.
-            Design::OpenGapFirst => {
+            Design::SuccessorSearch => {
                 for run in claims.chunk_by(is_adjoining) {
                     let (first, last) = (run[0].range_start, run[run.len() - 1].position);
                     let (open_key, map) = (build_key(run[0].source, u64::MAX), self.get_map());
-                    let start = map.get(open_key, &NoSource).expect("the path is present");
-                    let start = start.unwrap_or(0);
+                    let gap = map.find_successor(build_key(run[0].source, last + 1), &NoSource);
+                    let gap = gap.expect("the path is present").filter(|(key, _)| *key == open_key);
+                    let start = gap.map_or(0, |(_, start)| start);
                     assert!(start <= first.into());
                     map.put(open_key, (last + 1).into(), &NoSource).expect("the path is present");
                     if start < first.into() {
@@ -142,7 +143,7 @@ fn compare_designs(history_count: usize, unclaimed_fraction: f64) {
     let (random, range_starts) = (StdRng::seed_from_u64(1), [0; SOURCE_COUNT]);
     let mut generator = ClaimGenerator { random, range_starts, unclaimed_fraction };
     let mut designs =
-        [Design::GapMap, Design::OpenGapFirst, Design::SparseTrie].map(Nullifiers::new);
+        [Design::GapMap, Design::SuccessorSearch, Design::SparseTrie].map(Nullifiers::new);
     for _ in 0..history_count / EPOCH_CLAIM_COUNT {
         let claims = generator.generate_epoch();
         designs.iter_mut().for_each(|nullifiers| nullifiers.spend_claims(&claims));
