@@ -17,8 +17,8 @@ const HOT_SENDER_TRANSFERS: u32 = 50_000;
 const HOT_SENDER_DURATION_MS: u32 = 2_000;
 const HOT_RECIPIENT_TRANSFERS_PER_MS: u32 = 5;
 const MAX_RATE: f64 = 200_000.0;
-/// Twice the highest rate that one machine has held.
-const OVERLOAD_RATE: f64 = 160_000.0;
+/// About twice the highest rate that one machine has held.
+const OVERLOAD_RATE: f64 = 300_000.0;
 /// The rows that each chain of `claim-history` receives, relative to the rate of the workload.
 const HISTORY_CHAIN_SHARE: f64 = 1.0 / 6.0;
 
@@ -91,8 +91,8 @@ pub(super) const HIGHEST_RATE: Scenario = Scenario {
 
 pub(super) const OVERLOAD: Scenario = Scenario {
     name: "overload",
-    description: "Twice the highest rate for 30 s, and then the time to settle the backlog",
-    workload: Workload { transfers_per_second: OVERLOAD_RATE, duration_s: 30, ..PEAK },
+    description: "Twice the highest rate for 20 s, and then the time to settle the backlog",
+    workload: Workload { transfers_per_second: OVERLOAD_RATE, duration_s: 20, ..PEAK },
     extend_trace: Some(|trace, workload, _| {
         add_windows(&mut Timeline::new(trace, workload, 30), 7, 10_000)
     }),

@@ -18,8 +18,9 @@ use super::archived_epoch::archive_epoch;
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes, decode_value};
 use super::{Command, DraftLedger, Epoch, EpochEntry, WalletIndex};
 
-/// A Merkle map with more nodes than this in memory drops them at the next flush.
-const MAX_LOADED_MAP_NODES: usize = 1 << 16;
+/// A Merkle map with more nodes than this in memory drops them at the next flush. A node takes
+/// about 150 bytes, and unclaimed exits fill the nullifier set up to this limit on every replica.
+const MAX_LOADED_MAP_NODES: usize = 1 << 14;
 const GENESIS_CHUNK_BYTES: usize = 2 << 20;
 
 pub struct ChainMachine {
