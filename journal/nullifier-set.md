@@ -6,10 +6,10 @@ grow with history: after 10 million claims, witness bytes a claim should be with
 
 **Options.** All three use the product's Merkle map.
 
-- **Gap map** (the product): one leaf for each run of unspent positions.
-- **Open gap first:** the same leaves, but a claim reads the source's open-ended gap by its key instead
-  of searching for the successor of its position. Only that case is built; an older gap would still
-  need the search.
+- **Gap map:** one leaf for each run of unspent positions, found by a search for the successor.
+- **Open gap first** (the product): the same leaves, but a claim reads the source's open-ended gap by its
+  key, and searches only if its position is below that gap. The experiment now calls this design `GapMap`,
+  and the first one `SuccessorSearch`.
 - **Sparse trie:** a path-compressed trie with one leaf for each claimed `(source, position)`.
 
 Command: `cargo run --release --bin nullifier-set` in `experiments/protocol`. Claims arrive in order, from
@@ -38,12 +38,22 @@ decodes that and computes both roots.
 part of the witness is 7 times smaller than the trie's. With 25% unclaimed the witnesses are equal, and
 the state is 4 times smaller. Its price is `range_start` (8 B a claim) and the source's exit cursor map.
 
-**With 25% unclaimed, the 10% target is missed.** The set's part grows by 92 B a claim. The rest of a
+**With 25% unclaimed, the search missed the 10% target.** The set's part grows by 92 B a claim. The rest of a
 claim is about 290 to 375 B (derived from [witness-speed.md](witness-speed.md), by the number of
 checkpoints), so a whole claim grows by 18 to 22%. The successor search must show that no closed gap ends
 after the position, so it walks the right edge of the source's closed gaps on every claim, and that edge
 grows with the logarithm of their number.
 
 Reading the open gap first walks that edge only to insert a gap. It saves 40 to 86 B a claim and halves
-the growth, to 10 to 12% of a whole claim. It changes no root, but it changes which nodes a witness must
-hold. So it needs a change to the specification and to both checkers, and it is not in the product.
+the growth, to 10 to 12% of a whole claim. It changes no root, only which nodes a witness must hold, so it
+was adopted in the specification and both checkers. It is safe because every closed gap ends below the
+open gap's start: a position at or above that start has the open gap as its successor. An update still
+visits at most three paths (the open gap's, and those of the gaps before and after the position).
+
+**On real processes** (`claim-history`, 296 sources, 2,500 transfers/s to each destination, one run) a whole
+claim takes 420 B after 100,000 claims and 423 B after 10 million, with 25% unclaimed. That is much less
+growth than the model's 45 B. The two differ in their positions: the prefill's exits are consecutive and
+every fourth is unclaimed, whereas the model's are sparse and random. The reason for the difference was not
+isolated, so take the model's 11% as the worse case.
+
+Not built: a shorter encoding of `split` (17 B of each level's 50), which would cut the growth by about a quarter.
