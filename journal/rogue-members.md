@@ -43,8 +43,7 @@ hashes one block again.
 | Exits hashed on 4 threads through `execute_with`, 8 checks in flight | 3.16 million |
 
 At 3.16 million the source used 52 CPU seconds and 313 MiB for 67 million exits, and the two checkers
-61 CPU seconds. That is 23 minutes for 2^32 exits. **That run has not been made.** Spam has crossed
-position 2^32 from a genesis offset, with its first, middle and last exit claimed.
+61 CPU seconds. That is 23 minutes for 2^32 exits, which `deep-exit-tree` has since certified.
 
 ## Effect on other chains
 
