@@ -4,20 +4,20 @@ use std::io::Read;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, CertifiedEpoch, ChainGenesis, CheckpointCache, EpochHeader, Genesis, Hash,
-    Height, Ledger, NetworkId, Registry, RegistryEntry, TokenId, encode,
+    Action, Address, Amount, CertifiedEpoch, ChainGenesis, EpochHeader, Genesis, Hash, Height,
+    Ledger, NetworkId, Registry, RegistryEntry, TokenId, encode,
 };
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
-use crate::epoch_check::{CheckedEpoch, check_epoch};
+use crate::epoch_check::{CheckResult, CheckedEpoch, EpochChecker};
 use crate::tables::{self, CreditGroup, EpochHashes};
-use crate::wallets::Wallets;
+use crate::wallets::{BalanceKey, Wallets};
 use crate::{
     AuditError, AuditSummary, AuditTotals, EpochFault, ExportError, ExportReader, Holdings,
 };
 
-/// The fewest transfer ids that are worth a task of their own.
+/// The fewest lookups that are worth a task of their own.
 const MIN_LOOKUP_BATCH_SIZE: usize = 128;
 
 /// What an audit starts from. The network id, which is the hash of `genesis`, vouches for the rest.
@@ -71,9 +71,7 @@ pub struct EpochFigures {
 
 /// Outside a [`crate::SavedAudit`], its memory grows with the chain's wallets and operations.
 pub struct Auditor {
-    /// The version under which the next epochs were exported.
-    pub(crate) registry: Registry,
-    cache: CheckpointCache,
+    pub(crate) checker: EpochChecker,
     pub(crate) summary: AuditSummary,
     pub(crate) ledger: Ledger<Wallets>,
     /// A failed epoch may be partly replayed, so nothing can be verified or saved after it.
@@ -85,6 +83,8 @@ pub struct Auditor {
 struct StoreLookup {
     /// The index of the first operation whose transfer id is in the store.
     repeated_index: Option<usize>,
+    /// Those that the epoch reads and the cache lacks.
+    balances: Vec<(BalanceKey, Amount)>,
     content_hash: Hash,
 }
 
@@ -104,7 +104,7 @@ impl Auditor {
             credits: Default::default(),
             latest_sources: Default::default(),
         };
-        Ok(Self { registry, cache: CheckpointCache::default(), summary, ledger, failure: None })
+        Ok(Self { checker: EpochChecker::new(registry), summary, ledger, failure: None })
     }
 
     /// The caller attaches the store that holds the balances and transfer ids.
@@ -116,7 +116,7 @@ impl Auditor {
             return Err(AuditError::CorruptState(EpochFault::BalanceMismatch.to_string()));
         }
         let ledger = Ledger { chain, token_authority, state };
-        Ok(Self { registry, cache: CheckpointCache::default(), summary, ledger, failure: None })
+        Ok(Self { checker: EpochChecker::new(registry), summary, ledger, failure: None })
     }
 
     /// Verifies the next `epochs`, on all cores. After an error, every call returns that error.
@@ -124,18 +124,26 @@ impl Auditor {
         &mut self,
         epochs: &[CertifiedEpoch],
     ) -> Result<Vec<EpochFigures>, AuditError> {
+        self.replay_epochs(epochs, self.checker.check_epochs(epochs))
+    }
+
+    /// `checks` has the result of [`EpochChecker::check_epoch`] for each of `epochs`.
+    pub(crate) fn replay_epochs(
+        &mut self,
+        epochs: &[CertifiedEpoch],
+        checks: Vec<CheckResult>,
+    ) -> Result<Vec<EpochFigures>, AuditError> {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
-        let prepare_epoch = |epoch| {
-            let checked = self.check_epoch(epoch);
-            let lookup = checked.as_ref().ok().map(|checked| self.look_up_epoch(epoch, checked));
-            (checked, lookup.transpose())
-        };
-        let prepared = epochs.par_iter().map(prepare_epoch).collect::<Vec<_>>();
-        let results = epochs.iter().zip(prepared).map(|(epoch, (checked, lookup))| {
+        let lookups = epochs.par_iter().zip(&checks).map(|(epoch, checked)| {
+            checked.as_ref().map_or(Ok(StoreLookup::default()), |it| self.look_up_epoch(epoch, it))
+        });
+        let lookups = lookups.collect::<Vec<_>>();
+        let results = epochs.iter().zip(checks).zip(lookups).map(|((epoch, checked), lookup)| {
             let height = self.summary.header.height.next();
-            let lookup = lookup?.unwrap_or_default();
+            let lookup = lookup?;
+            self.ledger.state.cache_balances(lookup.balances);
             let checked = checked.map_err(|fault| self.locate_fault(height, fault))?;
             let replayed = self.replay_epoch(epoch, &checked, lookup.repeated_index);
             self.ledger.state.read_failure.take().map_or(Ok(()), Err)?;
@@ -144,10 +152,6 @@ impl Auditor {
         });
         let result = results.collect::<Result<_, AuditError>>();
         result.inspect_err(|error| self.failure = Some(error.clone()))
-    }
-
-    pub(crate) fn check_epoch(&self, epoch: &CertifiedEpoch) -> Result<CheckedEpoch, EpochFault> {
-        check_epoch(epoch, &self.registry, &self.cache)
     }
 
     pub(crate) fn locate_fault(&self, height: Height, fault: EpochFault) -> AuditError {
@@ -167,7 +171,27 @@ impl Auditor {
                 is_used.map(|is_used| is_used.then_some(index)).transpose()
             },
         );
-        Ok(StoreLookup { repeated_index: repeated.transpose()?, content_hash: hash_epoch(epoch) })
+        let mut keys = Vec::from_iter(
+            checked.credits.iter().map(|it| (it.payment.recipient, it.payment.token)),
+        );
+        for (signed, &sender) in epoch.record.operations.iter().zip(&checked.senders) {
+            keys.extend(signed.operation.get_outputs().iter().map(|output| (sender, output.token)));
+            if let Action::Transfer { recipient, token, .. } = signed.operation.action {
+                keys.extend([(sender, token), (recipient, token)]);
+            }
+        }
+        keys.retain(|key| !self.ledger.state.balances.contains_key(key));
+        keys.sort_unstable();
+        keys.dedup();
+        let balances =
+            keys.into_par_iter().with_min_len(MIN_LOOKUP_BATCH_SIZE).map(|(wallet, token)| {
+                Ok(((wallet, token), tables::get_balance(store, wallet, token)?))
+            });
+        Ok(StoreLookup {
+            repeated_index: repeated.transpose()?,
+            balances: balances.collect::<Result<_, AuditError>>()?,
+            content_hash: hash_epoch(epoch),
+        })
     }
 
     fn replay_epoch(

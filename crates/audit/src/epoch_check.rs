@@ -24,11 +24,33 @@ pub(crate) struct CheckedEpoch {
     pub credit_flows: Vec<(ExitSummary, BTreeMap<TokenId, Flow>)>,
 }
 
-pub(crate) fn check_epoch(
+pub(crate) type CheckResult = Result<CheckedEpoch, EpochFault>;
+
+/// Checks epochs that were exported under one version of the registry.
+pub(crate) struct EpochChecker {
+    pub registry: Registry,
+    cache: CheckpointCache,
+}
+
+impl EpochChecker {
+    pub fn new(registry: Registry) -> Self {
+        Self { registry, cache: CheckpointCache::default() }
+    }
+
+    pub fn check_epoch(&self, epoch: &CertifiedEpoch) -> CheckResult {
+        check_epoch(epoch, &self.registry, &self.cache)
+    }
+
+    pub fn check_epochs(&self, epochs: &[CertifiedEpoch]) -> Vec<CheckResult> {
+        epochs.par_iter().with_max_len(1).map(|epoch| self.check_epoch(epoch)).collect()
+    }
+}
+
+fn check_epoch(
     epoch: &CertifiedEpoch,
     registry: &Registry,
     cache: &CheckpointCache,
-) -> Result<CheckedEpoch, EpochFault> {
+) -> CheckResult {
     let EpochRecord { witness, operations } = &epoch.record;
     let executed = verify_witness_cached(registry, witness, cache)?;
     let header = &epoch.certificate.header;

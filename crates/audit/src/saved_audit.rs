@@ -3,6 +3,7 @@
 use std::io::Read;
 use std::ops::ControlFlow;
 use std::path::Path;
+use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -15,6 +16,7 @@ use buttonwood_storage::{DataDirectory, DirectoryIdentity, StorageError, Store, 
 use rayon::prelude::*;
 
 use crate::auditor::{build_registry, hash_epoch};
+use crate::epoch_check::EpochChecker;
 use crate::summary::find_registry_fork;
 use crate::{
     AuditError, AuditSummary, Auditor, ChainOrigin, EpochFault, ExportError, ExportHeader,
@@ -73,7 +75,7 @@ impl SavedAudit {
             (None, Some(origin)) => Auditor::new(origin)?,
             (None, None) => return Ok(None),
         };
-        let found = (auditor.registry.get_network(), auditor.ledger.chain);
+        let found = (auditor.checker.registry.get_network(), auditor.ledger.chain);
         if found != (network, chain) {
             let cause = format!("chain-{chain} holds chain {} of network {}", found.1, found.0);
             return Err(AuditError::CorruptState(cause));
@@ -91,30 +93,51 @@ impl SavedAudit {
         header: ExportHeader,
         mut observe_height: impl FnMut(Height) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, ExportError> {
-        self.adopt_registry(&header)?;
-        let mut height = header.base_height;
+        let checker = &EpochChecker::new(self.adopt_registry(&header)?);
+        let (mut height, audited_height) = (header.base_height, self.get_summary().header.height);
         drop(header);
-        let mut batch = reader.read_epochs()?;
-        while let Some(epochs) = batch {
-            let (verified, next_batch) =
-                rayon::join(|| self.verify_epochs(height, &epochs), || reader.read_epochs());
-            verified?;
-            height.0 += epochs.len() as u64;
-            batch = next_batch?;
-            if self.is_save_due() {
-                self.start_save()?;
+        // The replay is sequential, so the next batch is read and checked beside it.
+        let (sender, batches) = mpsc::sync_channel(0);
+        let mut audited_count = audited_height.0 - height.0;
+        let mut read_batch = move || -> Result<_, ExportError> {
+            let Some(mut audited) = reader.read_epochs()? else { return Ok(None) };
+            let new = audited.split_off(audited_count.min(audited.len() as u64) as usize);
+            audited_count -= audited.len() as u64;
+            Ok(Some((audited, checker.check_epochs(&new), new)))
+        };
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                while let Some(batch) = read_batch().transpose() {
+                    let is_last = batch.is_err();
+                    if sender.send(batch).is_err() || is_last {
+                        break;
+                    }
+                }
+            });
+            for batch in batches {
+                let (audited, checks, new) = batch?;
+                let failure = audited.par_iter().enumerate().find_map_first(|(index, epoch)| {
+                    self.compare_epoch(Height(height.0 + 1 + index as u64), epoch, checker).err()
+                });
+                failure.map_or(Ok(()), Err)?;
+                self.has_unsaved_changes |= !new.is_empty();
+                self.auditor.replay_epochs(&new, checks)?;
+                height.0 += (audited.len() + new.len()) as u64;
+                if self.is_save_due() {
+                    self.start_save()?;
+                }
+                if observe_height(height).is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
             }
-            if observe_height(height).is_break() {
-                return Ok(ControlFlow::Break(()));
-            }
-        }
-        Ok(ControlFlow::Continue(()))
+            Ok(ControlFlow::Continue(()))
+        })
     }
 
-    /// Checks that an export continues this audit, and switches to the registry of its epochs.
-    fn adopt_registry(&mut self, header: &ExportHeader) -> Result<(), AuditError> {
+    /// Checks that an export continues this audit, and returns the registry of its epochs.
+    fn adopt_registry(&mut self, header: &ExportHeader) -> Result<Registry, AuditError> {
         let (origin, auditor) = (&header.origin, &mut self.auditor);
-        origin.check_network(auditor.registry.get_network())?;
+        origin.check_network(auditor.checker.registry.get_network())?;
         let (expected, found) = (auditor.ledger.chain, origin.chain_genesis.chain);
         if found != expected {
             return Err(AuditError::WrongChain { expected, found });
@@ -134,34 +157,22 @@ impl SavedAudit {
         }
         self.has_unsaved_changes |= entries.len() > known.len();
         known.extend(entries.iter().skip(known.len()).cloned());
-        auditor.registry = registry;
-        Ok(())
-    }
-
-    /// `epochs` follow `base_height`, which is at most the audited height.
-    fn verify_epochs(
-        &mut self,
-        base_height: Height,
-        epochs: &[CertifiedEpoch],
-    ) -> Result<(), AuditError> {
-        let audited_count = self.get_summary().header.height.0 - base_height.0;
-        let (audited, new) = epochs.split_at(audited_count.min(epochs.len() as u64) as usize);
-        let failure = audited.par_iter().enumerate().find_map_first(|(index, epoch)| {
-            self.compare_epoch(Height(base_height.0 + 1 + index as u64), epoch).err()
-        });
-        failure.map_or(Ok(()), Err)?;
-        self.has_unsaved_changes |= !new.is_empty();
-        self.auditor.verify_epochs(new).map(drop)
+        Ok(registry)
     }
 
     /// A key rotation adds retirement proofs to an epoch, so other bytes are verified again.
-    fn compare_epoch(&self, height: Height, epoch: &CertifiedEpoch) -> Result<(), AuditError> {
+    fn compare_epoch(
+        &self,
+        height: Height,
+        epoch: &CertifiedEpoch,
+        checker: &EpochChecker,
+    ) -> Result<(), AuditError> {
         let (audited, header) =
             (tables::get_epoch_hashes(self.get_store(), height)?, &epoch.certificate.header);
         if hash_epoch(epoch) == audited.content_hash {
             return Ok(());
         }
-        let fault = match self.auditor.check_epoch(epoch) {
+        let fault = match checker.check_epoch(epoch) {
             Err(fault) => fault,
             Ok(_) if header.compute_hash() == audited.header_hash => return Ok(()),
             Ok(_) if (header.chain, header.height) == (self.auditor.ledger.chain, height) => {
@@ -204,7 +215,8 @@ impl SavedAudit {
     /// state stays at the previous save.
     pub fn save(&mut self) -> Result<(), AuditError> {
         self.start_save()?;
-        self.auditor.ledger.state.balances = Default::default();
+        let wallets = &mut self.auditor.ledger.state;
+        (wallets.balances, wallets.new_transfer_ids) = Default::default();
         self.wait_for_flush()
     }
 

@@ -16,6 +16,8 @@ const TREE_IS_IN_MEMORY: &str = "the whole balance tree is in memory";
 /// [`Wallets::write_changes`] empties a cache that has more balances than this.
 const MAX_CACHED_BALANCES: usize = 1 << 20;
 
+pub(crate) type BalanceKey = (Address, TokenId);
+
 #[derive(Clone, Copy)]
 pub(crate) struct CachedBalance {
     pub amount: Amount,
@@ -28,7 +30,7 @@ pub(crate) struct Wallets {
     pub store: Option<Store>,
     /// A failed read of `store`, which [`LedgerState`] cannot return. It invalidates the replay.
     pub read_failure: Option<AuditError>,
-    pub balances: HashMap<(Address, TokenId), CachedBalance>,
+    pub balances: HashMap<BalanceKey, CachedBalance>,
     changed_balance_count: usize,
     /// Those that `store` does not have yet.
     pub new_transfer_ids: HashSet<(Address, TransferId)>,
@@ -75,21 +77,31 @@ impl Wallets {
     /// Moves the changed balances and the new transfer ids to `store`, if there is one.
     pub fn write_changes(&mut self) {
         let Some(store) = &mut self.store else { return };
-        for (&(wallet, token), balance) in &mut self.balances {
-            if std::mem::take(&mut balance.is_changed) {
-                tables::put_balance(store, wallet, token, balance.amount);
-            }
+        let changes = self.balances.iter_mut().filter_map(|(key, balance)| {
+            std::mem::take(&mut balance.is_changed).then_some((*key, balance.amount))
+        });
+        // The store inserts ascending keys faster than random ones.
+        let mut changes = Vec::from_iter(changes);
+        changes.par_sort_unstable();
+        for ((wallet, token), amount) in changes {
+            tables::put_balance(store, wallet, token, amount);
         }
         self.changed_balance_count = 0;
         if self.balances.len() > MAX_CACHED_BALANCES {
             self.balances.clear();
         }
-        // The store inserts ascending keys several times faster than random ones.
-        let mut transfer_ids = Vec::from_iter(std::mem::take(&mut self.new_transfer_ids));
+        let mut transfer_ids = Vec::from_iter(self.new_transfer_ids.drain());
         transfer_ids.par_sort_unstable();
         transfer_ids
             .into_iter()
             .for_each(|(sender, id)| tables::put_transfer_id(store, sender, id));
+    }
+
+    /// `balances` were read from `store` since its last change. A cached balance is at least as new.
+    pub fn cache_balances(&mut self, balances: Vec<(BalanceKey, Amount)>) {
+        for (key, amount) in balances {
+            self.balances.entry(key).or_insert(CachedBalance { amount, is_changed: false });
+        }
     }
 
     fn load_balance(&mut self, wallet: Address, token: TokenId) -> &mut CachedBalance {
