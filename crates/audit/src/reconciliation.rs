@@ -148,6 +148,7 @@ struct CreditMatches {
 
 fn match_credits(destination: &SavedAudit, audits: &Audits) -> Result<CreditMatches, AuditError> {
     let (mut matches, mut credit_count) = (CreditMatches::default(), 0);
+    let mut readers = BTreeMap::<ChainId, tables::HeaderHashReader>::new();
     for group in tables::iterate_credit_groups(destination.get_store()) {
         let group = group?;
         let height = group.source_height;
@@ -157,8 +158,14 @@ fn match_credits(destination: &SavedAudit, audits: &Audits) -> Result<CreditMatc
             // The first header has no exits.
             Some(_) if height == Height(0) => Some(false),
             Some(source) => {
-                let audited = tables::get_epoch_hashes(source.get_store(), height)?;
-                Some(audited.header_hash == group.source_header_hash)
+                let reader = readers.entry(group.source).or_default();
+                let audited = reader.get_hash(source.get_store(), height)?.ok_or_else(|| {
+                    AuditError::CorruptState(format!(
+                        "epoch {height} of chain {} is missing",
+                        group.source
+                    ))
+                })?;
+                Some(audited == group.source_header_hash)
             }
         };
         if is_same_header == Some(false) {

@@ -15,6 +15,7 @@ const CREDITS: u8 = b'c';
 const EPOCHS: u8 = b'e';
 const SUMMARY: u8 = b's';
 const TRANSFER_IDS: u8 = b't';
+const HEADER_HASH_PAGE_SIZE: usize = 64;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct EpochHashes {
@@ -81,6 +82,28 @@ pub(crate) fn get_epoch_hashes(store: &Store, height: Height) -> Result<EpochHas
     decode_value(
         &value.ok_or_else(|| AuditError::CorruptState(format!("epoch {height} is missing")))?,
     )
+}
+
+/// Reads one chain's flushed header hashes a page at a time, for heights that mostly ascend.
+#[derive(Default)]
+pub(crate) struct HeaderHashReader {
+    page: BTreeMap<Key, Hash>,
+}
+
+impl HeaderHashReader {
+    /// Returns `None` for height 0 and above the audited height.
+    pub fn get_hash(&mut self, store: &Store, height: Height) -> Result<Option<Hash>, AuditError> {
+        let key = build_key(EPOCHS, &[&height.0.to_be_bytes()]);
+        if !self.page.contains_key(&key) {
+            let entries = store.iterate_flushed(&key, &[EPOCHS + 1]).take(HEADER_HASH_PAGE_SIZE);
+            let hashes = entries.map(|entry| {
+                let (key, value) = entry?;
+                Ok((Key::from_slice(&key), decode_value::<EpochHashes>(&value)?.header_hash))
+            });
+            self.page = hashes.collect::<Result<_, AuditError>>()?;
+        }
+        Ok(self.page.get(&key).copied())
+    }
 }
 
 pub(crate) fn put_epoch_hashes(store: &mut Store, height: Height, hashes: &EpochHashes) {
