@@ -36,7 +36,16 @@ impl Wallets {
             (public_key, (account.chain, Address::from(public_key)))
         });
         let (public_keys, addresses) = keys.unzip();
-        Self { public_keys, addresses, accounts: OnceLock::new() }
+        let wallets = Self { public_keys, addresses, accounts: OnceLock::new() };
+        // The first spam exit would otherwise stop every load thread while the index is built.
+        if trace.faults.iter().any(|fault| fault.action.is_dishonest()) {
+            wallets.get_accounts();
+        }
+        wallets
+    }
+
+    fn get_accounts(&self) -> &HashMap<(ChainId, Address), AccountIndex> {
+        self.accounts.get_or_init(|| self.addresses.iter().copied().zip(0..).collect())
     }
 
     pub fn get_public_key(&self, account: AccountIndex) -> PublicKey {
@@ -48,8 +57,6 @@ impl Wallets {
     }
 
     pub fn find_account(&self, chain: ChainId, address: Address) -> Option<AccountIndex> {
-        let accounts =
-            self.accounts.get_or_init(|| self.addresses.iter().copied().zip(0..).collect());
-        accounts.get(&(chain, address)).copied()
+        self.get_accounts().get(&(chain, address)).copied()
     }
 }
