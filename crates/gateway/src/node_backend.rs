@@ -13,6 +13,7 @@ use buttonwood_transport::{GroupClient, RpcClient};
 use futures::future::BoxFuture;
 
 use crate::Backend;
+use crate::clients::qualify_client_id;
 use crate::gateway::lock_mutex;
 
 /// Leaves time for a reply that the chain sends at its own timeout.
@@ -45,9 +46,12 @@ impl NodeBackend {
         &self,
         chain: ChainId,
         replica: Option<NodeId>,
-        request: ClientRequest,
+        mut request: ClientRequest,
     ) -> Result<ChainReply, ApiError> {
         let endpoint = &self.context.endpoint;
+        if let NodeId::Gateway(index) = endpoint.get_node_id() {
+            request.client = qualify_client_id(request.client, index);
+        }
         let reply = match replica {
             Some(node) => {
                 let connect = || RpcClient::new(endpoint, node);

@@ -24,6 +24,8 @@ const MIN_PRUNE_INTERVAL: Duration = Duration::from_secs(1);
 const OVERFLOW_ID: ClientId = ClientId(u32::MAX as u64);
 /// The ids of local connections are IPv6 multicast prefixes, from which no client sends either.
 const FIRST_LOCAL_ID: u64 = 0xff00 << 48;
+/// The low bits of a local id number a server's connections.
+const CONNECTION_NUMBER_BITS: u32 = 39;
 
 /// What a request's items and bytes count toward.
 #[derive(Clone)]
@@ -66,6 +68,15 @@ fn build_limiter(rate: usize, now: Instant) -> RateLimiter {
     RateLimiter::new(rate as u64, rate as u64 * BURST_SECONDS, now)
 }
 
+/// Returns the id by which a sequencer knows a client of a gateway. Every server numbers its local
+/// connections from 1, so their ids get the gateway's index. An address is one client everywhere.
+pub(crate) fn qualify_client_id(id: ClientId, gateway_index: u16) -> ClientId {
+    match id.0 >= FIRST_LOCAL_ID {
+        true => ClientId(id.0 | (u64::from(gateway_index) + 1) << CONNECTION_NUMBER_BITS),
+        false => id,
+    }
+}
+
 /// Some proxies append the client's port.
 fn parse_forwarded_address(hop: &[u8]) -> Option<IpAddr> {
     let text = str::from_utf8(hop).ok()?.trim();
@@ -106,7 +117,7 @@ impl Clients {
         entry.connection_count += 1;
         table.connection_count += 1;
         table.accepted_count += 1;
-        let id = ClientId(FIRST_LOCAL_ID + table.accepted_count);
+        let id = ClientId(FIRST_LOCAL_ID + table.accepted_count % (1 << CONNECTION_NUMBER_BITS));
         let local_client = Client { id, buffered_bytes: Arc::default() };
         Some(Peer { clients: self.clone(), address, entry_id, local_client })
     }

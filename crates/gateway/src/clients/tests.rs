@@ -79,3 +79,15 @@ async fn table_is_bounded_and_drops_idle_addresses() {
     assert_ne!(identify_client(&clients, "192.0.2.2", &[]), OVERFLOW_ID);
     assert_eq!(lock_mutex(&clients.table).entries.len(), 2);
 }
+
+#[test]
+fn only_local_connections_are_distinct_between_servers() {
+    let count_distinct_ids = |peer| {
+        let get_first_id = || identify_client(&Clients::new(GatewaySettings::default()), peer, &[]);
+        let gateway_ids = [0, 1, u16::MAX].map(|index| qualify_client_id(get_first_id(), index));
+        std::collections::BTreeSet::from_iter(gateway_ids.into_iter().chain([get_first_id()])).len()
+    };
+    assert_eq!(count_distinct_ids("127.0.0.1"), 4);
+    assert_eq!(count_distinct_ids("192.0.2.1"), 1);
+    assert_eq!(count_distinct_ids("2001:db8::1"), 1);
+}
