@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use buttonwood_messages::check_length;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Address, Amount, ChainId, Height, ParseError, decode, encode};
 use bytes::Bytes;
@@ -19,15 +20,6 @@ pub fn require_field<T>(name: &str, value: Option<T>) -> Result<T, ApiError> {
 /// Prefixes the field name in `error` with the name of the enclosing field.
 pub fn nest_error(parent: impl Display, error: ApiError) -> ApiError {
     ApiError { message: format!("{parent}.{}", error.message), ..error }
-}
-
-/// Refuses a `count` of elements or bytes above `limit`.
-pub fn check_length(name: &str, count: usize, limit: usize) -> Result<(), ApiError> {
-    if count > limit {
-        let message = format!("{name}: the length is {count}; the limit is {limit}");
-        return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
-    }
-    Ok(())
 }
 
 pub fn parse_chain(name: &str, value: Option<u32>) -> Result<ChainId, ApiError> {

@@ -108,6 +108,15 @@ impl ApiError {
     }
 }
 
+/// Refuses a `count` of elements or bytes above `limit`.
+pub fn check_length(name: &str, count: usize, limit: usize) -> Result<(), ApiError> {
+    if count > limit {
+        let message = format!("{name}: the length is {count}; the limit is {limit}");
+        return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
+    }
+    Ok(())
+}
+
 impl From<ParseError> for ApiError {
     fn from(error: ParseError) -> Self {
         Self::new(ErrorCode::InvalidArgument, error)

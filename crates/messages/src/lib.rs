@@ -9,4 +9,4 @@ pub mod listing;
 mod shared_certificates;
 
 pub use call::Call;
-pub use error::{ApiError, ErrorCode};
+pub use error::{ApiError, ErrorCode, check_length};

@@ -7,14 +7,14 @@ use buttonwood_merkle::log::{compute_subtree_hash, list_proof_subtrees};
 use buttonwood_messages::chain::{
     ClaimProof, GenesisChunk, GetClaimProof, GetGenesisChunk, ReadEpochs, ReadTransfers,
 };
-use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
     Certificate, CertifiedEpoch, EpochRecord, EpochTransfers, ExitTreeProof, Height, Position,
 };
 
+use super::Call;
 use super::reads::check_nonzero_height;
-use super::{Call, check_count};
 use crate::sequencer::ArchivedRecord;
 use crate::state::EpochReader;
 use crate::state::tables::{self, decode_value};
@@ -33,7 +33,7 @@ impl Call<'_> {
         request: GetClaimProof,
     ) -> Result<ClaimProof, ApiError> {
         let GetClaimProof { position, max_exit_count, exit_root_height } = request;
-        check_count("exits", max_exit_count as usize, MAX_BUNDLE_EXITS)?;
+        check_length("exits", max_exit_count as usize, MAX_BUNDLE_EXITS)?;
         let height = match self.find_exit_height(position).await? {
             Some(height) => height,
             None => {

@@ -1,14 +1,14 @@
 //! Paged reads of a chain as a whole: a transfer id's senders, certificates and the balance tree.
 
-use buttonwood_messages::ApiError;
 use buttonwood_messages::listing::{
     BalanceTreePage, CursorPage, EpochSummary, GetBalanceTree, ListCertificates, ListSenders,
     MAX_PAGE_ITEMS, Order,
 };
+use buttonwood_messages::{ApiError, check_length};
 use buttonwood_protocol::{Address, ChainId, Height, TokenId};
 
+use super::Call;
 use super::exports::MAX_PAGE_RETIREMENT_PROOFS;
-use super::{Call, check_count};
 use crate::state::State;
 use crate::state::tables::{self, EpochLocation};
 
@@ -23,7 +23,7 @@ impl Call<'_> {
         ListSenders { transfer_id, after, max_count }: ListSenders,
     ) -> Result<CursorPage<(Address, Height), Address>, ApiError> {
         let max_count = max_count.max(1) as usize;
-        check_count("senders", max_count, MAX_PAGE_ITEMS)?;
+        check_length("senders", max_count, MAX_PAGE_ITEMS)?;
         self.confirm_recency().await?;
         let list = move |state: &mut State| {
             tables::list_senders(&state.store, transfer_id, after, max_count + 1)
@@ -38,7 +38,7 @@ impl Call<'_> {
         &self,
         ListCertificates { from_height, order, max_count }: ListCertificates,
     ) -> Result<CursorPage<EpochSummary, Height>, ApiError> {
-        check_count("certificates", max_count as usize, MAX_PAGE_ITEMS)?;
+        check_length("certificates", max_count as usize, MAX_PAGE_ITEMS)?;
         self.confirm_recency().await?;
         let first_height = match (from_height, order) {
             (Some(height), _) => self.check_height(height).await.map(|()| height)?,
@@ -72,7 +72,7 @@ impl Call<'_> {
         GetBalanceTree { from_token, max_count }: GetBalanceTree,
     ) -> Result<BalanceTreePage, ApiError> {
         let max_count = max_count.max(1) as usize;
-        check_count("tokens", max_count, MAX_PAGE_ITEMS)?;
+        check_length("tokens", max_count, MAX_PAGE_ITEMS)?;
         self.confirm_recency().await?;
         let read_page = move |State { machine, store }: &mut State| {
             let mut holdings =

@@ -76,12 +76,3 @@ impl Call<'_> {
         }
     }
 }
-
-/// Refuses a list that is longer than the API allows.
-fn check_count(name: &str, count: usize, limit: usize) -> Result<(), ApiError> {
-    if count <= limit {
-        return Ok(());
-    }
-    let message = format!("the request has {count} {name}; the limit is {limit}");
-    Err(ApiError::new(buttonwood_messages::ErrorCode::RequestTooLarge, message))
-}

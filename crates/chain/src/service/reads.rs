@@ -6,10 +6,10 @@ use buttonwood_messages::chain::{
     Balances, ExitStatus, GetBalances, GetCertificate, GetClaim, GetExitStatus, GetOperation,
     MAX_BATCH_WALLETS, OperationStatus,
 };
-use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::{Certificate, ChainId, ClaimReceipt, Height, Position};
 
-use super::{Call, check_count};
+use super::Call;
 use crate::handle::report_not_sequencer;
 use crate::sequencer::find_policy_hold;
 use crate::state::tables::{self, ItemLocation};
@@ -118,7 +118,7 @@ impl Call<'_> {
         &self,
         GetBalances { wallets, token }: GetBalances,
     ) -> Result<Balances, ApiError> {
-        check_count("wallets", wallets.len(), MAX_BATCH_WALLETS)?;
+        check_length("wallets", wallets.len(), MAX_BATCH_WALLETS)?;
         self.confirm_recency().await?;
         let balances = self.sequencer.read_state(self.client, wallets.len(), move |state| {
             let mut balance_count = 0;
@@ -131,7 +131,7 @@ impl Call<'_> {
                     None => tables::list_balances(&state.store, wallet, MAX_REPLY_BALANCES + 1),
                 };
                 balance_count += balances.len();
-                check_count("balances to return", balance_count, MAX_REPLY_BALANCES)
+                check_length("balances to return", balance_count, MAX_REPLY_BALANCES)
                     .map(|()| balances)
             };
             let wallets = wallets.into_iter().map(read_wallet).collect::<Result<_, _>>()?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use buttonwood_messages::chain::{
     MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS, SubmitClaim, SubmitOperations,
 };
-use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
     Certificate, ClaimReceipt, Exit, Height, OperationReceipt, Registry, SignedOperation,
@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::{Call, check_count};
+use super::Call;
 use crate::sequencer::{ClaimJob, ClaimOrigin, Job, OperationJob, lock};
 use crate::state::EpochReader;
 use crate::state::tables::{self, ItemLocation};
@@ -44,10 +44,10 @@ impl Call<'_> {
         &self,
         SubmitOperations { operations }: SubmitOperations,
     ) -> Result<Vec<Result<OperationReceipt, ApiError>>, ApiError> {
-        check_count("operations", operations.len(), MAX_BATCH_OPERATIONS)?;
+        check_length("operations", operations.len(), MAX_BATCH_OPERATIONS)?;
         let output_count =
             operations.iter().map(|signed| signed.operation.get_outputs().len()).sum();
-        check_count("outputs", output_count, MAX_BATCH_OUTPUTS)?;
+        check_length("outputs", output_count, MAX_BATCH_OUTPUTS)?;
         let registry = self.get_registry_for(&operations).await?;
         let (chain, chain_count) = (self.sequencer.chain.id, registry.get_chain_count());
         let cost = CONTENT_HASH_COST * operations.len() as u32;
@@ -106,7 +106,7 @@ impl Call<'_> {
         &self,
         SubmitClaim { mut bundle }: SubmitClaim,
     ) -> Result<Vec<Result<ClaimReceipt, ApiError>>, ApiError> {
-        check_count("exits", bundle.exits.len(), MAX_BUNDLE_EXITS)?;
+        check_length("exits", bundle.exits.len(), MAX_BUNDLE_EXITS)?;
         // If the version stays unknown, verification answers with a retriable error.
         let registry_version = bundle.inclusion.get_checkpoint().registry_version;
         self.sequencer.chain.context.registry.fetch_version(registry_version).await;

@@ -8,11 +8,11 @@ use buttonwood_messages::listing::{
     HistoryPage, ListHistory, ListIncomingExits, MAX_PAGE_ITEMS, MAX_PAGE_POSITIONS, Order,
     ReadExits,
 };
-use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::{Action, ChainId, Exit, Gap, Height, Position, TokenId};
 use buttonwood_storage::{Direction, PostingMatches};
 
-use super::{Call, MAX_TURN_LOOKUPS, check_count};
+use super::{Call, MAX_TURN_LOOKUPS};
 use crate::sequencer::find_policy_hold;
 use crate::state::{ArchivedEpoch, EntryLocation, State, tables};
 
@@ -80,8 +80,8 @@ fn skip_through(range: &mut Range<u64>, direction: Direction, item: u64) {
 impl Call<'_> {
     pub(super) async fn list_history(&self, request: ListHistory) -> Result<HistoryPage, ApiError> {
         let ListHistory { wallet, kinds, order, after, max_count } = request;
-        check_count("entries", max_count as usize, MAX_PAGE_ITEMS)?;
-        check_count("kinds", kinds.len(), EntryKind::ALL.len())?;
+        check_length("entries", max_count as usize, MAX_PAGE_ITEMS)?;
+        check_length("kinds", kinds.len(), EntryKind::ALL.len())?;
         self.confirm_recency().await?;
         let height = self.sequencer.get_certified_height();
         let direction = match order {
@@ -158,7 +158,7 @@ impl Call<'_> {
         &self,
         FilterUnclaimed { source, positions, max_count }: FilterUnclaimed,
     ) -> Result<CursorPage<Position, Position>, ApiError> {
-        check_count("positions", positions.len(), MAX_PAGE_POSITIONS)?;
+        check_length("positions", positions.len(), MAX_PAGE_POSITIONS)?;
         if !positions.is_sorted() || positions.last() == Some(&Gap::OPEN_END) {
             let message = "the positions must ascend and be below 2^64 - 1";
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
@@ -192,7 +192,7 @@ impl Call<'_> {
         &self,
         ReadExits { positions }: ReadExits,
     ) -> Result<Vec<CertifiedExit>, ApiError> {
-        check_count("positions", positions.len(), MAX_PAGE_ITEMS)?;
+        check_length("positions", positions.len(), MAX_PAGE_ITEMS)?;
         let mut items = Vec::with_capacity(positions.len());
         for chunk in positions.chunks(MAX_TURN_LOOKUPS / 4).map(<[_]>::to_vec) {
             let located = self.sequencer.read_state(self.client, 4 * chunk.len(), move |state| {
@@ -226,7 +226,7 @@ impl Call<'_> {
         &self,
         GetPolicyHolds { exits }: GetPolicyHolds,
     ) -> Result<Vec<Option<PolicyHold>>, ApiError> {
-        check_count("exits", exits.len(), MAX_PAGE_ITEMS)?;
+        check_length("exits", exits.len(), MAX_PAGE_ITEMS)?;
         let chain = &self.sequencer.chain;
         let registry = chain.context.registry.get();
         let current = self.sequencer.get_policy();
