@@ -2,7 +2,7 @@
 //! writes for the proposer.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use buttonwood_messages::aggregator::{
     AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService, AttestedHeader,
@@ -14,6 +14,7 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId, NodeRecord, RegistryUpdate, 
 use buttonwood_replication::{NotLeader, Replica, ReplicatedState, Role};
 use buttonwood_runtime::RateLimiter;
 use buttonwood_transport::{Endpoint, serve_rpc};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
@@ -47,10 +48,6 @@ pub struct Aggregator {
     refusals: Mutex<BTreeMap<ChainId, AggregatorError>>,
     header_limiters: Mutex<BTreeMap<ChainId, RateLimiter>>,
     read_limiters: Mutex<BTreeMap<NodeId, RateLimiter>>,
-}
-
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder of the lock panics")
 }
 
 fn build_redirect(NotLeader { leader }: NotLeader) -> AggregatorError {
@@ -102,7 +99,7 @@ impl Aggregator {
 
     /// Returns each chain's latest refusal since its latest certified header, in this term.
     pub fn lock_refusals(&self) -> MutexGuard<'_, BTreeMap<ChainId, AggregatorError>> {
-        lock_mutex(&self.refusals)
+        self.refusals.lock()
     }
 
     /// Fails before the first checkpoint or without the current key, so that the caller retries.
@@ -205,7 +202,7 @@ impl Aggregator {
     /// Returns how many of `header_count` headers the chain's rate limit admits: at least one.
     fn admit_headers(&self, chain: ChainId, header_count: usize) -> Result<usize, AggregatorError> {
         let AggregatorSettings { headers_per_second, header_burst, .. } = self.settings;
-        let (mut limiters, now) = (lock_mutex(&self.header_limiters), Instant::now());
+        let (mut limiters, now) = (self.header_limiters.lock(), Instant::now());
         let build_limiter = || RateLimiter::new(headers_per_second, header_burst, now);
         let limiter = limiters.entry(chain).or_insert_with(build_limiter);
         let count = limiter.get_available(now).min(header_count as u64);
@@ -248,7 +245,7 @@ impl Aggregator {
 
     /// A reply's size is known only afterwards, so a read needs one second of budget in reserve.
     fn check_read_budget(&self, caller: NodeId) -> Result<(), AggregatorError> {
-        let limiters = lock_mutex(&self.read_limiters);
+        let limiters = self.read_limiters.lock();
         match limiters.get(&caller).map(|limiter| limiter.get_available(Instant::now())) {
             Some(units) if units < get_read_rate(caller) => Err(AggregatorError::Overloaded),
             _ => Ok(()),
@@ -258,7 +255,7 @@ impl Aggregator {
     fn charge_read_budget(&self, caller: NodeId, units: u64) {
         let (rate, now) = (get_read_rate(caller), Instant::now());
         let build_limiter = || RateLimiter::new(rate, rate * READ_BURST_SECONDS, now);
-        let mut limiters = lock_mutex(&self.read_limiters);
+        let mut limiters = self.read_limiters.lock();
         limiters.entry(caller).or_insert_with(build_limiter).take_saturating(units, now);
     }
 }

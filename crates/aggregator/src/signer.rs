@@ -1,11 +1,10 @@
 //! This replica's aggregator keys. They sign only what is in the applied state, and so committed.
 
-use std::sync::Mutex;
-
 use buttonwood_node::Keyring;
 use buttonwood_protocol::{
     KeyRetirement, RegistryChange, RegistryEntry, RegistryUpdate, SignedCheckpoint,
 };
+use parking_lot::Mutex;
 
 use crate::state::AggregatorState;
 
@@ -26,7 +25,7 @@ impl Signer {
     /// Returns `None` before the first checkpoint, or if this replica lacks the current key.
     pub fn sign_latest_checkpoint(&self, state: &AggregatorState) -> Option<SignedCheckpoint> {
         let (checkpoint, registry) = (state.get_latest_checkpoint()?, state.get_registry());
-        let mut last_signed = self.last_signed.lock().expect("no holder of the lock panics");
+        let mut last_signed = self.last_signed.lock();
         if last_signed.is_none_or(|signed| signed.checkpoint != checkpoint) {
             let key = self.keys.get_key(registry.get_aggregator_key().0)?;
             *last_signed = Some(checkpoint.sign(registry.get_network(), &key));

@@ -4,13 +4,14 @@
 //! sends one is quarantined: for a while its submissions share a second task only with such chains.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, Certifications};
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::{ChainId, Registry};
 use buttonwood_runtime::{FairQueue, FairQueueLimits, Host};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until};
 
@@ -69,13 +70,13 @@ impl Verifier {
     }
 
     pub fn set_registry(&self, registry: &Arc<Registry>) {
-        self.lock_queues().registry = registry.clone();
+        self.queues.lock().registry = registry.clone();
     }
 
     /// Replies [`AggregatorError::Overloaded`] if the chain's queue is full.
     pub fn push_submission(&self, submission: Submission, reply: ReplySender<Certifications>) {
         let (chain, cost) = (submission.chain, submission.headers.len() as u64);
-        let mut queues = self.lock_queues();
+        let mut queues = self.queues.lock();
         let lane = queues.choose_lane(chain) as usize;
         match queues.lanes[lane].push(chain, cost, (submission, reply)) {
             Ok(()) => self.wakeups[lane].notify_one(),
@@ -83,15 +84,11 @@ impl Verifier {
         }
     }
 
-    fn lock_queues(&self) -> MutexGuard<'_, Queues> {
-        self.queues.lock().expect("no holder of the lock panics")
-    }
-
     /// Returns the batch and its number of headers.
     fn pop_batch(&self, lane: Lane) -> (Vec<QueuedSubmission>, usize) {
         let (mut batch, mut header_count) = (Vec::new(), 0);
         while header_count < MAX_BATCH_HEADERS {
-            let mut queues = self.lock_queues();
+            let mut queues = self.queues.lock();
             let Some((chain, (submission, reply))) = queues.lanes[lane as usize].pop() else {
                 break;
             };
@@ -115,14 +112,14 @@ impl Verifier {
             }
             let started_at = Instant::now();
             let (submissions, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-            let (registry, seed) = (self.lock_queues().registry.clone(), host.get_random_seed());
+            let (registry, seed) = (self.queues.lock().registry.clone(), host.get_random_seed());
             let verify = move || verify_submissions(&registry, submissions, seed);
             let estimated_cost = ESTIMATED_HEADER_COST * header_count as u32;
             let results = host.run_computation(estimated_cost, verify).await;
             for (verified, reply) in results.into_iter().zip(replies) {
                 if verified.has_invalid_signature {
                     let until = started_at + QUARANTINE_DURATION;
-                    self.lock_queues().quarantined_until.insert(verified.submission.chain, until);
+                    self.queues.lock().quarantined_until.insert(verified.submission.chain, until);
                 }
                 if output.send(Request::Submission(verified, reply)).await.is_err() {
                     return;

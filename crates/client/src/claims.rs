@@ -1,7 +1,5 @@
 //! Gets claim proofs, submits claims, and waits for credits.
 
-use std::sync::Mutex;
-
 use buttonwood_api::field::{
     check_length, decode_field, decode_optional_field, encode_field, refuse_field, require_field,
 };
@@ -13,10 +11,11 @@ use buttonwood_protocol::{
     ChainId, ClaimBundle, ClaimReceipt, Exit, ExitTreeProof, OperationReceipt, Position,
 };
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 
+use crate::Client;
 use crate::failure::{Failure, accept_field, check_match};
 use crate::server::Server;
-use crate::{Client, lock_mutex};
 
 /// One result for each exit of a bundle.
 pub type ClaimResults = Vec<Result<ClaimReceipt, ApiError>>;
@@ -69,21 +68,20 @@ impl Client {
             check_match(results.len() == bundle.exits.len(), "the number of results")?;
             let mut attempt_result = Ok(());
             for (index, (exit, result)) in bundle.iterate_exits().zip(results).enumerate() {
-                if lock_mutex(outcomes)[index].is_some() {
+                if outcomes.lock()[index].is_some() {
                     continue;
                 }
                 match self.read_claim_result(&server, &exit, result).await {
                     Err(failure) if failure.error.is_retriable() => attempt_result = Err(failure),
                     outcome => {
-                        lock_mutex(outcomes)[index] =
-                            Some(outcome.map_err(|failure| failure.error));
+                        outcomes.lock()[index] = Some(outcome.map_err(|failure| failure.error));
                     }
                 }
             }
             attempt_result
         });
         let error = call.await.err();
-        let outcomes = std::mem::take(&mut *lock_mutex(outcomes));
+        let outcomes = std::mem::take(&mut *outcomes.lock());
         match error {
             Some(error) if outcomes.iter().all(Option::is_none) => Err(error),
             _ => {

@@ -1,16 +1,17 @@
 //! The `Client` handle: connecting, and deriving handles with other servers or policies.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Genesis, NetworkId, Registry};
+use parking_lot::Mutex;
 
 use crate::failure::Failure;
 use crate::retry::Caller;
 use crate::routes::Routes;
 use crate::verifier::{Verifier, fetch_network_info};
-use crate::{FailedAttempt, RetryPolicy, TrustRoots, lock_mutex};
+use crate::{FailedAttempt, RetryPolicy, TrustRoots};
 
 #[derive(Clone, Debug, Default)]
 pub struct ClientSettings {
@@ -42,7 +43,7 @@ impl Client {
             &Mutex::new(BTreeSet::from_iter(urls.iter().map(|url| url.as_ref().to_owned())));
         let verifier = caller.call(None, |server| async move {
             let info = fetch_network_info(&server).await.map_err(|failure| {
-                let mut urls = lock_mutex(candidate_urls);
+                let mut urls = candidate_urls.lock();
                 match failure.find_certificate_error() {
                     Some(cause) if urls.remove(&server.url) && urls.is_empty() => {
                         Failure::new(ErrorCode::InvalidArgument, format!("{}: {cause}", server.url))

@@ -60,7 +60,3 @@ pub use submitter::{Answer, Submitter};
 pub use transfer_stream::TransferStream;
 pub use trust_roots::TrustRoots;
 pub use wallet::{DEFAULT_OPERATION_LIFETIME, Wallet, generate_transfer_id};
-
-fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().expect("no holder of the lock panics")
-}

@@ -1,6 +1,6 @@
 //! Chooses the server for each chain, and moves on when one fails or names the sequencer.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_api::field::refuse_field;
@@ -8,13 +8,14 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
 use buttonwood_protocol::limits::MAX_CHAINS;
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::TrustRoots;
 use crate::failure::Failure;
 use crate::reachability::list_silent_servers;
 use crate::server::Server;
-use crate::{TrustRoots, lock_mutex};
 
 /// Further calls to an overloaded chain wait their turn in the client. Otherwise the rate of retries
 /// grows with the backlog, until refusing them is all that the servers do. It equals a client's
@@ -74,7 +75,7 @@ impl Routes {
     }
 
     pub fn select_server(&self, chain: Option<ChainId>, follows_redirects: bool) -> Arc<Server> {
-        let route = lock_mutex(&self.state).get_route(chain);
+        let route = self.state.lock().get_route(chain);
         let redirect = route.redirect.filter(|_| follows_redirects);
         redirect.unwrap_or_else(|| self.servers[route.server_index].clone())
     }
@@ -83,7 +84,7 @@ impl Routes {
     pub fn get_retry_window(&self, chain: Option<ChainId>) -> Arc<Semaphore> {
         let chain = chain.filter(|chain| (chain.0 as usize) < MAX_CHAINS);
         let build_window = || Arc::new(Semaphore::new(MAX_OVERLOAD_RETRIES));
-        lock_mutex(&self.state).retry_windows.entry(chain).or_insert_with(build_window).clone()
+        self.state.lock().retry_windows.entry(chain).or_insert_with(build_window).clone()
     }
 
     /// Moves every route off the servers whose hosts are silent. Hosts often fail together, and a
@@ -96,7 +97,7 @@ impl Routes {
             return;
         }
         let silent_indexes = list_silent_servers(&self.servers).await;
-        lock_mutex(&self.state).silent_indexes.clone_from(&silent_indexes);
+        self.state.lock().silent_indexes.clone_from(&silent_indexes);
         for index in silent_indexes {
             self.record_failure(
                 None,
@@ -117,7 +118,7 @@ impl Routes {
         if !is_server_specific || chain.is_some_and(|chain| chain.0 as usize >= MAX_CHAINS) {
             return;
         }
-        let mut state = lock_mutex(&self.state);
+        let mut state = self.state.lock();
         let silent_indexes = state.silent_indexes.clone();
         let skip_server = |index: usize| {
             if !Arc::ptr_eq(&self.servers[index], server) {

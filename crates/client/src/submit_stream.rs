@@ -3,17 +3,17 @@
 //!
 //! One task for each server opens the stream on demand. It never waits to fill a message.
 
-use std::sync::{Mutex, OnceLock};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use buttonwood_api::proto;
 use buttonwood_messages::ErrorCode;
 use bytes::Bytes;
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::failure::Failure;
-use crate::lock_mutex;
 use crate::server::Stub;
 use crate::shared_certificate::{SharedCertificate, UnverifiedReceipt};
 
@@ -93,7 +93,7 @@ async fn run_streams(stub: Stub, mut queue: mpsc::Receiver<Submission>) {
         if !failure.error.is_retriable() {
             failure = Failure::from_lost_connection(failure.error);
         }
-        let unanswered = std::mem::take(&mut *lock_mutex(&session.unanswered)).into_values();
+        let unanswered = std::mem::take(&mut *session.unanswered.lock()).into_values();
         let queued = (0..queue.len()).filter_map(|_| queue.try_recv().ok());
         for reply in unanswered.chain(queued.map(|submission| submission.reply)) {
             reply.send(Err(failure.clone()));
@@ -148,7 +148,7 @@ impl Session {
             if let Ok(submission) = tokio::time::timeout(IDLE_TIMEOUT, queue.recv()).await {
                 return submission;
             }
-            if lock_mutex(&self.unanswered).values().all(Reply::is_closed) {
+            if self.unanswered.lock().values().all(Reply::is_closed) {
                 return None;
             }
         }
@@ -161,7 +161,7 @@ impl Session {
         first: Submission,
         queue: &mut mpsc::Receiver<Submission>,
     ) -> proto::SubmitBatchRequest {
-        let mut unanswered = lock_mutex(&self.unanswered);
+        let mut unanswered = self.unanswered.lock();
         if unanswered.len() >= MAX_UNANSWERED_OPERATIONS {
             unanswered.retain(|_, reply| !reply.is_closed());
         }
@@ -184,7 +184,7 @@ impl Session {
     }
 
     fn deliver_results(&self, response: proto::SubmitBatchResponse) {
-        let mut unanswered = lock_mutex(&self.unanswered);
+        let mut unanswered = self.unanswered.lock();
         for result in response.results {
             let Some(reply) = result.id.and_then(|id| unanswered.remove(&id)) else { continue };
             let failure = result.error.into_option().map(Failure::from);

@@ -1,15 +1,15 @@
 //! What a client has verified about its network: genesis, registry and checkpoint time.
 
 use std::fmt::Display;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_api::{NetworkInfo, proto};
 use buttonwood_protocol::{CheckpointCache, Genesis, NetworkId, Registry};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::failure::{Failure, accept_field};
-use crate::lock_mutex;
 use crate::server::Server;
 
 /// Responses can fail verification at any rate, so registry fetches are spaced by at least this.
@@ -66,11 +66,11 @@ impl Verifier {
     }
 
     pub fn get_registry(&self) -> Arc<Registry> {
-        lock_mutex(&self.registry).clone()
+        self.registry.lock().clone()
     }
 
     pub fn get_clock_reading(&self) -> Option<ClockReading> {
-        *lock_mutex(&self.clock)
+        *self.clock.lock()
     }
 
     /// Verifies `info`, and adopts its later registry entries and checkpoint time.
@@ -80,7 +80,7 @@ impl Verifier {
             let cause = format!("the server is in network {found}, not {expected}");
             return Err(Failure::from_invalid_response(cause));
         }
-        let mut registry = lock_mutex(&self.registry);
+        let mut registry = self.registry.lock();
         for (index, entry) in info.registry_entries.iter().enumerate() {
             match registry.get_entries_after(Default::default()).get(index) {
                 Some(known) if known == entry => {}
@@ -92,7 +92,7 @@ impl Verifier {
         }
         if let Some(signed) = &info.checkpoint {
             signed.verify(&[], &registry, &self.cache).map_err(Failure::from_invalid_response)?;
-            let (time_ms, mut clock) = (signed.checkpoint.time_ms, lock_mutex(&self.clock));
+            let (time_ms, mut clock) = (signed.checkpoint.time_ms, self.clock.lock());
             if clock.is_none_or(|known| known.time_ms <= time_ms) {
                 *clock = Some(ClockReading { time_ms, read_at: Instant::now() });
             }

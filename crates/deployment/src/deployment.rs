@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use buttonwood_protocol::{
     ChainId, Genesis, NetworkId, NodeId, NodeRecord, SecretKey, SignedNodeRecord,
 };
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::error::IoContext;
@@ -153,10 +154,6 @@ impl Deployment {
         Ok((Self::open(&self.root)?, lock))
     }
 
-    fn lock_records(&self) -> MutexGuard<'_, BTreeMap<NodeId, SignedNodeRecord>> {
-        self.records.lock().expect("no holder of the lock panics")
-    }
-
     pub fn get_root(&self) -> &Path {
         &self.root
     }
@@ -179,15 +176,15 @@ impl Deployment {
             Some(chain) => chain.0 < self.get_chain_count(),
             None => *node != NodeId::Operator,
         };
-        self.lock_records().keys().copied().filter(is_operated).collect()
+        self.records.lock().keys().copied().filter(is_operated).collect()
     }
 
     pub fn list_records(&self) -> Vec<SignedNodeRecord> {
-        self.lock_records().values().cloned().collect()
+        self.records.lock().values().cloned().collect()
     }
 
     pub fn get_record(&self, node: NodeId) -> Result<SignedNodeRecord, DeploymentError> {
-        self.lock_records().get(&node).cloned().ok_or(DeploymentError::UnknownNode(node))
+        self.records.lock().get(&node).cloned().ok_or(DeploymentError::UnknownNode(node))
     }
 
     /// Returns the URL of the public API of a gateway or chain replica. Its scheme is `https` if the
@@ -287,7 +284,7 @@ impl Deployment {
         replacements: Vec<(NodeId, Option<NodeAddresses>)>,
     ) -> Result<(), DeploymentError> {
         let operator_key = self.read_operator_key()?;
-        let mut records = self.lock_records();
+        let mut records = self.records.lock();
         let previous_records = &*records;
         let new_records = replacements.into_par_iter().map(|(node, addresses)| {
             let previous = previous_records.get(&node).ok_or(DeploymentError::UnknownNode(node))?;
@@ -330,7 +327,7 @@ impl Deployment {
         &self,
         new_records: Vec<SignedNodeRecord>,
     ) -> Result<(), DeploymentError> {
-        let mut records = self.lock_records();
+        let mut records = self.records.lock();
         records.extend(new_records.into_iter().map(|signed| (signed.record.node, signed)));
         self.write_records(&records)
     }

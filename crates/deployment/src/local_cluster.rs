@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::Child;
-use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId};
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
@@ -94,7 +94,7 @@ impl LocalCluster {
 
     /// Waits as [`Self::start`] does. Fails at once if a node exits meanwhile.
     pub async fn wait_until_ready(&self) -> Result<(), DeploymentError> {
-        let deadline = Instant::now() + self.lock_state().options.ready_timeout;
+        let deadline = Instant::now() + self.state.lock().options.ready_timeout;
         let watch_exits = async {
             loop {
                 self.check_nodes()?;
@@ -111,10 +111,6 @@ impl LocalCluster {
         }
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
-    }
-
     pub fn get_deployment(&self) -> &Deployment {
         &self.deployment
     }
@@ -125,7 +121,7 @@ impl LocalCluster {
 
     /// Returns a free loopback address that stays reserved, for a proxy or a replacement node.
     pub fn allocate_address(&self) -> Result<String, DeploymentError> {
-        self.lock_state().ports.allocate_address()
+        self.state.lock().ports.allocate_address()
     }
 
     /// Returns the replica that leads `group`, waiting up to `timeout` for there to be one.
@@ -139,16 +135,16 @@ impl LocalCluster {
 
     /// Returns `None` for a node that was killed, stopped or reported as exited.
     pub fn get_process_id(&self, node: NodeId) -> Option<u32> {
-        self.lock_state().children.get(&node).map(Child::id)
+        self.state.lock().children.get(&node).map(Child::id)
     }
 
     pub fn list_process_ids(&self) -> Vec<(NodeId, u32)> {
-        self.lock_state().children.iter().map(|(node, child)| (*node, child.id())).collect()
+        self.state.lock().children.iter().map(|(node, child)| (*node, child.id())).collect()
     }
 
     /// Sets how `node` starts from now on. `None` restores the cluster's command.
     pub fn set_node_command(&self, node: NodeId, command: Option<NodeCommand>) {
-        let overrides = &mut self.lock_state().options.command_overrides;
+        let overrides = &mut self.state.lock().options.command_overrides;
         match command {
             Some(command) => overrides.insert(node, command),
             None => overrides.remove(&node),
@@ -158,7 +154,7 @@ impl LocalCluster {
     /// Spawns `node` unless it has a process, and does not wait for it to serve.
     pub fn start_node(&self, node: NodeId) -> Result<(), DeploymentError> {
         self.deployment.get_record(node)?;
-        let State { options, children, .. } = &mut *self.lock_state();
+        let State { options, children, .. } = &mut *self.state.lock();
         if children.contains_key(&node) {
             return Ok(());
         }
@@ -176,7 +172,7 @@ impl LocalCluster {
     /// Sends SIGKILL to each of `nodes` that has a process, and then blocks until all are gone.
     pub fn kill_nodes(&self, nodes: &[NodeId]) -> Result<(), DeploymentError> {
         // The lock is held to the end, so that a node cannot start while its old process holds its ports.
-        let children = &mut self.lock_state().children;
+        let children = &mut self.state.lock().children;
         let mut killed = Vec::from_iter(nodes.iter().filter_map(|node| children.remove(node)));
         killed.iter_mut().try_for_each(Child::kill).with_action("kill a node")?;
         killed.iter_mut().try_for_each(|child| child.wait().map(drop)).with_action("reap a node")
@@ -184,7 +180,7 @@ impl LocalCluster {
 
     /// Hands the running process of `node` to the caller, so that a replacement can start beside it.
     pub fn detach_node(&self, node: NodeId) -> Option<Child> {
-        self.lock_state().children.remove(&node)
+        self.state.lock().children.remove(&node)
     }
 
     pub fn kill_node(&self, node: NodeId) -> Result<(), DeploymentError> {
@@ -212,7 +208,7 @@ impl LocalCluster {
         let deadline = Instant::now() + STOP_TIMEOUT;
         let is_running = |child: &mut Child| matches!(child.try_wait(), Ok(None));
         while Instant::now() < deadline
-            && self.lock_state().children.get_mut(&node).is_some_and(is_running)
+            && self.state.lock().children.get_mut(&node).is_some_and(is_running)
         {
             sleep(EXIT_POLL_INTERVAL).await;
         }
@@ -220,7 +216,7 @@ impl LocalCluster {
     }
 
     fn send_signal(&self, node: NodeId, signal: Signal) -> Result<(), DeploymentError> {
-        let children = &mut self.lock_state().children;
+        let children = &mut self.state.lock().children;
         let child = children.get_mut(&node).ok_or(DeploymentError::NotRunning(node))?;
         if !matches!(child.try_wait(), Ok(None)) {
             return Err(DeploymentError::NotRunning(node));
@@ -232,7 +228,7 @@ impl LocalCluster {
     /// value. Each error is a [`DeploymentError::NodeExited`], with the end of the node's log.
     pub fn collect_exited_nodes(&self) -> Vec<(NodeId, DeploymentError)> {
         let mut exited = Vec::new();
-        self.lock_state().children.retain(|&node, child| {
+        self.state.lock().children.retain(|&node, child| {
             let Ok(Some(status)) = child.try_wait() else { return true };
             let log_tail = read_log_tail(&self.deployment.get_log_path(node));
             exited.push((node, DeploymentError::NodeExited { node, status, log_tail }));

@@ -5,15 +5,15 @@
 //! leave about `1 / (n + 1)` of it free.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::ChainId;
+use parking_lot::Mutex;
 
 use crate::GatewaySettings;
-use crate::gateway::lock_mutex;
 
 #[derive(Clone)]
 pub(crate) struct Admission(Arc<Shared>);
@@ -85,7 +85,7 @@ impl Admission {
 
     /// Returns the items in flight, and those ever admitted.
     pub fn get_item_counts(&self) -> (usize, u64) {
-        let usage = lock_mutex(&self.0.usage);
+        let usage = self.0.usage.lock();
         (usage.total, usage.admitted_count)
     }
 
@@ -97,7 +97,7 @@ impl Admission {
     ) -> Result<Permit, ApiError> {
         let item_count = item_count.max(1);
         let settings = &self.0.settings;
-        let mut usage = lock_mutex(&self.0.usage);
+        let mut usage = self.0.usage.lock();
         let of_pair = usage.by_pair.get((client, chain));
         let (of_client, of_chain) = (usage.by_client.get(client), usage.by_chain.get(chain));
         let shares = [
@@ -125,7 +125,7 @@ impl Admission {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut usage = lock_mutex(&self.admission.0.usage);
+        let mut usage = self.admission.0.usage.lock();
         usage.total -= self.item_count;
         usage.by_client.subtract(self.client, self.item_count);
         usage.by_chain.subtract(self.chain, self.item_count);
@@ -172,7 +172,7 @@ mod tests {
     fn dropped_permits_leave_no_entries() {
         let admission = build_admission();
         drop([0, 1].map(|index| acquire_until_refused(&admission, index, index as u32)));
-        let usage = lock_mutex(&admission.0.usage);
+        let usage = admission.0.usage.lock();
         assert_eq!(usage.total, 0);
         assert_eq!(usage.by_client.0.len() + usage.by_chain.0.len() + usage.by_pair.0.len(), 0);
     }

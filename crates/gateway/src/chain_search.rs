@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use buttonwood_api::proto;
@@ -14,9 +13,10 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
 use buttonwood_runtime::RateLimiter;
 use futures::StreamExt;
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::gateway::{CallResult, Gateway, lock_mutex};
+use crate::gateway::{CallResult, Gateway};
 
 const CHAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A page covers at most this many chains, and takes no further chain after this time.
@@ -61,9 +61,7 @@ pub(crate) struct SearchPage<Item, Cursor> {
 impl Gateway {
     /// Refuses a search of `chain_count` chains while the budget is too low for it.
     pub fn check_search_budget(&self, chain_count: usize) -> Result<(), ApiError> {
-        if lock_mutex(&self.search_budget.limiter).get_available(Instant::now())
-            >= chain_count as u64
-        {
+        if self.search_budget.limiter.lock().get_available(Instant::now()) >= chain_count as u64 {
             return Ok(());
         }
         let message = format!("this gateway's searches ask {CHAINS_PER_SECOND} chains a second");
@@ -76,7 +74,7 @@ impl Gateway {
         chain: ChainId,
         question: impl Future<Output = CallResult<T>>,
     ) -> Result<T, proto::UnansweredChain> {
-        lock_mutex(&self.search_budget.limiter).take_saturating(1, Instant::now());
+        self.search_budget.limiter.lock().take_saturating(1, Instant::now());
         let answer = timeout(CHAIN_TIMEOUT, question).await.unwrap_or_else(|_| {
             let message = format!("chain {chain} did not answer within {CHAIN_TIMEOUT:?}");
             Err(ApiError::new(ErrorCode::Unavailable, message).into())
@@ -87,12 +85,11 @@ impl Gateway {
     /// Learns of chains that have joined, if the aggregator answers.
     async fn refresh_registry(&self) {
         let (fetched_at, started_at) = (&self.search_budget.registry_fetched_at, Instant::now());
-        let is_recent =
-            lock_mutex(fetched_at).is_some_and(|time| time.elapsed() < MAX_REGISTRY_AGE);
+        let is_recent = fetched_at.lock().is_some_and(|time| time.elapsed() < MAX_REGISTRY_AGE);
         if !is_recent
             && let Ok(Some(_)) = timeout(CHAIN_TIMEOUT, self.backend.fetch_registry()).await
         {
-            *lock_mutex(fetched_at) = Some(started_at);
+            *fetched_at.lock() = Some(started_at);
         }
     }
 

@@ -2,12 +2,10 @@
 //!
 //! Calls that leave together share one write and one wake-up of their sequencer.
 
-use std::sync::Mutex;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use crate::gateway::lock_mutex;
 
 #[derive(Default)]
 pub(crate) struct DispatchClock {
@@ -17,7 +15,7 @@ pub(crate) struct DispatchClock {
 impl DispatchClock {
     /// Returns when a call that is ready `now` leaves: at most `delay` later.
     pub fn get_dispatch_time(&self, now: Instant, delay: Duration) -> Instant {
-        let mut next_tick = lock_mutex(&self.next_tick);
+        let mut next_tick = self.next_tick.lock();
         next_tick.take_if(|tick| *tick <= now);
         *next_tick.get_or_insert(now + delay)
     }

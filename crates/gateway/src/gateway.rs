@@ -1,12 +1,13 @@
 //! The state that all calls share, and the path of every call to a chain.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use buttonwood_api::proto;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, ClientRequest};
 use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::admission::{Admission, Permit};
@@ -36,10 +37,6 @@ pub(crate) struct Gateway {
     pub last_status: tokio::sync::Mutex<Option<StatusFetch>>,
     pub replica_survey: ReplicaSurvey,
     pub hub: Hub,
-}
-
-pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder of the lock panics")
 }
 
 /// The error for a reply that does not match its request.

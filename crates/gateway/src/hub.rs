@@ -4,7 +4,7 @@
 //! chain's own queues, as they do for a replica.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_api::field::{check_length, decode_field, encode_field, refuse_field};
@@ -21,9 +21,10 @@ use buttonwood_protocol::{
 };
 use buttonwood_transport::{RpcClient, Service};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::gateway::{CallResult, Gateway, lock_mutex};
+use crate::gateway::{CallResult, Gateway};
 use crate::hub_admission::HubAdmission;
 
 /// The transport notices a dead checker sooner.
@@ -173,7 +174,7 @@ impl Gateway {
         let mut failure = ApiError::new(ErrorCode::Unavailable, "too few checkers are active");
         for id in ids {
             let connect = || RpcClient::new(&call.context.endpoint, NodeId::Checker(id));
-            let checker = lock_mutex(&self.hub.checkers).entry(id).or_insert_with(connect).clone();
+            let checker = self.hub.checkers.lock().entry(id).or_insert_with(connect).clone();
             match checker.call(&request, CHECK_TIMEOUT).await {
                 Ok(Ok(attestation)) => attestations.push(attestation),
                 Ok(Err(error @ CheckError::InvalidWitness { .. })) => {

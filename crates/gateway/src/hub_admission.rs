@@ -2,15 +2,14 @@
 //! one cannot use up the chain's allowance.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, HubNonce, PublicKey};
 use buttonwood_runtime::RateLimiter;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-
-use crate::gateway::lock_mutex;
 
 const CALLS_PER_SECOND: u64 = 100;
 const MAX_CONCURRENT_CALLS: usize = 4;
@@ -36,7 +35,7 @@ impl HubAdmission {
         key: PublicKey,
         nonce: HubNonce,
     ) -> Result<OwnedSemaphorePermit, ApiError> {
-        let (mut chains, now) = (lock_mutex(&self.0), Instant::now());
+        let (mut chains, now) = (self.0.lock(), Instant::now());
         let usage = chains.entry(chain).or_insert_with(|| ChainUsage {
             key,
             nonces: BTreeSet::new(),

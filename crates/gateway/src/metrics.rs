@@ -1,14 +1,13 @@
 //! The public API's metrics and readiness.
 
-use std::sync::Mutex;
 use std::time::Duration;
 
 use buttonwood_metrics::{Counter, Monitored, Scrape};
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::ApiServer;
-use crate::gateway::lock_mutex;
 
 /// Registry fetches are spaced, so frequent probes would wait for each other and delay real ones.
 const READINESS_LIFETIME: Duration = Duration::from_secs(2);
@@ -56,13 +55,13 @@ impl Monitored for ApiServer {
             if *self.is_draining.borrow() {
                 return Err("stopping".to_owned());
             }
-            let ready_until = *lock_mutex(&self.metrics.ready_until);
+            let ready_until = *self.metrics.ready_until.lock();
             if self.is_replica || ready_until.is_some_and(|time| Instant::now() < time) {
                 return Ok(());
             }
             let registry = self.gateway.backend.fetch_registry().await;
             registry.ok_or("the aggregator is unreachable")?;
-            *lock_mutex(&self.metrics.ready_until) = Some(Instant::now() + READINESS_LIFETIME);
+            *self.metrics.ready_until.lock() = Some(Instant::now() + READINESS_LIFETIME);
             Ok(())
         })
     }

@@ -1,7 +1,7 @@
 //! The backend of a running node: all chains over the transport, or one replica in this process.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{GetNetworkStatus, NetworkStatus};
@@ -11,10 +11,10 @@ use buttonwood_node::NodeContext;
 use buttonwood_protocol::{ChainId, Genesis, GroupId, NodeId, Registry};
 use buttonwood_transport::{GroupClient, RpcClient};
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
 use crate::Backend;
 use crate::clients::qualify_client_id;
-use crate::gateway::lock_mutex;
 
 /// Leaves time for a reply that the chain sends at its own timeout.
 const SEQUENCER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::from_secs(1));
@@ -55,12 +55,12 @@ impl NodeBackend {
         let reply = match replica {
             Some(node) => {
                 let connect = || RpcClient::new(endpoint, node);
-                let client = lock_mutex(&self.replicas).entry(node).or_insert_with(connect).clone();
+                let client = self.replicas.lock().entry(node).or_insert_with(connect).clone();
                 client.call(&request, REPLICA_TIMEOUT).await
             }
             None => {
                 let connect = || GroupClient::new(endpoint, GroupId::Chain(chain));
-                let client = lock_mutex(&self.groups).entry(chain).or_insert_with(connect).clone();
+                let client = self.groups.lock().entry(chain).or_insert_with(connect).clone();
                 client.call(&request, SEQUENCER_TIMEOUT).await
             }
         };

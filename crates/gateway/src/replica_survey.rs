@@ -1,7 +1,7 @@
 //! Asks the replicas of many chains for their status, for the network's status.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_api::proto::ReplicaScope;
@@ -10,11 +10,11 @@ use buttonwood_messages::chain::{ChainReply, ClientId, ClientRequest, GetReplica
 use buttonwood_protocol::{ChainId, REPLICA_COUNT};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
 use crate::Backend;
-use crate::gateway::lock_mutex;
 
 /// A dead replica delays a survey by at most this.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,7 +53,7 @@ impl ReplicaSurvey {
     }
 
     fn get_current_entry(&self, chain: ChainId) -> SharedReports {
-        let mut entries = lock_mutex(&self.0);
+        let mut entries = self.0.lock();
         let entry = entries.entry(chain).or_default();
         if entry.get().is_some_and(|(_, fetched_at)| fetched_at.elapsed() > MAX_REPORT_AGE) {
             *entry = SharedReports::default();

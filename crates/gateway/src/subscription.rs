@@ -11,7 +11,7 @@ use buttonwood_protocol::{ChainId, EpochTransfers, Height, TransferKind};
 use futures::Stream;
 use tokio::sync::watch;
 
-use crate::gateway::{CallResult, Gateway, lock_mutex};
+use crate::gateway::{CallResult, Gateway};
 
 /// The items that a subscription, and each poll that it starts, counts as.
 const SUBSCRIPTION_ITEMS: usize = 64;
@@ -54,7 +54,7 @@ impl Gateway {
         client: ClientId,
         key: PollKey,
     ) -> Result<watch::Receiver<Option<PollResult>>, ApiError> {
-        let mut polls = lock_mutex(&self.polls);
+        let mut polls = self.polls.lock();
         if let Some(receiver) = polls.get(&key) {
             return Ok(receiver.clone());
         }
@@ -67,7 +67,7 @@ impl Gateway {
         tokio::spawn(async move {
             let call = ReadTransfers { kind, from_height };
             let result = gateway.call_admitted(&permit, None, call).await;
-            lock_mutex(&gateway.polls).remove(&key);
+            gateway.polls.lock().remove(&key);
             sender.send_replace(Some(result.map(Arc::new)));
         });
         Ok(receiver)

@@ -1,17 +1,16 @@
 //! The public port's TLS: a certificate that follows its files, and the handshake.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
 use buttonwood_runtime::{Host, Socket};
+use parking_lot::Mutex;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
-
-use crate::gateway::lock_mutex;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -76,7 +75,7 @@ impl Tls {
             tokio::time::sleep(RELOAD_INTERVAL).await;
             let tls = self.clone();
             let reload_error = host.run_blocking(move || tls.reload_files()).await.err();
-            let mut state = lock_mutex(&self.state);
+            let mut state = self.state.lock();
             if reload_error.is_some() && reload_error != state.reload_error {
                 tracing::warn!(error = reload_error, "keeping the previous TLS certificate");
             }
@@ -87,20 +86,20 @@ impl Tls {
     /// A renewal replaces the files one after the other, so a pair that does not match is ignored.
     fn reload_files(&self) -> Result<(), String> {
         let contents = read_files(&self.certificate_file, &self.key_file)?;
-        if contents != lock_mutex(&self.state).contents {
+        if contents != self.state.lock().contents {
             let config = build_config(&contents)?;
-            *lock_mutex(&self.state) = State { contents, config, reload_error: None };
+            *self.state.lock() = State { contents, config, reload_error: None };
             tracing::info!("loaded a new TLS certificate");
         }
         Ok(())
     }
 
     pub fn has_reload_error(&self) -> bool {
-        lock_mutex(&self.state).reload_error.is_some()
+        self.state.lock().reload_error.is_some()
     }
 
     pub async fn accept_socket(&self, socket: Socket) -> io::Result<Socket> {
-        let acceptor = TlsAcceptor::from(lock_mutex(&self.state).config.clone());
+        let acceptor = TlsAcceptor::from(self.state.lock().config.clone());
         Ok(Box::new(tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??))
     }
 }

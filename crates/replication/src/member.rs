@@ -1,11 +1,12 @@
 //! What a replica's tasks share, independent of the state machine's type.
 
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use buttonwood_protocol::NodeId;
 use buttonwood_storage::{ArchivePrefix, DataDirectory};
 use buttonwood_transport::Endpoint;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -91,7 +92,7 @@ impl Member {
     }
 
     pub fn lock_gate(&self) -> MutexGuard<'_, Gate> {
-        self.gate.lock().expect("no holder of the gate's lock has panicked")
+        self.gate.lock()
     }
 
     /// Returns whether the replica has passed the gate and caught up with the gate's log floor.

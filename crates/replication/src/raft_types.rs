@@ -3,7 +3,6 @@
 use std::any::Any;
 use std::collections::BTreeSet;
 use std::fmt;
-use std::sync::Mutex;
 
 use buttonwood_protocol::REPLICA_COUNT;
 use bytes::Bytes;
@@ -11,6 +10,7 @@ use openraft::impls::{EmptyNode, EntryPayload, Membership, TokioRuntime};
 use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::type_config::alias::{EntryOf, LogIdOf, StoredMembershipOf, VoteOf};
 use openraft::vote::leader_id_std::{CommittedLeaderId, LeaderId};
+use parking_lot::Mutex;
 
 use crate::applier::Applier;
 use crate::types::{Entry, LogId, Payload, Vote};

@@ -89,7 +89,7 @@ impl<M: StateMachine> Replica<M> {
     /// If `command` exceeds `MAX_COMMAND_BYTES`.
     pub async fn propose(&self, command: Bytes) -> Result<M::Output, NotLeader> {
         let output = self.handle.propose(command).await?;
-        let output = output.into_inner().expect("an output is never locked").downcast();
+        let output = output.into_inner().downcast();
         Ok(*output.expect("the machine's output has the type M::Output"))
     }
 

@@ -1,9 +1,10 @@
 //! The replicated state machine, and the type-erased view of it that the rest of the crate uses.
 
-use std::sync::{Arc, Mutex as BlockingMutex};
+use std::sync::Arc;
 
 use buttonwood_runtime::BoxFuture;
 use buttonwood_storage::Store;
+use parking_lot::Mutex as BlockingMutex;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::raft_types::Output;

@@ -24,10 +24,6 @@ pub use node::run_rogue_node;
 pub use relayer::{Distortion, LyingRelayer};
 pub use takeover::{RogueChain, SpamPlan, SpamStatus};
 
-fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().expect("no holder of the lock panics")
-}
-
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.expect("the blocking work does not panic")
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,11 +17,12 @@ use buttonwood_protocol::{ChainId, ClaimBundle, GroupId, NodeId};
 use buttonwood_transport::{
     Endpoint, Receiver, RpcClient, Sender, Service, TransportError, serve_rpc,
 };
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use crate::RogueError;
 use crate::hub::{CALL_TIMEOUT, RETRY_INTERVAL};
-use crate::{RogueError, lock_mutex};
 
 /// For one source. A request beyond it is dropped, which only skips more exits.
 const MAX_QUEUED_REQUESTS: usize = 4_096;
@@ -150,7 +151,7 @@ pub(crate) async fn run_lying_relayer(context: NodeContext) -> Infallible {
     let links = Arc::<[_]>::from_iter(links);
     let control_state = state.clone();
     tokio::spawn(serve_rpc::<ControlService>(endpoint, move |_, distortion| {
-        let mut state = lock_mutex(&control_state);
+        let mut state = control_state.lock();
         state.distortion = distortion;
         std::future::ready(state.distorted_count)
     }));
@@ -162,7 +163,7 @@ pub(crate) async fn run_lying_relayer(context: NodeContext) -> Infallible {
             channel = rescans.next() => (DeliveryPath::Rescan, channel),
         };
         let destination = peer.node.get_chain().expect("the services admit only chain replicas");
-        lock_mutex(&state).sessions.insert((destination, path), sender);
+        state.lock().sessions.insert((destination, path), sender);
         tokio::spawn(forward_requests(destination, path, receiver, links.clone()));
     }
 }
@@ -232,7 +233,7 @@ async fn relay_exits(
             Some(request) = requests.recv() => sender.send(&request).await?,
             publication = receiver.receive() => {
                 if let Publication::Exits(exits) = publication? {
-                    lock_mutex(state).deliver_exits(*exits);
+                    state.lock().deliver_exits(*exits);
                 }
             }
         }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use buttonwood_messages::chain::ClientId;
@@ -11,10 +11,10 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_runtime::RateLimiter;
 use hyper::HeaderMap;
 use ipnet::IpNet;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::GatewaySettings;
-use crate::gateway::lock_mutex;
 
 const BURST_SECONDS: u64 = 10;
 const MAX_TRACKED_ADDRESSES: usize = 1 << 16;
@@ -100,14 +100,14 @@ impl Clients {
     }
 
     pub fn get_connection_count(&self) -> usize {
-        lock_mutex(&self.table).connection_count
+        self.table.lock().connection_count
     }
 
     /// An address may hold at most as many connections as are still free. A trusted proxy has no
     /// limit of its own.
     pub fn admit_connection(self: &Arc<Self>, address: IpAddr) -> Option<Peer> {
         let address = address.to_canonical();
-        let mut table = lock_mutex(&self.table);
+        let mut table = self.table.lock();
         let free_count = self.settings.max_connections.saturating_sub(table.connection_count);
         let (entry_id, entry) = self.find_entry(&mut table, address, Instant::now());
         let limit = free_count.min(self.settings.max_connections_per_client);
@@ -185,7 +185,7 @@ impl Peer {
     pub fn admit_request(&self, headers: &HeaderMap) -> Result<Client, ApiError> {
         let (clients, now) = (&*self.clients, Instant::now());
         let address = clients.find_client_address(self.address, headers);
-        let mut table = lock_mutex(&clients.table);
+        let mut table = clients.table.lock();
         let (id, entry) = clients.find_entry(&mut table, address, now);
         let client = if address == Ipv4Addr::LOCALHOST || address == Ipv6Addr::LOCALHOST {
             self.local_client.clone()
@@ -204,7 +204,7 @@ impl Peer {
 
 impl Drop for Peer {
     fn drop(&mut self) {
-        let mut table = lock_mutex(&self.clients.table);
+        let mut table = self.clients.table.lock();
         table.connection_count -= 1;
         let entry = table.entries.get_mut(&self.entry_id).expect("a connected entry stays");
         entry.connection_count -= 1;

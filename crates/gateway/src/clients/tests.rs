@@ -74,10 +74,10 @@ async fn table_is_bounded_and_drops_idle_addresses() {
     for index in 0..2 * MAX_TRACKED_ADDRESSES as u32 {
         identify_client(&clients, &Ipv4Addr::from_bits(index).to_string(), &[]);
     }
-    assert_eq!(lock_mutex(&clients.table).entries.len(), MAX_TRACKED_ADDRESSES + 1);
+    assert_eq!(clients.table.lock().entries.len(), MAX_TRACKED_ADDRESSES + 1);
     tokio::time::advance(Duration::from_secs(BURST_SECONDS)).await;
     assert_ne!(identify_client(&clients, "192.0.2.2", &[]), OVERFLOW_ID);
-    assert_eq!(lock_mutex(&clients.table).entries.len(), 2);
+    assert_eq!(clients.table.lock().entries.len(), 2);
 }
 
 #[test]

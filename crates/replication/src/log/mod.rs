@@ -17,9 +17,10 @@ mod writer;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use buttonwood_runtime::Host;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
 use self::index::Index;
@@ -59,10 +60,9 @@ struct WriterGuard(Log);
 
 impl Drop for WriterGuard {
     fn drop(&mut self) {
-        if let Ok(mut state) = self.0.0.state.lock() {
-            state.has_writer = false;
-            state.batch.callbacks.clear();
-        }
+        let mut state = self.0.0.state.lock();
+        state.has_writer = false;
+        state.batch.callbacks.clear();
     }
 }
 
@@ -99,7 +99,7 @@ impl Log {
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.state.lock().expect("no holder of the log's lock has panicked")
+        self.0.state.lock()
     }
 
     async fn take_batch(&self) -> Batch {

@@ -12,7 +12,7 @@ use buttonwood_protocol::{ChainId, ClaimBundle, Gap, Position};
 use super::Chain;
 use super::history::{CertifiedEntry, SealedEpoch};
 use super::sealer::Job;
-use crate::{lock_mutex, run_blocking};
+use crate::run_blocking;
 
 /// Holds the spam epochs of a whole burst allowance, which every destination catches up on.
 const MAX_REBUILT_EPOCHS: usize = 16;
@@ -36,15 +36,13 @@ impl Chain {
         if let SealedEpoch::Ordinary(epoch) = &entry.epoch {
             return CertifiedExits { certificate, epoch: epoch.executed.clone() };
         }
-        let cached = lock_mutex(&self.rebuilt_epochs)
-            .iter()
-            .find(|epoch| epoch.header.height == height)
-            .cloned();
+        let cached =
+            self.rebuilt_epochs.lock().iter().find(|epoch| epoch.header.height == height).cloned();
         if let Some(epoch) = cached {
             return CertifiedExits { certificate, epoch };
         }
         let epoch = run_blocking(move || entry.load_executed()).await;
-        let mut cache = lock_mutex(&self.rebuilt_epochs);
+        let mut cache = self.rebuilt_epochs.lock();
         cache.truncate(MAX_REBUILT_EPOCHS - 1);
         cache.push_front(epoch.clone());
         CertifiedExits { certificate, epoch }

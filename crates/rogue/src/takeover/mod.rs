@@ -13,7 +13,7 @@ mod spam;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use buttonwood_delivery::{CertifiedExits, run_subscriber};
 use buttonwood_deployment::LoadedNode;
@@ -25,6 +25,7 @@ use buttonwood_protocol::{
 };
 use buttonwood_transport::serve_rpc;
 use futures::FutureExt;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::Instant;
 
@@ -34,7 +35,7 @@ use self::history::History;
 use self::sealer::{Job, Sealer};
 use crate::hub::{Hub, is_height_taken};
 use crate::replay::{connect_to_gateways, fetch_epochs};
-use crate::{RogueError, lock_mutex, run_blocking};
+use crate::{RogueError, run_blocking};
 
 const MAX_QUEUED_JOBS: usize = 1 << 16;
 /// A publisher that falls further behind reads the history instead.
@@ -100,7 +101,7 @@ async fn certify_first_epoch(
         while sealer.state.get_header().height < height {
             for epoch in fetch_epochs(&client, sealer.state.get_header(), height).await? {
                 sealer.replay_epoch(&epoch.record);
-                lock_mutex(history).add_certificate(Arc::new(epoch.certificate));
+                history.lock().add_certificate(Arc::new(epoch.certificate));
             }
         }
         let input =
@@ -114,7 +115,7 @@ async fn certify_first_epoch(
                 let certificate =
                     Arc::new(Certificate { header, inclusion: reply.inclusions.remove(0) });
                 sealer.replay_epoch(&EpochRecord { witness, operations: Vec::new() });
-                lock_mutex(history).add_certificate(certificate.clone());
+                history.lock().add_certificate(certificate.clone());
                 return Ok(certificate);
             }
             Err(error) if is_height_taken(&error) => {}
@@ -125,7 +126,7 @@ async fn certify_first_epoch(
 
 impl Chain {
     fn lock_history(&self) -> MutexGuard<'_, History> {
-        lock_mutex(&self.history)
+        self.history.lock()
     }
 
     async fn start_serving(self: &Arc<Self>, node: &LoadedNode) -> Result<(), RogueError> {

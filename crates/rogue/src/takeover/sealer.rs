@@ -1,7 +1,7 @@
 //! Turns queued requests and the spam plan into valid epochs. An epoch holds either spam or
 //! requests, never both. No IO.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use buttonwood_chain::Epoch;
 use buttonwood_delivery::wire::compute_encoded_bytes;
@@ -12,6 +12,7 @@ use buttonwood_protocol::{
     LedgerState, SignedOperation, TokenId, TokenSupply, VerifiedClaims, Witness, merge_claims,
 };
 use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -19,7 +20,6 @@ use tokio::time::Instant;
 use super::SpamPlan;
 use super::history::History;
 use super::spam::{SpamEpoch, build_block_log};
-use crate::lock_mutex;
 use crate::replay::ForkableState;
 
 /// A witness of 5.6 MB, so that several fit in one checker's queue for a chain.
@@ -110,7 +110,7 @@ impl Sealer {
             result.expect("an honest chain certifies only valid operations");
         }
         let epoch = Epoch::new(record, executed, LedgerBatch::new(&record.operations));
-        lock_mutex(&self.history).add_ordinary_epoch(Arc::new(epoch), &record.operations);
+        self.history.lock().add_ordinary_epoch(Arc::new(epoch), &record.operations);
     }
 
     /// Debits the whole plan at once, so that no other withdrawal can take its funds.
@@ -180,14 +180,14 @@ impl Sealer {
         let witness = Witness::new(previous, input);
         let witness_bytes = compute_encoded_bytes(&witness) as u32;
         let stored = SpamEpoch::new(spam.plan.clone(), &epoch, witness_bytes);
-        lock_mutex(&self.history).add_spam_epoch(stored);
+        self.history.lock().add_spam_epoch(stored);
         Some((epoch.header, witness))
     }
 
     /// Seals the queued jobs, or an empty epoch. `input` has no transfers yet.
     pub fn seal_jobs(&mut self, input: EpochInput) -> SealedWitness {
         let shared_history = self.history.clone();
-        let mut history = lock_mutex(&shared_history);
+        let mut history = shared_history.lock();
         let (mut operations, mut bundles) = (Vec::new(), Vec::new());
         let (mut transfer_ids, mut positions) = (HashSet::default(), HashSet::default());
         let mut answers = Vec::<Box<dyn FnOnce()>>::new();
