@@ -1,4 +1,4 @@
-"""Prints the licences and notices of the crates that are linked into the `buttonwood` executable."""
+"""Prints the licences and notices of the crates in the `buttonwood` executable."""
 
 import json
 import re
