@@ -14,7 +14,7 @@ class RegistryTest(unittest.TestCase):
     def test_applies_each_change(self) -> None:
         registry, key = builders.create_registry(), derive_public_key(7)
         changes = [
-            b"\x00" + key + QUOTA + bytes(32),
+            b"\x00" + key + QUOTA + bytes(32) + b"\x00",
             b"\x01" + encode_uint(2, 32) + b"\x00",
             b"\x02" + encode_uint(2, 32) + QUOTA,
             b"\x03" + encode_uint(2, 32) + key,
