@@ -6,11 +6,14 @@ use std::sync::Arc;
 
 use buttonwood_messages::aggregator::{
     AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService, AttestedHeader,
-    Certifications,
+    Certifications, ForwardHeaders,
 };
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_node::{Keyring, NodeContext};
-use buttonwood_protocol::{ChainId, GroupId, NodeId, NodeRecord, RegistryUpdate, RegistryVersion};
+use buttonwood_protocol::{
+    ChainId, GroupId, HubMethod, NodeId, NodeRecord, REPLICA_COUNT, RegistryUpdate,
+    RegistryVersion, encode,
+};
 use buttonwood_replication::{NotLeader, Replica, ReplicatedState, Role};
 use buttonwood_runtime::RateLimiter;
 use buttonwood_transport::{Endpoint, serve_rpc};
@@ -44,7 +47,7 @@ pub struct Aggregator {
     pub errors: LabeledCounter,
     role: watch::Receiver<Role>,
     requests: mpsc::Sender<Request>,
-    // The keys of these maps come from operator-signed node records, which bounds them.
+    // The keys of these maps come from operator-signed node records and the registry.
     refusals: Mutex<BTreeMap<ChainId, AggregatorError>>,
     header_limiters: Mutex<BTreeMap<ChainId, RateLimiter>>,
     read_limiters: Mutex<BTreeMap<NodeId, RateLimiter>>,
@@ -120,20 +123,24 @@ impl Aggregator {
         self.check_role()?;
         match request {
             AggregatorRequest::SubmitHeaders(call) => {
-                let result = self.submit_headers(caller, call.headers).await;
-                result
-                    .inspect_err(|error| self.errors.add_count(error.get_reason(), 1))
-                    .map(AggregatorReply::SubmitHeaders)
+                let chain = caller.get_chain().ok_or_else(|| {
+                    AggregatorError::PermissionDenied(format!("{caller} is not a chain replica"))
+                });
+                self.submit_headers(chain, call.headers).await.map(AggregatorReply::SubmitHeaders)
+            }
+            AggregatorRequest::ForwardHeaders(call) => {
+                let chain = self.authenticate_forwarded(caller, &call);
+                self.submit_headers(chain, call.headers).await.map(AggregatorReply::ForwardHeaders)
             }
             AggregatorRequest::UpdateRegistry(call) => {
                 self.update_registry(caller, call.update).await.map(AggregatorReply::UpdateRegistry)
             }
             AggregatorRequest::GetChain(call) => {
                 let read = |view: &StateView| view.build_chain_view(call.chain);
-                // A gateway calls for the chain, whose reads must not use up the gateway's budget.
+                // A chain's public calls have a budget of their own, under an unused replica index.
                 let payer = match caller {
                     NodeId::Gateway(_) => {
-                        NodeId::Replica { group: GroupId::Chain(call.chain), index: 0 }
+                        NodeId::Replica { group: GroupId::Chain(call.chain), index: REPLICA_COUNT }
                     }
                     _ => caller,
                 };
@@ -179,18 +186,38 @@ impl Aggregator {
         })
     }
 
-    async fn submit_headers(
+    /// Returns the chain that has signed the call that a gateway forwards.
+    fn authenticate_forwarded(
         &self,
         caller: NodeId,
+        call: &ForwardHeaders,
+    ) -> Result<ChainId, AggregatorError> {
+        let (authorization, registry) = (&call.authorization, self.verifier.get_registry());
+        let is_authorized = matches!(caller, NodeId::Gateway(_))
+            && authorization.request_hash
+                == HubMethod::SubmitHeaders.compute_request_hash(&encode(&call.headers))
+            && authorization.find_signer(&registry).is_some();
+        is_authorized.then_some(authorization.chain).ok_or_else(|| {
+            let cause =
+                format!("{caller} cannot submit these headers for chain {}", authorization.chain);
+            AggregatorError::PermissionDenied(cause)
+        })
+    }
+
+    async fn submit_headers(
+        &self,
+        chain: Result<ChainId, AggregatorError>,
         headers: Vec<AttestedHeader>,
     ) -> Result<Certifications, AggregatorError> {
-        let chain = match caller {
-            NodeId::Gateway(_) => headers.first().map(|attested| attested.signed.header.chain),
-            _ => caller.get_chain(),
-        };
-        let chain = chain.ok_or_else(|| {
-            AggregatorError::PermissionDenied(format!("{caller} is not a chain replica"))
-        })?;
+        let result = async { self.certify_headers(chain?, headers).await }.await;
+        result.inspect_err(|error| self.errors.add_count(error.get_reason(), 1))
+    }
+
+    async fn certify_headers(
+        &self,
+        chain: ChainId,
+        headers: Vec<AttestedHeader>,
+    ) -> Result<Certifications, AggregatorError> {
         let mut submission = Submission::new(chain, headers)?;
         let admitted_count = self.admit_headers(chain, submission.headers.len())?;
         submission.headers.truncate(admitted_count);

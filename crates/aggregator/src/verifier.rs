@@ -69,6 +69,10 @@ impl Verifier {
         verifier
     }
 
+    pub fn get_registry(&self) -> Arc<Registry> {
+        self.queues.lock().registry.clone()
+    }
+
     pub fn set_registry(&self, registry: &Arc<Registry>) {
         self.queues.lock().registry = registry.clone();
     }

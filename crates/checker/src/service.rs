@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
+use buttonwood_messages::checker::{
+    CheckError, CheckWitness, CheckerService, ForwardedCheckerService,
+};
 use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{
-    Attestation, ChainId, CheckerId, CheckpointCache, NodeRecord, Registry, RegistryVersion,
-    SecretKey, Witness, WitnessError, verify_witness_cached,
+    Attestation, ChainId, CheckerId, CheckpointCache, HubAuthorization, NodeRecord, Registry,
+    RegistryVersion, SecretKey, Witness, WitnessError, verify_witness_cached,
 };
 use buttonwood_runtime::BoxFuture;
 use buttonwood_transport::serve_rpc;
@@ -64,10 +66,12 @@ pub fn start(
         }),
     });
     let monitored = checker.clone();
-    let handle_request = move |peer: Arc<NodeRecord>, request: CheckWitness| {
-        // A gateway has authenticated the witness's chain, and so has read its id.
-        let chain =
-            peer.node.get_chain().or(Witness::read_chain(&request.witness)).unwrap_or_default();
+    let forwarding = checker.clone();
+    let handle_forwarded =
+        move |_: Arc<NodeRecord>, request| forwarding.clone().handle_forwarded(request);
+    tokio::spawn(serve_rpc::<ForwardedCheckerService>(&endpoint, handle_forwarded));
+    let handle_request = move |peer: Arc<NodeRecord>, request| {
+        let chain = peer.node.get_chain().expect("the service admits only chain replicas");
         checker.clone().handle_request(chain, request)
     };
     tokio::spawn(serve_rpc::<CheckerService>(&endpoint, handle_request));
@@ -98,6 +102,23 @@ impl Checker {
         let result = self.check_witness(chain, request).await;
         self.metrics.record_check(&result, witness_bytes, started_at.elapsed());
         result
+    }
+
+    /// A gateway cannot use the queue of a chain that has not signed a call.
+    async fn handle_forwarded(
+        self: Arc<Self>,
+        (authorization, request): (HubAuthorization, CheckWitness),
+    ) -> Result<Attestation, CheckError> {
+        self.fetch_registry(request.minimum_registry_version).await?;
+        let (registry, chain) = (self.context.registry.get(), authorization.chain);
+        if authorization.find_signer(&registry).is_none() {
+            let cause = format!("the call is not signed by the key of chain {chain}");
+            return Err(CheckError::InvalidWitness {
+                registry_version: registry.get_version(),
+                cause,
+            });
+        }
+        self.handle_request(chain, request).await
     }
 
     /// A checker that was added after the genesis learns its id from the aggregator.

@@ -1,7 +1,7 @@
 //! The public calls to the checkers and the aggregator, for a chain that runs other software.
 //!
-//! The gateway authenticates the chain. The checker and the aggregator then put the call in that
-//! chain's own queues, as they do for a replica.
+//! The gateway authenticates the chain. The checker and the aggregator verify its signature again,
+//! and put the call in that chain's own queues, as they do for a replica.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,10 +10,11 @@ use std::time::Duration;
 use buttonwood_api::field::{check_length, decode_field, encode_field, refuse_field};
 use buttonwood_api::proto::{HubRequest, HubResponse};
 use buttonwood_messages::aggregator::{
-    AggregatorError, AggregatorService, AttestedHeader, GetChain, GetRetirementProof, SubmitHeaders,
+    AggregatorError, AggregatorService, AttestedHeader, ForwardHeaders, GetChain,
+    GetRetirementProof,
 };
 use buttonwood_messages::chain::ClientId;
-use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
+use buttonwood_messages::checker::{CheckError, CheckWitness, ForwardedCheckerService};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_node::{HubError, NodeContext};
 use buttonwood_protocol::{
@@ -34,13 +35,14 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct Hub {
     admission: HubAdmission,
     /// Filled on first use, and bounded by the registry.
-    checkers: Mutex<BTreeMap<u16, RpcClient<CheckerService>>>,
+    checkers: Mutex<BTreeMap<u16, RpcClient<ForwardedCheckerService>>>,
 }
 
 /// An authenticated call, which counts towards its chain's limit until it is dropped.
 struct HubCall<'a> {
     context: &'a NodeContext,
     chain: ChainId,
+    authorization: HubAuthorization,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -90,10 +92,7 @@ impl Gateway {
             decode_field("authorization", &request.authorization)?;
         let chain = authorization.chain;
         self.check_chain(chain).await?;
-        let find_key = |registry: Arc<Registry>| {
-            let key = registry.get_chain(chain)?.key;
-            authorization.is_signed_by(registry.get_network(), key).then_some(key)
-        };
+        let find_key = |registry: Arc<Registry>| authorization.find_signer(&registry);
         let key = match find_key(self.backend.get_registry()) {
             Some(key) => Some(key),
             // The key may have been rotated since this node read the registry.
@@ -108,7 +107,7 @@ impl Gateway {
             let message = "authorization: request_hash is not that of this method and payload";
             return Err(ApiError::new(ErrorCode::InvalidSignature, message));
         }
-        Ok(HubCall { context, chain, _permit: permit })
+        Ok(HubCall { context, chain, authorization, _permit: permit })
     }
 
     pub async fn get_chain_view(
@@ -138,13 +137,17 @@ impl Gateway {
         request: HubRequest,
     ) -> CallResult<HubResponse> {
         let call = self.authenticate_chain(HubMethod::SubmitHeaders, &request).await?;
-        let limit = AggregatorService::MAX_REQUEST_BYTES - 1;
+        let limit = AggregatorService::MAX_REQUEST_BYTES - 1 - request.authorization.len();
         check_length("payload", request.payload.len(), limit)?;
         let headers: Vec<AttestedHeader> = decode_field("payload", &request.payload)?;
         let first = headers.first().ok_or_else(|| refuse_field("payload", "there is no header"))?;
         // The aggregator requires the other headers to be of the first one's chain.
         call.check_subject(first.signed.header.chain)?;
-        let result = call.context.aggregator.call(SubmitHeaders { headers }).await;
+        let result = call
+            .context
+            .aggregator
+            .call(ForwardHeaders { authorization: call.authorization, headers })
+            .await;
         Ok(HubResponse { encoded: encode_field(&result.map_err(convert_hub_error)?) })
     }
 
@@ -170,6 +173,7 @@ impl Gateway {
         let first_index = call.context.get_host().get_random_u64() as usize % ids.len();
         ids.rotate_left(first_index);
         let request = CheckWitness { minimum_registry_version: registry.get_version(), witness };
+        let request = (call.authorization, request);
         let mut attestations = Vec::new();
         let mut failure = ApiError::new(ErrorCode::Unavailable, "too few checkers are active");
         for id in ids {

@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Attestation, ChainId, CheckpointInclusion, EpochHeader, GroupId, Hash, Height, NodeId, Quota,
-    RegistryEntry, RegistryUpdate, RegistryVersion, SignedCheckpoint, SignedHeader,
+    Attestation, ChainId, CheckpointInclusion, EpochHeader, GroupId, Hash, Height,
+    HubAuthorization, NodeId, Quota, RegistryEntry, RegistryUpdate, RegistryVersion,
+    SignedCheckpoint, SignedHeader,
 };
 use buttonwood_transport::{LeaderService, Redirect, Service};
 
@@ -41,13 +42,20 @@ define_calls! {
     UpdateRegistry -> RegistryVersion,
     GetRetirementProof -> Vec<Hash>,
     GetNetworkStatus -> NetworkStatus,
+    ForwardHeaders -> Certifications,
 }
 
 /// Consecutive headers of the calling chain, at most `MAX_UNSTORED_EPOCHS`. Answered once a prefix of
-/// at least one is certified, or with the first header's error. A gateway calls for a chain that
-/// it has authenticated.
+/// at least one is certified, or with the first header's error.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SubmitHeaders {
+    pub headers: Vec<AttestedHeader>,
+}
+
+/// [`SubmitHeaders`] from a gateway, for the chain that has signed the public call.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ForwardHeaders {
+    pub authorization: HubAuthorization,
     pub headers: Vec<AttestedHeader>,
 }
 

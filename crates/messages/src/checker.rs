@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::limits::MAX_WITNESS_BYTES;
-use buttonwood_protocol::{Attestation, NodeId, RegistryVersion};
+use buttonwood_protocol::{Attestation, HubAuthorization, NodeId, RegistryVersion};
 use buttonwood_transport::Service;
 use bytes::Bytes;
 
@@ -17,8 +17,23 @@ impl Service for CheckerService {
     const MAX_RESPONSE_BYTES: usize = 4096;
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        let is_client = client.get_chain().is_some() || matches!(client, NodeId::Gateway(_));
-        is_client && matches!(server, NodeId::Checker(_))
+        client.get_chain().is_some() && matches!(server, NodeId::Checker(_))
+    }
+}
+
+/// [`CheckerService`] for a gateway, which forwards a chain's signed public call.
+pub struct ForwardedCheckerService;
+
+impl Service for ForwardedCheckerService {
+    const ID: u8 = 30;
+    const NAME: &str = "forwarded-checker";
+    type Request = (HubAuthorization, CheckWitness);
+    type Response = Result<Attestation, CheckError>;
+    const MAX_REQUEST_BYTES: usize = 4 << 20;
+    const MAX_RESPONSE_BYTES: usize = CheckerService::MAX_RESPONSE_BYTES;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        matches!((client, server), (NodeId::Gateway(_), NodeId::Checker(_)))
     }
 }
 
@@ -26,8 +41,7 @@ impl Service for CheckerService {
 pub struct CheckWitness {
     /// The checker fetches this version first, if its own is lower.
     pub minimum_registry_version: RegistryVersion,
-    /// An encoded witness of the calling chain, or of a chain that the calling gateway has
-    /// authenticated.
+    /// An encoded witness of the calling chain.
     pub witness: Bytes,
 }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{Domain, hash_value};
 use crate::keys::Statement;
-use crate::{ChainId, Hash, NetworkId, PublicKey, SecretKey, Signature};
+use crate::{ChainId, Hash, NetworkId, PublicKey, Registry, SecretKey, Signature};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum HubMethod {
@@ -53,8 +53,11 @@ impl HubAuthorization {
         Self { chain, nonce, request_hash, signature }
     }
 
-    pub fn is_signed_by(&self, network: NetworkId, chain_key: PublicKey) -> bool {
-        let statement = build_statement(network, (self.chain, self.nonce, self.request_hash));
-        statement.to_check(chain_key, self.signature).is_valid()
+    /// Returns the chain's key in `registry`, if that key has signed this.
+    pub fn find_signer(&self, registry: &Registry) -> Option<PublicKey> {
+        let key = registry.get_chain(self.chain)?.key;
+        let statement =
+            build_statement(registry.get_network(), (self.chain, self.nonce, self.request_hash));
+        statement.to_check(key, self.signature).is_valid().then_some(key)
     }
 }
