@@ -53,6 +53,10 @@ impl Certification {
         Height(self.get_certified_height().0 + self.uncertified.len() as u64)
     }
 
+    pub fn get_committed_header(&self) -> &EpochHeader {
+        self.uncertified.back().map_or(&self.certified_header, |epoch| epoch.get_header())
+    }
+
     pub fn is_pipeline_full(&self) -> bool {
         self.uncertified.len() >= MAX_UNCERTIFIED_EPOCHS
     }

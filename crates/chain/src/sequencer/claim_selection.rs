@@ -10,7 +10,7 @@ use buttonwood_protocol::{
 use tokio::time::Instant;
 
 use super::claim_budget::ClaimBudgets;
-use super::draft::{Answer, BUNDLE_BYTES, CLAIM_BYTES, Draft};
+use super::draft::{Answer, BUNDLE_BYTES, CLAIM_BYTES, ClaimRuns, Draft};
 use super::job::{ClaimDecisions, ClaimJob, ClaimOrigin};
 use crate::state::State;
 
@@ -41,6 +41,7 @@ pub fn find_policy_hold(
 #[derive(PartialEq)]
 enum Selection {
     Credit,
+    /// Or in its parent, which is committed if the draft is.
     SpentInDraft,
     SpentInCommittedEpoch,
     Refused(ApiError),
@@ -119,9 +120,11 @@ impl Draft {
             if gap.start > range_start {
                 return Selection::SpentInCommittedEpoch;
             }
-            let next_run =
-                self.claim_runs.range((source, range_start)..=(source, Gap::OPEN_END)).next();
-            if next_run.is_some_and(|(_, first)| *first <= position) {
+            let is_spent_in = |runs: &ClaimRuns| {
+                let next_run = runs.range((source, range_start)..=(source, Gap::OPEN_END)).next();
+                next_run.is_some_and(|(_, first)| *first <= position)
+            };
+            if is_spent_in(&self.claim_runs) || is_spent_in(&self.parent.claim_runs) {
                 return Selection::SpentInDraft;
             }
             match find_policy_hold(admission.filter, admission.registry, source, payment) {

@@ -9,7 +9,7 @@ use buttonwood_protocol::limits::{
     MAX_MAP_UPDATE_BYTES, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
 };
 use buttonwood_protocol::{
-    Action, Address, ChainId, Checkpoint, CheckpointInclusion, Hash, Height, Position,
+    Action, Address, ChainId, Checkpoint, CheckpointInclusion, EpochHeader, Hash, Height, Position,
     RegistryVersion, SignedOperation, TokenId, TransferId, VerifiedClaims, merge_claims,
 };
 use buttonwood_storage::StoreSnapshot;
@@ -52,8 +52,30 @@ pub struct ExitAllowance {
     pub burst_exits: u64,
 }
 
+/// What a draft needs to know of its parent while the state does not have that yet.
+#[derive(Default)]
+pub struct SealedParent {
+    height: Height,
+    timestamp_ms: u64,
+    operation_indexes: HashMap<(Address, TransferId), u32>,
+    pub(super) claim_runs: ClaimRuns,
+}
+
+/// The first position of each run of claims, by its source and last position.
+pub(super) type ClaimRuns = BTreeMap<(ChainId, Position), Position>;
+
+pub struct SealedDraft {
+    pub entry: EpochEntry,
+    /// They are sent once the entry is applied.
+    pub answers: Vec<Answer>,
+    pub balances: BalanceCache,
+    /// `None` if the next draft has to wait until the entry is applied.
+    pub as_parent: Option<SealedParent>,
+}
+
 pub struct Draft {
-    pub parent_hash: Hash,
+    /// Empty if the draft was started on its applied parent.
+    pub(super) parent: SealedParent,
     height: Height,
     timestamp_ms: u64,
     max_bytes: usize,
@@ -71,13 +93,12 @@ pub struct Draft {
     operations: Vec<SignedOperation>,
     operation_indexes: HashMap<(Address, TransferId), u32>,
     destinations: HashSet<ChainId>,
-    exit_count: u64,
+    pub exit_count: u64,
     token_operation_count: usize,
 
     pub(super) bundles: Vec<VerifiedClaims>,
     pub(super) checkpoints: BTreeMap<u64, Checkpoint>,
-    /// The first position of each run of claims, by its source and last position.
-    pub(super) claim_runs: BTreeMap<(ChainId, Position), Position>,
+    pub(super) claim_runs: ClaimRuns,
     pub(super) delivery_cursors: BTreeMap<ChainId, Position>,
 }
 
@@ -97,18 +118,21 @@ impl Answer {
 }
 
 impl Draft {
-    /// Starts the epoch that follows the applied `state`.
+    /// Starts the epoch that follows `sealed_parent`, or without one the applied `state`.
     pub fn new(
         state: &State,
+        sealed_parent: Option<SealedParent>,
         cache: BalanceCache,
         checkpoint_time_ms: u64,
         max_bytes: usize,
     ) -> Self {
-        let parent = state.machine.get_header();
+        let &EpochHeader { height, timestamp_ms, .. } = state.machine.get_header();
+        let parent =
+            sealed_parent.unwrap_or(SealedParent { height, timestamp_ms, ..Default::default() });
         Self {
-            parent_hash: state.machine.get_header_hash(),
             height: parent.height.next(),
             timestamp_ms: parent.timestamp_ms.max(checkpoint_time_ms),
+            parent,
             max_bytes,
             has_work: false,
             is_quota_exhausted: false,
@@ -129,7 +153,8 @@ impl Draft {
         }
     }
 
-    /// Takes jobs from the front of `jobs` until the draft is full. `state` is the draft's parent.
+    /// Takes jobs from the front of `jobs` until the draft is full. `state` is at the draft's
+    /// parent, or just before a sealed one.
     pub fn add_jobs(
         &mut self,
         jobs: &mut VecDeque<VerifiedJob>,
@@ -209,6 +234,9 @@ impl Draft {
         if let Some(&index) = self.operation_indexes.get(&key) {
             return Ok(ItemLocation { height: self.height, index });
         }
+        if let Some(&index) = self.parent.operation_indexes.get(&key) {
+            return Ok(ItemLocation { height: self.parent.height, index });
+        }
         if let Some(location) = tables::OPERATIONS.get_since(&state.store, &key, absent_from) {
             return Ok(location);
         }
@@ -248,15 +276,15 @@ impl Draft {
         Ok(())
     }
 
-    /// Returns the entry to commit, and the answers and balances that hold once it is applied.
     pub fn seal(
         self,
+        parent_hash: Hash,
         registry_version: RegistryVersion,
         inclusions: Vec<CheckpointInclusion>,
-    ) -> (EpochEntry, Vec<Answer>, BalanceCache) {
-        let (ledger_changes, cache) = self.ledger.into_changes();
+    ) -> SealedDraft {
+        let (ledger_changes, balances) = self.ledger.into_changes();
         let entry = EpochEntry {
-            parent_hash: self.parent_hash,
+            parent_hash,
             timestamp_ms: self.timestamp_ms,
             registry_version,
             inclusions,
@@ -265,7 +293,15 @@ impl Draft {
             operations: self.operations,
             ledger_changes,
         };
-        (entry, self.answers, cache)
+        // Supplies are read from the store, and a full cache is emptied only when that has it all.
+        let as_parent =
+            (self.token_operation_count == 0 && !balances.is_full()).then_some(SealedParent {
+                height: self.height,
+                timestamp_ms: self.timestamp_ms,
+                operation_indexes: self.operation_indexes,
+                claim_runs: self.claim_runs,
+            });
+        SealedDraft { entry, answers: self.answers, balances, as_parent }
     }
 }
 

@@ -1,20 +1,22 @@
 //! Fills the draft with verified jobs and commits it when it is due.
 //!
-//! Only one epoch is uncommitted at a time, so a draft is always built on applied state. Checking
-//! and certification, which take longer, overlap with the following epochs.
+//! Only one epoch is uncommitted at a time. The next draft is filled while it is replicated, and if
+//! it fails to commit, that draft ends with the term. Checking and certification, which take
+//! longer, overlap with the following epochs.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_protocol::encode;
-use tokio::sync::mpsc;
+use buttonwood_protocol::{Height, encode};
+use futures::FutureExt;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::claim_budget::ClaimBudgets;
 use super::claim_selection::ClaimAdmission;
-use super::draft::{Answer, Draft, ExitAllowance};
+use super::draft::{Answer, Draft, ExitAllowance, SealedDraft, SealedParent};
 use super::job::{Job, VerifiedJob};
 use super::schedule::Schedule;
 use super::{Interruption, Sequencer, lock};
@@ -34,11 +36,23 @@ struct Workspace {
     budgets: ClaimBudgets,
     /// The draft holds it while there is one.
     balances: BalanceCache,
+    /// Set while its epoch is being committed, until a draft takes it.
+    sealed_parent: Option<SealedParent>,
+}
+
+type VerifiedJobs = mpsc::Receiver<Vec<VerifiedJob>>;
+
+impl Workspace {
+    fn take_ready_jobs(&mut self, verified: &mut VerifiedJobs) {
+        for _ in 0..verified.len() {
+            self.jobs.extend(verified.try_recv().into_iter().flatten());
+        }
+    }
 }
 
 pub async fn run_sealer(
     sequencer: &Sequencer,
-    mut verified: mpsc::Receiver<Vec<VerifiedJob>>,
+    mut verified: VerifiedJobs,
 ) -> Result<Infallible, Interruption> {
     let chain = &sequencer.chain;
     let mut certification = sequencer.certification.subscribe();
@@ -58,7 +72,7 @@ pub async fn run_sealer(
         if seal_at <= now {
             let _ = certification.wait_for(|certification| !certification.is_pipeline_full()).await;
             schedule.record_seal(chain.context.get_host(), Instant::now());
-            workspace = commit_draft(sequencer, workspace).await?;
+            workspace = commit_draft(sequencer, workspace, &mut verified).await?;
         } else {
             tokio::select! {
                 biased;
@@ -71,9 +85,7 @@ pub async fn run_sealer(
                 Some(jobs) = verified.recv() => workspace.jobs.extend(jobs),
                 () = sleep_until(seal_at) => {}
             }
-            for _ in 0..verified.len() {
-                workspace.jobs.extend(verified.try_recv().into_iter().flatten());
-            }
+            workspace.take_ready_jobs(&mut verified);
         }
         if !workspace.jobs.is_empty() {
             workspace = fill_draft(sequencer, workspace).await?;
@@ -84,14 +96,26 @@ pub async fn run_sealer(
 /// Starts the draft if there is none, and adds the waiting jobs that fit.
 async fn fill_draft(
     sequencer: &Sequencer,
-    mut workspace: Box<Workspace>,
+    workspace: Box<Workspace>,
 ) -> Result<Box<Workspace>, Interruption> {
+    let height = sequencer.certification.borrow().get_committed_height();
+    fill_at_height(sequencer, workspace, height, 0).await.map_err(|_| report_foreign_epoch())
+}
+
+/// Fills the draft if the applied state is at `height`, and otherwise returns `Err`.
+/// `uncommitted_exit_count` exits use the quota beside those of the committed epochs.
+async fn fill_at_height(
+    sequencer: &Sequencer,
+    mut workspace: Box<Workspace>,
+    height: Height,
+    uncommitted_exit_count: u64,
+) -> Result<Box<Workspace>, Box<Workspace>> {
     let chain = Arc::clone(&sequencer.chain);
     let (registry, current) = (chain.context.registry.get(), sequencer.get_policy());
-    let (available_exits, checkpoint_time_ms, committed_height) = {
+    let (available_exits, checkpoint_time_ms) = {
         let certification = sequencer.certification.borrow();
         let time_ms = certification.quota.time_ms;
-        (certification.get_available_exits(), time_ms, certification.get_committed_height())
+        (certification.get_available_exits().saturating_sub(uncommitted_exit_count), time_ms)
     };
     let record = registry.get_chain(chain.id).expect("the chain was in the registry at start");
     let allowance = ExitAllowance { available_exits, burst_exits: record.quota.get_burst_exits() };
@@ -103,13 +127,19 @@ async fn fill_draft(
         ITEM_COST * item_count.sum::<usize>() as u32 + workspace.balances.estimate_load_cost();
     let now = Instant::now();
     let filled = sequencer.chain.access_state(cost, move |state| {
-        if state.machine.get_header().height != committed_height {
-            return Err(report_foreign_epoch());
+        if state.machine.get_header().height != height {
+            return Err(workspace);
         }
-        let Workspace { draft, jobs, budgets, balances } = &mut *workspace;
+        let Workspace { draft, jobs, budgets, balances, sealed_parent } = &mut *workspace;
         let max_bytes = chain.settings.max_epoch_bytes;
         let draft = draft.get_or_insert_with(|| {
-            Draft::new(state, std::mem::take(balances), checkpoint_time_ms, max_bytes)
+            Draft::new(
+                state,
+                sealed_parent.take(),
+                std::mem::take(balances),
+                checkpoint_time_ms,
+                max_bytes,
+            )
         });
         let mut admission =
             ClaimAdmission { filter: &current.policy, registry: &registry, budgets, now };
@@ -124,6 +154,7 @@ async fn fill_draft(
 async fn commit_draft(
     sequencer: &Sequencer,
     mut workspace: Box<Workspace>,
+    verified: &mut VerifiedJobs,
 ) -> Result<Box<Workspace>, Interruption> {
     if workspace.draft.is_none() {
         workspace = fill_draft(sequencer, workspace).await?;
@@ -131,20 +162,62 @@ async fn commit_draft(
     let draft = workspace.draft.take().expect("filling starts the draft");
     let chain = &sequencer.chain;
     let registry_version = chain.context.registry.get().get_version();
-    let inclusions = sequencer.certification.borrow().list_unstored_inclusions();
+    let (parent, inclusions) = {
+        let certification = sequencer.certification.borrow();
+        (certification.get_committed_header().clone(), certification.list_unstored_inclusions())
+    };
+    let (parent_hash, exit_count) = (parent.compute_hash(), draft.exit_count);
     let cost = Duration::from_nanos(draft.byte_count as u64 / 2);
-    let (command, answers, balances) = (chain.context.get_host())
-        .run_computation(cost, move || {
-            let (entry, answers, balances) = draft.seal(registry_version, inclusions);
-            (encode(&Command::Epoch(entry)), answers, balances)
-        })
-        .await;
-    let epoch = chain.replica.propose(command.into()).await?.ok_or_else(report_foreign_epoch)?;
-    chain.metrics.record_commit(&epoch);
-    sequencer.certification.send_modify(|certification| certification.add_committed(epoch));
-    workspace.balances = balances;
-    answers.into_iter().for_each(Answer::send);
+    let sealed = chain.context.get_host().run_computation(cost, move || {
+        let SealedDraft { entry, answers, balances, as_parent } =
+            draft.seal(parent_hash, registry_version, inclusions);
+        (encode(&Command::Epoch(entry)), answers, balances, as_parent)
+    });
+    let (command, answers);
+    (command, answers, workspace.balances, workspace.sealed_parent) = sealed.await;
+
+    let (commit_guard, commit_end) = oneshot::channel();
+    let commit = async {
+        let epoch =
+            chain.replica.propose(command.into()).await?.ok_or_else(report_foreign_epoch)?;
+        chain.metrics.record_commit(&epoch);
+        sequencer.certification.send_modify(|certification| certification.add_committed(epoch));
+        answers.into_iter().for_each(Answer::send);
+        drop(commit_guard);
+        Ok::<_, Interruption>(())
+    };
+    let fill = fill_ahead(sequencer, workspace, verified, (parent.height, exit_count), commit_end);
+    let ((), mut workspace) = tokio::try_join!(biased; commit, fill.map(Ok))?;
+    workspace.sealed_parent = None;
     Ok(workspace)
+}
+
+/// Fills the next draft until it is full or the epoch above `height` is applied.
+async fn fill_ahead(
+    sequencer: &Sequencer,
+    mut workspace: Box<Workspace>,
+    verified: &mut VerifiedJobs,
+    (height, exit_count): (Height, u64),
+    mut commit_end: oneshot::Receiver<Infallible>,
+) -> Box<Workspace> {
+    if workspace.sealed_parent.is_none() {
+        return workspace;
+    }
+    while !workspace.draft.as_ref().is_some_and(|draft| draft.is_full) {
+        if workspace.jobs.is_empty() {
+            tokio::select! {
+                biased;
+                _ = &mut commit_end => break,
+                Some(jobs) = verified.recv() => workspace.jobs.extend(jobs),
+            }
+            workspace.take_ready_jobs(verified);
+        }
+        match fill_at_height(sequencer, workspace, height, exit_count).await {
+            Ok(filled) => workspace = filled,
+            Err(unchanged) => return unchanged,
+        }
+    }
+    workspace
 }
 
 fn report_foreign_epoch() -> Interruption {

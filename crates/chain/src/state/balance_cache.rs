@@ -69,9 +69,14 @@ impl BalanceCache {
         }
     }
 
-    /// Loads further rows, or empties a full cache. `store` has every change that was set.
+    pub fn is_full(&self) -> bool {
+        self.balances.len() >= self.max_entries
+    }
+
+    /// Loads further rows, or empties a full cache. Only then must `store` have every change that
+    /// was set.
     pub fn load_rows(&mut self, store: &Store) {
-        if self.balances.len() >= self.max_entries {
+        if self.is_full() {
             *self = Self::new(self.max_entries);
         }
         let row_count = self.count_due_rows();
@@ -80,7 +85,9 @@ impl BalanceCache {
             let mut rows = tables::list_balances_from(store, first, row_count + 1);
             self.first_unloaded_key =
                 rows.drain(row_count.min(rows.len())..).next().map(|row| row.0);
-            self.balances.extend(rows);
+            for (key, amount) in rows {
+                self.balances.entry(key).or_insert(amount);
+            }
         }
     }
 }

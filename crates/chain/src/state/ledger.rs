@@ -41,7 +41,7 @@ pub struct DraftLedger {
 }
 
 impl DraftLedger {
-    /// Starts without changes. `cache` agrees with `store`.
+    /// Starts without changes. `cache` has every change that `store` lacks.
     pub fn new(mut cache: BalanceCache, store: &Store) -> Self {
         cache.load_rows(store);
         Self { cache, ..Self::default() }
