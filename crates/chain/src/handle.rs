@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use crate::ChainSettings;
 use crate::leadership::{Phase, follow_leadership};
 use crate::metrics::collect_metrics;
-use crate::sequencer::{Chain, REFUSED, lock};
+use crate::sequencer::{Chain, REFUSED};
 use crate::service::Call;
 use crate::state::ChainMachine;
 
@@ -232,7 +232,7 @@ impl ChainHandle {
 
     async fn get_status(&self) -> ReplicaStatus {
         let state = self.chain.replica.lock_state().await;
-        let (header, progress) = (state.machine.get_header(), lock(&self.chain.progress).clone());
+        let (header, progress) = (state.machine.get_header(), self.chain.progress.lock().clone());
         let role = self.chain.replica.watch_role().borrow().clone();
         ReplicaStatus {
             node: self.chain.context.endpoint.get_node_id(),
@@ -256,7 +256,7 @@ impl ChainHandle {
     }
 
     fn report_stall(&self, symptom: &str) -> ApiError {
-        let problem = lock(&self.chain.progress).problem.clone();
+        let problem = self.chain.progress.lock().problem.clone();
         let cause = problem.map_or_else(String::new, |problem| format!(": {problem}"));
         ApiError::new(ErrorCode::Unavailable, format!("chain {} {symptom}{cause}", self.chain.id))
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use buttonwood_replication::Role;
 use tokio::sync::watch;
 
-use crate::sequencer::{Chain, Interruption, Sequencer, lock};
+use crate::sequencer::{Chain, Interruption, Sequencer};
 
 const RESTART_INTERVAL: Duration = Duration::from_millis(100);
 /// A halted chain only reads the aggregator's view, so that it resumes once an operator has put the
@@ -33,7 +33,7 @@ pub async fn follow_leadership(chain: Arc<Chain>, phase: watch::Sender<Phase>) {
             never = lead_chain(&chain, &phase) => match never {},
         }
         phase.send_replace(Phase::NotLeading);
-        lock(&chain.progress).problem = None;
+        chain.progress.lock().problem = None;
     }
 }
 

@@ -1,15 +1,14 @@
 //! A chain replica's metrics. The counters grow only while the replica is the sequencer.
 
-use std::sync::Mutex;
-
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ReplicaStatus};
 use buttonwood_metrics::{Counter, DurationHistogram, LabeledCounter, Scrape, build_label};
 use buttonwood_protocol::Height;
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::sequencer::{Chain, lock};
+use crate::sequencer::Chain;
 use crate::{Epoch, EpochCadence};
 
 /// At the fixed cadence, two certificates in consecutive 10 s slots are up to twice that apart.
@@ -49,12 +48,12 @@ fn get_slot_index(height: Height) -> usize {
 impl ChainMetrics {
     pub fn record_commit(&self, epoch: &Epoch) {
         let height = epoch.get_header().height;
-        lock(&self.commit_times)[get_slot_index(height)] = Some((height, Instant::now()));
+        self.commit_times.lock()[get_slot_index(height)] = Some((height, Instant::now()));
     }
 
     pub fn record_certificate(&self, epoch: &Epoch) {
         let header = epoch.get_header();
-        let commit = lock(&self.commit_times)[get_slot_index(header.height)];
+        let commit = self.commit_times.lock()[get_slot_index(header.height)];
         if let Some((_, time)) = commit.filter(|(height, _)| *height == header.height) {
             self.certification_time.observe_duration(time.elapsed());
         }
@@ -115,7 +114,7 @@ pub fn collect_metrics(chain: &Chain, status: &ReplicaStatus, scrape: &mut Scrap
     ] {
         scrape.add_gauges(&build_name(name), help, [(chain_label.clone(), value)]);
     }
-    let problem = lock(&chain.progress).problem.as_ref().map(|problem| problem.reason);
+    let problem = chain.progress.lock().problem.as_ref().map(|problem| problem.reason);
     let build_sample = |reason| ([chain_label, build_label("reason", reason)].concat(), 1.0);
     let help = "1 while epochs are not being certified, with the reason";
     scrape.add_gauges(&build_name("problem"), help, problem.map(build_sample));

@@ -15,7 +15,7 @@ use futures::stream::{FuturesOrdered, FuturesUnordered};
 use tokio::sync::broadcast;
 
 use super::attester::{Attester, Refusal};
-use super::{Chain, Interruption, Progress, Sequencer, lock};
+use super::{Chain, Interruption, Progress, Sequencer};
 
 /// A second call lets a new header leave while the first waits for a distant aggregator.
 const MAX_CONCURRENT_SUBMISSIONS: usize = 2;
@@ -121,11 +121,11 @@ async fn record_certifications(
             certification.quota = reply.quota;
         }
         let certified_height = certification.get_certified_height();
-        *lock(&sequencer.chain.progress) = Progress { certified_height, problem: None };
+        *sequencer.chain.progress.lock() = Progress { certified_height, problem: None };
     });
     for (epoch, certificate) in epochs {
         sequencer.chain.metrics.record_certificate(&epoch);
-        lock(&sequencer.recent_epochs).insert_epoch(epoch.clone());
+        sequencer.recent_epochs.lock().insert_epoch(epoch.clone());
         if !epoch.executed.exits.is_empty() {
             let _ = certified.send(CertifiedExits { certificate, epoch: epoch.executed.clone() });
         }

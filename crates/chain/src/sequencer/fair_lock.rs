@@ -1,14 +1,13 @@
 //! An async lock that is granted to waiting clients fairly, by the cost of what they do with it.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_runtime::{FairQueue, FairQueueLimits};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
-
-use super::lock;
 
 /// In microseconds of estimated work.
 const WAITER_LIMITS: FairQueueLimits =
@@ -38,7 +37,7 @@ impl FairLock {
     pub async fn acquire(&self, client: ClientId, cost: Duration) -> Result<Turn, ApiError> {
         let (sender, receiver) = oneshot::channel();
         {
-            let mut waiters = lock(&self.0);
+            let mut waiters = self.0.lock();
             if !std::mem::replace(&mut waiters.is_held, true) {
                 return Ok(Turn(Some(self.0.clone())));
             }
@@ -53,7 +52,7 @@ impl FairLock {
 impl Drop for Turn {
     fn drop(&mut self) {
         let Some(shared) = self.0.take() else { return };
-        let mut waiters = lock(&shared);
+        let mut waiters = shared.lock();
         while let Some((_, waiter)) = waiters.queue.pop() {
             match waiter.send(Turn(Some(shared.clone()))) {
                 Ok(()) => return,

@@ -11,8 +11,8 @@ use buttonwood_protocol::{Certificate, Height};
 use buttonwood_storage::{ArchiveReader, RecordLocation};
 use tokio::sync::OnceCell;
 
+use super::Sequencer;
 use super::retirement::lacks_retirement_proof;
-use super::{Sequencer, lock};
 use crate::service::MAX_TURN_LOOKUPS;
 use crate::state::tables::{self, EpochLocation, decode_value};
 use crate::state::{ArchivedEpoch, Epoch, EpochReader, State};
@@ -108,7 +108,7 @@ impl Sequencer {
         read: impl FnOnce(&dyn EpochReader, Arc<Certificate>) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
         let certificate = self.load_certificate(client, height).await?;
-        let recent = lock(&self.recent_epochs).get_epoch(height);
+        let recent = self.recent_epochs.lock().get_epoch(height);
         if let Some(epoch) = recent {
             return Ok(read(&*epoch, certificate));
         }
@@ -158,11 +158,11 @@ impl Sequencer {
         height: Height,
     ) -> Result<(Arc<Epoch>, Arc<Certificate>), ApiError> {
         self.wait_until_certified(height).await;
-        let recent = lock(&self.recent_epochs).get_epoch(height);
+        let recent = self.recent_epochs.lock().get_epoch(height);
         if let Some(epoch) = recent {
             return Ok((epoch, self.load_certificate(client, height).await?));
         }
-        let load = lock(&self.pending_loads).join_load(client, height);
+        let load = self.pending_loads.lock().join_load(client, height);
         let loaded = load.get_or_try_init(|| async {
             let certificate = self.load_certificate(client, height).await?;
             Ok((self.load_epoch(client, height).await?, certificate))
@@ -206,7 +206,7 @@ impl Sequencer {
     }
 
     async fn load_epoch(&self, client: ClientId, height: Height) -> Result<Arc<Epoch>, ApiError> {
-        let get_cached = || lock(&self.loaded_epochs).get_epoch(height);
+        let get_cached = || self.loaded_epochs.lock().get_epoch(height);
         if let Some(epoch) = get_cached() {
             return Ok(epoch);
         }
@@ -216,7 +216,7 @@ impl Sequencer {
             return Ok(epoch);
         }
         let epoch = Arc::new(self.decode_record(record, |bytes| Epoch::from_archive(&bytes)).await);
-        lock(&self.loaded_epochs).insert_epoch(epoch.clone());
+        self.loaded_epochs.lock().insert_epoch(epoch.clone());
         Ok(epoch)
     }
 

@@ -1,16 +1,14 @@
 //! The bounded queues of unverified jobs: one for each client and one for each source chain.
 
-use std::sync::Mutex;
-
 use buttonwood_delivery::CREDIT_WINDOW;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
 use buttonwood_runtime::{FairQueue, FairQueueLimits};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::job::{ClaimJob, Job};
-use super::lock;
 
 /// The cost that one core verifies at a time: large enough for batch verification to pay.
 const CHUNK_COST: u64 = 256;
@@ -39,7 +37,7 @@ impl Intake {
 
     /// Returns whether the client's queue had room.
     pub fn push_request(&self, client: ClientId, job: Job) -> bool {
-        let is_queued = lock(&self.queues).requests.push(client, job.get_cost(), job).is_ok();
+        let is_queued = self.queues.lock().requests.push(client, job.get_cost(), job).is_ok();
         self.has_jobs.notify_one();
         is_queued
     }
@@ -47,7 +45,7 @@ impl Intake {
     pub fn push_delivery(&self, job: ClaimJob) {
         let source = job.bundle.source.chain;
         let job = Job::Claims(job);
-        let queued = lock(&self.queues).deliveries.push(source, job.get_cost(), job);
+        let queued = self.queues.lock().deliveries.push(source, job.get_cost(), job);
         if let Err(Job::Claims(job)) = queued {
             let message = format!("the delivery queue of source chain {source} is full");
             job.origin.send_answer(Err(ApiError::new(ErrorCode::Overloaded, message)));
@@ -60,7 +58,7 @@ impl Intake {
         loop {
             let mut chunk = Vec::new();
             {
-                let mut queues = lock(&self.queues);
+                let mut queues = self.queues.lock();
                 move_jobs(&mut queues.deliveries, &mut chunk);
                 move_jobs(&mut queues.requests, &mut chunk);
             }

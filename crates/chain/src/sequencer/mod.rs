@@ -23,7 +23,7 @@ mod verifier;
 mod waste_limiter;
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_delivery::{Publisher, run_subscriber};
@@ -38,6 +38,7 @@ pub use claim_selection::find_policy_hold;
 pub use draft::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES};
 pub use history::ArchivedRecord;
 pub use job::{ClaimJob, ClaimOrigin, Job, OperationJob};
+use parking_lot::Mutex;
 use tokio::sync::{broadcast, mpsc, watch};
 
 use self::certification::{Certification, MAX_UNCERTIFIED_EPOCHS};
@@ -123,11 +124,6 @@ pub struct Sequencer {
     archive_readers: FairLock,
 }
 
-/// Locks a mutex that no holder leaves poisoned, because a panic stops the process.
-pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder of the lock has panicked")
-}
-
 impl Chain {
     /// Runs `work` on the applied state, off the main thread if `estimated_cost` is high.
     pub async fn access_state<T: Send + 'static>(
@@ -141,7 +137,7 @@ impl Chain {
 
     pub fn report_problem(&self, reason: &'static str, message: impl ToString) {
         let problem = Problem { reason, message: message.to_string() };
-        let mut progress = lock(&self.progress);
+        let mut progress = self.progress.lock();
         if progress.problem.as_ref() != Some(&problem) {
             tracing::warn!(chain = %self.id, reason, %problem, "epochs are not being certified");
             progress.problem = Some(problem);
@@ -228,14 +224,14 @@ impl Sequencer {
         let id = self.chain.id;
         if self.certification.borrow().is_pipeline_full() {
             let message = format!("chain {id} has {MAX_UNCERTIFIED_EPOCHS} uncertified epochs");
-            return Err(match &lock(&self.chain.progress).problem {
+            return Err(match &self.chain.progress.lock().problem {
                 Some(problem) => {
                     ApiError::new(ErrorCode::ChainStopped, format!("{message}: {problem}"))
                 }
                 None => ApiError::new(ErrorCode::Overloaded, message),
             });
         }
-        let cause = if !lock(&self.waste_limiter).admits_client(client, tokio::time::Instant::now())
+        let cause = if !self.waste_limiter.lock().admits_client(client, tokio::time::Instant::now())
         {
             "has sent too many invalid or repeated requests to"
         } else if !self.intake.push_request(client, job) {

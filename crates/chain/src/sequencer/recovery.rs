@@ -7,7 +7,7 @@ use buttonwood_messages::aggregator::{ChainView, GetChain};
 use buttonwood_protocol::{Certificate, EpochHeader, Height};
 
 use super::certification::Certification;
-use super::{Chain, Interruption, lock};
+use super::{Chain, Interruption};
 use crate::state::State;
 use crate::state::tables::{self, decode_value};
 
@@ -16,7 +16,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 pub async fn recover_certification(chain: &Chain) -> Result<Certification, Interruption> {
     // Read before the aggregator's view, so that a lower height there can only be a rollback.
     let stored_height = chain.replica.lock_state().await.machine.get_header().stored_height;
-    let known_height = stored_height.max(lock(&chain.progress).certified_height);
+    let known_height = stored_height.max(chain.progress.lock().certified_height);
     let view = fetch_view(chain).await;
     let certified_height = view.header.height;
     if certified_height < known_height {
@@ -47,7 +47,7 @@ pub async fn recover_certification(chain: &Chain) -> Result<Certification, Inter
     }
     let mut certification = Certification::new(stored_header, unstored.clone(), view.quota);
     certification.add_inclusions(view.header.stored_height.next(), view.inclusions);
-    *lock(&chain.progress) = super::Progress { certified_height, problem: None };
+    *chain.progress.lock() = super::Progress { certified_height, problem: None };
     Ok(certification)
 }
 

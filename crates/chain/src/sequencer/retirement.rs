@@ -1,7 +1,6 @@
 //! Supplies the paths without which the checkpoints of a retired aggregator key do not verify.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Mutex;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::GetRetirementProof;
@@ -10,9 +9,10 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_EPOCH_CHECKPOINTS;
 use buttonwood_protocol::{CheckpointInclusion, Hash, Registry, Witness};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
+use super::Chain;
 use super::fair_lock::FairLock;
-use super::{Chain, lock};
 
 const MAX_CACHED_PROOFS: usize = 4 * MAX_EPOCH_CHECKPOINTS;
 /// Untrusted input can name any checkpoint, so fetches start at least this far apart. That uses less
@@ -53,12 +53,12 @@ pub fn has_unexpected_retirement_proof(
 
 impl RetirementCache {
     pub fn get_proof(&self, sequence: u64) -> Option<Vec<Hash>> {
-        lock(&self.entries).proofs.get(&sequence).cloned()
+        self.entries.lock().proofs.get(&sequence).cloned()
     }
 
     /// `proof` must have been verified, or come from the aggregator.
     pub fn insert_proof(&self, sequence: u64, proof: &[Hash]) {
-        let Entries { proofs, insertion_order } = &mut *lock(&self.entries);
+        let Entries { proofs, insertion_order } = &mut *self.entries.lock();
         if proofs.insert(sequence, proof.to_vec()).is_none() {
             insertion_order.push_back(sequence);
         }

@@ -19,7 +19,7 @@ use super::claim_selection::ClaimAdmission;
 use super::draft::{Answer, Draft, ExitAllowance, SealedDraft, SealedParent};
 use super::job::{Job, VerifiedJob};
 use super::schedule::Schedule;
-use super::{Interruption, Sequencer, lock};
+use super::{Interruption, Sequencer};
 use crate::state::{BalanceCache, Command};
 
 /// How often deliveries that wait for their source's budget are tried again.
@@ -147,7 +147,7 @@ async fn fill_at_height(
         Ok((workspace, state.store.get_flushed_snapshot()))
     });
     let (workspace, flushed) = filled.await?;
-    *lock(&sequencer.flushed) = Some(flushed);
+    *sequencer.flushed.lock() = Some(flushed);
     Ok(workspace)
 }
 

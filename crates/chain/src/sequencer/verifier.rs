@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 
 use super::job::{ClaimJob, ClaimOrigin, Job, OperationJob, VerifiedJob};
 use super::retirement::{has_unexpected_retirement_proof, lacks_retirement_proof};
-use super::{Chain, Sequencer, lock};
+use super::{Chain, Sequencer};
 use crate::state::tables::OPERATIONS;
 
 const MAX_CONCURRENT_CHUNKS: usize = 8;
@@ -31,7 +31,7 @@ pub async fn run_verifier(sequencer: &Sequencer, output: mpsc::Sender<Vec<Verifi
     let start_verification = |chunk: Vec<Job>, registry: Arc<Registry>| {
         let (chain, random_seed) = (Arc::clone(&sequencer.chain), host.get_random_seed());
         let cost = chunk.iter().map(estimate_cost).sum();
-        let flushed = lock(&sequencer.flushed).clone();
+        let flushed = sequencer.flushed.lock().clone();
         host.run_computation(cost, move || {
             let mut jobs = verify_chunk(chunk, &chain, &registry, random_seed);
             if let Some(flushed) = &flushed {

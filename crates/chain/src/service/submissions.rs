@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Call;
-use crate::sequencer::{ClaimJob, ClaimOrigin, Job, OperationJob, lock};
+use crate::sequencer::{ClaimJob, ClaimOrigin, Job, OperationJob};
 use crate::state::EpochReader;
 use crate::state::tables::{self, ItemLocation};
 
@@ -186,7 +186,7 @@ impl Call<'_> {
     }
 
     fn charge_waste(&self, item_count: usize, useful_count: usize) {
-        let mut limiter = lock(&self.sequencer.waste_limiter);
+        let mut limiter = self.sequencer.waste_limiter.lock();
         limiter.charge_request(self.client, item_count, useful_count, Instant::now());
     }
 }
