@@ -54,17 +54,51 @@ which counts the executable once for each process; its effect on CPU was not mea
   is that other busy programs on the machine also stretch them: beside compilers, the peak's p99 was 1.2 s
   instead of 0.34 s.
 
+## The second round
+
+A profile with call stacks at 120,000/s on 300 chains gave 185 µs a transfer: sequencers 86, followers 33, the
+load generator 32, gateways 21, checkers 6 and relayers 6. It also showed a second limit, which the first round had
+missed: the busiest chain fills, replicates and applies one epoch after another, and the fill alone took 10 µs an
+operation, nearly all of it in reads of the store.
+
+Changes that touch different processes are told apart by each role's CPU. "Quiet" rows are `highest-rate
+--duration-s 20 --seed 7` on a machine that ran nothing else, `d7550aa` against `dbaeba4`, one run each at
+160,000/s. The other rows shared the machine with compilers, and only their large differences count.
+
+| Change | Its own gain | How measured |
+|---|---|---|
+| The load generator sends from 8 lanes, not a task for each row, and the SDK verifies a shared certificate once | Load generator: 32 to 17 µs a transfer | Quiet. The two are not separated; the profile gave tasks and timers 14 µs and certificates 3. |
+| Gateways collect for up to 100 ms under congestion, claims leave with operations, and receipts share certificates | Gateways: 23 to 17 µs | Quiet |
+| The same collection, and the balance cache | Chains: 139 to 116 µs. Together with the rows above, p99 12.7 to 4.3 s. | Quiet. In the profile, balance reads fell from 7 µs a transfer to about 1. |
+| Sparse log segments for batches over 64 KiB | Disk writes 9.2 to 5.5 GiB; a large append took 13 to 19 ms against 10 to 15 | 60 chains at 170,000/s, one run each |
+| Transfer ids are looked up beside the signature checks | Takes 45% out of the fill; no CPU is saved | Share of the profile before the change |
+| A draft writes straight to the balance cache | Removes one of two hash-map inserts, which were 17% of fill and seal | Share of the profile before the change |
+| Large batches of receipts are built off the event loop | Not measured. It answered a misread `top`: that thread was not saturated. Kept, because a batch blocked the loop for milliseconds. | |
+| The next draft is filled during replication | A 5 s overload of 2 chains: p99 4.4 to 4.8 s became 3.2 to 3.7 s; a full epoch's cycle 104 to 107 ms became 100 to 104 | Three runs each, alternately |
+| Credit window of 32,768 | Not measured alone. The busiest pair has 17,000 exits/s in a burst, and credit returns after about 0.6 s. | |
+
+Removing any one of the four new guards (the sealed parent's transfer ids, its claims, the cache's precedence over
+loaded rows, the flushed look-up) fails 77 to 155 of 160 simulation seeds; with them, 400 seeds pass.
+
+What failed:
+
+- **Retries without a bound.** At overload each refused operation came back every 250 ms, so the rate of refusals
+  grew with the backlog. A bound of 8,192 calls for each chain stopped that, but a backlog then drained at 8,192
+  a cycle, 27,000/s. The bound now equals a client's queue at the sequencer.
+- **Measuring beside compilers.** Followers, whose code had not changed, cost 57% more. Priority does not help,
+  because the caches and the hyperthreads are shared.
+- **A multi-threaded runtime for a busy chain** gained about 5% on separate machines, and was dropped.
+
 ## What limits the rate now
 
-About 210 µs a transfer at full stretch: chains 140, load generator 33, gateways 20, checkers 7, relayers 6.
-That would be 150,000/s on 32 cores, but the scenario's bursts reach 1.8 times the average, and near
-saturation the heavy threads get only an equal share with 900 light ones. Not tried yet:
-
-- Manual claims are one RPC each, with a sequencer wake-up and often a checkpoint signature.
-- Each receipt repeats its certificate through two hops, and the SDK hashes it again.
-- The load generator has a task and two timers for each row.
-- Page faults for fresh memory took 2.3 cores at 200,000/s.
-- A replica hands each fsync to a thread, and openraft wakes several tasks for each entry.
+- **CPU at 300 chains.** At 60 chains a transfer costs about 90 µs, and at 300 about 150. The difference follows
+  the pairs of chains: each pair's bundle has its own proofs and map updates on six replicas. Longer epochs would
+  share them, but two epochs of 500 ms already take most of the 2 s. Signatures cost 19 µs, 11 of them in point
+  decompression; caching wallets' decompressed keys needs a batch verifier that `ed25519-zebra` does not offer.
+- **The busiest chain's cycle.** Applying takes 5 to 7 µs an operation under the state's lock: a quarter each in
+  hashing and in the store's overlay, and a tenth in the archive. Filling needs the same lock. The next steps are a
+  fill that takes the lock only for look-ups, two uncommitted epochs, and index writes after the header is
+  known; together about twice the rate.
 
 ## One attestation against two
 
