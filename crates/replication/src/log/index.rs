@@ -8,7 +8,7 @@ use crate::types::{Entry, LogId, get_next_index};
 
 /// The cache keeps this many entries, or more while they fit in `MIN_CACHED_BYTES`, or fewer if
 /// they exceed `MAX_CACHED_BYTES`. It always keeps the entries that are not yet written.
-const MIN_CACHED_ENTRIES: usize = 16;
+const MIN_CACHED_ENTRIES: usize = 3;
 const MIN_CACHED_BYTES: usize = 128 << 10;
 const MAX_CACHED_BYTES: usize = 32 << 20;
 
