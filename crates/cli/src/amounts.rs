@@ -56,6 +56,31 @@ pub fn format_amount(amount: Amount, token: TokenId, registry: &Registry) -> Str
     }
 }
 
+/// Rewrites the base units in a chain's error as amounts of the token that the message names, or
+/// else of `issued_token`.
+pub fn convert_error_amounts(
+    error: ApiError,
+    issued_token: Option<TokenId>,
+    registry: &Registry,
+) -> ApiError {
+    let words = || error.message.split(' ');
+    let token = match error.code {
+        ErrorCode::InsufficientBalance => {
+            words().find_map(|word| word.trim_end_matches(',').parse().ok())
+        }
+        ErrorCode::SupplyCapExceeded => issued_token,
+        _ => None,
+    };
+    let Some(token) = token else { return error };
+    let listing = registry.get_token_listing(token);
+    let unit = listing.map_or(String::new(), |listing| format!(" {}", listing.symbol));
+    let words = words().map(|word| match word.parse() {
+        Ok(base_units) => format_amount(Amount(base_units), token, registry) + &unit,
+        Err(_) => word.to_owned(),
+    });
+    ApiError { message: Vec::from_iter(words).join(" "), ..error }
+}
+
 fn parse_decimal(text: &str, decimals: u8) -> Result<Amount, String> {
     let (integer, fraction) = text.split_once('.').unwrap_or((text, ""));
     if integer.is_empty() || !is_digit_string(integer) || !is_digit_string(fraction) {

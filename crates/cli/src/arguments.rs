@@ -4,7 +4,7 @@
 use std::path::PathBuf;
 
 use buttonwood_client::{ApiError, ErrorCode};
-use buttonwood_protocol::{Address, NetworkId};
+use buttonwood_protocol::{Address, NetworkId, TransferId};
 use clap::{Args, Parser, Subcommand, value_parser};
 
 const MAX_TIMEOUT_SECONDS: u64 = 24 * 60 * 60;
@@ -105,4 +105,10 @@ pub enum Command {
 
 pub fn parse_address(text: &str) -> Result<Address, ApiError> {
     text.parse().map_err(|error| ApiError::new(ErrorCode::InvalidAddress, error))
+}
+
+/// Also reads a UUID, which has the same 32 digits.
+pub fn parse_transfer_id(text: &str) -> Result<TransferId, ApiError> {
+    let is_uuid = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
+    Ok(if is_uuid { text.replace('-', "").parse()? } else { text.parse()? })
 }

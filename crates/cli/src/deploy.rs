@@ -5,15 +5,18 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use buttonwood_deployment::{
-    Deployment, DeploymentError, HostAddresses, NodeHealth, Operator, Topology,
+    Deployment, DeploymentError, HostAddresses, NodeHealth, Operator, RegistryAdmin, Topology,
     raise_open_file_limit,
 };
 use buttonwood_protocol::NodeId;
 use clap::{Args, Subcommand};
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::failure::{Failure, FailureClass};
+use crate::operator::add_publication;
+use crate::output::print_notice;
 
 /// `deploy status` names this many of a host's nodes that are not ready.
 const MAX_LISTED_PROBLEMS: usize = 3;
@@ -86,15 +89,40 @@ pub async fn run_command(arguments: DeployArguments, timeout: Duration) -> Resul
         DeployCommand::ReplaceHost { host, address, name, public_address, listen_address } => {
             let name = name.as_ref().unwrap_or(&host);
             let addresses = HostAddresses { address, public_address, listen_address };
-            let deployment = Deployment::open(root)?.replace_host(&host, name, &addresses);
-            let deployment = deployment.map_err(convert_error)?;
-            Ok(json!({
-                "bundle": deployment.get_bundle_directory(name).display().to_string(),
-                "node_count": deployment.list_host_nodes(name)?.len(),
-                "gateways": deployment.list_gateway_urls(),
-            }))
+            replace_host(root, &host, name, &addresses).await
         }
     }
+}
+
+async fn replace_host(
+    root: &Path,
+    old_host: &str,
+    new_host: &str,
+    addresses: &HostAddresses,
+) -> Result<Value, Failure> {
+    let deployment = Deployment::open(root)?;
+    let nodes = deployment.list_host_nodes(old_host).map_err(convert_error)?;
+    let operator = Operator::new(&deployment)?;
+    let probes = join_all(nodes.iter().map(|node| operator.probe_node(*node))).await;
+    let is_old_host_running = probes.iter().any(Result::is_ok);
+    let deployment =
+        deployment.replace_host(old_host, new_host, addresses).map_err(convert_error)?;
+    let report = json!({
+        "bundle": deployment.get_bundle_directory(new_host).display().to_string(),
+        "node_count": nodes.len(),
+        "gateways": deployment.list_gateway_urls(),
+        "is_old_host_running": is_old_host_running,
+    });
+    // The new records shut the old nodes out. While another host is down, that would stop groups.
+    if is_old_host_running {
+        print_notice(&format!(
+            "{old_host} still runs, and takes part until the new host starts; to shut it out now, \
+             run `buttonwood operator publish`"
+        ));
+        return Ok(report);
+    }
+    let publication = RegistryAdmin::publish_records(&deployment, &nodes).await;
+    Ok(add_publication(report, publication.map_err(convert_error)?))
 }
 
 /// A check of no host would always succeed.

@@ -10,7 +10,7 @@ use clap::{Args, Subcommand, ValueEnum, value_parser};
 use futures::StreamExt;
 use serde_json::{Value, json};
 
-use crate::arguments::{GlobalOptions, parse_address};
+use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
 use crate::connection::connect;
 use crate::failure::Failure;
 use crate::queries::describe_transfer;
@@ -49,6 +49,7 @@ pub enum HistoryCommand {
     },
     /// Print the status of every transfer with this id, whoever sent it
     FindTransfer {
+        #[arg(value_parser = parse_transfer_id)]
         id: TransferId,
         /// Only transfers that were sent on this chain
         #[arg(long)]

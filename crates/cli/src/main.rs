@@ -1,5 +1,6 @@
 //! The `buttonwood` binary: parses the command line and runs one command.
 
+mod acceptance;
 mod amounts;
 mod arguments;
 mod audit;

@@ -77,6 +77,9 @@ enum OperatorCommand {
         symbol: String,
         #[arg(long)]
         decimals: u8,
+        /// List the token without its issuer's confirmation that it exists
+        #[arg(long)]
+        force: bool,
     },
     /// Write a new checker's files, wait until it runs, and add it to the registry
     AddChecker {
@@ -152,8 +155,12 @@ pub async fn run_command(
         return Ok(describe_registry(admin.get_registry()));
     }
     let mut report = apply_change(admin, arguments.command).await?;
-    let Publication { updated_count, unreached_nodes } = admin.publish().await;
     report["registry_version"] = admin.get_registry().get_version().0.into();
+    Ok(add_publication(report, admin.publish().await))
+}
+
+pub fn add_publication(mut report: Value, publication: Publication) -> Value {
+    let Publication { updated_count, unreached_nodes } = publication;
     report["updated_node_count"] = updated_count.into();
     report["unreached_node_count"] = unreached_nodes.len().into();
     if !unreached_nodes.is_empty() {
@@ -162,7 +169,7 @@ pub async fn run_command(
             .map(|(node, cause)| json!({ "node": node.to_string(), "cause": cause }))
             .collect();
     }
-    Ok(report)
+    report
 }
 
 async fn apply_change(
@@ -187,8 +194,8 @@ async fn apply_change(
         SetQuota { chain, exits_per_second, burst_seconds } => {
             admin.set_chain_quota(chain, exits_per_second, burst_seconds).await
         }
-        ListToken { token, symbol, decimals } => {
-            admin.list_token(TokenListing { token, symbol, decimals }).await
+        ListToken { token, symbol, decimals, force } => {
+            admin.list_token(TokenListing { token, symbol, decimals }, force).await
         }
         AddChecker { checker, host } => admin.add_checker(checker, host.as_deref()).await,
         RemoveChecker { checker } => admin.remove_checker(checker).await,

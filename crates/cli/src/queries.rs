@@ -10,7 +10,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use serde_json::{Value, json};
 
 use crate::amounts::parse_token;
-use crate::arguments::{GlobalOptions, parse_address};
+use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
 use crate::connection::connect;
 use crate::failure::Failure;
 use crate::output::{Printer, render_pairs, write_file};
@@ -59,7 +59,7 @@ pub struct TransferStatusArguments {
     pub chain: ChainId,
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
     pub sender: Address,
-    #[arg(long)]
+    #[arg(long, value_parser = parse_transfer_id)]
     pub id: TransferId,
     /// The operation's expiry; without it, an expired operation is reported as unknown
     #[arg(long)]

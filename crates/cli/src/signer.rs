@@ -7,12 +7,14 @@ use buttonwood_client::{
     TransferStatus, Wallet, generate_transfer_id,
 };
 use buttonwood_protocol::{
-    Action, ChainId, Operation, OperationReceipt, SignedOperation, TransferId,
+    Action, ChainId, Operation, OperationReceipt, SignedOperation, TokenId, TransferId,
 };
 use clap::Args;
 use serde_json::Value;
 
-use crate::arguments::GlobalOptions;
+use crate::acceptance::warn_if_paused;
+use crate::amounts::convert_error_amounts;
+use crate::arguments::{GlobalOptions, parse_transfer_id};
 use crate::connection::connect;
 use crate::failure::Failure;
 use crate::key_file::{KeyFile, PassphraseArguments};
@@ -29,8 +31,8 @@ pub struct SignerArguments {
     /// The chain that executes the operation
     #[arg(long, env = "BUTTONWOOD_CHAIN")]
     chain: ChainId,
-    /// 32 hexadecimal digits; the same id and contents never execute twice [default: random]
-    #[arg(long)]
+    /// 32 hexadecimal digits or a UUID; the same id and contents never execute twice [default: random]
+    #[arg(long, value_parser = parse_transfer_id)]
     pub id: Option<TransferId>,
 }
 
@@ -51,6 +53,7 @@ impl Signer {
             let message = format!("chain {chain} is not in the registry");
             return Err(Failure::from_code(ErrorCode::UnknownChain, message));
         }
+        warn_if_paused(&client, chain);
         Ok(Self { client, wallet, chain })
     }
 
@@ -76,6 +79,12 @@ impl Signer {
         action: Action,
     ) -> Result<(TransferId, OperationReceipt), Failure> {
         let transfer_id = transfer_id.unwrap_or_else(generate_transfer_id);
+        let issued_token = match &action {
+            Action::Issue { operation, .. } => {
+                Some(TokenId { issuer: self.chain, index: operation.get_issuance().0 })
+            }
+            _ => None,
+        };
         let signed = self.sign_action(transfer_id, action).await?;
         let advice = format!("repeat the command with --id {transfer_id}");
         print_notice(&format!("sending; if interrupted, {advice}"));
@@ -84,7 +93,9 @@ impl Signer {
             Err(error) if error.is_retriable() => {
                 Err(Failure::from(error).with_note(format!("the outcome is unknown: {advice}")))
             }
-            Err(error) => Err(error.into()),
+            Err(error) => {
+                Err(convert_error_amounts(error, issued_token, &self.client.get_registry()).into())
+            }
         }
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use buttonwood_client::messages::aggregator::ChainStanding;
 use buttonwood_client::{
-    ChainProblem, Client, ErrorCode, NetworkHealth, ProblemKind, ReplicaScope, ReplicaStatus,
-    RetryPolicy,
+    ApiError, ChainProblem, Client, ErrorCode, NetworkHealth, ProblemKind, ReplicaScope,
+    ReplicaStatus, RetryPolicy,
 };
 use buttonwood_protocol::{ChainId, REPLICA_COUNT, encode};
 use clap::Args;
@@ -100,7 +100,10 @@ async fn fetch_health(
         _ => ReplicaScope::REPLICA_SCOPE_STALLED_CHAINS,
     };
     let retry = RetryPolicy::from_deadline(timeout.min(MAX_RETRY_DURATION));
-    let mut health = client.with_retry_policy(retry).get_network_health(scope).await?;
+    let mut health = match client.with_retry_policy(retry).get_network_health(scope).await {
+        Ok(health) => health,
+        Err(error) => return Err(diagnose_outage(client, error).await),
+    };
     let Some(chain) = arguments.chain else { return Ok(health) };
     let chain_count = health.status.chains.len();
     if chain.0 as usize >= chain_count {
@@ -117,6 +120,23 @@ async fn fetch_health(
     };
     health.replicas.insert(chain, join_all((0..REPLICA_COUNT).map(fetch_report)).await);
     Ok(health)
+}
+
+/// Tells an outage of the aggregator from one of the gateway, which answers `GetNetworkInfo` alone.
+async fn diagnose_outage(client: &Client, error: ApiError) -> Failure {
+    let client = client.with_retry_policy(RetryPolicy::none());
+    if error.code != ErrorCode::Unavailable
+        || !client.get_network_info().await.is_ok_and(|info| info.checkpoint.is_none())
+    {
+        return error.into();
+    }
+    let cause = error.message.split_once(": ").map_or(&*error.message, |(_, cause)| cause);
+    let message = format!(
+        "the gateway runs, but reaches no leader of the aggregator. No transfer settles unless two \
+         of the aggregator's three replicas run and are past the restart gate; `deploy status` \
+         shows each one's state. Cause: {cause}"
+    );
+    Failure::new(FailureClass::Retriable, "AGGREGATOR_UNAVAILABLE", message)
 }
 
 fn describe_status(client: &Client, health: &NetworkHealth, rows: &[ChainRow]) -> Value {

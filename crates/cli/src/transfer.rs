@@ -7,6 +7,7 @@ use buttonwood_protocol::{
 use clap::{ArgGroup, Args};
 use serde_json::{Value, json};
 
+use crate::acceptance::check_destinations;
 use crate::amounts::{parse_amount, parse_token, refuse_value};
 use crate::arguments::{GlobalOptions, parse_address};
 use crate::failure::Failure;
@@ -36,7 +37,7 @@ pub struct TransferArguments {
     #[arg(long, conflicts_with_all = ["destination", "token"])]
     #[arg(value_name = "DESTINATION,ADDRESS,TOKEN,AMOUNT")]
     output: Vec<String>,
-    /// Leave the exits for `claim`, and return once they are certified
+    /// Leave the exits for `claim`, even if a destination refuses them now; return once certified
     #[arg(long, conflicts_with = "file")]
     manual: bool,
     /// Return once the exits are certified, without waiting for their credits
@@ -90,6 +91,11 @@ pub async fn run_command(
     let signer = Signer::open(&arguments.signer, options).await?;
     let registry = signer.client.get_registry();
     let action = arguments.build_action(signer.chain, &registry)?;
+    if let Action::Withdraw { outputs } = &action
+        && !arguments.manual
+    {
+        check_new_withdrawal(&signer, arguments.signer.id, outputs).await?;
+    }
     let (transfer_id, receipt) = signer.submit_action(arguments.signer.id, action.clone()).await?;
     if let Action::Transfer { recipient, token, amount } = action {
         let mut report = signer.describe_submission(transfer_id, receipt, Vec::new());
@@ -104,6 +110,24 @@ pub async fn run_command(
              except with --id {transfer_id}"
         ))),
     }
+}
+
+/// A repeat of an executed withdrawal debits nothing, so it passes whatever the policies are now.
+async fn check_new_withdrawal(
+    signer: &Signer,
+    transfer_id: Option<TransferId>,
+    outputs: &[Output],
+) -> Result<(), Failure> {
+    let Err(failure) = check_destinations(&signer.client, signer.chain, outputs).await else {
+        return Ok(());
+    };
+    if let Some(transfer_id) = transfer_id
+        && let TransferStatus::Committed { .. } | TransferStatus::Certified { .. } =
+            signer.client.get_transfer_status(signer.build_query(transfer_id)).await?
+    {
+        return Ok(());
+    }
+    Err(failure.with_note("this run sent nothing; --manual sends it for a later `claim`"))
 }
 
 /// Returns whether no relayer will deliver the exit. A claim then either settles it or says why it

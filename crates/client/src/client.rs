@@ -43,6 +43,7 @@ impl Client {
             &Mutex::new(BTreeSet::from_iter(urls.iter().map(|url| url.as_ref().to_owned())));
         let verifier = caller.call(None, |server| async move {
             let info = fetch_network_info(&server).await.map_err(|failure| {
+                let failure = failure.explain_connection(&server.url);
                 let mut urls = candidate_urls.lock();
                 match failure.find_certificate_error() {
                     Some(cause) if urls.remove(&server.url) && urls.is_empty() => {

@@ -6,6 +6,14 @@ use buttonwood_api::{proto, read_connect_error};
 use buttonwood_messages::{ApiError, ErrorCode};
 use connectrpc::ConnectError;
 
+/// Parts of the RPC layer's error texts, each with its usual cause.
+const CONNECTION_HINTS: [(&str, &str); 4] = [
+    ("CaUsedAsEndEntity", "the server's certificate needs basicConstraints=CA:FALSE"),
+    ("UnknownIssuer", "the certificate's authority is not trusted; pass it as the CA file"),
+    ("InvalidContentType", "the port does not serve TLS; use http://"),
+    ("h2 send failed", "check that this is a public API port, and whether it needs https://"),
+];
+
 #[derive(Clone, Debug)]
 pub(crate) struct Failure {
     pub error: ApiError,
@@ -36,6 +44,17 @@ impl Failure {
             .find("invalid peer certificate")
             .filter(|_| self.is_server_down)
             .map(|index| &message[index..])
+    }
+
+    /// Adds the `url` of a server that did not answer, and the likely cause of a failed handshake.
+    pub fn explain_connection(mut self, url: &str) -> Self {
+        if self.is_server_down {
+            let message = &mut self.error.message;
+            let hint = CONNECTION_HINTS.iter().find(|(symptom, _)| message.contains(symptom));
+            let hint = hint.map_or(String::new(), |(_, hint)| format!("; {hint}"));
+            *message = format!("{url}: {message}{hint}");
+        }
+        self
     }
 
     pub fn from_invalid_response(cause: impl Display) -> Self {

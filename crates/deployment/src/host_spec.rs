@@ -137,7 +137,8 @@ impl HostAddresses {
         public_port: Option<u16>,
         monitoring_port: Option<u16>,
     ) -> NodeAddresses {
-        let listen_host = self.listen_address.unwrap_or(get_wildcard(&self.address)).to_string();
+        let listen_host = self.listen_address.unwrap_or(get_default_interface(&self.address));
+        let listen_host = listen_host.to_string();
         // Metrics have no authentication, so by default they never listen on every interface.
         let monitoring_host =
             if self.listen_address.is_some() { &listen_host } else { &self.address };
@@ -147,7 +148,7 @@ impl HostAddresses {
             _ => &listen_host,
         };
         let (public_host, public_listen_host) = match (&self.public_address, node) {
-            (Some(host), NodeId::Gateway(_)) => (host, get_wildcard(host).to_string()),
+            (Some(host), NodeId::Gateway(_)) => (host, get_default_interface(host).to_string()),
             _ => (&self.address, private_host.clone()),
         };
         NodeAddresses {
@@ -158,6 +159,11 @@ impl HostAddresses {
             monitoring_address: monitoring_port.map(|port| join_port(monitoring_host, port)),
         }
     }
+}
+
+/// A node listens on every interface, unless `host` is a loopback address.
+pub(crate) fn get_default_interface(host: &str) -> IpAddr {
+    host.parse().ok().filter(IpAddr::is_loopback).unwrap_or(get_wildcard(host))
 }
 
 /// Returns the address of every interface, in the IP version of `host`.

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::{GetNetworkStatus, NetworkStatus};
+use buttonwood_messages::aggregator::{AggregatorError, GetNetworkStatus, NetworkStatus};
 use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ChainService, ClientRequest};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_node::NodeContext;
+use buttonwood_node::{HubError, NodeContext};
 use buttonwood_protocol::{ChainId, Genesis, GroupId, NodeId, Registry};
 use buttonwood_transport::{GroupClient, RpcClient};
 use futures::future::BoxFuture;
@@ -119,8 +119,15 @@ impl Backend for NodeBackend {
 
     fn fetch_network_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>> {
         Box::pin(async {
-            let status = self.context.aggregator.call(GetNetworkStatus).await;
-            status.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))
+            let aggregator = &self.context.aggregator;
+            let message = match aggregator.call(GetNetworkStatus).await {
+                Ok(status) => return Ok(status),
+                Err(HubError::Refused(AggregatorError::NotLeader { .. })) => {
+                    format!("the aggregator has no leader: {}", aggregator.describe_failures())
+                }
+                Err(error) => error.to_string(),
+            };
+            Err(ApiError::new(ErrorCode::Unavailable, message))
         })
     }
 

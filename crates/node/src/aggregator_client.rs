@@ -30,6 +30,11 @@ impl AggregatorClient {
         Self(GroupClient::new(endpoint, GroupId::Aggregator))
     }
 
+    /// Returns why the last call to each replica failed.
+    pub fn describe_failures(&self) -> String {
+        self.0.describe_failures()
+    }
+
     pub async fn call<C: Call<AggregatorRequest, AggregatorReply>>(
         &self,
         call: C,

@@ -190,7 +190,8 @@ impl<S: LeaderService> GroupClient<S> {
         self.0.leader.send_if_modified(|hint| hint.take_if(|hint| *hint == index).is_some());
     }
 
-    fn describe_failures(&self) -> String {
+    /// Returns why the last call to each replica failed.
+    pub fn describe_failures(&self) -> String {
         let causes: Vec<_> = self.0.failures.lock().iter().flatten().cloned().collect();
         match self.find_leader_hint() {
             Some(index) => format!("replica {index} is believed to lead and has not responded"),

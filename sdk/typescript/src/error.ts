@@ -51,7 +51,10 @@ export function classifyAttemptError(error: unknown, url: string): ButtonwoodErr
     if (error.rawMessage.startsWith("serialize binary:")) {
       return new ButtonwoodError("INVALID_ARGUMENT", error.rawMessage, { cause: error });
     }
-    return createUnavailableError(`no answer from ${url}: ${error.rawMessage}`, error);
+    // Node.js says only "fetch failed", and has the TLS or socket error as that error's cause.
+    const socketError = error.cause instanceof Error ? error.cause.cause : undefined;
+    const suffix = socketError instanceof Error ? `: ${socketError.message}` : "";
+    return createUnavailableError(`no answer from ${url}: ${error.rawMessage}${suffix}`, error);
   }
   if (error instanceof ButtonwoodError && error.code !== "VERIFICATION_FAILED") return error;
   const reason = `the response of ${url} is invalid: ${describeError(error)}`;

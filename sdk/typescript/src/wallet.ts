@@ -9,6 +9,7 @@ import { type Operation, type SignedOperation, signedOperationCoder } from "./pr
 import { decodeValue, encodeValue, parseHex } from "./protocol/values.js";
 
 const MAX_WITHDRAWAL_OUTPUTS = 1000;
+const ENCRYPTED_KEY_MARKER = "buttonwood-encrypted-key-";
 /** The DER bytes before the seed in an Ed25519 PKCS #8 key (RFC 8410). */
 const PKCS8_PREFIX = "302e020100300506032b657004220420";
 
@@ -32,6 +33,10 @@ export class Wallet implements Signer {
 
   /** `secretKey` is 64 hexadecimal digits, as in an unencrypted key file of the command line. */
   static async fromSecretKey(secretKey: string): Promise<Wallet> {
+    if (secretKey.includes(ENCRYPTED_KEY_MARKER)) {
+      const reason = "secretKey is an encrypted key file; expected one of `keygen --no-passphrase`";
+      throw new ButtonwoodError("INVALID_ARGUMENT", reason);
+    }
     const seed = parseHex("secretKey", secretKey, 32);
     const encoded = concatBytes(hex.decode(PKCS8_PREFIX), seed);
     const key = await crypto.subtle.importKey("pkcs8", encoded, "Ed25519", false, ["sign"]);

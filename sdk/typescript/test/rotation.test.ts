@@ -35,7 +35,8 @@ test("receipts and deposits verify across key rotations", async () => {
   await client.waitForSettlement(oldReceipt);
 
   await devnet.runCommand("operator", "rotate-key", "operator");
-  await devnet.runCommand("operator", "list-token", "0:7", "--symbol", "USD", "--decimals", "2");
+  const listing = ["0:7", "--symbol", "USD", "--decimals", "2", "--force"];
+  await devnet.runCommand("operator", "list-token", ...listing);
   await devnet.runCommand("operator", "set-quota", "1", "--exits-per-second", "9000");
   for (const holder of ["checker-0", "chain-0", "aggregator"]) await rotateKey(holder);
 

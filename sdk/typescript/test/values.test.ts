@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
+import { ConnectError } from "@connectrpc/connect";
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { classifyAttemptError } from "../src/error.js";
 import {
   type Action,
   decodeSignedOperation,
@@ -27,6 +29,17 @@ function signAction(action: Action, chain = 0) {
   const operation = { chain, transferId: generateTransferId(), validUntilMs: 1n, action };
   return signOperation(NETWORK_ID, wallet, operation);
 }
+
+test("an encrypted key file is refused by name", async () => {
+  const text = `buttonwood-encrypted-key-1 ${wallet.address} 00\n`;
+  await assert.rejects(Wallet.fromSecretKey(text), /INVALID_ARGUMENT: .*encrypted key file/);
+});
+
+test("a failed fetch names the TLS or socket error", () => {
+  const failure = new TypeError("fetch failed", { cause: new Error("self-signed certificate") });
+  const { reason } = classifyAttemptError(ConnectError.from(failure), "https://gateway");
+  assert.equal(reason, "no answer from https://gateway: fetch failed: self-signed certificate");
+});
 
 test("amounts convert exactly in both directions", () => {
   const cases: [string, number, bigint][] = [

@@ -63,6 +63,10 @@ impl StateView<'_> {
             let chain = entry.header.chain;
             let record =
                 self.state.registry.get_chain(chain).expect("the registry lists the chain");
+            // Resuming a chain ends this refusal, although the chain has yet to submit again.
+            let refusal = refusals.get(&chain).filter(|refusal| {
+                !(record.is_active && matches!(refusal, AggregatorError::InactiveChain(_)))
+            });
             ChainStanding {
                 header: entry.header.clone(),
                 certified_at_ms: entry.certified_at_ms,
@@ -73,7 +77,7 @@ impl StateView<'_> {
                 recent: entry.activity.sum_recent(self.state.get_time_ms()),
                 is_over_quota: entry.unstored.back().is_some_and(|latest| latest.is_over_quota),
                 available_exits: self.get_quota_level(entry).available_exits,
-                refusal: refusals.get(&chain).map(AggregatorError::to_string),
+                refusal: refusal.map(AggregatorError::to_string),
                 equivocation: entry.equivocation.clone(),
             }
         };

@@ -13,6 +13,7 @@ use super::execution::Execution;
 use super::plan::{Plan, sum_payments};
 use super::results::{Status, write_results};
 use super::sheet::Sheet;
+use crate::acceptance::check_destinations;
 use crate::amounts::{format_amount, format_token};
 use crate::failure::{Failure, FailureClass};
 use crate::output::{print_notice, show_progress};
@@ -44,6 +45,9 @@ impl Payout<'_> {
         let start_time_ms = signals.run_until_signal(self.find_earlier_runs()).await?;
         let is_paid = self.execution.count_rows(Status::Unpaid) == 0;
         let mut result = self.check_balances(&balances).and(self.check_quota());
+        if result.is_ok() {
+            result = signals.run_until_signal(self.check_policies()).await;
+        }
         if result.is_ok() && !self.arguments.payout.dry_run {
             let payment = self.show_progress("paying", self.pay_rows(is_paid));
             result = signals.run_until_signal(payment).await;
@@ -104,6 +108,12 @@ impl Payout<'_> {
             true => Ok(()),
             false => Err(Failure::from_code(ErrorCode::InsufficientBalance, shortfalls.join("; "))),
         }
+    }
+
+    async fn check_policies(&self) -> Result<(), Failure> {
+        let Signer { client, chain, .. } = self.signer;
+        let result = check_destinations(client, *chain, self.execution.iterate_unpaid()).await;
+        result.map_err(|failure| failure.with_note("this run paid nothing"))
     }
 
     fn check_quota(&self) -> Result<(), Failure> {

@@ -98,6 +98,13 @@ impl Sheet {
             destination: find_column(DESTINATION_NAMES)?,
             token: find_column(TOKEN_NAMES)?,
         };
+        // Ignoring it would pay every row on `--destination`, but it may also mean the source.
+        if let (None, Some(index)) = (columns.destination, find_column(&["chain"])?) {
+            return Err(format!(
+                "the column {:?} is ambiguous; rename it to \"destination\" or \"source\"",
+                &header[index]
+            ));
+        }
         let rows = Vec::from_iter(rows.take(MAX_ROWS + 1));
         match rows.len() {
             0 => Err("it has no rows below its header".to_owned()),

@@ -125,7 +125,12 @@ fn check_local_operations(network: &Network) {
 
     // Chain 0 accepts only listed tokens, so this exit stays unclaimed.
     let unlisted = format!("withdraw --key bob.key --chain 1 --output 0,{bob},1:7,8base");
-    network.run(&unlisted).expect_error(3, "REFUSED_BY_POLICY", "the exits stay claimable");
+    network.run(&unlisted).expect_error(
+        3,
+        "REFUSED_BY_POLICY",
+        "not listed; this run sent nothing",
+    );
+    network.run(&format!("{unlisted} --manual")).expect_json();
     let report =
         network.run(&format!("balance --chain 1 {}", bob.to_string().to_uppercase())).expect_json();
     let address = bob.to_string();

@@ -239,8 +239,14 @@ async fn dead_host_is_replaced_at_a_new_address_and_no_other_bundle_changes() {
     outcome.expect_error(2, "INVALID_ARGUMENT", "address \"127.0.0.4\" is that of");
     // This host misses the replacement, and its groups wait at the restart gate until both run.
     hosts.stop_host("a2");
-    let replace = "deploy replace-host b1 --name b2 --address 127.0.0.9 --listen-address 127.0.0.9";
-    hosts.run(replace).expect_json();
+    let report = hosts.run("deploy replace-host b1 --name b2 --address 127.0.0.9").expect_json();
+    // The records are sent although the aggregator may lack a majority.
+    let deployment = hosts.open_deployment();
+    let count_nodes = |host| deployment.list_host_nodes(host).unwrap().len();
+    assert_eq!(report["updated_node_count"], count_nodes("a1") + count_nodes("c1"), "{report}");
+    assert_eq!(report["unreached_node_count"], count_nodes("a2"), "{report}");
+    let node = deployment.list_host_nodes("b2").unwrap()[0];
+    assert!(deployment.load_node(node).unwrap().config.listen_address.starts_with("127.0.0.9:"));
     hosts.copy_bundle("b2");
     hosts.start_host("b2");
     hosts.start_host("a2");
@@ -264,6 +270,14 @@ async fn dead_host_is_replaced_at_a_new_address_and_no_other_bundle_changes() {
     }
     hosts.kill_host("b1");
     load.stop_and_check_balances(&client).await;
+}
+
+#[test]
+fn replacing_a_running_host_does_not_shut_it_out() {
+    let hosts = Hosts::start();
+    let report = hosts.run("deploy replace-host b1 --address 127.0.0.9").expect_json();
+    assert_eq!(report["is_old_host_running"], true);
+    assert!(report["updated_node_count"].is_null(), "{report}");
 }
 
 #[test]

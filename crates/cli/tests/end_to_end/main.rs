@@ -6,6 +6,7 @@ mod chain_operator;
 mod commands;
 mod curl;
 mod differential;
+mod guards;
 mod harness;
 #[cfg(target_os = "linux")]
 mod hosts;

@@ -59,6 +59,8 @@ async fn an_invalid_payout_reports_every_error_and_pays_nothing() {
         );
     }
 
+    write_file(&network, "a.csv", format!("Chain,recipient,amount\n0,{bob},1"));
+    run_payout(" --token USD --destination 1").expect_error(2, "INVALID_FILE", "is ambiguous");
     write_file(&network, "a.csv", format!("recipient,amount\n{bob},1\n{bob},{SUPPLY}base"));
     run_payout(" --token USD").expect_error(2, "INVALID_FILE", "--destination");
     let options = " --token USD --destination 1";
@@ -191,11 +193,23 @@ async fn a_payout_claims_small_rows_itself_and_reports_rows_that_a_policy_refuse
         allocations.push(Allocation { token: refused_token, ..allocations[0] });
     });
     let network = network.await;
-    let policy = format!("--refuse {refused_token} --minimum {TOKEN}=10base");
-    network.run(&format!("policy set --chain 1 --key alice.key {policy}")).expect_json();
+    let set_policy = |change: String| {
+        network.run(&format!("policy set --chain 1 --key alice.key {change}")).expect_json();
+    };
+    set_policy(format!("--refuse {refused_token} --minimum {TOKEN}=10base"));
     let bob = network.bob.get_address();
     let rows = format!("1,{bob},{refused_token},7\n1,{bob},{TOKEN},20\n1,{bob},{TOKEN},3");
     write_file(&network, "a.csv", format!("{HEADER}\n{rows}"));
+    for options in [" --dry-run", ""] {
+        let outcome = network.run(&format!("{PAYOUT} a.csv{options}"));
+        outcome.expect_error(3, "REFUSED_BY_POLICY", "this run paid nothing");
+    }
+    network.check_balances(0, 0).await;
+
+    // The policy changes after the debit. Until then, the minimum keeps the row unclaimed.
+    set_policy(format!("--accept {refused_token} --minimum {refused_token}=10base"));
+    network.run(&format!("{PAYOUT} a.csv --no-wait")).expect_json();
+    set_policy(format!("--refuse {refused_token}"));
     for _ in 0..2 {
         network.run(&format!("{PAYOUT} a.csv")).expect_error(3, "REFUSED_BY_POLICY", "0:1");
         let [statuses, errors] =

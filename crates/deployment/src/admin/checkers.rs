@@ -123,13 +123,13 @@ impl RegistryAdmin {
 
     pub async fn remove_checker(&mut self, checker: CheckerId) -> Result<(), DeploymentError> {
         let record = self.registry.get_checkers().get(usize::from(checker.0));
-        if record.is_some_and(|record| !record.is_active) {
-            return Ok(());
+        if record.is_none_or(|record| record.is_active) {
+            let change = RegistryChange::RemoveChecker { checker };
+            self.check_change(&change)?;
+            self.check_checker_is_spare(checker).await?;
+            self.submit_change(change).await?;
         }
-        let change = RegistryChange::RemoveChecker { checker };
-        self.check_change(&change)?;
-        self.check_checker_is_spare(checker).await?;
-        self.submit_change(change).await
+        self.deployment.write_prometheus_targets()
     }
 
     pub async fn set_attestation_threshold(

@@ -8,6 +8,7 @@ mod checkers;
 mod operator_key;
 mod publication;
 mod rotation;
+mod tokens;
 
 use std::fs::File;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use buttonwood_messages::aggregator::{AggregatorError, GetRegistry, UpdateRegist
 use buttonwood_node::{AggregatorClient, HubError};
 use buttonwood_protocol::{
     NodeId, NodeRecord, Registry, RegistryChange, RegistryEntry, RegistryUpdate, RegistryVersion,
-    SignedNodeRecord, TokenListing,
+    SignedNodeRecord,
 };
 use buttonwood_transport::Endpoint;
 use tokio::time::Instant;
@@ -54,21 +55,26 @@ impl RegistryAdmin {
     /// Locks the operator's directory, fetches the registry, and completes an interrupted rotation
     /// of the operator's key.
     pub async fn open(deployment: &Deployment, timeout: Duration) -> Result<Self, DeploymentError> {
+        let mut admin = Self::open_offline(deployment, timeout)?;
+        admin.fetch_registry().await?;
+        Ok(admin)
+    }
+
+    /// Locks the operator's directory, and takes the registry from its files.
+    fn open_offline(deployment: &Deployment, timeout: Duration) -> Result<Self, DeploymentError> {
         raise_open_file_limit();
         deployment.read_operator_key()?;
         let (deployment, lock) = deployment.lock_and_reopen()?;
         let endpoint = Operator::new(&deployment)?.get_endpoint().clone();
         let registry = deployment.read_registry()?;
-        let mut admin = Self {
+        Ok(Self {
             deployment,
             endpoint,
             registry,
             timeout,
             has_rotated_operator_key: false,
             _lock: lock,
-        };
-        admin.fetch_registry().await?;
-        Ok(admin)
+        })
     }
 
     pub fn get_registry(&self) -> &Registry {
@@ -165,13 +171,6 @@ impl RegistryAdmin {
             }
         }
         Ok(())
-    }
-
-    pub async fn list_token(&mut self, listing: TokenListing) -> Result<(), DeploymentError> {
-        if self.registry.get_token_listing(listing.token) == Some(&listing) {
-            return Ok(());
-        }
-        self.submit_change(RegistryChange::ListToken(listing)).await
     }
 
     /// Returns every node of the network, members' replicas included.

@@ -8,6 +8,7 @@ use buttonwood_protocol::NodeId;
 use futures::{StreamExt, stream};
 
 use super::RegistryAdmin;
+use crate::{Deployment, DeploymentError};
 
 /// A node that takes longer pulls the change later.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,7 +24,22 @@ pub struct Publication {
 impl RegistryAdmin {
     /// Brings every reachable node up to date.
     pub async fn publish(&self) -> Publication {
-        let reports = self.update_nodes(self.list_all_nodes()).await;
+        self.publish_to(self.list_all_nodes()).await
+    }
+
+    /// As [`Self::publish`], without `excluded_nodes`, and also while the aggregator is down.
+    pub async fn publish_records(
+        deployment: &Deployment,
+        excluded_nodes: &[NodeId],
+    ) -> Result<Publication, DeploymentError> {
+        let admin = Self::open_offline(deployment, PUSH_TIMEOUT)?;
+        let mut nodes = admin.list_all_nodes();
+        nodes.retain(|node| !excluded_nodes.contains(node));
+        Ok(admin.publish_to(nodes).await)
+    }
+
+    async fn publish_to(&self, nodes: Vec<NodeId>) -> Publication {
+        let reports = self.update_nodes(nodes).await;
         let node_count = reports.len();
         let failures = reports.into_iter().filter_map(|(node, report)| Some((node, report.err()?)));
         let unreached_nodes = BTreeMap::from_iter(failures);

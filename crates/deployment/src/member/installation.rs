@@ -1,7 +1,7 @@
 //! Checks the operator's answer against the request, writes the replicas' files, and initializes them.
 
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use buttonwood_messages::aggregator::GetChain;
@@ -21,6 +21,7 @@ use crate::files::{
     replace_file, sync_parent_directory,
 };
 use crate::generate::build_config;
+use crate::host_spec::get_default_interface;
 use crate::operator::retry_until;
 use crate::placement::get_preferred_leader;
 use crate::spec::parse_port;
@@ -32,12 +33,10 @@ fn get_host_name(address: &str) -> String {
     format!("at-{}", host.trim_matches(['[', ']']).replace(':', "-"))
 }
 
-/// A node listens on every interface, unless its address is a loopback address.
 fn get_listen_address(address: &str) -> String {
     let interface = match address.parse::<SocketAddr>() {
-        Ok(socket) if socket.ip().is_loopback() => socket.ip(),
-        Ok(SocketAddr::V6(_)) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
-        _ => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+        Ok(socket) => get_default_interface(&socket.ip().to_string()),
+        Err(_) => get_default_interface(address),
     };
     SocketAddr::new(interface, parse_port(address).expect("the request is valid")).to_string()
 }

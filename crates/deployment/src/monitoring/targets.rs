@@ -37,12 +37,17 @@ pub(crate) fn encode_prometheus_targets<'a>(
 }
 
 impl Deployment {
-    /// Rewrites the targets file with the nodes whose configuration is in this directory.
+    /// Rewrites the targets file with the nodes whose configuration is in this directory, except
+    /// removed checkers.
     pub(crate) fn write_prometheus_targets(&self) -> Result<(), DeploymentError> {
-        let mut nodes = Vec::new();
+        let (mut nodes, registry) = (Vec::new(), self.read_registry()?);
+        let is_removed = |node| {
+            let NodeId::Checker(id) = node else { return false };
+            registry.get_checkers().get(usize::from(id)).is_some_and(|record| !record.is_active)
+        };
         for signed in self.list_records() {
             let path = self.get_config_path(signed.record.node);
-            if path.exists() {
+            if path.exists() && !is_removed(signed.record.node) {
                 nodes.push((NodeConfig::read(&path)?, signed.record));
             }
         }

@@ -76,6 +76,9 @@ fn replace_checkers(hosts: &Hosts) {
     let outcome = hosts.run_operator(&format!("remove-checker {count}"));
     outcome.expect_error(3, "CHANGE_REFUSED", "with 0 working checkers");
     hosts.apply_change("remove-checker 0");
+    let targets = hosts.get_path("deployment/operator/prometheus-targets.json");
+    let targets = fs::read_to_string(targets).unwrap();
+    assert!(!targets.contains("checker-0") && targets.contains(&format!("checker-{count}")));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,90 @@
+//! Commands refuse a mistake before it has a lasting effect, and name its cause.
+
+use buttonwood_deployment::list_replicas;
+use buttonwood_protocol::{ChainId, GroupId, NodeId};
+
+use crate::harness::{Network, run, wait_until};
+use crate::wallets::start_usd_network;
+
+fn kill_group(network: &Network, group: GroupId) {
+    network.cluster.kill_nodes(&Vec::from_iter(list_replicas(group))).unwrap();
+}
+
+#[tokio::test]
+async fn a_transfer_that_its_destination_would_refuse_debits_nothing() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    let set_policy = |change: &str| {
+        network.run(&format!("policy set --chain 1 --key alice.key {change}")).expect_json();
+    };
+    let transfer = format!("transfer --key alice.key --chain 0 --destination 1 --to {bob} --token");
+    let payment = format!("{transfer} USD --amount 1");
+    let repeatable = format!("{payment} --id 550e8400-e29b-41d4-a716-446655440000");
+    let first_report = network.run(&repeatable).expect_json();
+    assert_eq!(first_report["transfer_id"], "550e8400e29b41d4a716446655440000");
+
+    set_policy("--block 0");
+    network.run(&payment).expect_error(3, "REFUSED_BY_POLICY", "blocks source chain 0");
+    set_policy("--unblock 0 --refuse USD");
+    let new_id = format!("{payment} --id {}", "1".repeat(32));
+    network.run(&new_id).expect_error(3, "REFUSED_BY_POLICY", "token USD; this run sent nothing");
+    assert_eq!(network.run(&repeatable).expect_json(), first_report);
+    network.check_balances(100, 100).await;
+
+    // The policy decides, not the listing.
+    network.run("token create --key alice.key --chain 0 --index 1 --amount 9base").expect_json();
+    let unlisted = format!("{transfer} 0:1 --amount 1base");
+    set_policy("--accept 0:1");
+    assert_eq!(network.run(&unlisted).expect_json()["stage"], "settled");
+
+    // A destination that is down stops only the tokens that it refuses by default.
+    kill_group(&network, GroupId::Chain(ChainId(1)));
+    network.run(&unlisted).expect_error(4, "UNAVAILABLE", "not listed; this run sent nothing");
+    let report = network.run(&format!("{payment} --no-wait")).expect_json();
+    assert_eq!(report["stage"], "exit_certified");
+}
+
+#[tokio::test]
+async fn errors_name_amounts_missing_tokens_pauses_and_outages() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    let payment = format!("transfer --key bob.key --chain 0 --to {bob} --token USD --amount 12.5");
+    let cause = "holds 0 USD of token 0:0, less than the 12.5 USD required";
+    network.run(&payment).expect_error(3, "INSUFFICIENT_BALANCE", cause);
+    let mint = "token mint --key alice.key --chain 0 --index 0 --amount 0.5";
+    network.run(mint).expect_error(3, "SUPPLY_CAP_EXCEEDED", "issuing 0.5 USD on top of");
+
+    let run_operator = |command: &str| network.run(&format!("operator --deployment . {command}"));
+    network.run("token create --key alice.key --chain 0 --index 5 --amount 9base").expect_json();
+    for token in ["0:4", "0:6", "1:0"] {
+        let outcome = run_operator(&format!("list-token {token} --symbol NEW --decimals 0"));
+        outcome.expect_error(3, "CHANGE_REFUSED", &format!("has not created token {token}"));
+    }
+    run_operator("list-token 0:5 --symbol NEW --decimals 0").expect_json();
+    run_operator("list-token 0:6 --symbol LATER --decimals 0 --force").expect_json();
+
+    run_operator("pause-chain 1").expect_json();
+    let payment =
+        format!("transfer --key alice.key --chain 0 --output 1,{bob},USD,1 --no-wait --json");
+    let outcome = network.run_text(&payment);
+    assert!(outcome.stderr.contains("chain 1 is paused"), "{outcome:?}");
+    outcome.expect_json();
+    wait_until("the aggregator has refused the paused chain", || {
+        network.run_text("status --chain 1 --json").stdout.contains("paused in the registry")
+    });
+    // No replica is left to submit again, which would also clear the refusal.
+    kill_group(&network, GroupId::Chain(ChainId(1)));
+    run_operator("resume-chain 1").expect_json();
+    let status = network.run_text("status").expect_text();
+    assert!(!status.contains("refused"), "{status}");
+
+    let url = network.get_url().replace("http:", "https:");
+    let outcome =
+        run(network.directory.path(), &format!("status --json --timeout-seconds 5 --url {url}"));
+    let report = outcome.expect_error(4, "UNAVAILABLE", "does not serve TLS");
+    assert!(report["error"]["message"].as_str().unwrap().contains(&url), "{report}");
+
+    let replicas = [1, 2].map(|index| NodeId::Replica { group: GroupId::Aggregator, index });
+    network.cluster.kill_nodes(&replicas).unwrap();
+    network.run("status").expect_error(4, "AGGREGATOR_UNAVAILABLE", "no leader of the aggregator");
+}
