@@ -11,8 +11,8 @@ use crate::amounts::format_token;
 use crate::failure::Failure;
 use crate::output::print_notice;
 
-/// Covers an election. A destination that is down delays a transfer by at most this.
-const POLICY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds a read that a transfer can do without, if its destination is down. Covers an election.
+pub const DESTINATION_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_DESTINATIONS: usize = 256;
 
 /// Fails with `REFUSED_BY_POLICY` if a destination blocks `source` or refuses an output's token.
@@ -25,7 +25,7 @@ pub async fn check_destinations<'a>(
     for output in outputs.into_iter().filter(|output| output.destination != source) {
         tokens_by_destination.entry(output.destination).or_default().insert(output.token);
     }
-    let client = &client.with_retry_policy(RetryPolicy::from_deadline(POLICY_TIMEOUT));
+    let client = &client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
     let checks = stream::iter(tokens_by_destination)
         .map(|(destination, tokens)| check_destination(client, source, destination, tokens));
     checks.buffered(MAX_CONCURRENT_DESTINATIONS).try_collect().await

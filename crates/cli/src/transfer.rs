@@ -1,13 +1,15 @@
 //! `transfer`: pays wallets on the same chain or on others, and waits for settlement.
 
-use buttonwood_client::{ApiError, ClaimWait, ErrorCode, OutputStatus, TransferStatus};
+use buttonwood_client::{
+    ApiError, ClaimWait, ErrorCode, OutputStatus, RetryPolicy, TransferStatus,
+};
 use buttonwood_protocol::{
     Action, Address, ChainId, ClaimMode, OperationReceipt, Output, Registry, TransferId,
 };
 use clap::{ArgGroup, Args};
 use serde_json::{Value, json};
 
-use crate::acceptance::check_destinations;
+use crate::acceptance::{DESTINATION_TIMEOUT, check_destinations};
 use crate::amounts::{parse_amount, parse_token, refuse_value};
 use crate::arguments::{GlobalOptions, parse_address};
 use crate::failure::Failure;
@@ -155,9 +157,16 @@ async fn follow_outputs(
         ClaimMode::Automatic if is_over_quota => ClaimWait::OverQuota,
         ClaimMode::Automatic => ClaimWait::AutomaticDelivery,
     };
-    let outputs = match client.get_transfer_status(signer.build_query(transfer_id)).await? {
-        TransferStatus::Certified { outputs, .. } => outputs,
-        // The receipt proves more than a server that is behind can report.
+    let query = signer.build_query(transfer_id);
+    let status = if should_settle {
+        Some(client.get_transfer_status(query).await?)
+    } else {
+        let client = client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
+        client.get_transfer_status(query).await.ok()
+    };
+    let outputs = match status {
+        Some(TransferStatus::Certified { outputs, .. }) => outputs,
+        // The receipt proves more than a server that is behind, or a destination that is down.
         _ => Vec::from_iter(
             receipt
                 .get_exits()
