@@ -12,6 +12,7 @@ use buttonwood_protocol::{ChainId, REPLICA_COUNT, encode};
 use clap::Args;
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::sync::watch;
 
 use crate::arguments::GlobalOptions;
 use crate::connection::connect;
@@ -20,6 +21,8 @@ use crate::output::Printer;
 
 /// Covers an election of the aggregator. A longer outage is itself the status.
 const MAX_RETRY_DURATION: Duration = Duration::from_secs(10);
+/// Covers the gateway's own wait for the aggregator, and a failover to another URL.
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The text form lists at most this many chains without `--all`.
 const MAX_LISTED_CHAINS: usize = 30;
 
@@ -100,9 +103,19 @@ async fn fetch_health(
         _ => ReplicaScope::REPLICA_SCOPE_STALLED_CHAINS,
     };
     let retry = RetryPolicy::from_deadline(timeout.min(MAX_RETRY_DURATION));
-    let mut health = match client.with_retry_policy(retry).get_network_health(scope).await {
+    // The call's own error is its last attempt's, which may be that of another, dead gateway.
+    let (sender, aggregator_error) = watch::channel(None);
+    let observed_client = client.with_retry_policy(retry).with_observer(move |attempt| {
+        if attempt.error.message.starts_with("the aggregator") {
+            sender.send_replace(Some(attempt.error.message.clone()));
+        }
+    });
+    let mut health = match observed_client.get_network_health(scope).await {
         Ok(health) => health,
-        Err(error) => return Err(diagnose_outage(client, error).await),
+        Err(error) => {
+            let cause = aggregator_error.borrow().clone();
+            return Err(diagnose_outage(client, error, cause).await);
+        }
     };
     let Some(chain) = arguments.chain else { return Ok(health) };
     let chain_count = health.status.chains.len();
@@ -123,18 +136,18 @@ async fn fetch_health(
 }
 
 /// Tells an outage of the aggregator from one of the gateway, which answers `GetNetworkInfo` alone.
-async fn diagnose_outage(client: &Client, error: ApiError) -> Failure {
-    let client = client.with_retry_policy(RetryPolicy::none());
+async fn diagnose_outage(client: &Client, error: ApiError, cause: Option<String>) -> Failure {
+    let client = client.with_retry_policy(RetryPolicy::from_deadline(DIAGNOSIS_TIMEOUT));
     if error.code != ErrorCode::Unavailable
         || !client.get_network_info().await.is_ok_and(|info| info.checkpoint.is_none())
     {
         return error.into();
     }
-    let cause = error.message.split_once(": ").map_or(&*error.message, |(_, cause)| cause);
+    let cause = cause.map_or(String::new(), |cause| format!(". Cause: {cause}"));
     let message = format!(
         "the gateway runs, but reaches no leader of the aggregator. No transfer settles unless two \
          of the aggregator's three replicas run and are past the restart gate; `deploy status` \
-         shows each one's state. Cause: {cause}"
+         shows each one's state{cause}"
     );
     Failure::new(FailureClass::Retriable, "AGGREGATOR_UNAVAILABLE", message)
 }

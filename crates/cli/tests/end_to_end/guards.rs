@@ -86,5 +86,8 @@ async fn errors_name_amounts_missing_tokens_pauses_and_outages() {
 
     let replicas = [1, 2].map(|index| NodeId::Replica { group: GroupId::Aggregator, index });
     network.cluster.kill_nodes(&replicas).unwrap();
-    network.run("status").expect_error(4, "AGGREGATOR_UNAVAILABLE", "no leader of the aggregator");
+    let urls = network.cluster.get_deployment().list_gateway_urls().join(",");
+    network.cluster.kill_node(NodeId::Gateway(1)).unwrap();
+    let outcome = run(network.directory.path(), &format!("status --json --url {urls}"));
+    outcome.expect_error(4, "AGGREGATOR_UNAVAILABLE", "Cause: the aggregator");
 }
