@@ -28,7 +28,8 @@ const LIE_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time for which an action lasts.
 const MIN_DURATION: Duration = Duration::from_secs(1);
 const SPAM_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The spam may end this much, a tenth of its duration, and the duration of outages late.
+/// The spam may end this much and a tenth of its duration late. Spam that lasts until the end of the
+/// trace also gets the duration of outages.
 const SPAM_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// Covers a destination's backlog of spam that was within quota, and an epoch at a fixed cadence.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
@@ -151,8 +152,10 @@ pub(super) async fn start_spam(
     let mut status = rogue.start_spam(plan).await?;
     injection.mark_injected();
     let (earlier_count, started_at) = (status.certified_exit_count, Instant::now());
-    let time_limit =
-        duration + duration / 10 + SPAM_GRACE_PERIOD + compute_outage_duration(trace, fault, chain);
+    let mut time_limit = duration + duration / 10 + SPAM_GRACE_PERIOD;
+    if fault.duration_ms == 0 {
+        time_limit += compute_outage_duration(trace, fault, chain);
+    }
     while status.certified_exit_count - earlier_count < exit_count
         && started_at.elapsed() < time_limit
     {

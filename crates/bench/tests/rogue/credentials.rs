@@ -121,7 +121,12 @@ async fn check_roles(deployment: &Deployment) {
         let endpoint = &create_endpoint(deployment, node);
         let mut refusals = list_replica_refusals(endpoint, VICTIM).await;
         refusals.extend(list_replica_refusals(endpoint, AGGREGATOR).await);
+        // The backup service and the operator's membership push.
+        refusals.push(get_refusal::<8>(endpoint, VICTIM).await);
+        refusals.push(get_refusal::<25>(endpoint, VICTIM).await);
         if node == INTRUDER {
+            // The checker's service for calls that a gateway forwards.
+            refusals.push(get_refusal::<30>(endpoint, NodeId::Checker(0)).await);
             refusals.push(get_refusal::<4>(endpoint, build_replica(0, 1)).await);
             refusals.push(get_refusal::<{ PublisherService::ID }>(endpoint, VICTIM).await);
             refusals.push(get_refusal::<{ ChainService::ID }>(endpoint, VICTIM).await);

@@ -40,7 +40,8 @@ async fn read_all<T>(
     let (mut items, mut next) = (Vec::new(), Some(PageRequest { size: Some(size), token: None }));
     while let Some(request) = next {
         let page = read_page(&request).await.unwrap();
-        assert!(page.items.len() <= size as usize && page.unanswered_chains.is_empty());
+        assert!(page.items.len() <= size as usize);
+        assert_eq!(page.unanswered_chains, []);
         items.extend(page.items);
         next = page.next;
     }

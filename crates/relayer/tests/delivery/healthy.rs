@@ -79,14 +79,17 @@ fn manual_filtered_blocked_and_over_quota_exits_never_arrive() {
 #[test]
 fn subscription_catches_up_from_the_history_while_epochs_continue() {
     let mut cluster = Cluster::new();
-    (0..200).for_each(|_| cluster.publish_exits(SOURCE, 150));
+    // Together, almost four credit windows.
+    let epoch_count = CREDIT_WINDOW / 40;
+    (0..epoch_count).for_each(|_| cluster.publish_exits(SOURCE, 150));
     cluster.start_remaining_nodes();
     for _ in 0..50 {
         cluster.publish_exits(SOURCE, 2);
         cluster.run_for_ms(10);
     }
-    cluster.wait_for_credits(DESTINATION, 30_100, SUBSCRIPTION_TIMEOUT);
-    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), Vec::from_iter(0..30_100));
+    let exit_count = 150 * epoch_count + 100;
+    cluster.wait_for_credits(DESTINATION, exit_count as usize, SUBSCRIPTION_TIMEOUT);
+    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), Vec::from_iter(0..exit_count));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_delivery::CREDIT_WINDOW;
 use buttonwood_delivery::DeliveryPath::{Rescan, Subscription};
 use buttonwood_delivery::wire::{
     Delivery, EpochExits, Publication, PublishedBundle, PublisherService, RelayRequest,
@@ -145,8 +146,10 @@ fn flood_of_repeated_bundles_stops_at_the_relayer() {
     let mut cluster = Cluster::new();
     cluster.publish_exits(SOURCE, 1);
     let owner = cluster.chains[SOURCE as usize].clone();
+    // Together, more than two credit windows.
+    let copy_count = CREDIT_WINDOW as usize / 4;
     cluster.start_node(get_replica(SOURCE, 0), move |context| {
-        run_lying_source(context, owner.clone(), 2000)
+        run_lying_source(context, owner.clone(), copy_count)
     });
     cluster.start_remaining_nodes();
     cluster.run_for_ms(10_000);

@@ -46,6 +46,27 @@ async fn new_record_needs_the_current_operator_key() {
 }
 
 #[tokio::test]
+async fn client_refuses_a_new_server_record_of_a_retired_operator_key() {
+    let (mut network, client, _) = start_pair().await;
+    client.set_operator_key(SecretKey::from_seed([1; 32]).get_public_key());
+    let server = network.start_endpoints(&[SERVER]).await.remove(0);
+    serve_echo(&server);
+    client.get_directory().set_address_override(SERVER, server.get_record().record.address);
+    let refusal = Refusal::InvalidSignature { node: SERVER };
+    let expected = TransportError::Unauthenticated { node: SERVER, refusal };
+    assert_eq!(call_once(&client, SERVER).await, Err(expected));
+}
+
+#[tokio::test]
+async fn known_record_of_the_operator_does_not_outlive_its_key() {
+    let mut network = TestNetwork::default();
+    let endpoints = network.start_endpoints(&[NodeId::Operator, SERVER]).await;
+    serve_echo(&endpoints[1]);
+    endpoints[1].set_operator_key(SecretKey::from_seed([1; 32]).get_public_key());
+    assert_refused(&endpoints[0], Refusal::InvalidSignature { node: NodeId::Operator }).await;
+}
+
+#[tokio::test]
 async fn other_network_is_refused() {
     let (mut network, _, server) = start_pair().await;
     serve_echo(&server);
