@@ -8,35 +8,34 @@ use std::pin::pin;
 use std::time::Duration;
 
 use buttonwood_api::proto;
+use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::listing::CursorPage;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
-use buttonwood_runtime::RateLimiter;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::gateway::{CallResult, Gateway};
+use crate::search_budget::SearchBudget;
 
 const CHAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A page covers at most this many chains, and takes no further chain after this time.
 pub(crate) const MAX_PAGE_CHAINS: u32 = 1_024;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
-/// One request wakes every chain, so all clients together may ask only this many chains a second.
-const CHAINS_PER_SECOND: u64 = 10_000;
 /// A search reads the registry unless one did within this time. It may miss a chain that is newer.
 const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
 
 /// What a gateway's searches share.
-pub(crate) struct SearchBudget {
-    limiter: Mutex<RateLimiter>,
+pub(crate) struct Searches {
+    budget: Mutex<SearchBudget>,
     registry_fetched_at: Mutex<Option<Instant>>,
 }
 
-impl Default for SearchBudget {
+impl Default for Searches {
     fn default() -> Self {
-        let limiter = RateLimiter::new(CHAINS_PER_SECOND, 2 * CHAINS_PER_SECOND, Instant::now());
-        Self { limiter: Mutex::new(limiter), registry_fetched_at: Mutex::default() }
+        let budget = Mutex::new(SearchBudget::new(Instant::now()));
+        Self { budget, registry_fetched_at: Mutex::default() }
     }
 }
 
@@ -44,6 +43,7 @@ impl Default for SearchBudget {
 pub(crate) type SearchCursor<Cursor> = (ChainId, Option<Cursor>);
 
 pub(crate) struct Search<Cursor> {
+    pub client: ClientId,
     /// `None` asks every chain.
     pub only_chain: Option<ChainId>,
     pub start: Option<SearchCursor<Cursor>>,
@@ -59,22 +59,22 @@ pub(crate) struct SearchPage<Item, Cursor> {
 }
 
 impl Gateway {
-    /// Refuses a search of `chain_count` chains while the budget is too low for it.
-    pub fn check_search_budget(&self, chain_count: usize) -> Result<(), ApiError> {
-        if self.search_budget.limiter.lock().get_available(Instant::now()) >= chain_count as u64 {
-            return Ok(());
-        }
-        let message = format!("this gateway's searches ask {CHAINS_PER_SECOND} chains a second");
-        Err(ApiError::new(ErrorCode::Overloaded, message))
+    pub fn check_search_budget(
+        &self,
+        client: ClientId,
+        chain_count: usize,
+    ) -> Result<(), ApiError> {
+        self.searches.budget.lock().check_search(client, chain_count, Instant::now())
     }
 
     /// Runs the part of a search that concerns `chain`, within the timeout.
     pub async fn ask_chain<T>(
         &self,
+        client: ClientId,
         chain: ChainId,
         question: impl Future<Output = CallResult<T>>,
     ) -> Result<T, proto::UnansweredChain> {
-        self.search_budget.limiter.lock().take_saturating(1, Instant::now());
+        self.searches.budget.lock().charge_chain(client, Instant::now());
         let answer = timeout(CHAIN_TIMEOUT, question).await.unwrap_or_else(|_| {
             let message = format!("chain {chain} did not answer within {CHAIN_TIMEOUT:?}");
             Err(ApiError::new(ErrorCode::Unavailable, message).into())
@@ -84,7 +84,7 @@ impl Gateway {
 
     /// Learns of chains that have joined, if the aggregator answers.
     async fn refresh_registry(&self) {
-        let (fetched_at, started_at) = (&self.search_budget.registry_fetched_at, Instant::now());
+        let (fetched_at, started_at) = (&self.searches.registry_fetched_at, Instant::now());
         let is_recent = fetched_at.lock().is_some_and(|time| time.elapsed() < MAX_REGISTRY_AGE);
         if !is_recent
             && let Ok(Some(_)) = timeout(CHAIN_TIMEOUT, self.backend.fetch_registry()).await
@@ -110,10 +110,10 @@ impl Gateway {
         }
         let chain_count = self.backend.get_registry().get_chain_count();
         let chains = first_chain.0..chain_count.min(first_chain.0.saturating_add(MAX_PAGE_CHAINS));
-        self.check_search_budget(chains.len())?;
+        self.check_search_budget(search.client, chains.len())?;
         let ask_chain = |chain| {
             let question = ask(chain, first_cursor.filter(|_| chain == first_chain));
-            self.ask_chain(chain, async move {
+            self.ask_chain(search.client, chain, async move {
                 match self.backend.get_registry().lacks_replicas(chain) {
                     true => Ok(CursorPage { items: Vec::new(), next: None }),
                     false => question.await,

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::admission::{Admission, Permit};
-use crate::chain_search::SearchBudget;
+use crate::chain_search::Searches;
 use crate::dispatch_clock::DispatchClock;
 use crate::hub::Hub;
 use crate::network::StatusFetch;
@@ -32,7 +32,7 @@ pub(crate) struct Gateway {
     dispatch_clock: DispatchClock,
     pub chain_errors: LabeledCounter,
     pub polls: Mutex<Polls>,
-    pub search_budget: SearchBudget,
+    pub searches: Searches,
     /// Held during a fetch.
     pub last_status: tokio::sync::Mutex<Option<StatusFetch>>,
     pub replica_survey: ReplicaSurvey,
@@ -54,7 +54,7 @@ impl Gateway {
             dispatch_clock: DispatchClock::default(),
             chain_errors: LabeledCounter::new("code", &["UNAVAILABLE"]),
             polls: Mutex::default(),
-            search_budget: SearchBudget::default(),
+            searches: Searches::default(),
             last_status: Default::default(),
             replica_survey: ReplicaSurvey::default(),
             hub: Hub::default(),

@@ -22,6 +22,7 @@ mod node_backend;
 mod reads;
 mod receipts;
 mod replica_survey;
+mod search_budget;
 mod server;
 mod service;
 mod settings;

@@ -19,6 +19,7 @@ impl Gateway {
         let transfer_id = parse_text("transfer_id", &request.transfer_id)?;
         let max_count = parse_page_size(request.page_size)?;
         let search = Search {
+            client,
             only_chain: request.source.map(ChainId),
             start: parse_page_token(&request.page_token)?,
             page_size: max_count,
@@ -52,6 +53,7 @@ impl Gateway {
     ) -> CallResult<proto::FindWalletResponse> {
         let wallet = parse_address("wallet", &request.wallet)?;
         let search = Search {
+            client,
             only_chain: None,
             start: parse_page_token(&request.page_token)?,
             page_size: MAX_PAGE_CHAINS,

@@ -100,9 +100,9 @@ impl Listing<'_> {
                 destinations.entry(entry.destination).or_default().insert(position, entry.id);
             }
         }
-        gateway.check_search_budget(destinations.len())?;
+        gateway.check_search_budget(client, destinations.len())?;
         let answers = destinations.into_iter().map(|(destination, ids)| {
-            gateway.ask_chain(destination, async move {
+            gateway.ask_chain(client, destination, async move {
                 let positions = Vec::from_iter(ids.keys().copied());
                 let call = FilterUnclaimed { source, positions, max_count };
                 let mut unclaimed = gateway.call_chain(client, destination, 1, call).await?.items;
@@ -137,6 +137,7 @@ impl Listing<'_> {
         token: &str,
     ) -> CallResult<proto::ListUnclaimedTransfersResponse> {
         let search = Search {
+            client: self.client,
             only_chain: self.other_chain,
             start: parse_page_token(token)?,
             page_size: self.page_size,
