@@ -50,6 +50,17 @@ fn paused_chain_gets_its_old_certificates_but_no_new_one() {
 }
 
 #[test]
+fn status_of_a_resumed_chain_omits_the_refusal_for_its_pause() {
+    let mut leader = Leader::new();
+    let refusals = BTreeMap::from([(ChainId(0), InactiveChain(ChainId(0)))]);
+    for is_active in [false, true] {
+        leader.commit_change(build_activation(is_active));
+        let status = leader.build_view().build_network_status(&refusals);
+        assert_eq!(status.chains[0].refusal.is_none(), is_active);
+    }
+}
+
+#[test]
 fn signatures_are_judged_under_the_current_registry() {
     let mut leader = Leader::new();
     let header = build_headers(0, 1).remove(0);
