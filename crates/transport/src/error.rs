@@ -35,7 +35,8 @@ pub enum TransportError {
     UnknownNode { node: NodeId },
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: String },
-    #[error("cannot connect to {node} at {address}: {cause}")]
+    /// The message omits `address`, which is private, because public errors quote it.
+    #[error("cannot connect to {node}: {cause}")]
     Connect { node: NodeId, address: String, cause: String },
     #[error("{node} refused the connection: {refusal}")]
     Refused { node: NodeId, refusal: Refusal },

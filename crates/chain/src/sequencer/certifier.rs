@@ -34,10 +34,12 @@ pub async fn run_certifier(
         let refusal = certify_epochs(sequencer, &certified).await?;
         let Some(Refusal { registry_version, reason, cause }) = refusal else { continue };
         chain.report_problem(reason, format!("{REFUSED}: {cause}"));
+        sequencer.refusal.send_replace(Some(cause));
         let next_version = RegistryVersion(registry_version.0 + 1);
         while chain.context.registry.fetch_version(next_version).await.is_none() {
             tokio::time::sleep(REGISTRY_POLL_INTERVAL).await;
         }
+        sequencer.refusal.send_replace(None);
     }
 }
 

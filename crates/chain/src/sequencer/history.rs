@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Certificate, Height};
 use buttonwood_storage::{ArchiveReader, RecordLocation};
 use tokio::sync::OnceCell;
@@ -96,6 +96,20 @@ impl Sequencer {
     pub async fn wait_until_certified(&self, height: Height) {
         let mut certification = self.certification.subscribe();
         let _ = certification.wait_for(|state| state.get_certified_height() >= height).await;
+    }
+
+    /// [`Self::wait_until_certified`] for a read, which fails at once while the hub refuses the chain.
+    pub async fn wait_until_readable(&self, height: Height) -> Result<(), ApiError> {
+        let mut refusal = self.refusal.subscribe();
+        tokio::select! {
+            biased;
+            () = self.wait_until_certified(height) => Ok(()),
+            Ok(cause) = refusal.wait_for(Option::is_some) => {
+                let (chain, cause) = (self.chain.id, cause.as_deref().unwrap_or_default());
+                let message = format!("epoch {height} of chain {chain} is not certified: {cause}");
+                Err(ApiError::new(ErrorCode::ChainStopped, message))
+            }
+        }
     }
 
     /// Waits until the epoch at `height`, which is above 0, is certified, and lets `read` take about

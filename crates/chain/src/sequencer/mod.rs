@@ -110,6 +110,8 @@ pub struct Sequencer {
     pub certification: watch::Sender<Certification>,
     pub waste_limiter: Mutex<WasteLimiter>,
     policy: watch::Receiver<Arc<VersionedPolicy>>,
+    /// Why the hub refuses the next epoch, until the registry changes.
+    refusal: watch::Sender<Option<String>>,
     intake: Intake,
     /// The store's last flush when the draft was last filled. It is read without the state's lock.
     flushed: Mutex<Option<StoreSnapshot>>,
@@ -155,6 +157,7 @@ impl Sequencer {
             inherited_height: certification.get_committed_height(),
             certification: watch::Sender::new(certification),
             waste_limiter: Mutex::new(WasteLimiter::new(tokio::time::Instant::now())),
+            refusal: watch::Sender::default(),
             intake: Intake::new(),
             flushed: Mutex::default(),
             recent_epochs: Mutex::default(),

@@ -85,7 +85,7 @@ impl Call<'_> {
             BalanceTreePage { holdings, height: header.height, balance_root: header.balance_root }
         };
         let page = self.sequencer.read_state(self.client, 2 * max_count, read_page).await?;
-        self.sequencer.wait_until_certified(page.height).await;
+        self.sequencer.wait_until_readable(page.height).await?;
         Ok(page)
     }
 }

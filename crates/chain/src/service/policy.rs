@@ -10,7 +10,7 @@ use crate::state::{Command, State};
 
 impl Call<'_> {
     pub(super) async fn get_claim_policy(&self) -> Result<VersionedPolicy, ApiError> {
-        self.confirm_recency().await?;
+        self.confirm_leadership().await?;
         Ok(VersionedPolicy::clone(&self.sequencer.get_policy()))
     }
 

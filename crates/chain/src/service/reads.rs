@@ -21,13 +21,17 @@ impl Call<'_> {
     /// After this, the applied state has every epoch that was committed before the call, and no other
     /// sequencer has acknowledged an epoch that this one takes for uncertified.
     pub(super) async fn confirm_recency(&self) -> Result<(), ApiError> {
+        self.confirm_leadership().await?;
+        self.sequencer.wait_until_readable(self.sequencer.inherited_height).await
+    }
+
+    /// After this, the applied state has every entry that was committed before the call.
+    pub(super) async fn confirm_leadership(&self) -> Result<(), ApiError> {
         let chain = &self.sequencer.chain;
-        let confirmed = chain.replica.confirm_leadership().await;
-        confirmed.map_err(|error| {
-            report_not_sequencer(chain.id, "it has lost its quorum", error.leader)
-        })?;
-        self.sequencer.wait_until_certified(self.sequencer.inherited_height).await;
-        Ok(())
+        // Boxed, because the calls' nested futures would otherwise exceed the compiler's depth limit.
+        let confirmed = Box::pin(chain.replica.confirm_leadership()).await;
+        confirmed
+            .map_err(|error| report_not_sequencer(chain.id, "it has lost its quorum", error.leader))
     }
 
     pub(super) async fn get_operation(
@@ -138,7 +142,7 @@ impl Call<'_> {
             Ok::<_, ApiError>(Balances { height: state.machine.get_header().height, wallets })
         });
         let balances = balances.await??;
-        self.sequencer.wait_until_certified(balances.height).await;
+        self.sequencer.wait_until_readable(balances.height).await?;
         Ok(balances)
     }
 

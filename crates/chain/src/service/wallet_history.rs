@@ -183,7 +183,7 @@ impl Call<'_> {
             height = if claimed_count > 0 { applied_height } else { height };
         }
         // To leave a position out is to acknowledge its claim.
-        self.sequencer.wait_until_certified(height).await;
+        self.sequencer.wait_until_readable(height).await?;
         let next = (examined_count < positions.len()).then(|| positions[examined_count - 1]);
         Ok(CursorPage { items: unclaimed, next })
     }
@@ -212,7 +212,7 @@ impl Call<'_> {
         let (mut exits, mut certified) = (exits.into_iter(), Vec::with_capacity(items.len()));
         for group in items.chunk_by(|left, right| left.0 == right.0) {
             let height = group[0].0;
-            self.sequencer.wait_until_certified(height).await;
+            self.sequencer.wait_until_readable(height).await?;
             let certificate = self.sequencer.read_certificate(self.client, height).await?;
             let (timestamp_ms, is_over_quota) =
                 (certificate.header.timestamp_ms, certificate.inclusion.is_over_quota);

@@ -20,5 +20,6 @@ mod payouts;
 #[cfg(target_os = "linux")]
 mod processes;
 mod public_port;
+mod stopped_chains;
 mod three_chains;
 mod wallets;
