@@ -42,6 +42,10 @@ impl MembershipDigest {
         Self { registry_version: registry.get_version(), buckets }
     }
 
+    pub fn has_same_records(&self, other: &Self) -> bool {
+        self.buckets == other.buckets
+    }
+
     /// Returns at least those parts of `registry` and `directory` that the digested copy lacks.
     pub fn build_update(&self, registry: &Registry, directory: &Directory) -> MembershipUpdate {
         let (own, mut node_records) = (Self::compute(registry, directory), Vec::new());

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use buttonwood_node::{MembershipUpdate, NodeReport, PushClient};
+use buttonwood_node::{MembershipDigest, MembershipUpdate, NodeReport, PushClient};
 use buttonwood_protocol::NodeId;
 use futures::{StreamExt, stream};
 
@@ -22,7 +22,8 @@ pub struct Publication {
 }
 
 impl RegistryAdmin {
-    /// Brings every reachable node up to date.
+    /// Brings every reachable node up to date. A node whose records then differ from the operator's
+    /// counts as unreached: a stolen operator key may have signed one of them.
     pub async fn publish(&self) -> Publication {
         self.publish_to(self.list_all_nodes()).await
     }
@@ -41,7 +42,12 @@ impl RegistryAdmin {
     async fn publish_to(&self, nodes: Vec<NodeId>) -> Publication {
         let reports = self.update_nodes(nodes).await;
         let node_count = reports.len();
-        let failures = reports.into_iter().filter_map(|(node, report)| Some((node, report.err()?)));
+        let expected = MembershipDigest::compute(&self.registry, self.endpoint.get_directory());
+        let failures = reports.into_iter().filter_map(|(node, report)| match report {
+            Ok(report) if report.digest.has_same_records(&expected) => None,
+            Ok(_) => Some((node, "its node records differ from the operator's".to_owned())),
+            Err(cause) => Some((node, cause)),
+        });
         let unreached_nodes = BTreeMap::from_iter(failures);
         Publication { updated_count: node_count - unreached_nodes.len(), unreached_nodes }
     }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod devnet;
+mod forged_records;
 mod registry;
 mod rotation;
 mod status;
