@@ -15,7 +15,7 @@ import {
   createWalletLink,
 } from "./dom.js";
 import { formatTime } from "./format.js";
-import { createLiveView, createPagedView } from "./loading.js";
+import { createLiveView, createLoadedView, createPagedView } from "./loading.js";
 import { createSummaryView } from "./summary.js";
 import { createAmount, loadListings } from "./tokens.js";
 
@@ -25,6 +25,9 @@ const MAX_POLL_INTERVAL_MS = 10_000;
 const POLL_INTERVAL_FACTOR = 1.25;
 /** The gateway asks a chain about each output, so a transfer with many is polled less often. */
 const POLL_INTERVAL_PER_OUTPUT_MS = 30;
+/** These bound the search for a local operation in its sender's history. */
+const HISTORY_PAGE_SIZE = 250;
+const MAX_HISTORY_PAGE_COUNT = 20;
 
 /** In their order. A local operation has only the first two. */
 const STAGES = new Map([
@@ -107,10 +110,7 @@ function renderStatus({ stage, waitingFor = "", sourceHeight, receipt, outputs =
     createElement("ol", { class: "steps" }, ...steps),
     createElement("p", {}, "Source: ", createEpochLink(source, sourceHeight), time),
   );
-  if (isLocal)
-    summary.append(
-      createNote("This operation stays on its chain. The sender's history has its amount."),
-    );
+  if (isLocal) summary.append(createNote("This operation stays on its chain."));
   const rows = exits.flatMap((exit, index) => {
     const output = outputs[index];
     const recipient = createWalletLink(exit.recipient, exit.destination);
@@ -124,6 +124,35 @@ function renderStatus({ stage, waitingFor = "", sourceHeight, receipt, outputs =
     rows,
   );
   return [summary, createSection("Outputs", table)];
+}
+
+/**
+ * A local operation's receipt has only a hash of its payment, so this reads the sender's history.
+ * @param {{ transferId: string, source: number, sender: string }} transfer
+ * @param {AbortSignal} signal
+ */
+async function loadLocalPayment({ transferId, source, sender }, signal) {
+  const kinds = ["ENTRY_KIND_LOCAL", "ENTRY_KIND_MINT"];
+  const request = { chain: source, wallet: sender, kinds, pageSize: HISTORY_PAGE_SIZE };
+  let pageToken = "";
+  for (let pageCount = 0; pageCount < MAX_HISTORY_PAGE_COUNT; pageCount++) {
+    const page = await callApi("ListHistory", { ...request, pageToken }, signal);
+    // The history also has payments to the wallet, whose senders may have used the same id.
+    const entry = page.entries?.find(
+      (candidate) =>
+        candidate.transferId === transferId.trim().toLowerCase() &&
+        candidate.sender === sender.trim().toLowerCase(),
+    );
+    if (entry) {
+      await loadListings([entry], signal);
+      const kind = entry.kind === "ENTRY_KIND_MINT" ? "mint" : "local";
+      const row = [createAmount(entry), createWalletLink(entry.recipient, source), kind];
+      return [createTable({ Amount: "number", To: "text", Kind: "prose" }, [row])];
+    }
+    if (!page.nextPageToken) break;
+    pageToken = page.nextPageToken;
+  }
+  return [createNote("The amount is not in the sender's recent history. See the sender's page.")];
 }
 
 /** @param {string} transferId */
@@ -159,6 +188,10 @@ function createStatusView(transfer, signal) {
     );
     if (openExits.length > 0) awaitedChains = new Set(openExits.map((exit) => exit.destination));
     if (status.stage !== "STAGE_SETTLED") return { nodes, intervalMs };
+    if (exits.length === 0) {
+      const payment = createLoadedView(() => loadLocalPayment(transfer, signal));
+      nodes.push(createSection("Payment", payment));
+    }
     settlement.abort();
     problems.remove();
     return { nodes };

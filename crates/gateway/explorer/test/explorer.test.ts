@@ -206,6 +206,7 @@ test("an id that is used twice lists both transfers", async (context) => {
   await matches.locator("td:first-child a").last().click();
   await waitForText(findSection(page, "Status"), "This operation stays on its chain");
   await waitForText(findSection(page, "Status"), /Chain 2, epoch \d+/);
+  assert.deepEqual(await readColumn(findSection(page, "Payment"), 1), ["0.000001 DEV2"]);
 });
 
 test("a wallet's history and unclaimed transfers are paged without a gap or repeat", async (context) => {
