@@ -22,7 +22,7 @@ def _build_parser() -> argparse.ArgumentParser:
         prog="python3 -m buttonwood_checker", description="Verify Buttonwood data offline."
     )
     commands = parser.add_subparsers(dest="command", required=True)
-    export = commands.add_parser("verify-export", help="verify one chain's exported history")
+    export = commands.add_parser("verify-export", help="verify one chain's export from epoch 1")
     export.add_argument("path", metavar="FILE", type=Path)
     export.add_argument(
         "--network", metavar="HEX", type=_parse_network_id, help="the expected network id"

@@ -56,7 +56,10 @@ def verify_export(stream: BinaryIO, expected_network_id: bytes | None = None) ->
         base_height, last_height = decode_exact(frame[:_RANGE_BYTES], _decode_range)
         registry, header = _verify_origin(frame[_RANGE_BYTES:], expected_network_id)
     if base_height != 0:
-        raise VerificationError(f"file starts at epoch {base_height + 1}, expected epoch 1")
+        raise VerificationError(
+            f"file starts at epoch {base_height + 1}, but this checker needs an export from "
+            "epoch 1; run `buttonwood export` without --from-height and --state"
+        )
     while header.height < last_height:
         with prefix_errors(f"epoch {header.height + 1}"):
             header = _verify_epoch(registry, header, _read_frame(stream))

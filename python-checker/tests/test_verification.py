@@ -121,7 +121,7 @@ class ExportTest(unittest.TestCase):
             ("epoch 1: certificate", builders.encode_export([self.ORIGIN, unsigned_epoch])),
             ("epoch 1: file is truncated", self.EXPORT[:-40]),
             ("epoch 1: checksum", self.EXPORT[:-32] + bytes(32)),
-            ("starts at epoch 2", builders.encode_export([self.ORIGIN, self.EPOCH], 1)),
+            ("needs an export from epoch 1", builders.encode_export([self.ORIGIN, self.EPOCH], 1)),
             ("trailing bytes", self.EXPORT + b"\x00"),
         ):
             with self.subTest(cause), self.assertRaisesRegex(VerificationError, cause):
