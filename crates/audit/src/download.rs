@@ -45,8 +45,8 @@ impl<'a> Download<'a> {
         };
         if base_height > last_height {
             let message = format!(
-                "the range of chain {chain} starts after epoch {base_height}, but ends at epoch \
-                 {last_height}"
+                "the range of chain {chain} starts at epoch {}, but ends at epoch {last_height}",
+                base_height.next()
             );
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
         }

@@ -1,6 +1,6 @@
 //! The export file: a range of one chain's epochs, with all that an offline audit needs.
 //!
-//! `MAGIC`, the version byte, then frames: a little-endian `u32` length, that many bytes, and their
+//! `EXPORT_MAGIC`, the version byte, then frames: a little-endian `u32` length, that many bytes, and their
 //! SHA-256. The first frame is an [`ExportHeader`], and each later one a [`CertifiedEpoch`].
 
 use std::io::{self, Read, Write};
@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 
 use crate::{AuditError, ChainOrigin};
 
-const MAGIC: &[u8; 17] = b"buttonwood-export";
+pub const EXPORT_MAGIC: &[u8; 17] = b"buttonwood-export";
 const EXPORT_VERSION: u8 = 1;
 /// [`ExportReader::read_epochs`] stops after the epoch that passes this.
 const READ_BATCH_BYTES: usize = 16 << 20;
@@ -76,7 +76,7 @@ pub struct ExportWriter<W> {
 
 impl<W: Write> ExportWriter<W> {
     pub fn new(mut output: W, header: &ExportHeader) -> io::Result<Self> {
-        output.write_all(MAGIC)?;
+        output.write_all(EXPORT_MAGIC)?;
         output.write_all(&[EXPORT_VERSION])?;
         let mut writer = Self { output };
         writer.write_frame(&encode(header))?;
@@ -155,7 +155,7 @@ pub struct ExportReader<R> {
 
 impl<R: Read> ExportReader<R> {
     pub fn open(mut input: R) -> Result<(Self, ExportHeader), ExportError> {
-        match read_at_most(&mut input, MAGIC.len() + 1)?.strip_prefix(MAGIC) {
+        match read_at_most(&mut input, EXPORT_MAGIC.len() + 1)?.strip_prefix(EXPORT_MAGIC) {
             Some([EXPORT_VERSION]) => {}
             Some([version]) => return Err(ExportError::UnsupportedVersion(*version)),
             _ => return Err(ExportError::NotAnExport),

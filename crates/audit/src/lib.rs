@@ -22,7 +22,7 @@ pub use auditor::{Auditor, ChainOrigin, EpochFigures, audit_export};
 pub use download::{DownloadError, audit_chain, export_chain};
 pub use error::{AuditError, EpochFault};
 pub use export::{
-    ExportError, ExportHeader, ExportReader, ExportWriter, FrameFault, encode_export,
+    EXPORT_MAGIC, ExportError, ExportHeader, ExportReader, ExportWriter, FrameFault, encode_export,
 };
 pub use flows::{Flow, Total};
 pub use partial_export::PartialExport;

@@ -21,7 +21,7 @@ use zeroize::Zeroizing;
 use crate::failure::{Failure, FailureClass, IoContext};
 
 /// The version fixes the algorithms and their parameters.
-const ENCRYPTED_FORMAT: &str = "buttonwood-encrypted-key-1";
+pub const ENCRYPTED_FORMAT: &str = "buttonwood-encrypted-key-1";
 const ARGON2_MEMORY_KIB: u32 = 64 << 10;
 const ARGON2_PASS_COUNT: u32 = 3;
 const ARGON2_LANE_COUNT: u32 = 4;

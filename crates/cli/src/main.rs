@@ -18,6 +18,7 @@ mod key_file;
 mod member;
 mod operator;
 mod output;
+mod overwrite;
 mod payout;
 mod policy;
 mod queries;

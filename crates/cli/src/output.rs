@@ -11,6 +11,7 @@ use serde_json::{Map, Value, json};
 use tempfile::NamedTempFile;
 
 use crate::failure::{Failure, FailureClass, IoContext};
+use crate::overwrite::check_overwrite;
 
 /// A list whose table would be wider than this is printed as one block for each item.
 const MAX_TABLE_WIDTH: usize = 140;
@@ -98,6 +99,7 @@ impl<'a> OutputFile<'a> {
         if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
             return Err(io::Error::other("it is not a regular file")).with_action(action);
         }
+        check_overwrite(path, None)?;
         let directory = path.parent().unwrap_or(Path::new(""));
         // `File::create` gives the usual permissions; a temporary file's are private.
         let temporary = tempfile::Builder::new().make_in(directory, |path| File::create_new(path));

@@ -1,6 +1,6 @@
 //! A replica's backup file: writing it from the running replica, and restoring a data directory.
 //!
-//! The file is [`MAGIC`] and then frames: a `u32` length, that many bytes, and the SHA-256 of the
+//! The file is [`BACKUP_MAGIC`] and then frames: a `u32` length, that many bytes, and the SHA-256 of the
 //! previous frame's hash and those bytes. The first frame is the header, and the others are chunks.
 
 use std::fs::{self, File};
@@ -19,7 +19,7 @@ use crate::error::IoContext;
 use crate::files::sync_parent_directory;
 use crate::{DeploymentError, LoadedNode};
 
-const MAGIC: &[u8; 17] = b"buttonwood-backup";
+pub const BACKUP_MAGIC: &[u8; 17] = b"buttonwood-backup";
 /// Syncing this often keeps a burst of dirty pages from delaying the replica's own syncs.
 const SYNC_INTERVAL_BYTES: usize = 8 << 20;
 
@@ -135,7 +135,7 @@ impl LoadedNode {
             builder.prefix(".backup-").tempfile_in(get_parent(path)).with_path("create", path)?;
         let mut writer =
             FrameWriter { file: file.as_file(), hash: Hash::default(), unsynced_bytes: 0 };
-        writer.file.write_all(MAGIC).with_path("write", path)?;
+        writer.file.write_all(BACKUP_MAGIC).with_path("write", path)?;
         let header = Header { format_version: FORMAT_VERSION, network, node };
         writer.write_frame(&header).with_path("write", path)?;
 
@@ -187,7 +187,7 @@ impl LoadedNode {
     ) -> Result<(BackupSummary, TempDir), BackupError> {
         let file = BufReader::new(File::open(path).with_path("open", path)?);
         let mut reader = FrameReader { file, hash: Hash::default(), offset: 0 };
-        if reader.read_bytes(MAGIC.len()).ok().is_none_or(|magic| magic != MAGIC) {
+        if reader.read_bytes(BACKUP_MAGIC.len()).ok().is_none_or(|magic| magic != BACKUP_MAGIC) {
             return Err(BackupError::Invalid(format!("{} is not a backup file", path.display())));
         }
         let header: Header = reader.read_frame().map_err(BackupError::Invalid)?;

@@ -36,7 +36,7 @@ mod topology;
 mod topology_file;
 
 pub use admin::{Publication, RegistryAdmin};
-pub use backup::{BackupError, BackupSummary};
+pub use backup::{BACKUP_MAGIC, BackupError, BackupSummary};
 pub use buttonwood_chain::{ChainSettings, EpochCadence};
 pub use buttonwood_replication::Role;
 pub use config::NodeConfig;

@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use buttonwood_audit::{DownloadError, PartialExport, SavedAudit, list_saved_chains};
-use buttonwood_client::Client;
+use buttonwood_client::{Client, ErrorCode};
 use buttonwood_deployment::raise_open_file_limit;
 use buttonwood_protocol::{ChainId, Height};
 use clap::{ArgGroup, Args, value_parser};
@@ -17,7 +17,8 @@ use super::run::MIN_CACHE_BYTES;
 use crate::arguments::GlobalOptions;
 use crate::connection::connect;
 use crate::failure::{Failure, IoContext};
-use crate::output::show_progress;
+use crate::output::{print_notice, show_progress};
+use crate::overwrite::{ProtectedKind, check_overwrite};
 use crate::signals::StopSignals;
 
 const MAX_CONCURRENT_CHAINS: usize = 8;
@@ -61,6 +62,7 @@ pub async fn run_export(
     raise_open_file_limit();
     let client = connect(options).await?;
     let jobs = list_jobs(&client, &arguments).await?;
+    jobs.iter().try_for_each(|job| check_overwrite(&job.path, Some(ProtectedKind::Export)))?;
     let download = StopSignals::install()?
         .run_until_signal(async { Ok(download_all(&client, &jobs).await) })
         .await;
@@ -102,18 +104,39 @@ async fn list_jobs(client: &Client, arguments: &ExportArguments) -> Result<Vec<J
     };
     if let (Some(chain), Some(path)) = (arguments.chain, arguments.output_file.clone()) {
         let last_height = arguments.to_height.map(Height);
+        if let Some(last_height) = last_height {
+            check_certified(client, chain, last_height).await?;
+        }
         return Ok(vec![Job { chain, base_height: get_base_height(chain), last_height, path }]);
     }
     let directory = arguments.output_directory.as_ref().expect("--all-chains requires it");
     fs::create_dir_all(directory).with_action(format_args!("create {}", directory.display()))?;
     // A credit's exit was certified by an earlier checkpoint, so it lies within these heights.
     let status = client.get_network_status().await?;
-    Ok(Vec::from_iter(status.chains.iter().map(|status| {
+    let registry = client.get_registry();
+    let (skipped, served): (Vec<_>, Vec<_>) =
+        status.chains.iter().partition(|status| registry.lacks_replicas(status.header.chain));
+    for chain in skipped.iter().map(|status| status.header.chain) {
+        print_notice(&format!("skipping chain {chain}, which runs other software"));
+    }
+    Ok(Vec::from_iter(served.iter().map(|status| {
         let (chain, last_height) = (status.header.chain, Some(status.header.height));
         let base_height = get_base_height(chain);
         let path = directory.join(format!("chain-{chain}-from-{}.export", base_height.next()));
         Job { chain, base_height, last_height, path }
     })))
+}
+
+/// The download itself would retry an uncertified `height` until the timeout.
+async fn check_certified(client: &Client, chain: ChainId, height: Height) -> Result<(), Failure> {
+    let latest_height = client.get_certificate(chain, None).await?.header.height;
+    if height > latest_height {
+        let message = format!(
+            "--to-height {height} is above chain {chain}'s latest certified epoch, {latest_height}"
+        );
+        return Err(Failure::from_code(ErrorCode::NotCertified, message));
+    }
+    Ok(())
 }
 
 fn read_audited_heights(

@@ -212,15 +212,20 @@ fn explain_verdict(result: &Reconciliation) -> Option<Failure> {
             format!("the holdings and transfers of token {token} contradict its issued amount");
         return Some(Failure::new(FailureClass::Verification, "SUPPLY_DISCREPANCY", message));
     }
-    let missing =
-        name_chains(result.missing_chains.iter()).map(|it| format!("there is no export of {it}"));
+    let (external, served): (Vec<_>, Vec<_>) =
+        result.missing_chains.iter().partition(|chain| result.registry.lacks_replicas(**chain));
+    let missing = name_chains(served.into_iter()).map(|it| format!("there is no export of {it}"));
+    let external = name_chains(external.into_iter())
+        .map(|it| format!("{it} cannot be exported (other software)"));
     let short = name_chains(result.required_heights.keys())
         .map(|it| format!("credits come from later epochs of {it} than are exported"));
-    let causes = Vec::from_iter(missing.into_iter().chain(short)).join(", and ");
+    let remedy = match missing.is_some() || short.is_some() {
+        true => "; `export --all-chains` writes a complete set",
+        false => "",
+    };
+    let causes = Vec::from_iter([missing, short, external].into_iter().flatten()).join(", and ");
     (result.verdict != Verdict::Balanced).then(|| {
-        let message = format!(
-            "found no discrepancy, but {causes}; `export --all-chains` writes a complete set"
-        );
+        let message = format!("found no discrepancy, but {causes}{remedy}");
         Failure::new(FailureClass::Incomplete, "RECONCILIATION_INCOMPLETE", message)
     })
 }

@@ -89,7 +89,26 @@ impl Auditor<'_> {
         assert!(csv.contains(&format!("\n0,token 0:0,USD,{count},{count},")), "{csv}");
         let outcome =
             self.network.run("export --chain 1 --output-file x --from-height 5 --to-height 2");
-        outcome.expect_error(2, "INVALID_ARGUMENT", "ends at epoch 2");
+        outcome.expect_error(2, "INVALID_ARGUMENT", "starts at epoch 5, but ends at epoch 2");
+        let outcome = self.network.run("export --chain 1 --output-file x --to-height 999999");
+        outcome.expect_error(4, "NOT_CERTIFIED", "--to-height 999999 is above");
+        self.check_overwrites();
+    }
+
+    fn check_overwrites(&self) {
+        let read_files = || ["alice.key", "first"].map(|name| self.read_file(name));
+        let expected = read_files();
+        for command in ["export --chain 1", "witness --chain 1 --height 1"] {
+            let outcome = self.network.run(&format!("{command} --output-file alice.key"));
+            outcome.expect_error(2, "DATA_EXISTS", "alice.key holds a secret key");
+        }
+        let outcome = run_offline(self.network, "audit --credits-csv first first");
+        outcome.expect_error(2, "DATA_EXISTS", "first holds an export");
+        self.write_file("replica", buttonwood_deployment::BACKUP_MAGIC);
+        let outcome = self.network.run("export --chain 1 --output-file replica");
+        outcome.expect_error(2, "DATA_EXISTS", "replica holds a backup");
+        assert_eq!(read_files(), expected);
+        self.export_chain("first --to-height 3");
     }
 
     /// A killed export leaves a prefix of its file, whose range ended earlier.

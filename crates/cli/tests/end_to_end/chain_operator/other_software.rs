@@ -129,6 +129,11 @@ async fn example_chain_exchanges_tokens_and_never_equivocates() {
     }
     network.run("status --replicas --check").expect_json();
     network.run("status --chain 2 --check").expect_json();
+    let exported = network.run("export --all-chains --output-directory .").expect_json();
+    assert_eq!(exported["exports"].as_array().unwrap().len(), 2);
+    let id = network.client.get_network_id();
+    let reconcile = format!("reconcile chain-0-from-1.export chain-1-from-1.export --network {id}");
+    network.run(&reconcile).expect_error(8, "RECONCILIATION_INCOMPLETE", "2 cannot be exported");
     network.run("claim-proof --source 2 --position 0").expect_error(
         3,
         "NOT_FOUND",

@@ -1,0 +1,55 @@
+//! Keeps an output path from replacing a file that may be the only copy of its data.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use buttonwood_audit::EXPORT_MAGIC;
+use buttonwood_deployment::{BACKUP_MAGIC, read_key_file};
+
+use crate::failure::{Failure, FailureClass, IoContext};
+use crate::key_file::ENCRYPTED_FORMAT;
+
+/// Holds every magic string, and exceeds the length of an unencrypted key file.
+const PREFIX_BYTES: usize = 256;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum ProtectedKind {
+    Key,
+    Export,
+    Backup,
+}
+
+fn identify_file(path: &Path) -> Result<Option<ProtectedKind>, Failure> {
+    if !path.is_file() {
+        return Ok(None);
+    }
+    let mut prefix = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(PREFIX_BYTES as u64).read_to_end(&mut prefix))
+        .with_action(format_args!("read {}", path.display()))?;
+    if prefix.starts_with(EXPORT_MAGIC) {
+        return Ok(Some(ProtectedKind::Export));
+    }
+    if prefix.starts_with(BACKUP_MAGIC) {
+        return Ok(Some(ProtectedKind::Backup));
+    }
+    let is_key = String::from_utf8_lossy(&prefix).contains(ENCRYPTED_FORMAT)
+        || (prefix.len() < PREFIX_BYTES && read_key_file(path).is_ok());
+    Ok(is_key.then_some(ProtectedKind::Key))
+}
+
+/// Fails if `path` holds a [`ProtectedKind`] other than `replaceable_kind`.
+pub fn check_overwrite(
+    path: &Path,
+    replaceable_kind: Option<ProtectedKind>,
+) -> Result<(), Failure> {
+    let name = match identify_file(path)?.filter(|kind| Some(*kind) != replaceable_kind) {
+        None => return Ok(()),
+        Some(ProtectedKind::Key) => "a secret key",
+        Some(ProtectedKind::Export) => "an export",
+        Some(ProtectedKind::Backup) => "a backup",
+    };
+    let message = format!("the output path {} holds {name}; choose another path", path.display());
+    Err(Failure::new(FailureClass::Usage, "DATA_EXISTS", message))
+}
