@@ -127,7 +127,7 @@ async fn record_certifications(
     });
     for (epoch, certificate) in epochs {
         sequencer.chain.metrics.record_certificate(&epoch);
-        sequencer.recent_epochs.lock().insert_epoch(epoch.clone());
+        sequencer.recent_epochs.lock().insert_latest(epoch.clone());
         if !epoch.executed.exits.is_empty() {
             let _ = certified.send(CertifiedExits { certificate, epoch: epoch.executed.clone() });
         }

@@ -20,6 +20,8 @@ use crate::state::{ArchivedEpoch, Epoch, EpochReader, State};
 const MAX_CACHED_EPOCHS: usize = 16;
 /// An epoch in memory takes about three times its witness.
 const MAX_CACHED_WITNESS_BYTES: usize = 16 << 20;
+/// Two slots of the fixed cadence, and a margin.
+const MAX_RECENT_AGE_MS: u64 = 25_000;
 const ARCHIVE_READ_COST: Duration = Duration::from_micros(20);
 const ARCHIVE_BYTE_COST: Duration = Duration::from_nanos(4);
 /// What `ARCHIVE_READ_COST` reads.
@@ -38,6 +40,13 @@ impl EpochCache {
             self.0.pop_front();
         }
         self.0.push_back(epoch);
+    }
+
+    /// Also drops the epochs that are too old for a fresh receipt.
+    pub fn insert_latest(&mut self, epoch: Arc<Epoch>) {
+        let min_timestamp_ms = epoch.get_header().timestamp_ms.saturating_sub(MAX_RECENT_AGE_MS);
+        self.0.retain(|held| held.get_header().timestamp_ms >= min_timestamp_ms);
+        self.insert_epoch(epoch);
     }
 
     fn get_epoch(&mut self, height: Height) -> Option<Arc<Epoch>> {
