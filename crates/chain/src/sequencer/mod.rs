@@ -119,6 +119,7 @@ pub struct Sequencer {
     /// fresh receipts are made from.
     recent_epochs: Mutex<EpochCache>,
     loaded_epochs: Mutex<EpochCache>,
+    delivered_epochs: Mutex<delivery_ports::ExitCache>,
     pending_loads: Mutex<PendingLoads>,
     /// Lets one client's read at a time queue for the state, so that reads cannot starve epochs.
     state_readers: FairLock,
@@ -162,6 +163,7 @@ impl Sequencer {
             flushed: Mutex::default(),
             recent_epochs: Mutex::default(),
             loaded_epochs: Mutex::default(),
+            delivered_epochs: Mutex::default(),
             pending_loads: Mutex::default(),
             state_readers: FairLock::new(),
             archive_readers: FairLock::new(),

@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_merkle::log::{compute_root, list_proof_subtrees};
+use buttonwood_merkle::log::{MerkleLog, compute_root, list_proof_subtrees};
 use buttonwood_protocol::{
     Certificate, ChainId, CheckpointClaims, ClaimBundle, ClaimReceipt, ClaimedExit, EpochRecord,
-    EpochTransfers, Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt, Position,
-    SignedOperation, TransferKind, Withdrawal, encode,
+    EpochTransfers, ExecutedEpoch, Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt,
+    Position, SignedOperation, TransferKind, Withdrawal, encode,
 };
 use buttonwood_storage::{ArchiveReader, Store};
 
@@ -46,6 +46,9 @@ pub trait EpochReader {
     ) -> ClaimBundle;
 
     fn list_transfers(&self, kind: TransferKind, certificate: Arc<Certificate>) -> EpochTransfers;
+
+    /// Returns what delivery needs: the epoch's header, exits and exit log. The rest may be empty.
+    fn load_exits(&self, certificate: &Certificate) -> Arc<ExecutedEpoch>;
 }
 
 /// Offsets count from the start of the encoded `EpochRecord`.
@@ -271,6 +274,18 @@ impl ArchivedEpoch {
 }
 
 impl EpochReader for ArchivedEpoch {
+    fn load_exits(&self, certificate: &Certificate) -> Arc<ExecutedEpoch> {
+        let exits = self.read_exits(0..self.location.exit_count);
+        Arc::new(ExecutedEpoch {
+            header: certificate.header.clone(),
+            exit_log: MerkleLog::new(exits.iter().map(Exit::compute_leaf_hash).collect()),
+            exits,
+            credits: Vec::new(),
+            claim_log: MerkleLog::new(Vec::new()),
+            completed_subtrees: Vec::new(),
+        })
+    }
+
     fn get_content_hash(&self, index: u32) -> Hash {
         self.read_operation(index).compute_content_hash()
     }
@@ -353,6 +368,10 @@ impl EpochReader for ArchivedEpoch {
 }
 
 impl EpochReader for Epoch {
+    fn load_exits(&self, _certificate: &Certificate) -> Arc<ExecutedEpoch> {
+        self.executed.clone()
+    }
+
     fn get_content_hash(&self, index: u32) -> Hash {
         self.batch.content_hashes[index as usize]
     }
