@@ -68,10 +68,13 @@ pub fn prepare_deployment(options: &PrepareOptions) -> anyhow::Result<Deployment
     }
 
     let spec = &mut topology.spec;
+    let least_weights = Vec::from_iter(spec.chains.iter().map(|chain| chain.weight));
     spec.chains =
         network::build_chains(&trace, &Wallets::derive(&trace, &Shard::from_trace(&trace)));
-    for (chain, weight) in spec.chains.iter_mut().zip(compute_weights(&trace)) {
-        chain.weight = weight;
+    for (chain, (weight, least_weight)) in
+        spec.chains.iter_mut().zip(compute_weights(&trace).zip(least_weights))
+    {
+        chain.weight = weight.max(least_weight);
     }
     spec.token_listings.clear();
     network::apply_settings(spec, &trace, options.epoch_cadence);
