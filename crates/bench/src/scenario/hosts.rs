@@ -20,3 +20,10 @@ pub(super) const ZIPF_RATE: Scenario = Scenario {
     workload: Workload { transfers_per_second: 200_000.0, busiest_chain_share: 0.0, ..PEAK },
     extend_trace: None,
 };
+
+pub(super) const ZIPF_NETWORK: Scenario = Scenario {
+    name: "zipf-network",
+    description: "As large-network, but chain 0 sends only its share by Zipf's law, 13%",
+    workload: Workload { busiest_chain_share: 0.0, ..LARGE_NETWORK.workload },
+    extend_trace: None,
+};

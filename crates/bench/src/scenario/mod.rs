@@ -57,6 +57,7 @@ pub const SCENARIOS: &[Scenario] = &[
     performance::CLAIM_HISTORY,
     hosts::LARGE_NETWORK,
     hosts::ZIPF_RATE,
+    hosts::ZIPF_NETWORK,
     faults::SEQUENCER_FAILOVER,
     faults::DISK_LOSS,
     faults::PROCESS_FAILURES,
