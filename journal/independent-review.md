@@ -58,3 +58,9 @@ before the rotation can also rotate the key first.
 `history_has_no_gap_or_repeat_while_transfers_flow_and_the_sequencer_changes` failed once, beside 13 other
 cluster tests and a build, probably because a chain was unanswered in a search. It passed 14 further runs, 10 of
 them at once on two cores. Its assertion now prints the chain's error.
+
+## The aggregator's recovery check
+
+`4d5d818` replaced "all replicas report one applied index" by "each has applied what any had just before". It was
+checked separately, and not by its author. Both forms compare only indexes and terms, and a replica that is stuck or
+in another term still fails, so it is as strict for a log that keeps growing.
