@@ -90,3 +90,69 @@ halfway exports failed with `UNAVAILABLE`, because those chains were down.
 - P6 beyond witness sizes: CPU under spam, long claim histories, and that no process holds a global table.
   The spam in `random-faults` is only 1,000 exits, and a planned `spam` run never started: the machine was busy.
 - Later commits. `e9207ec` makes several fault scenarios stricter, and these runs used the earlier ones.
+
+## Second check
+
+Commit checked: `1b74ca9bf3316c2485321bc5374db9567adae9d3`, both the nodes and `buttonwood-bench`. The check's
+author wrote none of that code. **No promise was broken, but one chain was slow to serve clients after a pause.**
+
+### Method
+
+Five unchanged scenarios ran once each, at 300 chains and 15,000 transfers/s. Besides the check of
+`buttonwood-bench`, which passed with no skipped fault, three checks ran. The two scripts are not in the repository.
+
+- A Python script decoded `history.bin` itself, for all 300 chains, and compared it with the trace and the CSV
+  outputs. It applied [the checks above](#promises-and-checks), except for the altered proofs, the order and links of
+  checkpoints, and the supply of each token. It also required that every epoch's exit count equals its receipts, and
+  that no manual exit is credited before its claim was sent. It failed on each of 15 doctored copies of a 6-chain record.
+- A Python client used the JSON API during each run. It found credited exits of random chains, asked `IsClaimed` again
+  and repeated their claims later, and required the first receipt's bytes each time.
+- `python-checker` verified exports of chains 2 and 5, taken during the load.
+
+### Runs
+
+| | `spam-and-random-faults` | `sequencer-failover` | `disk-loss` | `process-failures` | `partitions` |
+|---|---|---|---|---|---|
+| Seed | 731101 | 731102 | 731103 | 731104 | 731105 |
+| Faults | 118 | 8 | 40 | 111 | 13 |
+| Rows, none unfinished or rejected | 1,800,414 | 899,629 | 1,738,470 | 899,940 | 2,700,424 |
+| Epochs | 217,832 | 177,832 | 300,126 | 140,021 | 525,872 |
+| Credits | 2,327,301 | 930,728 | 1,730,872 | 890,829 | 2,673,273 |
+| Claim receipts found in their epochs | 137,633 | 77,583 | 84,871 | 82,441 | 112,928 |
+| `IsClaimed` after an acknowledgement: history | 1,134 | 884 | 1,419 | 805 | 2,634 |
+| The same: JSON client | 3,471 | 3,922 | 5,314 | 2,810 | 8,254 |
+| Final balances recomputed | 2,894,292 | 2,507,688 | 2,871,331 | 2,511,007 | 3,248,294 |
+| Exports verified | 2 | 2 | 2 | 2 | 1 |
+| Untargeted chains: longest time without a certificate | 9.2 s | 3.0 s | 9.0 s | 7.4 s | 3.1 s |
+| Untargeted chains: p99 | 10.8 s | 0.25 s | 8.1 s | 5.6 s | 1.7 s |
+| Violations | 0 | 0 | 0 | 0 | 0 |
+
+Outside faults on the aggregator or on all chains, that longest time was 3.1 s. The first run certified 104 million
+spam exits and had an equivocating chain. All seven power losses dropped unsynced writes. In `partitions`, chain 2 was
+cut off, so its export failed with `UNAVAILABLE`. The machine had other load, so these times are no benchmark.
+
+### Findings
+
+- **After a pause of 150 s, clients had no service from the chain for 29 s more.** In `partitions`, chain 1's replicas
+  resumed at 162 s. Its credit stream, and the first withdrawal receipt, arrived only after 190 s, with 250 epochs that
+  held about 3,200 of its 160,000 waiting withdrawals. Until then, calls through the gateways got `UNAVAILABLE` or
+  `OVERLOADED`. The killed chain and the cut-off chain each had a certificate within 1 s. Only chain 1's rows were
+  delayed, so P5 holds, but the last one settled at 199 s, about 6 s before the run's timeout.
+  A 6-chain run (seed 731106, 1,000 transfers/s) had 4.5 s of such delay after the same pause.
+
+  The likely cause, not confirmed by a fix, is in `GroupClient`. Its `probe_lock` is first in, first out. After an outage
+  longer than the 16 s call timeout, with a new call every 10 ms, the call that probes is always about to time out. It
+  sends its request and is cancelled before the reply or `PROBE_WAIT`, so the leader is never recorded. That fits the
+  few withdrawals that executed without a receipt. Any long outage could cause it, and nothing bounds its duration.
+- **Two mistakes in the script.** In `process-failures` it flagged a credit before its claim, because it took the first
+  recorded claim, a duplicate sent at 66.737 s, and not the first sent, at 66.097 s. The credit was seen at 66.720 s.
+  The corrected script passes the same record. On the 6-chain record, before the runs, it flagged `NOT_FOUND` from a
+  dishonest chain, which may answer anything. No run was repeated.
+
+### Not checked
+
+- The fixed cadence, an attestation threshold above 1, registry changes, key rotation, claim policies, backups, local
+  transfers, token issuance, history listings, and clusters on several hosts.
+- Lies other than `equivocate`, lying relayers, and forged proofs other than those of `flood_claims`.
+- The history has no signatures or proofs. Apart from the nine exports, only the Rust SDK and audit verified them.
+- P6 beyond witness sizes, and later commits.
