@@ -197,6 +197,8 @@ pub struct GetClaim {
 
 /// The most wallets in one [`GetBalances`].
 pub const MAX_BATCH_WALLETS: usize = 10_000;
+/// The most balances in its reply.
+pub const MAX_REPLY_BALANCES: usize = 200_000;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetBalances {

@@ -5,14 +5,14 @@
 use std::time::Duration;
 
 use buttonwood_audit::audit_chain;
-use buttonwood_client::messages::chain::MAX_BATCH_WALLETS;
+use buttonwood_client::messages::chain::{MAX_BATCH_WALLETS, MAX_REPLY_BALANCES};
 use buttonwood_protocol::{ChainId, Height};
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::Load;
 use crate::history::{Event, Route};
-use crate::trace::AccountIndex;
+use crate::trace::{AccountIndex, Trace};
 
 /// For one read of balances, for one stream's catch-up, and for all status look-ups.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,9 +38,11 @@ pub async fn read_final_state(
     for (index, account) in (0..).zip(&trace.accounts) {
         accounts_by_chain[account.chain.0 as usize].push(index);
     }
+    let max_balance_counts = compute_max_balance_counts(trace);
     stream::iter(&chains)
         .for_each_concurrent(MAX_CONCURRENT_CHAINS, |chain| {
-            read_balances(load, *chain, &accounts_by_chain[chain.0 as usize])
+            let batches = split_accounts(&accounts_by_chain[chain.0 as usize], &max_balance_counts);
+            read_balances(load, *chain, batches)
         })
         .await;
     load.stop_streams().await;
@@ -72,12 +74,56 @@ pub async fn read_final_state(
     Ok(())
 }
 
-async fn read_balances(load: &Load, chain: ChainId, accounts: &[AccountIndex]) {
+/// Returns, by account, how many tokens it can hold at most. Faults add only the filler token.
+fn compute_max_balance_counts(trace: &Trace) -> Vec<usize> {
+    let (token_count, mut counts) = (trace.list_tokens().len(), vec![1; trace.accounts.len()]);
+    let funded = trace.allocations.iter().map(|allocation| allocation.account);
+    for account in funded.chain(trace.transfers.iter().map(|row| row.recipient)) {
+        counts[account as usize] = token_count.min(counts[account as usize] + 1);
+    }
+    counts
+}
+
+/// Splits `accounts` into batches whose request and reply are within the API's limits.
+fn split_accounts<'a>(
+    accounts: &'a [AccountIndex],
+    max_balance_counts: &[usize],
+) -> Vec<&'a [AccountIndex]> {
+    let (mut batches, mut start, mut balance_count) = (Vec::new(), 0, 0);
+    for (index, account) in accounts.iter().enumerate() {
+        let count = max_balance_counts[*account as usize];
+        let is_full =
+            index - start == MAX_BATCH_WALLETS || balance_count + count > MAX_REPLY_BALANCES;
+        if is_full && index > start {
+            batches.push(&accounts[start..index]);
+            (start, balance_count) = (index, 0);
+        }
+        balance_count += count;
+    }
+    batches.extend(Some(&accounts[start..]).filter(|last| !last.is_empty()));
+    batches
+}
+
+async fn read_balances(load: &Load, chain: ChainId, batches: Vec<&[AccountIndex]>) {
     let mut height = Height(0);
-    for accounts in accounts.chunks(MAX_BATCH_WALLETS) {
+    for accounts in batches {
         let read = load.get_client().get_balances(Route::Gateways, chain, accounts, true);
         let Ok(Ok(balances)) = timeout(READ_TIMEOUT, read).await else { break };
         height = height.max(balances.height);
     }
     let _ = timeout(READ_TIMEOUT, load.wait_until_streamed(chain, height)).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_cover_every_account_within_the_limits_of_wallets_and_balances() {
+        let accounts = Vec::from_iter(0..25_000);
+        for (balances_per_wallet, batch_size) in [(1, 10_000), (100, 2_000)] {
+            let batches = split_accounts(&accounts, &vec![balances_per_wallet; accounts.len()]);
+            assert_eq!(batches, Vec::from_iter(accounts.chunks(batch_size)));
+        }
+    }
 }

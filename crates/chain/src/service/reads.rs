@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use buttonwood_messages::chain::{
     Balances, ExitStatus, GetBalances, GetCertificate, GetClaim, GetExitStatus, GetOperation,
-    MAX_BATCH_WALLETS, OperationStatus,
+    MAX_BATCH_WALLETS, MAX_REPLY_BALANCES, OperationStatus,
 };
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::{Certificate, ChainId, ClaimReceipt, Height, Position};
@@ -13,9 +13,6 @@ use super::Call;
 use crate::handle::report_not_sequencer;
 use crate::sequencer::find_policy_hold;
 use crate::state::tables::{self, ItemLocation};
-
-/// The most balances in one reply.
-const MAX_REPLY_BALANCES: usize = 200_000;
 
 impl Call<'_> {
     /// After this, the applied state has every epoch that was committed before the call, and no other
