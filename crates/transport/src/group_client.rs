@@ -41,6 +41,21 @@ struct Shared<S: LeaderService> {
     failures: Mutex<[Option<String>; REPLICA_COUNT as usize]>,
 }
 
+/// Takes its replica to lead when it is dropped, also if the probing call is cancelled. After a long
+/// outage the call that probes is the oldest, so it times out before any answer.
+struct UnansweredProbe<'a> {
+    leader: &'a watch::Sender<Option<u8>>,
+    index: Option<u8>,
+}
+
+impl Drop for UnansweredProbe<'_> {
+    fn drop(&mut self) {
+        if self.index.is_some() {
+            self.leader.send_replace(self.index);
+        }
+    }
+}
+
 impl<S: LeaderService> Clone for GroupClient<S> {
     fn clone(&self) -> Self {
         Self(self.0.clone())
@@ -109,13 +124,17 @@ impl<S: LeaderService> GroupClient<S> {
             let replica = &self.0.replicas[usize::from(index)];
             let mut call = pin!(replica.call_without_timeout(request));
             // A probe that is answered in time keeps the lock until its outcome is recorded.
-            let result = if !is_probe {
-                call.await
-            } else if let Ok(result) = timeout(PROBE_WAIT, &mut call).await {
-                result
+            let result = if is_probe {
+                let mut unanswered = UnansweredProbe { leader: &self.0.leader, index: Some(index) };
+                if let Ok(result) = timeout(PROBE_WAIT, &mut call).await {
+                    unanswered.index = None;
+                    result
+                } else {
+                    drop(unanswered);
+                    probe_guard = None;
+                    call.await
+                }
             } else {
-                self.0.leader.send_replace(Some(index));
-                probe_guard = None;
                 call.await
             };
             match result {

@@ -124,6 +124,19 @@ async fn long_poll_that_probes_does_not_block_other_calls() {
 }
 
 #[tokio::test]
+async fn probes_that_time_out_before_an_answer_still_find_the_leader() {
+    let group = Group::start(Some(1)).await;
+    let find_leader = async {
+        while group.client.find_leader_hint() != Some(1) {
+            let result = group.client.call(&true, Duration::from_millis(50)).await;
+            assert!(!matches!(result, Ok(Ok(_))), "the poll returned {result:?}");
+        }
+    };
+    tokio::time::timeout(LONG_TIMEOUT, find_leader).await.expect("no probe recorded the leader");
+    group.assert_leader(1).await;
+}
+
+#[tokio::test]
 async fn timeout_returns_the_last_redirect_or_each_cause() {
     let timeout = Duration::from_secs(1);
     let group = Group::start(Some(0)).await;
