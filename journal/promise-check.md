@@ -156,3 +156,9 @@ cut off, so its export failed with `UNAVAILABLE`. The machine had other load, so
 - Lies other than `equivocate`, lying relayers, and forged proofs other than those of `flood_claims`.
 - The history has no signatures or proofs. Apart from the nine exports, only the Rust SDK and audit verified them.
 - P6 beyond witness sizes, and later commits.
+
+### After the check
+
+A cancelled probe now leaves its replica as the leader hint. With that fix, `partitions` with the same seed passed, and
+the paused chain's p99 was 151.7 s for a pause of 150 s. That run was not independent, and the other four scenarios
+were not repeated.

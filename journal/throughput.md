@@ -75,6 +75,7 @@ Changes that touch different processes are told apart by each role's CPU. "Quiet
 | A draft writes straight to the balance cache | Removes one of two hash-map inserts, which were 17% of fill and seal | Share of the profile before the change |
 | Large batches of receipts are built off the event loop | Not measured. It answered a misread `top`: that thread was not saturated. Kept, because a batch blocked the loop for milliseconds. | |
 | The next draft is filled during replication | A 5 s overload of 2 chains: p99 4.4 to 4.8 s became 3.2 to 3.7 s; a full epoch's cycle 104 to 107 ms became 100 to 104 | Three runs each, alternately |
+| Delivery reads only an old epoch's exits; smaller caches of log entries and recent epochs | Not measured | |
 | Credit window of 32,768 | Not measured alone. The busiest pair has 17,000 exits/s in a burst, and credit returns after about 0.6 s. | |
 
 Removing any one of the four new guards (the sealed parent's transfer ids, its claims, the cache's precedence over
@@ -91,7 +92,7 @@ What failed:
 
 ## What limits the rate now
 
-- **CPU at 300 chains.** At 60 chains a transfer costs about 90 µs, and at 300 about 150. The difference follows
+- **CPU at 300 chains.** At 60 chains a transfer costs about 90 µs, and at 300 130 to 155. The difference follows
   the pairs of chains: each pair's bundle has its own proofs and map updates on six replicas. Longer epochs would
   share them, but two epochs of 500 ms already take most of the 2 s. Signatures cost 19 µs, 11 of them in point
   decompression; caching wallets' decompressed keys needs a batch verifier that `ed25519-zebra` does not offer.
