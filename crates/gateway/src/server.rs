@@ -26,8 +26,6 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// Finds clients that vanished without closing their connection.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_CONNECTION_IDLE: Duration = Duration::from_secs(300);
-/// Accepting fails while the process is out of file descriptors.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A stream never ends by itself. Its client resumes it at another server.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -85,14 +83,7 @@ impl ApiServer {
         let accept_all = async {
             loop {
                 let slot = slots.clone().acquire_owned().await.expect("it is never closed");
-                let (socket, address) = match listener.accept_with_address().await {
-                    Ok(accepted) => accepted,
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept a client connection");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                        continue;
-                    }
-                };
+                let (socket, address) = listener.accept().await;
                 while connections.try_join_next().is_some() {}
                 let Some(peer) = self.clients.admit_connection(address) else {
                     self.count_refusal("max_connections_per_client");

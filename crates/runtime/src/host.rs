@@ -1,7 +1,7 @@
 //! `Host`: a node's only access to sockets, files, the wall clock, randomness and blocking threads.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,23 +16,22 @@ use crate::native_platform::NativePlatform;
 const MAX_INLINE_COMPUTATION: Duration = Duration::from_micros(500);
 /// What each unit of the congestion factor adds to the collection delay.
 const COLLECTION_DELAY_STEP: Duration = Duration::from_millis(25);
+/// Accepting fails at once for as long as the process is out of file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
 
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> ByteStream for T {}
 
-/// A reliable, ordered connection. Writes are sent without delay (`TCP_NODELAY`).
+/// A reliable, ordered connection. Writes are sent without delay (`TCP_NODELAY`), and it fails
+/// some minutes after its peer has vanished, even if it is idle.
 pub type Socket = Box<dyn ByteStream>;
 
 /// The implementation of a [`Listener`].
 pub trait Acceptor: Send + Sync {
-    fn accept(&self) -> BoxFuture<'_, io::Result<Socket>>;
-
-    /// Also returns the peer's address. A network without addresses has only local peers.
-    fn accept_with_address(&self) -> BoxFuture<'_, io::Result<(Socket, IpAddr)>> {
-        Box::pin(async { Ok((self.accept().await?, Ipv4Addr::LOCALHOST.into())) })
-    }
+    /// Returns the connection and its peer's address.
+    fn accept(&self) -> BoxFuture<'_, io::Result<(Socket, IpAddr)>>;
 }
 
 pub struct Listener {
@@ -45,14 +44,18 @@ impl Listener {
         Self { acceptor: Box::new(acceptor), local_address }
     }
 
-    /// Waits for the next connection. Cancelling the call loses no connection.
-    pub async fn accept(&self) -> io::Result<Socket> {
-        self.acceptor.accept().await
-    }
-
-    /// Like [`Self::accept`], with the peer's address.
-    pub async fn accept_with_address(&self) -> io::Result<(Socket, IpAddr)> {
-        self.acceptor.accept_with_address().await
+    /// Waits for the next connection, and returns it with its peer's address. It logs an error and
+    /// tries again. Cancelling the call loses no connection.
+    pub async fn accept(&self) -> (Socket, IpAddr) {
+        loop {
+            match self.acceptor.accept().await {
+                Ok(accepted) => return accepted,
+                Err(error) => {
+                    tracing::warn!(%error, address = self.local_address, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
     }
 
     /// Returns the bound address, with the assigned port if port 0 was requested.

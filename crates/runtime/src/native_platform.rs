@@ -2,10 +2,11 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use procfs_core::{ExplicitSystemInfo, FromReadSI, KernelStats};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::congestion::{CongestionController, CpuTime, SAMPLE_INTERVAL};
@@ -13,6 +14,10 @@ use crate::{Acceptor, BoxFuture, Listener, Platform, Socket};
 
 /// Every replica of the network may connect to one aggregator replica at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
+/// A server that only reads would otherwise keep the connection of a host that lost power, and its
+/// partial request, forever. The kernel sends the probes without waking the process.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(120)).with_interval(Duration::from_secs(10));
 
 pub(crate) struct NativePlatform {
     /// With the time of its last sample.
@@ -43,15 +48,12 @@ fn read_cpu_time() -> Option<CpuTime> {
 
 fn configure_stream(stream: TcpStream) -> io::Result<Socket> {
     stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
     Ok(Box::new(stream))
 }
 
 impl Acceptor for TcpListener {
-    fn accept(&self) -> BoxFuture<'_, io::Result<Socket>> {
-        Box::pin(async { Ok(self.accept_with_address().await?.0) })
-    }
-
-    fn accept_with_address(&self) -> BoxFuture<'_, io::Result<(Socket, IpAddr)>> {
+    fn accept(&self) -> BoxFuture<'_, io::Result<(Socket, IpAddr)>> {
         Box::pin(async {
             let (stream, address) = TcpListener::accept(self).await?;
             Ok((configure_stream(stream)?, address.ip()))
@@ -117,5 +119,19 @@ impl Platform for NativePlatform {
             let local_address = listener.local_addr()?.to_string();
             Ok(Listener::new(listener, local_address))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn stream_probes_an_idle_peer() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let duplicate = SockRef::from(&stream).try_clone().unwrap();
+        let _socket = configure_stream(stream).unwrap();
+        assert!(duplicate.keepalive().unwrap());
     }
 }

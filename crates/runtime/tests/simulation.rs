@@ -38,7 +38,8 @@ fn take_entries<T>(log: &Log<T>) -> Vec<T> {
 /// Stores each received number durably in a file of that name, and then echoes it.
 async fn run_server(host: Host, received: Log<u64>) {
     let listener = host.listen(SERVER_ADDRESS).await.unwrap();
-    while let Ok(mut socket) = listener.accept().await {
+    loop {
+        let (mut socket, _) = listener.accept().await;
         let (host, received) = (host.clone(), received.clone());
         tokio::spawn(async move {
             while let Ok(number) = socket.read_u64().await {
@@ -173,7 +174,7 @@ fn transfer_larger_than_the_window_arrives_intact() {
     let build_payload = || (0..1_000_000u32).flat_map(u32::to_le_bytes).collect::<Vec<_>>();
     let mut simulation = build_simulation(3);
     let (server, received) = add_logging_machine(&mut simulation, |host, received| async move {
-        let mut socket = host.listen(SERVER_ADDRESS).await.unwrap().accept().await.unwrap();
+        let mut socket = host.listen(SERVER_ADDRESS).await.unwrap().accept().await.0;
         let mut bytes = Vec::new();
         socket.read_to_end(&mut bytes).await.unwrap();
         *received.lock().unwrap() = bytes;

@@ -10,7 +10,7 @@ use buttonwood_runtime::{Host, Listener, Socket};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::connection::Connection;
 use crate::connection_table::{ConnectionTable, Direction};
@@ -25,8 +25,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
 /// Authenticated connections that a service has not taken yet.
 const MAX_PENDING_CONNECTIONS: usize = 1024;
-/// Accepting fails while the process is out of file descriptors.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Endpoint(Arc<Shared>);
@@ -187,22 +185,15 @@ impl Endpoint {
     async fn run_listener(self, listener: Listener) {
         let handshake_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
         while let Ok(slot) = handshake_slots.clone().acquire_owned().await {
-            match listener.accept().await {
-                Ok(socket) => {
-                    let endpoint = self.clone();
-                    tokio::spawn(async move {
-                        let handshake = endpoint.answer_handshake(socket);
-                        if let Err(error) = limit_handshake_time(handshake).await {
-                            tracing::debug!(%error, "inbound handshake failed");
-                        }
-                        drop(slot);
-                    });
+            let (socket, _) = listener.accept().await;
+            let endpoint = self.clone();
+            tokio::spawn(async move {
+                let handshake = endpoint.answer_handshake(socket);
+                if let Err(error) = limit_handshake_time(handshake).await {
+                    tracing::debug!(%error, "inbound handshake failed");
                 }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            }
+                drop(slot);
+            });
         }
     }
 

@@ -19,7 +19,7 @@ use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
 pub(crate) use targets::encode_prometheus_targets;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// Further connections wait in the listen queue.
 const MAX_CONNECTIONS: usize = 16;
@@ -28,7 +28,6 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A replica's state is locked while it installs a snapshot. The scrape then lacks what needs it.
 const ROLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TEXT_CONTENT_TYPE: &str = "text/plain; charset=utf-8";
 
 pub(crate) struct Monitor {
@@ -55,10 +54,7 @@ impl Monitor {
         let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         loop {
             let slot = slots.clone().acquire_owned().await.expect("it is never closed");
-            let Ok(socket) = listener.accept().await else {
-                sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            };
+            let (socket, _) = listener.accept().await;
             let monitor = self.clone();
             tokio::spawn(async move {
                 timeout(CONNECTION_TIMEOUT, monitor.serve_connection(socket)).await.ok();

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::net::{IpAddr, Ipv4Addr};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -112,11 +113,15 @@ struct SimulatedAcceptor {
 }
 
 impl Acceptor for SimulatedAcceptor {
-    fn accept(&self) -> BoxFuture<'_, io::Result<Socket>> {
+    /// The simulated network has no IP addresses, so every peer is local.
+    fn accept(&self) -> BoxFuture<'_, io::Result<(Socket, IpAddr)>> {
         let Self { process, address } = self;
         Box::pin(poll_fn(|task| {
             let id = process.poll_network(|network| network.poll_accept(address, task.waker()));
-            id.map(|id| Ok(Box::new(SimulatedSocket { process: process.clone(), id }) as Socket))
+            id.map(|id| {
+                let socket: Socket = Box::new(SimulatedSocket { process: process.clone(), id });
+                Ok((socket, Ipv4Addr::LOCALHOST.into()))
+            })
         }))
     }
 }

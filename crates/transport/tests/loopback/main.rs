@@ -70,7 +70,8 @@ impl Proxy {
         let (blocks_requests, requests) = watch::channel(false);
         let (blocks_responses, responses) = watch::channel(false);
         tokio::spawn(async move {
-            while let Ok(client_socket) = listener.accept().await {
+            loop {
+                let (client_socket, _) = listener.accept().await;
                 let server_socket = Host::real().connect(&server_address).await.unwrap();
                 let (client_reader, client_writer) = tokio::io::split(client_socket);
                 let (server_reader, server_writer) = tokio::io::split(server_socket);
