@@ -4,6 +4,7 @@
 //! [`sequencer`], which turns requests into epochs and gets them certified, and answers clients
 //! through the [`service`].
 
+mod epoch_cache;
 mod handle;
 mod leadership;
 mod metrics;
@@ -12,6 +13,7 @@ mod service;
 mod settings;
 mod state;
 
+pub use epoch_cache::EpochCache;
 pub use handle::{ChainConfig, ChainHandle, ChainStartError, start};
 pub use settings::{ChainSettings, EpochCadence};
 pub use state::Epoch;

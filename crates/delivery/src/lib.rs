@@ -5,6 +5,7 @@
 //! seconds the destination also asks another relayer for its open gaps, so a faulty relayer only
 //! delays exits. Nothing here is durable or trusted: the [`ClaimSink`] verifies every bundle.
 
+mod exit_log;
 mod ports;
 mod publisher;
 mod shared_state;
@@ -13,6 +14,7 @@ mod subscription;
 mod throttle;
 pub mod wire;
 
+pub use exit_log::ExitLog;
 pub use ports::*;
 pub use publisher::Publisher;
 pub use subscriber::run_subscriber;

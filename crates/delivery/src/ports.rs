@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Certificate, ChainId, ClaimBundle, ExecutedEpoch, Gap, Position};
+use buttonwood_protocol::{Certificate, ChainId, ClaimBundle, Gap, Position};
+
+use crate::ExitLog;
 
 /// A certified epoch of the source.
 #[derive(Clone, Debug)]
 pub struct CertifiedExits {
     pub certificate: Arc<Certificate>,
-    pub epoch: Arc<ExecutedEpoch>,
+    pub log: ExitLog,
 }
 
 /// A source's certified history.

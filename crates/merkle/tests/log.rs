@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use buttonwood_merkle::Hash;
 use buttonwood_merkle::log::{
-    Frontier, MerkleLog, PartialLog, ProofError, compute_root, compute_root_from_proof,
+    Frontier, GroupedLog, MerkleLog, PartialLog, ProofError, compute_root, compute_root_from_proof,
     compute_subtree_hash, hash_leaf, hash_node, list_proof_subtrees,
 };
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
@@ -97,6 +97,15 @@ proptest! {
         }
         let extended = [&proof[..], &[leaves[0]]].concat();
         prop_assert_eq!(compute_root_from_proof(size, &proven, &extended), Err(ProofError::UnusedHashes { count: 1 }));
+    }
+
+    #[test]
+    fn grouped_proofs_equal_direct_ones((size, indexes) in generate_indexes(), level in 0..9usize) {
+        let leaves = build_leaves(size);
+        let log = MerkleLog::new(leaves.clone());
+        let grouped = GroupedLog { size, level, group_roots: log.get_level(level) };
+        let proof = grouped.prove(&indexes, |group| leaves[group.start as usize..group.end as usize].to_vec());
+        prop_assert_eq!(proof, log.prove(&indexes));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use crate::nullifier_set::check_range;
 use crate::{
     Amount, BalanceTree, ChainId, CheckpointClaims, EpochHeader, Exit, Hash, Height, NullifierSet,
     Position, PrunedState, RegistryVersion, SupplyError, TokenId, TokenOperation, Withdrawal,
-    hash_epoch_exits, list_claim_runs,
+    hash_epoch_exits, hash_exits, list_claim_runs,
 };
 
 /// All that an epoch adds to its chain.
@@ -244,7 +244,7 @@ impl Flow {
 }
 
 fn build_log(exits: &[Exit]) -> MerkleLog {
-    MerkleLog::new(exits.iter().map(Exit::compute_leaf_hash).collect())
+    MerkleLog::new(hash_exits(exits))
 }
 
 fn count_claims(claims: &[CheckpointClaims]) -> usize {

@@ -56,3 +56,8 @@ impl Exit {
         hash_log_leaf(Domain::Exit, self)
     }
 }
+
+/// Returns the leaf hash of each of `exits`.
+pub fn hash_exits(exits: &[Exit]) -> Vec<Hash> {
+    exits.iter().map(Exit::compute_leaf_hash).collect()
+}

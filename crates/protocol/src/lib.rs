@@ -49,7 +49,7 @@ pub use claim_policy::{ClaimPolicy, MAX_POLICY_ENTRIES, PolicyUpdate, VersionedP
 pub use claim_set::{CheckpointClaims, SourceClaims, merge_claims};
 pub use encoding::{DecodeError, decode, encode};
 pub use epoch::{ChainState, EpochError, EpochInput, ExecutedEpoch};
-pub use exit::{ClaimMode, Exit, Payment, Withdrawal};
+pub use exit::{ClaimMode, Exit, Payment, Withdrawal, hash_exits};
 pub use exit_tree::{ExitTreeProof, hash_epoch_exits};
 pub use genesis::{
     Allocation, ChainGenesis, Genesis, GenesisChain, GenesisError, GenesisToken,

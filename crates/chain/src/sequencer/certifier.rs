@@ -16,6 +16,7 @@ use tokio::sync::broadcast;
 
 use super::attester::{Attester, Refusal};
 use super::{Chain, Interruption, Progress, Sequencer};
+use crate::state::EpochReader;
 
 /// A second call lets a new header leave while the first waits for a distant aggregator.
 const MAX_CONCURRENT_SUBMISSIONS: usize = 2;
@@ -127,9 +128,9 @@ async fn record_certifications(
     });
     for (epoch, certificate) in epochs {
         sequencer.chain.metrics.record_certificate(&epoch);
-        sequencer.recent_epochs.lock().insert_latest(epoch.clone());
+        sequencer.cache_recent_epoch(epoch.clone());
         if !epoch.executed.exits.is_empty() {
-            let _ = certified.send(CertifiedExits { certificate, epoch: epoch.executed.clone() });
+            let _ = certified.send(CertifiedExits { certificate, log: epoch.load_exit_log() });
         }
     }
     sequencer.chain.context.registry.fetch_version(reply.quota.registry_version).await;

@@ -1,16 +1,18 @@
 //! The sequencer as a source and as a destination of automatic claims.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use buttonwood_delivery::{CertifiedExits, ClaimSink, DeliveryOutcome, DeliveryPath, ExitHistory};
+use buttonwood_delivery::{
+    CertifiedExits, ClaimSink, DeliveryOutcome, DeliveryPath, ExitHistory, ExitLog,
+};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_protocol::{ChainId, ClaimBundle, ExecutedEpoch, Gap, Height, Position};
+use buttonwood_protocol::{ChainId, ClaimBundle, Gap, Height, Position};
 
 use super::Sequencer;
 use super::job::{ClaimJob, ClaimOrigin};
+use crate::EpochCache;
 use crate::state::{State, tables};
 
 /// The pause after the queues for reads were full.
@@ -19,25 +21,9 @@ const SEARCH_COST: Duration = Duration::from_micros(20);
 
 /// About 13 MB with their logs.
 const MAX_CACHED_EXITS: usize = 64 << 10;
-const MAX_CACHED_EPOCHS: usize = 16;
 
-/// The exits of the epochs that delivery has looked up last, latest last.
-#[derive(Default)]
-pub struct ExitCache(VecDeque<Arc<ExecutedEpoch>>);
-
-impl ExitCache {
-    fn insert_epoch(&mut self, epoch: Arc<ExecutedEpoch>) {
-        while self.0.len() >= MAX_CACHED_EPOCHS
-            || self.0.iter().map(|epoch| epoch.exits.len()).sum::<usize>() > MAX_CACHED_EXITS
-        {
-            self.0.pop_front();
-        }
-        self.0.push_back(epoch);
-    }
-
-    fn get_epoch(&self, height: Height) -> Option<Arc<ExecutedEpoch>> {
-        self.0.iter().find(|epoch| epoch.header.height == height).cloned()
-    }
+pub fn create_exit_log_cache() -> EpochCache<ExitLog> {
+    EpochCache::new(MAX_CACHED_EXITS, |log| log.get_exits().len())
 }
 
 impl Sequencer {
@@ -80,17 +66,17 @@ impl ExitHistory for Sequencer {
         let client = ClientId(destination.0.into());
         loop {
             let cached = self.delivered_epochs.lock().get_epoch(height);
-            if let Some(epoch) = cached
+            if let Some(log) = cached
                 && let Ok(certificate) = self.load_certificate(client, height).await
             {
-                return Some(CertifiedExits { certificate, epoch });
+                return Some(CertifiedExits { certificate, log });
             }
             let read = self.read_certified(client, height, usize::MAX, |epoch, certificate| {
-                (epoch.load_exits(&certificate), certificate)
+                (epoch.load_exit_log(), certificate)
             });
-            if let Ok((epoch, certificate)) = read.await {
-                self.delivered_epochs.lock().insert_epoch(epoch.clone());
-                return Some(CertifiedExits { certificate, epoch });
+            if let Ok((log, certificate)) = read.await {
+                self.delivered_epochs.lock().insert_epoch(height, log.clone());
+                return Some(CertifiedExits { certificate, log });
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }

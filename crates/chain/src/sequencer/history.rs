@@ -1,7 +1,7 @@
 //! Access to certified epochs: recent ones from memory, and older ones from the archive, in part or
 //! rebuilt whole.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,11 +13,11 @@ use tokio::sync::OnceCell;
 
 use super::Sequencer;
 use super::retirement::lacks_retirement_proof;
+use crate::EpochCache;
 use crate::service::MAX_TURN_LOOKUPS;
 use crate::state::tables::{self, EpochLocation, decode_value};
 use crate::state::{ArchivedEpoch, Epoch, EpochReader, State};
 
-const MAX_CACHED_EPOCHS: usize = 16;
 /// An epoch in memory takes about three times its witness.
 const MAX_CACHED_WITNESS_BYTES: usize = 16 << 20;
 /// Two slots of the fixed cadence, and a margin.
@@ -27,39 +27,13 @@ const ARCHIVE_BYTE_COST: Duration = Duration::from_nanos(4);
 /// What `ARCHIVE_READ_COST` reads.
 const BYTES_PER_READ: usize = 4 << 10;
 
-/// The most recently used epochs, latest last.
-#[derive(Default)]
-pub struct EpochCache(VecDeque<Arc<Epoch>>);
-
-impl EpochCache {
-    pub fn insert_epoch(&mut self, epoch: Arc<Epoch>) {
-        while self.0.len() >= MAX_CACHED_EPOCHS
-            || self.0.iter().map(|epoch| epoch.witness.len()).sum::<usize>()
-                > MAX_CACHED_WITNESS_BYTES
-        {
-            self.0.pop_front();
-        }
-        self.0.push_back(epoch);
-    }
-
-    /// Also drops the epochs that are too old for a fresh receipt.
-    pub fn insert_latest(&mut self, epoch: Arc<Epoch>) {
-        let min_timestamp_ms = epoch.get_header().timestamp_ms.saturating_sub(MAX_RECENT_AGE_MS);
-        self.0.retain(|held| held.get_header().timestamp_ms >= min_timestamp_ms);
-        self.insert_epoch(epoch);
-    }
-
-    fn get_epoch(&mut self, height: Height) -> Option<Arc<Epoch>> {
-        let index = self.0.iter().rposition(|epoch| epoch.get_header().height == height)?;
-        let epoch = self.0.remove(index)?;
-        self.0.push_back(epoch.clone());
-        Some(epoch)
-    }
+pub fn create_epoch_cache() -> EpochCache<Arc<Epoch>> {
+    EpochCache::new(MAX_CACHED_WITNESS_BYTES, |epoch| epoch.witness.len())
 }
 
 type Load = OnceCell<(Arc<Epoch>, Arc<Certificate>)>;
 
-/// The loads of old epochs that are under way. After a failover, thousands of retries want the same
+/// The loads of old epochs that are under way. After a failover, thousands of retries need the same
 /// few epochs, more than a cache holds. Clients do not share a load, because it waits in the queue of
 /// the client that started it.
 #[derive(Default)]
@@ -100,6 +74,14 @@ fn estimate_partial_cost(location: &EpochLocation, item_count: usize) -> Duratio
 impl Sequencer {
     pub fn get_certified_height(&self) -> Height {
         self.certification.borrow().get_certified_height()
+    }
+
+    /// Caches a newly certified epoch, and drops those that are too old for a fresh receipt.
+    pub(super) fn cache_recent_epoch(&self, epoch: Arc<Epoch>) {
+        let min_timestamp_ms = epoch.get_header().timestamp_ms.saturating_sub(MAX_RECENT_AGE_MS);
+        let mut cache = self.recent_epochs.lock();
+        cache.retain_epochs(|cached| cached.get_header().timestamp_ms >= min_timestamp_ms);
+        cache.insert_epoch(epoch.get_header().height, epoch);
     }
 
     pub async fn wait_until_certified(&self, height: Height) {
@@ -239,7 +221,7 @@ impl Sequencer {
             return Ok(epoch);
         }
         let epoch = Arc::new(self.decode_record(record, |bytes| Epoch::from_archive(&bytes)).await);
-        self.loaded_epochs.lock().insert_epoch(epoch.clone());
+        self.loaded_epochs.lock().insert_epoch(height, epoch.clone());
         Ok(epoch)
     }
 

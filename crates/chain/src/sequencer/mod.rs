@@ -26,7 +26,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_delivery::{Publisher, run_subscriber};
+use buttonwood_delivery::{ExitLog, Publisher, run_subscriber};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_node::{Keyring, NodeContext};
@@ -43,13 +43,13 @@ use tokio::sync::{broadcast, mpsc, watch};
 
 use self::certification::{Certification, MAX_UNCERTIFIED_EPOCHS};
 use self::fair_lock::FairLock;
-use self::history::{EpochCache, PendingLoads};
+use self::history::{PendingLoads, create_epoch_cache};
 use self::intake::Intake;
 use self::retirement::RetirementCache;
 use self::waste_limiter::WasteLimiter;
-use crate::ChainSettings;
 use crate::metrics::ChainMetrics;
-use crate::state::{ChainMachine, State};
+use crate::state::{ChainMachine, Epoch, State};
+use crate::{ChainSettings, EpochCache};
 
 /// The most verified chunks that wait for the draft. Beyond it, requests wait in the fair queues.
 const MAX_VERIFIED_CHUNKS: usize = 32;
@@ -117,9 +117,9 @@ pub struct Sequencer {
     flushed: Mutex<Option<StoreSnapshot>>,
     /// Kept apart from `loaded_epochs`, so that requests for old epochs cannot evict those that
     /// fresh receipts are made from.
-    recent_epochs: Mutex<EpochCache>,
-    loaded_epochs: Mutex<EpochCache>,
-    delivered_epochs: Mutex<delivery_ports::ExitCache>,
+    recent_epochs: Mutex<EpochCache<Arc<Epoch>>>,
+    loaded_epochs: Mutex<EpochCache<Arc<Epoch>>>,
+    delivered_epochs: Mutex<EpochCache<ExitLog>>,
     pending_loads: Mutex<PendingLoads>,
     /// Lets one client's read at a time queue for the state, so that reads cannot starve epochs.
     state_readers: FairLock,
@@ -161,9 +161,9 @@ impl Sequencer {
             refusal: watch::Sender::default(),
             intake: Intake::new(),
             flushed: Mutex::default(),
-            recent_epochs: Mutex::default(),
-            loaded_epochs: Mutex::default(),
-            delivered_epochs: Mutex::default(),
+            recent_epochs: Mutex::new(create_epoch_cache()),
+            loaded_epochs: Mutex::new(create_epoch_cache()),
+            delivered_epochs: Mutex::new(delivery_ports::create_exit_log_cache()),
             pending_loads: Mutex::default(),
             state_readers: FairLock::new(),
             archive_readers: FairLock::new(),

@@ -4,15 +4,17 @@ mod archived_epoch;
 mod balance_cache;
 mod entry;
 mod epoch;
+mod epoch_reader;
 mod ledger;
 mod machine;
 pub mod tables;
 mod wallet_index;
 
-pub use archived_epoch::{ArchivedEpoch, EpochReader};
+pub use archived_epoch::ArchivedEpoch;
 pub use balance_cache::BalanceCache;
 pub use entry::{Command, EpochEntry};
 pub use epoch::Epoch;
+pub use epoch_reader::EpochReader;
 pub use ledger::DraftLedger;
 pub use machine::ChainMachine;
 pub use wallet_index::{EntryLocation, WalletIndex};

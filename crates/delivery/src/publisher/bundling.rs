@@ -1,11 +1,11 @@
 //! Cuts an epoch's automatic exits into the bundles and messages that subscriptions allow.
 
-use buttonwood_protocol::{ChainId, ClaimMode, ClaimedExit, ExecutedEpoch, Exit, Gap, Position};
+use buttonwood_protocol::{ChainId, ClaimMode, ClaimedExit, Exit, Gap, Position};
 
 use crate::wire::{
     EpochExits, ExitFilter, PublishedBundle, TARGET_MESSAGE_BYTES, compute_encoded_bytes,
 };
-use crate::{CertifiedExits, DeliveryPath, Subscription};
+use crate::{CertifiedExits, DeliveryPath, ExitLog, Subscription};
 
 /// One epoch's automatic exits to one destination.
 pub(super) struct ExitRun<'a> {
@@ -18,8 +18,8 @@ pub(super) struct ExitRun<'a> {
 }
 
 /// Lists an epoch's exits by destination: its automatic exits, then its manual ones.
-fn split_exits(epoch: &ExecutedEpoch) -> impl Iterator<Item = (&[Exit], &[Exit])> {
-    let mut remaining = &epoch.exits[..];
+fn split_exits(log: &ExitLog) -> impl Iterator<Item = (&[Exit], &[Exit])> {
+    let mut remaining = log.get_exits();
     std::iter::from_fn(move || {
         let destination = remaining.first()?.destination;
         let exits;
@@ -30,8 +30,8 @@ fn split_exits(epoch: &ExecutedEpoch) -> impl Iterator<Item = (&[Exit], &[Exit])
     })
 }
 
-pub(super) fn list_exit_runs(epoch: &ExecutedEpoch) -> Vec<ExitRun<'_>> {
-    let runs = split_exits(epoch).filter_map(|(exits, _)| {
+pub(super) fn list_exit_runs(log: &ExitLog) -> Vec<ExitRun<'_>> {
+    let runs = split_exits(log).filter_map(|(exits, _)| {
         let Exit { destination, range_start, .. } = *exits.first()?;
         Some(ExitRun { destination, exits, previous_end: range_start })
     });
@@ -39,8 +39,8 @@ pub(super) fn list_exit_runs(epoch: &ExecutedEpoch) -> Vec<ExitRun<'_>> {
 }
 
 /// Lists, for each destination of a manual exit, a range that holds no automatic exit to it.
-pub(super) fn list_manual_ranges(epoch: &ExecutedEpoch) -> impl Iterator<Item = (ChainId, Gap)> {
-    split_exits(epoch).filter_map(|(_, exits)| {
+pub(super) fn list_manual_ranges(log: &ExitLog) -> impl Iterator<Item = (ChainId, Gap)> {
+    split_exits(log).filter_map(|(_, exits)| {
         let (first, last) = (exits.first()?, exits.last()?);
         Some((first.destination, Gap { start: first.range_start, end: last.position.next() }))
     })
@@ -60,7 +60,7 @@ impl ExitRun<'_> {
     /// exits that `filter` refuses.
     pub fn append_bundles(
         &self,
-        epoch: &ExecutedEpoch,
+        log: &ExitLog,
         filter: &ExitFilter,
         subscription: &mut Subscription,
         bundles: &mut Vec<PublishedBundle>,
@@ -76,12 +76,10 @@ impl ExitRun<'_> {
                 return subscription.advance_to(self.get_end());
             }
             subscription.accept_bundle(&exits).expect("the subscription selected the exits");
-            let indexes = exits.iter().map(|exit| exit.position.0 - epoch.header.first_position.0);
-            let proof = epoch.exit_log.prove(&indexes.collect::<Vec<_>>());
             bundles.push(PublishedBundle {
                 destination: self.destination,
                 subscription_id: subscription.id,
-                exit_proof: proof.expect("the indexes are those of exits"),
+                exit_proof: log.prove_exits(&exits),
                 exits,
             });
         }
@@ -97,7 +95,7 @@ pub(super) fn build_messages(
     let mut messages = Vec::<(EpochExits, usize)>::new();
     for bundle in bundles {
         if messages.last().is_none_or(|(_, size_bytes)| *size_bytes >= TARGET_MESSAGE_BYTES) {
-            let source = certified.epoch.header.compute_summary();
+            let source = certified.certificate.header.compute_summary();
             let inclusion = certified.certificate.inclusion.clone();
             let message = EpochExits { source, inclusion, path, bundles: Vec::new() };
             let size_bytes = compute_encoded_bytes(&message);

@@ -103,7 +103,7 @@ impl PublisherState {
         if certified.certificate.inclusion.is_over_quota {
             return;
         }
-        let mut runs = list_exit_runs(&certified.epoch);
+        let mut runs = list_exit_runs(&certified.log);
         for run in &mut runs {
             run.previous_end =
                 self.index.record_exits(run.destination, run.previous_end, run.get_end(), now);
@@ -164,7 +164,7 @@ impl PublisherState {
         };
         let inclusion = &certified.certificate.inclusion;
         assert!(!inclusion.is_over_quota, "find_epoch returned an epoch that is over quota");
-        let mut runs = list_exit_runs(&certified.epoch);
+        let mut runs = list_exit_runs(&certified.log);
         let run = runs.iter_mut().find(|run| run.destination == destination);
         let run = run.expect("find_epoch returns an epoch with an exit to the destination");
         run.previous_end = run.previous_end.min(from);
@@ -217,7 +217,7 @@ impl Connection {
                 continue;
             }
             let bundle_count = bundles.len();
-            run.append_bundles(&certified.epoch, filter, subscription, &mut bundles);
+            run.append_bundles(&certified.log, filter, subscription, &mut bundles);
             if bundles.len() == bundle_count {
                 let mut exits = run.get_exits_from(start).iter();
                 let accepted = exits.find(|exit| filter.accepts_payment(&exit.payment));
@@ -227,7 +227,7 @@ impl Connection {
         }
         // A subscription that stopped before a manual exit could not tell that a later epoch is its
         // next, and would need a look-up of its own for every epoch.
-        for (destination, range) in list_manual_ranges(&certified.epoch) {
+        for (destination, range) in list_manual_ranges(&certified.log) {
             if let Some((_, subscription)) = table.entries.get_mut(&destination)
                 && (range.start..range.end).contains(&subscription.get_position())
             {

@@ -1,12 +1,14 @@
 //! The RFC 6962 Merkle log: leaf and node hashes, roots, and a log held in memory.
 
 mod frontier;
+mod grouped;
 mod partial;
 mod proof;
 
 use std::ops::Range;
 
 pub use frontier::Frontier;
+pub use grouped::GroupedLog;
 pub use partial::PartialLog;
 pub use proof::{ProofError, compute_root_from_proof, list_proof_subtrees};
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_delivery::{CertifiedExits, DeliveryPath};
+use buttonwood_delivery::{CertifiedExits, DeliveryPath, ExitLog};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::testing::build_withdrawal;
 use buttonwood_protocol::{
@@ -126,7 +126,8 @@ impl Cluster {
         let inclusion = self.protocol.certify_headers(&[&epoch.header]).remove(0);
         let mut certificate = Certificate { header: epoch.header.clone(), inclusion };
         alter(&mut epoch, &mut certificate);
-        let certified = CertifiedExits { certificate: certificate.into(), epoch: epoch.into() };
+        let log = ExitLog::from_executed(epoch.into());
+        let certified = CertifiedExits { certificate: certificate.into(), log };
         self.get_chain(source).lock_state().history.push(certified.clone());
         // There is no receiver while the source has no sequencer.
         let _ = self.get_chain(source).epochs.send(certified);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_delivery::CREDIT_WINDOW;
+use buttonwood_delivery::CertifiedExits;
 use buttonwood_delivery::DeliveryPath::{Rescan, Subscription};
 use buttonwood_delivery::wire::{
     Delivery, EpochExits, Publication, PublishedBundle, PublisherService, RelayRequest,
@@ -36,12 +37,22 @@ async fn run_lying_relayer(context: NodeContext, source: Arc<MockChain>, distort
             let subscription = subscriptions.iter().find(|(chain, _)| chain.0 == SOURCE);
             let subscription_id = subscription.unwrap().1.id;
             while let Ok(certified) = epochs.recv().await {
-                let inclusion = &certified.certificate.inclusion;
-                for bundle in distort(ClaimBundle::from_epoch(&certified.epoch, inclusion, &[0])) {
+                for bundle in distort(bundle_first_exit(&certified)) {
                     let _ = sender.send(&vec![Delivery { subscription_id, bundle }]).await;
                 }
             }
         });
+    }
+}
+
+fn bundle_first_exit(CertifiedExits { certificate, log }: &CertifiedExits) -> ClaimBundle {
+    let exit = &log.get_exits()[0];
+    ClaimBundle {
+        destination: exit.destination,
+        source: certificate.header.compute_summary(),
+        inclusion: certificate.inclusion.clone(),
+        exits: vec![exit.into()],
+        exit_proof: log.prove_exits(&[exit.into()]),
     }
 }
 
@@ -124,7 +135,7 @@ fn source_with_invalid_proofs_is_suspended_and_delays_no_other_source() {
 async fn run_lying_source(context: NodeContext, owner: Arc<MockChain>, copy_count: usize) {
     let certified = owner.lock_state().history[0].clone();
     let ClaimBundle { destination, source, inclusion, exits, exit_proof } =
-        ClaimBundle::from_epoch(&certified.epoch, &certified.certificate.inclusion, &[0]);
+        bundle_first_exit(&certified);
     let mut incoming = context.endpoint.accept::<PublisherService>();
     loop {
         let (_, sender, mut receiver) = incoming.next().await;

@@ -122,7 +122,7 @@ impl ExitHistory for MockChain {
         state.lookup_count += 1;
         let is_match = |certified: &&CertifiedExits| {
             !certified.certificate.inclusion.is_over_quota
-                && certified.epoch.exits.iter().any(|exit| {
+                && certified.log.get_exits().iter().any(|exit| {
                     exit.destination == destination
                         && exit.position >= from
                         && exit.payment.claim_mode == ClaimMode::Automatic

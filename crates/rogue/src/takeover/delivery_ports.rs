@@ -14,9 +14,6 @@ use super::history::{CertifiedEntry, SealedEpoch};
 use super::sealer::Job;
 use crate::run_blocking;
 
-/// Holds the spam epochs of a whole burst allowance, which every destination catches up on.
-const MAX_REBUILT_EPOCHS: usize = 16;
-
 impl Chain {
     /// Serves relayers, except while the chain withholds its exits.
     pub(super) async fn publish_exits(self: &Arc<Self>) -> Infallible {
@@ -33,19 +30,15 @@ impl Chain {
 
     pub(super) async fn load_exits(&self, entry: CertifiedEntry) -> CertifiedExits {
         let (certificate, height) = (entry.certificate.clone(), entry.certificate.header.height);
-        if let SealedEpoch::Ordinary(epoch) = &entry.epoch {
-            return CertifiedExits { certificate, epoch: epoch.executed.clone() };
+        if let SealedEpoch::Ordinary(_) = entry.epoch {
+            return CertifiedExits { certificate, log: entry.load_exit_log() };
         }
-        let cached =
-            self.rebuilt_epochs.lock().iter().find(|epoch| epoch.header.height == height).cloned();
-        if let Some(epoch) = cached {
-            return CertifiedExits { certificate, epoch };
+        if let Some(log) = self.rebuilt_epochs.lock().get_epoch(height) {
+            return CertifiedExits { certificate, log };
         }
-        let epoch = run_blocking(move || entry.load_executed()).await;
-        let mut cache = self.rebuilt_epochs.lock();
-        cache.truncate(MAX_REBUILT_EPOCHS - 1);
-        cache.push_front(epoch.clone());
-        CertifiedExits { certificate, epoch }
+        let log = run_blocking(move || entry.load_exit_log()).await;
+        self.rebuilt_epochs.lock().insert_epoch(height, log.clone());
+        CertifiedExits { certificate, log }
     }
 }
 

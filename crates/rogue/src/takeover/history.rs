@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use buttonwood_chain::Epoch;
+use buttonwood_delivery::ExitLog;
 use buttonwood_protocol::{
-    Address, Certificate, ChainId, ClaimBundle, ExecutedEpoch, Gap, Height, Position,
-    SignedOperation, TransferId,
+    Address, Certificate, ChainId, ClaimBundle, Gap, Height, Position, SignedOperation, TransferId,
 };
 use foldhash::HashMap;
 
@@ -30,10 +30,12 @@ pub(super) struct CertifiedEntry {
 
 impl CertifiedEntry {
     /// Hashes the whole epoch if it is spam.
-    pub fn load_executed(&self) -> Arc<ExecutedEpoch> {
+    pub fn load_exit_log(&self) -> ExitLog {
         match &self.epoch {
-            SealedEpoch::Ordinary(epoch) => epoch.executed.clone(),
-            SealedEpoch::Spam(epoch) => Arc::new(epoch.rebuild_epoch(&self.certificate.header)),
+            SealedEpoch::Ordinary(epoch) => ExitLog::from_executed(epoch.executed.clone()),
+            SealedEpoch::Spam(epoch) => {
+                ExitLog::from_exits(epoch.rebuild_exits(&self.certificate.header))
+            }
         }
     }
 

@@ -11,17 +11,16 @@ mod sealer;
 mod service;
 mod spam;
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use buttonwood_delivery::{CertifiedExits, run_subscriber};
+use buttonwood_chain::EpochCache;
+use buttonwood_delivery::{CertifiedExits, ExitLog, run_subscriber};
 use buttonwood_deployment::LoadedNode;
 use buttonwood_messages::chain::{ChainService, ClientRequest};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{
-    Certificate, CheckpointCache, ClaimBundle, ClaimPolicy, EpochInput, EpochRecord, ExecutedEpoch,
-    encode,
+    Certificate, CheckpointCache, ClaimBundle, ClaimPolicy, EpochInput, EpochRecord, encode,
 };
 use buttonwood_transport::serve_rpc;
 use futures::FutureExt;
@@ -50,8 +49,8 @@ struct Chain {
     jobs: mpsc::Sender<Job>,
     latest_certificate: watch::Sender<Arc<Certificate>>,
     deliverable_epochs: broadcast::Sender<CertifiedExits>,
-    /// The latest ones that delivery has asked for, newest first.
-    rebuilt_epochs: Mutex<VecDeque<Arc<ExecutedEpoch>>>,
+    /// Holds the spam epochs of a whole burst allowance, which every destination catches up on.
+    rebuilt_epochs: Mutex<EpochCache<ExitLog>>,
     is_withholding: watch::Sender<bool>,
     checkpoint_cache: CheckpointCache,
 }
@@ -73,7 +72,7 @@ pub(crate) async fn run_rogue_chain(
         jobs,
         latest_certificate: watch::Sender::new(certificate),
         deliverable_epochs: broadcast::Sender::new(MAX_UNPUBLISHED_EPOCHS),
-        rebuilt_epochs: Mutex::default(),
+        rebuilt_epochs: Mutex::new(EpochCache::new(usize::MAX, |log| log.get_exits().len())),
         is_withholding: watch::Sender::new(false),
         checkpoint_cache: CheckpointCache::default(),
     });

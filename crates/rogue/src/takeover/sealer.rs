@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use super::SpamPlan;
 use super::history::History;
-use super::spam::{SpamEpoch, build_block_log};
+use super::spam::{SpamEpoch, build_group_log};
 use crate::replay::ForkableState;
 
 /// A witness of 5.6 MB, so that several fit in one checker's queue for a chain.
@@ -175,7 +175,7 @@ impl Sealer {
         spam.sealed_count = indexes.end;
         input.withdrawals =
             spam.plan.build_withdrawals(indexes, self.state.get_header().get_next_position());
-        let hash_exits = |exits: &[_]| self.hashing_pool.install(|| build_block_log(exits));
+        let hash_exits = |exits: &[_]| self.hashing_pool.install(|| build_group_log(exits));
         let (epoch, previous) = self.state.apply_input_with(&input, hash_exits);
         let witness = Witness::new(previous, input);
         let witness_bytes = compute_encoded_bytes(&witness) as u32;

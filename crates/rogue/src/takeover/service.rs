@@ -208,7 +208,7 @@ impl Chain {
                 (TransferKind::Credits, SealedEpoch::Spam(_)) => Vec::new(),
                 (TransferKind::Exits, _) => {
                     self.refuse_if_withholding()?;
-                    run_blocking(move || entry.load_executed().exits.clone()).await
+                    run_blocking(move || entry.load_exit_log().get_exits().to_vec()).await
                 }
             };
             transfer_count += transfers.len();

@@ -3,24 +3,23 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use buttonwood_merkle::log::{MerkleLog, compute_root, list_proof_subtrees};
+use buttonwood_merkle::log::{GroupedLog, MerkleLog, compute_root};
 use buttonwood_protocol::{
     Address, Amount, Certificate, ChainId, ClaimBundle, ClaimMode, EpochHeader, ExecutedEpoch,
-    Exit, Hash, Payment, Position, TransferId, Withdrawal,
+    Exit, Hash, Payment, Position, TransferId, Withdrawal, hash_exits,
 };
 use rayon::prelude::*;
 
 use super::SpamPlan;
 
-/// An epoch keeps one hash for each block of this many exits, and a proof hashes one block again.
-const BLOCK_EXITS: u64 = 1 << 9;
+/// An epoch keeps its exit log's nodes of this level, and a proof hashes one group of exits again.
+const GROUP_LEVEL: usize = 9;
 
-/// Returns the log of the roots of the blocks of `exits`, hashed on the current thread pool. A
-/// block's size is a power of two, so its root equals that of the log of `exits`.
-pub(super) fn build_block_log(exits: &[Exit]) -> MerkleLog {
-    let hash_block =
-        |block: &[Exit]| compute_root(&Vec::from_iter(block.iter().map(Exit::compute_leaf_hash)));
-    MerkleLog::new(exits.par_chunks(BLOCK_EXITS as usize).map(hash_block).collect())
+/// Returns the log of the roots of the groups of `exits`, hashed on the current thread pool. A
+/// group's size is a power of two, so its root equals that of the log of `exits`.
+pub(super) fn build_group_log(exits: &[Exit]) -> MerkleLog {
+    let hash_group = |group: &[Exit]| compute_root(&hash_exits(group));
+    MerkleLog::new(exits.par_chunks(1 << GROUP_LEVEL).map(hash_group).collect())
 }
 
 impl SpamPlan {
@@ -67,12 +66,12 @@ struct Run {
 pub(super) struct SpamEpoch {
     plan: Arc<SpamPlan>,
     runs: Vec<Run>,
-    block_roots: Vec<Hash>,
+    group_roots: Vec<Hash>,
     pub witness_bytes: u32,
 }
 
 impl SpamEpoch {
-    /// The `exit_log` of `epoch` is that of [`build_block_log`].
+    /// The `exit_log` of `epoch` is that of [`build_group_log`].
     pub fn new(plan: Arc<SpamPlan>, epoch: &ExecutedEpoch, witness_bytes: u32) -> Self {
         let (mut runs, mut remaining) = (Vec::new(), &epoch.exits[..]);
         while let Some(&Exit { destination, position, range_start, payment, .. }) =
@@ -83,8 +82,8 @@ impl SpamEpoch {
             runs.push(Run { destination, recipient: payment.recipient, range_start, positions });
             remaining = &remaining[count..];
         }
-        let block_roots = epoch.exit_log.get_leaves().to_vec();
-        Self { plan, runs, block_roots, witness_bytes }
+        let group_roots = epoch.exit_log.get_leaves().to_vec();
+        Self { plan, runs, group_roots, witness_bytes }
     }
 
     /// Lists each destination with the position of the last exit to it.
@@ -109,19 +108,9 @@ impl SpamEpoch {
         Exit { source, position, range_start, destination: run.destination, payment }
     }
 
-    /// Builds every exit and hash of the epoch again.
-    pub fn rebuild_epoch(&self, header: &EpochHeader) -> ExecutedEpoch {
+    pub fn rebuild_exits(&self, header: &EpochHeader) -> Vec<Exit> {
         let positions = header.first_position.0..header.get_next_position().0;
-        let exits =
-            Vec::from_iter(positions.map(|position| self.build_exit(header.chain, position)));
-        ExecutedEpoch {
-            header: header.clone(),
-            exit_log: MerkleLog::new(exits.iter().map(Exit::compute_leaf_hash).collect()),
-            exits,
-            credits: Vec::new(),
-            claim_log: MerkleLog::new(Vec::new()),
-            completed_subtrees: Vec::new(),
-        }
+        positions.map(|position| self.build_exit(header.chain, position)).collect()
     }
 
     /// Bundles up to `max_count` exits from `position`, which is in this epoch, to its destination.
@@ -137,22 +126,14 @@ impl SpamEpoch {
         let run = self.get_run(position.0);
         let end = run.positions.end.min(position.0 + max_count);
         let indexes = Vec::from_iter(position.0 - first..end - first);
-        let hash_subtree = |Range { start, end }: Range<u64>| {
-            if start % BLOCK_EXITS == 0 && (end % BLOCK_EXITS == 0 || end == size) {
-                let blocks = (start / BLOCK_EXITS) as usize..end.div_ceil(BLOCK_EXITS) as usize;
-                return compute_root(&self.block_roots[blocks]);
-            }
-            compute_root(&Vec::from_iter(
-                (start..end).map(|index| build_exit(index).compute_leaf_hash()),
-            ))
-        };
-        let subtrees = list_proof_subtrees(size, &indexes).expect("the indexes are those of exits");
+        let log = GroupedLog { size, level: GROUP_LEVEL, group_roots: &self.group_roots };
+        let hash_group = |group: Range<u64>| hash_exits(&Vec::from_iter(group.map(build_exit)));
         ClaimBundle {
             destination: run.destination,
             source: header.compute_summary(),
             inclusion: certificate.inclusion.clone(),
             exits: indexes.iter().map(|index| (&build_exit(*index)).into()).collect(),
-            exit_proof: subtrees.into_iter().map(hash_subtree).collect(),
+            exit_proof: log.prove(&indexes, hash_group).expect("the indexes are those of exits"),
         }
     }
 }
@@ -183,11 +164,11 @@ mod tests {
             let (executed, _) = network.execute_epoch(0, input).unwrap();
             let inclusion = network.certify_headers(&[&executed.header]).remove(0);
             let certificate = Certificate { header: executed.header.clone(), inclusion };
-            let exit_log = build_block_log(&executed.exits);
+            let exit_log = build_group_log(&executed.exits);
             assert_eq!(exit_log.get_root(), executed.header.epoch_exit_root);
             let epoch =
                 SpamEpoch::new(plan.clone(), &ExecutedEpoch { exit_log, ..executed.clone() }, 0);
-            assert_eq!(epoch.rebuild_epoch(&executed.header).exits, executed.exits);
+            assert_eq!(epoch.rebuild_exits(&executed.header), executed.exits);
             for (index, exit) in (0..).zip(&executed.exits) {
                 counts[exit.destination.0 as usize] += 1;
                 let bundle = epoch.build_claim_bundle(exit.position, 1 + index % 3, &certificate);

@@ -1,0 +1,86 @@
+//! [`EpochCache`]: the most recently used epochs, bounded by their number and their weight.
+
+use std::collections::VecDeque;
+
+use buttonwood_protocol::Height;
+
+const MAX_CACHED_EPOCHS: usize = 16;
+
+pub struct EpochCache<T> {
+    /// The most recently used one is last.
+    entries: VecDeque<(Height, T)>,
+    max_weight: usize,
+    get_weight: fn(&T) -> usize,
+}
+
+impl<T: Clone> EpochCache<T> {
+    /// The epoch that was inserted last does not count toward `max_weight`, so any epoch fits.
+    pub fn new(max_weight: usize, get_weight: fn(&T) -> usize) -> Self {
+        Self { entries: VecDeque::new(), max_weight, get_weight }
+    }
+
+    pub fn insert_epoch(&mut self, height: Height, epoch: T) {
+        self.entries.retain(|entry| entry.0 != height);
+        while self.entries.len() >= MAX_CACHED_EPOCHS || self.sum_weights() > self.max_weight {
+            self.entries.pop_front();
+        }
+        self.entries.push_back((height, epoch));
+    }
+
+    pub fn get_epoch(&mut self, height: Height) -> Option<T> {
+        let index = self.entries.iter().rposition(|entry| entry.0 == height)?;
+        let (_, epoch) = self.entries.remove(index)?;
+        self.entries.push_back((height, epoch.clone()));
+        Some(epoch)
+    }
+
+    pub fn retain_epochs(&mut self, is_kept: impl Fn(&T) -> bool) {
+        self.entries.retain(|entry| is_kept(&entry.1));
+    }
+
+    fn sum_weights(&self) -> usize {
+        self.entries.iter().map(|entry| (self.get_weight)(&entry.1)).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each epoch is its own weight. Heights count from 0.
+    fn fill_cache(max_weight: usize, weights: &[usize]) -> EpochCache<usize> {
+        let mut cache = EpochCache::new(max_weight, |weight| *weight);
+        for (height, weight) in (0..).zip(weights) {
+            cache.insert_epoch(Height(height), *weight);
+        }
+        cache
+    }
+
+    fn list_heights(cache: &EpochCache<usize>) -> Vec<u64> {
+        cache.entries.iter().map(|(height, _)| height.0).collect()
+    }
+
+    #[test]
+    fn full_cache_evicts_the_least_recently_used_epoch() {
+        let mut cache = fill_cache(100, &[1; MAX_CACHED_EPOCHS]);
+        assert_eq!(cache.get_epoch(Height(0)), Some(1));
+        cache.insert_epoch(Height(99), 2);
+        assert_eq!(
+            [0, 1, 99].map(|height| cache.get_epoch(Height(height))),
+            [Some(1), None, Some(2)]
+        );
+    }
+
+    #[test]
+    fn epoch_above_max_weight_stays_until_the_next_insertion() {
+        assert_eq!(list_heights(&fill_cache(10, &[4, 4, 4, 50])), [1, 2, 3]);
+        assert_eq!(list_heights(&fill_cache(10, &[4, 4, 4, 50, 1])), [4]);
+    }
+
+    #[test]
+    fn repeated_insertion_of_a_height_evicts_no_other() {
+        let mut cache = fill_cache(10, &[4, 4]);
+        (0..5).for_each(|_| cache.insert_epoch(Height(1), 4));
+        assert_eq!(list_heights(&cache), [0, 1]);
+    }
+}

@@ -1,0 +1,119 @@
+//! Writes an epoch to the archive: its record, and a layout that locates each item in the record.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{ChainId, CheckpointClaims, EpochRecord, Hash, Position, encode};
+use buttonwood_storage::Store;
+
+use crate::state::Epoch;
+use crate::state::tables::{self, EpochLocation};
+
+/// The layout holds each Merkle log's nodes of this level, so a proof rehashes one *group* of leaves.
+pub const GROUP_LEVEL: usize = 5;
+pub const GROUP_SIZE: u32 = 1 << GROUP_LEVEL;
+/// The encoded sizes of a list's length, a `Withdrawal` and a `ClaimedExit`.
+const LENGTH_BYTES: usize = 4;
+pub const WITHDRAWAL_BYTES: usize = 85;
+pub const CLAIMED_EXIT_BYTES: usize = 97;
+
+/// Offsets count from the start of the encoded `EpochRecord`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct EpochLayout {
+    pub timestamp_ms: u64,
+    pub withdrawals_offset: u32,
+    /// For each destination, the index and `range_start` of its first exit.
+    pub destinations: Vec<(u32, Position)>,
+    pub credit_count: u32,
+    pub credit_runs: Vec<CreditRun>,
+    /// For each group of operations, its offset and its first index in `exit_indexes`.
+    pub operation_groups: Vec<(u32, u32)>,
+    pub exit_indexes: Vec<u32>,
+    pub authorizations_hash: Hash,
+    pub exit_group_roots: Vec<Hash>,
+    pub credit_group_roots: Vec<Hash>,
+    pub operation_group_roots: Vec<Hash>,
+}
+
+/// The credits against one source header, which are adjacent in the record.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct CreditRun {
+    pub first_index: u32,
+    pub source: ChainId,
+    pub offset: u32,
+}
+
+fn measure_bytes(value: &impl BorshSerialize) -> usize {
+    borsh::object_length(value).expect("a value can be encoded")
+}
+
+/// Walks back through `claims`, whose encoding ends at `offset`.
+fn locate_credits(claims: &[CheckpointClaims], mut offset: usize, count: usize) -> Vec<CreditRun> {
+    let (mut runs, mut first_index) = (Vec::new(), count as u32);
+    for checkpoint in claims.iter().rev() {
+        offset -= measure_bytes(&checkpoint.header_proof);
+        for claims in checkpoint.sources.iter().rev() {
+            offset -= measure_bytes(&claims.exit_proof) + claims.exits.len() * CLAIMED_EXIT_BYTES;
+            first_index -= claims.exits.len() as u32;
+            runs.push(CreditRun {
+                first_index,
+                source: claims.source.chain,
+                offset: offset as u32,
+            });
+            offset -= LENGTH_BYTES
+                + measure_bytes(&(claims.leaf_index, claims.is_over_quota, &claims.source));
+        }
+        offset -= LENGTH_BYTES + measure_bytes(&checkpoint.checkpoint);
+    }
+    runs.reverse();
+    runs
+}
+
+/// Appends `epoch`, which was made from `record`, to the archive, and indexes it.
+pub fn archive_epoch(store: &mut Store, epoch: &Epoch, record: &EpochRecord) {
+    let (executed, EpochRecord { witness, operations }) = (&*epoch.executed, record);
+    let input = &witness.input;
+    // An encoded `EpochRecord` is its witness followed by its operations.
+    let mut bytes = epoch.witness.to_vec();
+    bytes.extend((operations.len() as u32).to_le_bytes());
+    let (mut operation_groups, mut output_count) = (Vec::new(), 0);
+    for group in operations.chunks(GROUP_SIZE as usize) {
+        operation_groups.push((bytes.len() as u32, output_count));
+        for signed in group {
+            signed.serialize(&mut bytes).expect("an operation can be encoded in memory");
+            output_count += signed.operation.get_outputs().len() as u32;
+        }
+    }
+    let withdrawals_offset = epoch.witness.len()
+        - measure_bytes(&witness.retirement_proofs)
+        - input.withdrawals.len() * WITHDRAWAL_BYTES;
+    let claims_end = withdrawals_offset - LENGTH_BYTES - measure_bytes(&input.token_operations);
+    let first_position = executed.header.first_position;
+    let destinations = executed.exits.chunk_by(|left, right| left.destination == right.destination);
+    let layout = EpochLayout {
+        timestamp_ms: input.timestamp_ms,
+        withdrawals_offset: withdrawals_offset as u32,
+        destinations: destinations
+            .map(|exits| ((exits[0].position.0 - first_position.0) as u32, exits[0].range_start))
+            .collect(),
+        credit_count: executed.header.claim_count,
+        credit_runs: locate_credits(&input.claims, claims_end, executed.credits.len()),
+        operation_groups,
+        exit_indexes: epoch.batch.exit_indexes.clone(),
+        authorizations_hash: epoch.batch.authorizations_hash,
+        exit_group_roots: executed.exit_log.get_level(GROUP_LEVEL).to_vec(),
+        credit_group_roots: executed.claim_log.get_level(GROUP_LEVEL).to_vec(),
+        operation_group_roots: epoch.batch.operation_log.get_level(GROUP_LEVEL).to_vec(),
+    };
+    let location = EpochLocation {
+        record: store.append_record(&bytes),
+        layout: store.append_record(&encode(&layout)),
+        first_position,
+        exit_count: executed.header.exit_count,
+        operation_count: operations.len() as u32,
+        witness_bytes: epoch.witness.len() as u32,
+        completed_subtrees: executed.completed_subtrees.clone(),
+    };
+    tables::EPOCHS.put(store, &executed.header.height, &location);
+    if let Some(exit) = executed.exits.last() {
+        tables::EXIT_EPOCHS.put(store, &exit.position, &executed.header.height);
+    }
+}
