@@ -70,7 +70,7 @@ pub fn read_connect_error(error: &ConnectError) -> Option<proto::Error> {
 }
 
 /// Gives a stable code to a server's error of the RPC layer, such as malformed JSON.
-pub fn describe_error(error: &ConnectError) -> proto::Error {
+pub fn convert_connect_error(error: &ConnectError) -> proto::Error {
     read_connect_error(error).unwrap_or_else(|| {
         let code = match error.code {
             RpcCode::ResourceExhausted => ErrorCode::RequestTooLarge,

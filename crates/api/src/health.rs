@@ -1,8 +1,8 @@
-//! Decides what is wrong with a chain, from its standing at the aggregator and its replicas' reports.
+//! Decides what is wrong with a chain, from its status at the aggregator and its replicas' reports.
 
 use std::collections::BTreeMap;
 
-use buttonwood_messages::aggregator::{ACTIVITY_WINDOW_SECONDS, ChainStanding, NetworkStatus};
+use buttonwood_messages::aggregator::{ACTIVITY_WINDOW_SECONDS, ChainStatus, NetworkStatus};
 use buttonwood_messages::chain::ReplicaStatus;
 use buttonwood_protocol::ChainId;
 
@@ -61,17 +61,17 @@ impl From<NetworkStatus> for NetworkHealth {
 
 impl NetworkHealth {
     /// Returns the checkpoint time since the chain's latest certificate.
-    pub fn get_lag_ms(&self, chain: &ChainStanding) -> u64 {
+    pub fn get_lag_ms(&self, chain: &ChainStatus) -> u64 {
         self.status.checkpoint.checkpoint.time_ms.saturating_sub(chain.certified_at_ms)
     }
 
     /// Returns whether an active chain is refused or has missed its deadline.
-    pub fn is_stalled(&self, chain: &ChainStanding) -> bool {
+    pub fn is_stalled(&self, chain: &ChainStatus) -> bool {
         chain.is_active && (chain.refusal.is_some() || self.get_lag_ms(chain) > MAX_HEALTHY_LAG_MS)
     }
 
     /// Returns the problems of `chain`, the most severe first.
-    pub fn list_problems(&self, chain: &ChainStanding) -> Vec<ChainProblem> {
+    pub fn list_problems(&self, chain: &ChainStatus) -> Vec<ChainProblem> {
         let reports = self.replicas.get(&chain.header.chain).map_or(&[][..], Vec::as_slice);
         let equivocation = chain.equivocation.as_ref().map(|headers| {
             let [first, second] = headers.each_ref().map(|signed| signed.header.compute_hash());
@@ -93,7 +93,7 @@ impl NetworkHealth {
 
     fn diagnose_progress(
         &self,
-        chain: &ChainStanding,
+        chain: &ChainStatus,
         reports: &[Result<ReplicaStatus, String>],
     ) -> Option<(ProblemKind, String)> {
         let faults = describe_replica_faults(reports);
@@ -114,7 +114,7 @@ impl NetworkHealth {
         Some((ProblemKind::Behind, causes.join("; ")))
     }
 
-    fn diagnose_quota(&self, chain: &ChainStanding) -> Option<(ProblemKind, String)> {
+    fn diagnose_quota(&self, chain: &ChainStatus) -> Option<(ProblemKind, String)> {
         let (time_ms, rate) =
             (self.status.checkpoint.checkpoint.time_ms, chain.quota.exits_per_second);
         let age_seconds =

@@ -12,7 +12,7 @@ mod operation;
 mod readable;
 mod status;
 
-pub use error::{describe_error, read_connect_error, to_connect_error};
+pub use error::{convert_connect_error, read_connect_error, to_connect_error};
 pub use health::{ChainProblem, NetworkHealth, ProblemKind, ReplicaReports};
 pub use network::NetworkInfo;
 pub use readable::Detail;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use buttonwood_messages::ApiError;
-use buttonwood_messages::aggregator::{ChainStanding, NetworkStatus, TransferCounts};
+use buttonwood_messages::aggregator::{ChainStatus, NetworkStatus, TransferCounts};
 use buttonwood_messages::chain::ReplicaStatus;
 use buttonwood_protocol::{Height, Quota};
 
@@ -12,7 +12,7 @@ use crate::field::{
 };
 use crate::{ChainProblem, NetworkHealth, ReplicaReports, proto};
 
-fn describe_chain(health: &NetworkHealth, chain: &ChainStanding) -> proto::ChainStanding {
+fn describe_chain_status(health: &NetworkHealth, chain: &ChainStatus) -> proto::ChainStatus {
     let describe_problem = |ChainProblem { kind, cause }| proto::ChainProblem {
         kind: kind.get_name().to_owned(),
         cause,
@@ -25,7 +25,7 @@ fn describe_chain(health: &NetworkHealth, chain: &ChainStanding) -> proto::Chain
         },
         Err(error) => proto::ReplicaReport { status: None.into(), error },
     });
-    proto::ChainStanding {
+    proto::ChainStatus {
         header: proto::Header::from(&chain.header).into(),
         certified_at_ms: Some(chain.certified_at_ms),
         active: Some(chain.is_active),
@@ -48,8 +48,10 @@ fn describe_chain(health: &NetworkHealth, chain: &ChainStanding) -> proto::Chain
     }
 }
 
-fn parse_chain(chain: proto::ChainStanding) -> Result<(ChainStanding, ReplicaReports), ApiError> {
-    let standing = ChainStanding {
+fn parse_chain_status(
+    chain: proto::ChainStatus,
+) -> Result<(ChainStatus, ReplicaReports), ApiError> {
+    let status = ChainStatus {
         header: decode_field("encoded_header", &chain.encoded_header)?,
         certified_at_ms: require_field("certified_at_ms", chain.certified_at_ms)?,
         is_active: require_field("active", chain.active)?,
@@ -78,7 +80,7 @@ fn parse_chain(chain: proto::ChainStanding) -> Result<(ChainStanding, ReplicaRep
         Some(status) => status.try_into().map(Ok),
         None => Ok(Err(report.error)),
     });
-    Ok((standing, reports.collect::<Result<_, _>>()?))
+    Ok((status, reports.collect::<Result<_, _>>()?))
 }
 
 impl From<&NetworkHealth> for proto::GetNetworkStatusResponse {
@@ -87,7 +89,11 @@ impl From<&NetworkHealth> for proto::GetNetworkStatusResponse {
         let [exits_per_second, claims_per_second] = status.sum_recent_counts().compute_rates();
         Self {
             checkpoint: proto::Checkpoint::from(&status.checkpoint.checkpoint).into(),
-            chains: status.chains.iter().map(|chain| describe_chain(health, chain)).collect(),
+            chains: status
+                .chains
+                .iter()
+                .map(|chain| describe_chain_status(health, chain))
+                .collect(),
             encoded_checkpoint: encode_field(&status.checkpoint),
             exits_per_second: Some(exits_per_second),
             claims_per_second: Some(claims_per_second),
@@ -101,11 +107,11 @@ impl TryFrom<proto::GetNetworkStatusResponse> for NetworkHealth {
     fn try_from(response: proto::GetNetworkStatusResponse) -> Result<Self, ApiError> {
         let (mut chains, mut replicas) = (Vec::new(), BTreeMap::new());
         for chain in response.chains {
-            let (standing, reports) = parse_chain(chain)?;
+            let (status, reports) = parse_chain_status(chain)?;
             if !reports.is_empty() {
-                replicas.insert(standing.header.chain, reports);
+                replicas.insert(status.header.chain, reports);
             }
-            chains.push(standing);
+            chains.push(status);
         }
         let checkpoint = decode_field("encoded_checkpoint", &response.encoded_checkpoint)?;
         Ok(Self { status: NetworkStatus { checkpoint, chains }, replicas })

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ExitStatus, PolicyHold};
 use buttonwood_protocol::{
@@ -27,7 +28,7 @@ pub struct TransferQuery {
 }
 
 /// Ordered by progress. `Expired` follows only `Unknown`, and is final.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Stage {
     Unknown,
     Expired,
@@ -74,16 +75,16 @@ pub enum ClaimWait {
     ExternalDestination,
 }
 
-impl fmt::Display for Stage {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(match self {
+impl Stage {
+    pub fn get_name(self) -> &'static str {
+        match self {
             Self::Unknown => "unknown",
             Self::Expired => "expired",
             Self::Committed => "committed",
-            Self::ExitCertified => "exit certified",
-            Self::ClaimCommitted => "claim committed",
+            Self::ExitCertified => "exit_certified",
+            Self::ClaimCommitted => "claim_committed",
             Self::Settled => "settled",
-        })
+        }
     }
 }
 

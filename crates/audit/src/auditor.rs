@@ -58,7 +58,7 @@ impl ChainOrigin {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct EpochFigures {
+pub struct EpochStatistics {
     pub height: Height,
     /// The time of the checkpoint that certified the epoch, in milliseconds since 1970.
     pub certified_at_ms: u64,
@@ -123,7 +123,7 @@ impl Auditor {
     pub fn verify_epochs(
         &mut self,
         epochs: &[CertifiedEpoch],
-    ) -> Result<Vec<EpochFigures>, AuditError> {
+    ) -> Result<Vec<EpochStatistics>, AuditError> {
         self.replay_epochs(epochs, self.checker.check_epochs(epochs))
     }
 
@@ -132,7 +132,7 @@ impl Auditor {
         &mut self,
         epochs: &[CertifiedEpoch],
         checks: Vec<CheckResult>,
-    ) -> Result<Vec<EpochFigures>, AuditError> {
+    ) -> Result<Vec<EpochStatistics>, AuditError> {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
@@ -229,7 +229,7 @@ impl Auditor {
         header: &EpochHeader,
         checked: CheckedEpoch,
         content_hash: Hash,
-    ) -> EpochFigures {
+    ) -> EpochStatistics {
         self.summary.add_epoch(header, &checked);
         if let Some(store) = &mut self.ledger.state.store {
             let (height, header_hash) = (header.height, header.compute_hash());
@@ -245,7 +245,7 @@ impl Auditor {
                 tables::put_credit_group(store, index, &group);
             }
         }
-        checked.figures
+        checked.statistics
     }
 
     /// Returns the header of the last verified epoch.

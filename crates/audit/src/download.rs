@@ -8,7 +8,7 @@ use buttonwood_protocol::{CertifiedEpoch, ChainId, Height, Registry};
 use tokio::task::spawn_blocking;
 
 use crate::auditor::build_registry;
-use crate::{AuditError, Auditor, ChainOrigin, EpochFigures, ExportHeader, ExportWriter};
+use crate::{AuditError, Auditor, ChainOrigin, EpochStatistics, ExportHeader, ExportWriter};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DownloadError {
@@ -108,7 +108,7 @@ fn remove_later_proofs(epoch: &mut CertifiedEpoch, registry: &Registry) {
 pub async fn audit_chain(
     client: &Client,
     chain: ChainId,
-    mut observe_epoch: impl FnMut(&CertifiedEpoch, EpochFigures),
+    mut observe_epoch: impl FnMut(&CertifiedEpoch, EpochStatistics),
 ) -> Result<Auditor, DownloadError> {
     const NO_PANIC: &str = "the auditor does not panic";
     let (mut download, header) = Download::start(client, chain, Height(0), None).await?;
@@ -117,11 +117,14 @@ pub async fn audit_chain(
     let mut epochs = download.fetch_epochs().await?;
     while !epochs.is_empty() {
         let verification = spawn_blocking(move || {
-            auditor.verify_epochs(&epochs).map(|figures| (auditor, epochs, figures))
+            auditor.verify_epochs(&epochs).map(|statistics| (auditor, epochs, statistics))
         });
         let next_epochs = download.fetch_epochs().await;
-        let (returned_auditor, verified, figures) = verification.await.expect(NO_PANIC)?;
-        verified.iter().zip(figures).for_each(|(epoch, figures)| observe_epoch(epoch, figures));
+        let (returned_auditor, verified, statistics) = verification.await.expect(NO_PANIC)?;
+        verified
+            .iter()
+            .zip(statistics)
+            .for_each(|(epoch, statistics)| observe_epoch(epoch, statistics));
         (auditor, epochs) = (returned_auditor, next_epochs?);
     }
     Ok(auditor)

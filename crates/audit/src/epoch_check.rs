@@ -9,13 +9,13 @@ use buttonwood_protocol::{
 use rayon::prelude::*;
 
 use crate::flows::{Flows, sum_exits};
-use crate::{EpochFault, EpochFigures, Flow};
+use crate::{EpochFault, EpochStatistics, Flow};
 
 /// Large enough to reach the speed of batch verification, small enough to share out a big epoch.
 const SIGNATURE_BATCH_SIZE: usize = 512;
 
 pub(crate) struct CheckedEpoch {
-    pub figures: EpochFigures,
+    pub statistics: EpochStatistics,
     pub credits: Vec<Exit>,
     /// By operation.
     pub senders: Vec<Address>,
@@ -85,7 +85,7 @@ fn check_epoch(
         (claims.source, sum_exits(credits, |exit| exit.payment.token))
     }));
     Ok(CheckedEpoch {
-        figures: measure_epoch(epoch),
+        statistics: measure_epoch(epoch),
         senders: operations.iter().map(SignedOperation::compute_sender).collect(),
         exit_flows: sum_exits(&executed.exits, |exit| (exit.destination, exit.payment.token)),
         credit_flows,
@@ -103,9 +103,9 @@ fn find_invalid_signature(operations: &[SignedOperation], network: NetworkId) ->
     })
 }
 
-fn measure_epoch(CertifiedEpoch { certificate, record }: &CertifiedEpoch) -> EpochFigures {
+fn measure_epoch(CertifiedEpoch { certificate, record }: &CertifiedEpoch) -> EpochStatistics {
     let witness_bytes = borsh::object_length(&record.witness).expect("a witness can be encoded");
-    EpochFigures {
+    EpochStatistics {
         height: certificate.header.height,
         certified_at_ms: certificate.inclusion.get_checkpoint().time_ms,
         is_over_quota: certificate.inclusion.is_over_quota,

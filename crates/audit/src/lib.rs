@@ -18,7 +18,7 @@ mod summary;
 mod tables;
 mod wallets;
 
-pub use auditor::{Auditor, ChainOrigin, EpochFigures, audit_export};
+pub use auditor::{Auditor, ChainOrigin, EpochStatistics, audit_export};
 pub use download::{DownloadError, audit_chain, export_chain};
 pub use error::{AuditError, EpochFault};
 pub use export::{

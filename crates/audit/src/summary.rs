@@ -8,7 +8,7 @@ use buttonwood_protocol::{
     TokenSupply,
 };
 
-use crate::EpochFigures;
+use crate::EpochStatistics;
 use crate::epoch_check::CheckedEpoch;
 use crate::flows::Flows;
 
@@ -50,8 +50,8 @@ pub struct Holdings {
 
 impl AuditSummary {
     pub(crate) fn add_epoch(&mut self, header: &EpochHeader, epoch: &CheckedEpoch) {
-        let EpochFigures { operation_count, claim_count, exit_count, witness_bytes, .. } =
-            epoch.figures;
+        let EpochStatistics { operation_count, claim_count, exit_count, witness_bytes, .. } =
+            epoch.statistics;
         self.header = header.clone();
         self.totals.epoch_count += 1;
         self.totals.operation_count += operation_count;

@@ -160,9 +160,9 @@ impl History {
 fn honest_history_yields_its_balances_and_figures() {
     let history = History::build_honest();
     let mut auditor = Auditor::new(&history.origin).unwrap();
-    let figures = auditor.verify_epochs(&history.epochs[..1]).unwrap();
-    assert_eq!((figures[0].certified_at_ms, figures[0].exit_count), (1000, 1));
-    assert_eq!(figures[0].witness_bytes, encode(&history.epochs[0].record.witness).len() as u64);
+    let statistics = auditor.verify_epochs(&history.epochs[..1]).unwrap();
+    assert_eq!((statistics[0].certified_at_ms, statistics[0].exit_count), (1000, 1));
+    assert_eq!(statistics[0].witness_bytes, encode(&history.epochs[0].record.witness).len() as u64);
     auditor.verify_epochs(&history.epochs[1..]).unwrap();
     assert_eq!(
         Vec::from_iter(auditor.iterate_balances()),

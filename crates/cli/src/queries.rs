@@ -14,9 +14,7 @@ use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
 use crate::connection::connect;
 use crate::failure::Failure;
 use crate::output::{Printer, render_pairs, write_file};
-use crate::views::{
-    add_amount, describe_certificate, describe_exit, describe_output, describe_stage,
-};
+use crate::views::{add_amount, describe_certificate, describe_exit, describe_output};
 
 #[derive(Subcommand)]
 pub enum QueryCommand {
@@ -107,7 +105,7 @@ pub fn describe_transfer(
         "transfer_id": query.transfer_id.to_string(),
         "chain": query.source.0,
         "sender": query.sender.to_string(),
-        "stage": describe_stage(status.get_stage()),
+        "stage": status.get_stage().get_name(),
     });
     match status {
         TransferStatus::Unknown | TransferStatus::Expired => {}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use buttonwood_client::messages::aggregator::ChainStanding;
+use buttonwood_client::messages::aggregator::ChainStatus;
 use buttonwood_client::{
     ApiError, ChainProblem, Client, ErrorCode, NetworkHealth, ProblemKind, ReplicaScope,
     ReplicaStatus, RetryPolicy,
@@ -43,7 +43,7 @@ pub struct StatusArguments {
 }
 
 struct ChainRow<'a> {
-    standing: &'a ChainStanding,
+    status: &'a ChainStatus,
     lag_ms: u64,
     problems: Vec<ChainProblem>,
 }
@@ -62,13 +62,13 @@ pub async fn run_command(
     let (client, timeout) =
         (&connect(options).await?, Duration::from_secs(options.timeout_seconds));
     let health = fetch_health(client, &arguments, timeout).await?;
-    let standings = health.status.chains.iter();
-    let standings =
-        standings.filter(|standing| arguments.chain.is_none_or(|id| id == standing.header.chain));
-    let mut rows = Vec::from_iter(standings.map(|standing| ChainRow {
-        standing,
-        lag_ms: health.get_lag_ms(standing),
-        problems: health.list_problems(standing),
+    let statuses = health.status.chains.iter();
+    let statuses =
+        statuses.filter(|status| arguments.chain.is_none_or(|id| id == status.header.chain));
+    let mut rows = Vec::from_iter(statuses.map(|status| ChainRow {
+        status,
+        lag_ms: health.get_lag_ms(status),
+        problems: health.list_problems(status),
     }));
     let report = describe_status(client, &health, &rows);
     rows.sort_by_key(|row| (row.problems.is_empty(), row.get_worst_kind()));
@@ -153,23 +153,23 @@ async fn diagnose_outage(client: &Client, error: ApiError, cause: Option<String>
 }
 
 fn describe_status(client: &Client, health: &NetworkHealth, rows: &[ChainRow]) -> Value {
-    let describe_chain = |ChainRow { standing, lag_ms, problems }: &ChainRow| {
+    let describe_chain = |ChainRow { status, lag_ms, problems }: &ChainRow| {
         let problems = problems
             .iter()
             .map(|problem| json!({ "kind": problem.kind.get_name(), "cause": problem.cause }));
-        let replicas = health.replicas.get(&standing.header.chain);
-        let [exits_per_second, claims_per_second] = standing.recent.compute_rates();
+        let replicas = health.replicas.get(&status.header.chain);
+        let [exits_per_second, claims_per_second] = status.recent.compute_rates();
         json!({
-            "chain": standing.header.chain.0,
-            "height": standing.header.height.0,
+            "chain": status.header.chain.0,
+            "height": status.header.height.0,
             "lag_ms": lag_ms,
             "problems": Vec::from_iter(problems),
             "exits_per_second": exits_per_second,
             "claims_per_second": claims_per_second,
-            "next_position": standing.header.get_next_position().to_string(),
-            "quota_exits_per_second": standing.quota.exits_per_second,
-            "available_exits": standing.available_exits,
-            "equivocation": standing.equivocation.as_ref().map(|pair| hex::encode(encode(pair))),
+            "next_position": status.header.get_next_position().to_string(),
+            "quota_exits_per_second": status.quota.exits_per_second,
+            "available_exits": status.available_exits,
+            "equivocation": status.equivocation.as_ref().map(|pair| hex::encode(encode(pair))),
             "replicas": replicas.map(|reports| Vec::from_iter((0..).zip(reports).map(describe_replica))),
         })
     };
@@ -251,9 +251,9 @@ fn render_status(
 }
 
 /// Returns one line, and one more for each further problem.
-fn render_chain(ChainRow { standing, lag_ms, problems }: &ChainRow) -> Vec<String> {
-    let (chain, height) = (standing.header.chain.0, standing.header.height.0);
-    let [exit_rate, claim_rate] = standing.recent.compute_rates();
+fn render_chain(ChainRow { status, lag_ms, problems }: &ChainRow) -> Vec<String> {
+    let (chain, height) = (status.header.chain.0, status.header.height.0);
+    let [exit_rate, claim_rate] = status.recent.compute_rates();
     let lag_seconds = *lag_ms as f64 / 1000.0;
     let figures = format!("{lag_seconds:5.1} s  {height:9}  {exit_rate:8.1}  {claim_rate:8.1}");
     let mut problems = problems.iter().map(|problem| (problem.kind.get_name(), &*problem.cause));

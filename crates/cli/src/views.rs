@@ -1,6 +1,6 @@
 //! The JSON form of protocol values. Amounts and positions are strings, since they may pass 2^53.
 
-use buttonwood_client::{OutputStatus, Stage};
+use buttonwood_client::OutputStatus;
 use buttonwood_protocol::{Amount, Certificate, ClaimMode, ClaimReceipt, Exit, Registry, TokenId};
 use serde_json::{Value, json};
 
@@ -15,17 +15,6 @@ pub fn add_amount(mut view: Value, token: TokenId, amount: Amount, registry: &Re
     view["amount"] = json!(listing.map(|listing| format_decimal(amount, listing.decimals)));
     view["base_units"] = json!(amount.to_string());
     view
-}
-
-pub fn describe_stage(stage: Stage) -> &'static str {
-    match stage {
-        Stage::Unknown => "unknown",
-        Stage::Expired => "expired",
-        Stage::Committed => "committed",
-        Stage::ExitCertified => "exit_certified",
-        Stage::ClaimCommitted => "claim_committed",
-        Stage::Settled => "settled",
-    }
 }
 
 pub fn describe_exit(exit: &Exit, registry: &Registry) -> Value {
@@ -64,7 +53,7 @@ pub fn describe_output(exit: &Exit, status: &OutputStatus, registry: &Registry) 
         "position": exit.position.to_string(),
         "destination": exit.destination.0,
         "recipient": exit.payment.recipient.to_string(),
-        "stage": describe_stage(status.get_stage()),
+        "stage": status.get_stage().get_name(),
         "destination_height": height.map(|height| height.0),
         "waiting_for": waiting_for,
     });

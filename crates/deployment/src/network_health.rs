@@ -27,10 +27,6 @@ pub enum NodeHealth {
 
 type Statuses = BTreeMap<NodeId, Result<ReplicaStatus, String>>;
 
-fn get_group(node: NodeId) -> Option<GroupId> {
-    if let NodeId::Replica { group, .. } = node { Some(group) } else { None }
-}
-
 fn judge_replica(status: ReplicaStatus, group: GroupId, earlier: &Statuses) -> NodeHealth {
     let earlier = list_replicas(group).filter_map(|replica| earlier.get(&replica)?.as_ref().ok());
     let group_index = earlier.filter_map(|status| status.applied_index).max().unwrap_or(0);
@@ -62,13 +58,13 @@ impl Operator {
             let status = status.map_err(|_| format!("no reply within {STATUS_TIMEOUT:?}"))?;
             status.map_err(|error| error.to_string())
         };
-        let mut groups = Vec::from_iter(nodes.iter().copied().filter_map(get_group));
+        let mut groups = Vec::from_iter(nodes.iter().copied().filter_map(NodeId::get_group));
         groups.dedup();
         let earlier =
             &map_concurrently(groups.into_iter().flat_map(list_replicas), get_status).await;
         sleep(MAX_LAG).await;
-        let check_node = |node| async move {
-            let Some(group) = get_group(node) else {
+        let check_node = |node: NodeId| async move {
+            let Some(group) = node.get_group() else {
                 return self
                     .probe_node(node)
                     .await

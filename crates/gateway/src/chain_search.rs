@@ -1,4 +1,4 @@
-//! Asks many chains the same question, and pages through their answers in order of chain.
+//! Sends one query to many chains, and pages through their answers in order of chain.
 //!
 //! A chain that does not answer in time is reported and skipped, so it delays a page by at most one
 //! timeout.
@@ -68,14 +68,14 @@ impl Gateway {
     }
 
     /// Runs the part of a search that concerns `chain`, within the timeout.
-    pub async fn ask_chain<T>(
+    pub async fn query_chain<T>(
         &self,
         client: ClientId,
         chain: ChainId,
-        question: impl Future<Output = CallResult<T>>,
+        query: impl Future<Output = CallResult<T>>,
     ) -> Result<T, proto::UnansweredChain> {
         self.searches.budget.lock().charge_chain(client, Instant::now());
-        let answer = timeout(CHAIN_TIMEOUT, question).await.unwrap_or_else(|_| {
+        let answer = timeout(CHAIN_TIMEOUT, query).await.unwrap_or_else(|_| {
             let message = format!("chain {chain} did not answer within {CHAIN_TIMEOUT:?}");
             Err(ApiError::new(ErrorCode::Unavailable, message).into())
         });
@@ -93,11 +93,11 @@ impl Gateway {
         }
     }
 
-    /// `ask` returns a chain's items after a cursor, each with the cursor that follows it.
+    /// `read_page` returns a chain's items after a cursor, each with the cursor that follows it.
     pub async fn search_chains<Item, Cursor: Copy, F>(
         &self,
         search: Search<Cursor>,
-        ask: impl Fn(ChainId, Option<Cursor>) -> F,
+        read_page: impl Fn(ChainId, Option<Cursor>) -> F,
     ) -> CallResult<SearchPage<Item, Cursor>>
     where
         F: Future<Output = CallResult<CursorPage<(Cursor, Item), Cursor>>>,
@@ -105,23 +105,23 @@ impl Gateway {
         let (first_chain, first_cursor) = search.start.unwrap_or((ChainId(0), None));
         let mut page = SearchPage { items: Vec::new(), next: None, unanswered: Vec::new() };
         if let Some(chain) = search.only_chain {
-            page.add_answer(chain, ask(chain, first_cursor).await?, search.page_size);
+            page.add_answer(chain, read_page(chain, first_cursor).await?, search.page_size);
             return Ok(page);
         }
         let chain_count = self.backend.get_registry().get_chain_count();
         let chains = first_chain.0..chain_count.min(first_chain.0.saturating_add(MAX_PAGE_CHAINS));
         self.check_search_budget(search.client, chains.len())?;
-        let ask_chain = |chain| {
-            let question = ask(chain, first_cursor.filter(|_| chain == first_chain));
-            self.ask_chain(search.client, chain, async move {
+        let query_chain = |chain| {
+            let query = read_page(chain, first_cursor.filter(|_| chain == first_chain));
+            self.query_chain(search.client, chain, async move {
                 match self.backend.get_registry().lacks_replicas(chain) {
                     true => Ok(CursorPage { items: Vec::new(), next: None }),
-                    false => question.await,
+                    false => query.await,
                 }
             })
         };
         let (next_chain, _) = tokio::join!(
-            page.collect_answers(chains, &search, ask_chain),
+            page.collect_answers(chains, &search, query_chain),
             self.refresh_registry(),
         );
         if page.next.is_none() && next_chain.0 < self.backend.get_registry().get_chain_count() {
@@ -137,13 +137,13 @@ impl<Item, Cursor: Copy> SearchPage<Item, Cursor> {
         &mut self,
         chains: Range<u32>,
         search: &Search<Cursor>,
-        ask_chain: impl Fn(ChainId) -> F,
+        query_chain: impl Fn(ChainId) -> F,
     ) -> ChainId
     where
         F: Future<Output = Result<CursorPage<(Cursor, Item), Cursor>, proto::UnansweredChain>>,
     {
         let (deadline, mut chain) = (Instant::now() + PAGE_TIMEOUT, ChainId(chains.start));
-        let answers = futures::stream::iter(chains).map(|chain| ask_chain(ChainId(chain)));
+        let answers = futures::stream::iter(chains).map(|chain| query_chain(ChainId(chain)));
         let mut answers = pin!(answers.buffered(search.concurrency as usize));
         while self.next.is_none()
             && Instant::now() < deadline

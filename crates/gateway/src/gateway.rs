@@ -15,7 +15,7 @@ use crate::chain_search::Searches;
 use crate::dispatch_clock::DispatchClock;
 use crate::hub::Hub;
 use crate::network::StatusFetch;
-use crate::replica_survey::ReplicaSurvey;
+use crate::replica_reports::ReplicaReportCache;
 use crate::subscription::Polls;
 use crate::{Backend, GatewaySettings};
 
@@ -35,7 +35,7 @@ pub(crate) struct Gateway {
     pub searches: Searches,
     /// Held during a fetch.
     pub last_status: tokio::sync::Mutex<Option<StatusFetch>>,
-    pub replica_survey: ReplicaSurvey,
+    pub replica_reports: ReplicaReportCache,
     pub hub: Hub,
 }
 
@@ -56,7 +56,7 @@ impl Gateway {
             polls: Mutex::default(),
             searches: Searches::default(),
             last_status: Default::default(),
-            replica_survey: ReplicaSurvey::default(),
+            replica_reports: ReplicaReportCache::default(),
             hub: Hub::default(),
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use buttonwood_api::field::check_length;
 use buttonwood_api::limits::MAX_REQUEST_BYTES;
 use buttonwood_api::proto::ButtonwoodServer;
-use buttonwood_api::{describe_error, read_connect_error, to_connect_error};
+use buttonwood_api::{convert_connect_error, read_connect_error, to_connect_error};
 use buttonwood_messages::{ApiError, ErrorCode};
 use bytes::{Bytes, BytesMut};
 use connectrpc::{CodecFormat, ConnectError, ConnectRpcBody, ConnectRpcService, Limits, Payload};
@@ -41,7 +41,7 @@ pub(crate) fn build_rpc_service(gateway: Arc<Gateway>) -> RpcService {
         .with_max_request_body_size(MAX_REQUEST_BYTES)
         .with_max_message_size(MAX_REQUEST_BYTES);
     // The interceptors see the errors of decoding a request, in every protocol.
-    let add_code = |error: ConnectError| to_connect_error(describe_error(&error));
+    let add_code = |error: ConnectError| to_connect_error(convert_connect_error(&error));
     ConnectRpcService::new(ButtonwoodServer::new(ApiService(gateway)))
         .with_limits(limits)
         .with_interceptor(connectrpc::unary_interceptor(move |request, next| {
@@ -217,5 +217,5 @@ async fn add_error_code(
     if read_connect_error(&error).is_some() {
         return Ok(Response::from_parts(head, ConnectRpcBody::Full(Full::new(body))));
     }
-    Err(to_connect_error(describe_error(&error)).with_http_status(status))
+    Err(to_connect_error(convert_connect_error(&error)).with_http_status(status))
 }

@@ -21,7 +21,7 @@ mod network;
 mod node_backend;
 mod reads;
 mod receipts;
-mod replica_survey;
+mod replica_reports;
 mod search_budget;
 mod server;
 mod service;

@@ -47,7 +47,7 @@ impl Gateway {
     ) -> Result<NetworkHealth, ApiError> {
         let status = Arc::unwrap_or_clone(self.fetch_network_status().await?);
         let mut health = NetworkHealth::from(status);
-        self.replica_survey.add_reports(&*self.backend, &mut health, scope).await;
+        self.replica_reports.add_reports(&*self.backend, &mut health, scope).await;
         Ok(health)
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use buttonwood_api::{describe_error, proto, to_connect_error};
+use buttonwood_api::{convert_connect_error, proto, to_connect_error};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::TransferKind;
 use connectrpc::{
@@ -14,7 +14,7 @@ use crate::gateway::Gateway;
 
 pub(crate) struct ApiService(pub Arc<Gateway>);
 
-fn get_client(context: &RequestContext) -> ClientId {
+fn get_client_id(context: &RequestContext) -> ClientId {
     *context.extensions().get().expect("every request is tagged with its client's id")
 }
 
@@ -25,7 +25,7 @@ macro_rules! forward_unary_calls {
             context: RequestContext,
             request: ServiceRequest<'_, proto::$request>,
         ) -> ServiceResult<proto::$response> {
-            let response = self.0.$handler(get_client(&context), request.to_owned_message()).await;
+            let response = self.0.$handler(get_client_id(&context), request.to_owned_message()).await;
             response.map(Response::new).map_err(to_connect_error)
         }
     )*};
@@ -38,7 +38,7 @@ macro_rules! forward_subscriptions {
             context: RequestContext,
             request: ServiceRequest<'_, proto::SubscribeRequest>,
         ) -> ServiceResult<ServiceStream<proto::SubscribeResponse>> {
-            let (client, request) = (get_client(&context), request.to_owned_message());
+            let (client, request) = (get_client_id(&context), request.to_owned_message());
             let responses = self.0.clone().subscribe(client, TransferKind::$kind, request);
             Ok(Response::stream(responses.map_err(to_connect_error)?.map_err(to_connect_error)))
         }
@@ -100,9 +100,9 @@ impl proto::Buttonwood for ApiService {
         let requests = requests.map(|request| {
             request
                 .map(|request| request.to_owned_message())
-                .map_err(|error| describe_error(&error))
+                .map_err(|error| convert_connect_error(&error))
         });
-        let responses = self.0.clone().submit_stream(get_client(&context), requests);
+        let responses = self.0.clone().submit_stream(get_client_id(&context), requests);
         Ok(Response::stream(responses.map_err(to_connect_error)))
     }
 }

@@ -102,7 +102,7 @@ impl Listing<'_> {
         }
         gateway.check_search_budget(client, destinations.len())?;
         let answers = destinations.into_iter().map(|(destination, ids)| {
-            gateway.ask_chain(client, destination, async move {
+            gateway.query_chain(client, destination, async move {
                 let positions = Vec::from_iter(ids.keys().copied());
                 let call = FilterUnclaimed { source, positions, max_count };
                 let mut unclaimed = gateway.call_chain(client, destination, 1, call).await?.items;

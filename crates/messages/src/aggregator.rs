@@ -120,7 +120,7 @@ pub struct GetNetworkStatus;
 pub struct NetworkStatus {
     pub checkpoint: SignedCheckpoint,
     /// By chain id. The headers are the leaves of the checkpoint's `network_root`.
-    pub chains: Vec<ChainStanding>,
+    pub chains: Vec<ChainStatus>,
 }
 
 /// The checkpoint time over which a chain's rates are averaged.
@@ -155,7 +155,7 @@ impl NetworkStatus {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ChainStanding {
+pub struct ChainStatus {
     pub header: EpochHeader,
     /// The time of the checkpoint that certified `header`, or at which the chain was admitted.
     pub certified_at_ms: u64,

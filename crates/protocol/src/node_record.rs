@@ -32,6 +32,14 @@ pub enum NodeId {
 }
 
 impl NodeId {
+    /// Returns the Raft group of which this node is a replica.
+    pub fn get_group(self) -> Option<GroupId> {
+        match self {
+            Self::Replica { group, .. } => Some(group),
+            _ => None,
+        }
+    }
+
     /// Returns the chain of which this node is a replica.
     pub fn get_chain(self) -> Option<ChainId> {
         match self {

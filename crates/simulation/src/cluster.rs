@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tracing::subscriber::DefaultGuard;
 
-use crate::history::{History, get_group};
+use crate::history::History;
 use crate::network::Network;
 use crate::node::NodeProgram;
 use crate::observer::{Observations, ObservedRole, Observer};
@@ -116,7 +116,7 @@ impl Cluster {
         self.programs.insert(machine, program);
         self.machines.insert(node, machine);
         for (other, program) in &self.programs {
-            if *other == machine || get_group(program.record.record.node) != get_group(node) {
+            if *other == machine || program.record.record.node.get_group() != node.get_group() {
                 *program.records.lock() = self.issued.clone();
             }
         }

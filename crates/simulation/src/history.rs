@@ -5,8 +5,8 @@ use std::sync::Arc;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_protocol::{
-    Certificate, CertifiedEpoch, ChainGenesis, ChainId, Checkpoint, ClaimReceipt, Genesis, GroupId,
-    NodeId, OperationReceipt, RegistryEntry, SignedOperation,
+    Certificate, CertifiedEpoch, ChainGenesis, ChainId, Checkpoint, ClaimReceipt, Genesis, NodeId,
+    OperationReceipt, RegistryEntry, SignedOperation,
 };
 
 /// One answered call.
@@ -50,10 +50,6 @@ pub struct Outcome {
     pub elections: Vec<(NodeId, u64, u64)>,
     /// The message of each chain replica that halted.
     pub halts: Vec<String>,
-}
-
-pub(crate) fn get_group(node: NodeId) -> Option<GroupId> {
-    if let NodeId::Replica { group, .. } = node { Some(group) } else { None }
 }
 
 impl Call {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use buttonwood_messages::aggregator::{
-    AggregatorError, ChainStanding, ChainView, NetworkStatus, QuotaLevel,
+    AggregatorError, ChainStatus, ChainView, NetworkStatus, QuotaLevel,
 };
 use buttonwood_protocol::{ChainId, CheckpointInclusion, Hash, SignedCheckpoint, decode};
 use buttonwood_storage::Store;
@@ -59,7 +59,7 @@ impl StateView<'_> {
         &self,
         refusals: &BTreeMap<ChainId, AggregatorError>,
     ) -> NetworkStatus {
-        let build_standing = |entry: &ChainEntry| {
+        let build_status = |entry: &ChainEntry| {
             let chain = entry.header.chain;
             let record =
                 self.state.registry.get_chain(chain).expect("the registry lists the chain");
@@ -67,7 +67,7 @@ impl StateView<'_> {
             let refusal = refusals.get(&chain).filter(|refusal| {
                 !(record.is_active && matches!(refusal, AggregatorError::InactiveChain(_)))
             });
-            ChainStanding {
+            ChainStatus {
                 header: entry.header.clone(),
                 certified_at_ms: entry.certified_at_ms,
                 is_active: record.is_active,
@@ -81,7 +81,7 @@ impl StateView<'_> {
                 equivocation: entry.equivocation.clone(),
             }
         };
-        let chains = self.state.chains.iter().map(build_standing).collect();
+        let chains = self.state.chains.iter().map(build_status).collect();
         NetworkStatus { checkpoint: self.checkpoint, chains }
     }
 

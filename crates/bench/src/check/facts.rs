@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_client::ErrorCode;
+use buttonwood_client::{ErrorCode, Stage};
 use buttonwood_protocol::{Amount, ChainId, Height, Position, TokenId};
 
-use crate::history::{Epoch, FaultRecord, ObservedExit, Setup, TransferStage};
+use crate::history::{Epoch, FaultRecord, ObservedExit, Setup};
 use crate::trace::{AccountIndex, TokenIndex, Transfer, TransferIndex, build_token_id};
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ pub struct Facts {
     pub rejections: Vec<Read<(TransferIndex, ErrorCode)>>,
     /// Answers that a position of a source is not claimed.
     pub unclaimed_reads: Vec<Read<(ChainId, Position)>>,
-    pub status_reads: Vec<Read<(TransferIndex, TransferStage)>>,
+    pub status_reads: Vec<Read<(TransferIndex, Stage)>>,
     /// Answers with a chain's latest height, which agree with what their own machine had seen.
     pub height_reads: Vec<Read<Height>>,
     pub balance_reads: Vec<BalanceRead>,

@@ -1,11 +1,11 @@
 //! Checks that each rejection is justified and final, and that statuses only move forward.
 
-use buttonwood_client::ErrorCode;
+use buttonwood_client::{ErrorCode, Stage};
 use foldhash::HashMap;
 
 use super::facts::Read;
 use super::{Facts, Violations, add_violation};
-use crate::history::TransferStage;
+
 use crate::trace::{AccountIndex, TokenIndex, TransferIndex};
 
 pub(super) fn check_withdrawals(facts: &Facts, violations: &mut Violations) {
@@ -125,10 +125,8 @@ fn check_statuses(facts: &Facts, violations: &mut Violations) {
         }
         let other_reads = reads_by_transfer[&index].iter();
         let earlier_stage = (other_reads.map(|other| (other.received_us, other.answer.1)))
-            .chain(progress.execution.map(|exit| (exit.seen_us, TransferStage::ExitCertified)))
-            .chain(
-                facts.get_credit(progress).map(|credit| (credit.seen_us, TransferStage::Settled)),
-            )
+            .chain(progress.execution.map(|exit| (exit.seen_us, Stage::ExitCertified)))
+            .chain(facts.get_credit(progress).map(|credit| (credit.seen_us, Stage::Settled)))
             .filter_map(|(seen_us, stage)| (seen_us < read.sent_us).then_some(stage))
             .max();
         if let Some(earlier_stage) = earlier_stage.filter(|earlier_stage| *earlier_stage > stage) {
@@ -139,7 +137,7 @@ fn check_statuses(facts: &Facts, violations: &mut Violations) {
                 facts.convert_to_trace_ms(read.sent_us)
             );
         }
-        if progress.is_rejected && stage >= TransferStage::Committed {
+        if progress.is_rejected && stage >= Stage::Committed {
             add_violation!(
                 violations,
                 SingleExecution,

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use super::Injection;
 use super::proxy::{Flow, Hold, Party, Proxies};
-use super::selection::{get_group, is_targeted};
+use super::selection::is_targeted;
 use crate::trace::{
     Direction, Fault, FaultAction, FaultTarget, PartitionMode, PipelineStep, ReplicaRole,
 };
@@ -28,8 +28,8 @@ pub(super) enum Peers {
 
 impl Peers {
     fn contains_peer(self, node: NodeId, peer: NodeId) -> bool {
-        let is_same_group = get_group(node) == get_group(peer);
-        let is_aggregator = |node| get_group(node) == Some(GroupId::Aggregator);
+        let is_same_group = node.get_group() == peer.get_group();
+        let is_aggregator = |node: NodeId| node.get_group() == Some(GroupId::Aggregator);
         match self {
             Self::All => true,
             Self::OutsideGroup => !is_same_group,
@@ -77,7 +77,7 @@ fn list_proxied_peers(action: FaultAction) -> &'static [Peers] {
 
 /// Returns whether `client` ever opens a connection to `server`.
 fn is_dialled(client: NodeId, server: NodeId) -> bool {
-    let is_peer = get_group(client).is_some() && get_group(client) == get_group(server);
+    let is_peer = client.get_group().is_some() && client.get_group() == server.get_group();
     match server {
         _ if client == server => false,
         NodeId::Replica { group: GroupId::Aggregator, .. } => true,

@@ -18,7 +18,6 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Injection;
 use super::partition::{Peers, resolve_node, route_through_proxies};
 use super::proxy::Party;
-use super::selection::get_group;
 use crate::trace::{Direction, ReplicaRole};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -144,7 +143,7 @@ impl Injection<'_> {
             credential,
             Directory::new(records),
         );
-        let group = get_group(node).expect("the node is a replica");
+        let group = node.get_group().expect("the node is a replica");
         for peer in list_replicas(group).filter(|peer| *peer != node) {
             // A handshake checks the incarnation before the service.
             match endpoint.open::<AggregatorService>(peer).await.err() {

@@ -17,19 +17,12 @@ use crate::trace::{FaultTarget, ReplicaRole};
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) fn get_group(node: NodeId) -> Option<GroupId> {
-    match node {
-        NodeId::Replica { group, .. } => Some(group),
-        _ => None,
-    }
-}
-
 /// For an action on replicas, `all` means every chain.
 pub(super) fn is_targeted(target: FaultTarget, node: NodeId) -> bool {
     match target {
         FaultTarget::Chain(chain) => node.get_chain() == Some(chain),
         FaultTarget::All => node.get_chain().is_some(),
-        FaultTarget::Aggregator => get_group(node) == Some(GroupId::Aggregator),
+        FaultTarget::Aggregator => node.get_group() == Some(GroupId::Aggregator),
     }
 }
 

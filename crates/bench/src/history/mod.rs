@@ -142,7 +142,7 @@ pub enum Reply {
     Claimed(Vec<Result<Receipt, ErrorCode>>),
     Claim(Option<Receipt>),
     Status {
-        stage: TransferStage,
+        stage: Stage,
         exit: Option<Receipt>,
         credit: Option<Receipt>,
     },
@@ -159,30 +159,6 @@ pub enum Failure {
     Error(ErrorCode),
     /// The client stopped waiting for the reply.
     Cancelled,
-}
-
-/// The SDK's [`Stage`], with an encoding.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum TransferStage {
-    Unknown,
-    Expired,
-    Committed,
-    ExitCertified,
-    ClaimCommitted,
-    Settled,
-}
-
-impl From<Stage> for TransferStage {
-    fn from(stage: Stage) -> Self {
-        match stage {
-            Stage::Unknown => Self::Unknown,
-            Stage::Expired => Self::Expired,
-            Stage::Committed => Self::Committed,
-            Stage::ExitCertified => Self::ExitCertified,
-            Stage::ClaimCommitted => Self::ClaimCommitted,
-            Stage::Settled => Self::Settled,
-        }
-    }
 }
 
 /// Acknowledges an exit on its source, or its credit on its destination.

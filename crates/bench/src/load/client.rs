@@ -282,7 +282,7 @@ impl RecordingClient {
                     credit = Some(self.build_credit_receipt(receipt));
                 }
             }
-            Reply::Status { stage: status.get_stage().into(), exit, credit }
+            Reply::Status { stage: status.get_stage(), exit, credit }
         };
         self.record_call(
             Route::Gateways,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use buttonwood_client::messages::aggregator::ChainStanding;
+use buttonwood_client::messages::aggregator::ChainStatus;
 use buttonwood_client::messages::chain::{ChainReply, ChainRequest, ClientRequest};
 use buttonwood_client::protocol::testing::{TOKEN, derive_key};
 use buttonwood_client::protocol::*;
@@ -89,7 +89,7 @@ impl Backend for MockBackend {
             }
             let network = &self.chains.lock().unwrap().network;
             let checkpoint = *network.checkpoints.last().unwrap();
-            let chains = network.states.iter().map(|state| ChainStanding {
+            let chains = network.states.iter().map(|state| ChainStatus {
                 header: state.get_header().clone(),
                 certified_at_ms: checkpoint.time_ms,
                 is_active: true,

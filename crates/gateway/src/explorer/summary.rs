@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use buttonwood_api::proto::ReplicaScope;
 use buttonwood_api::{ChainProblem, NetworkHealth};
-use buttonwood_messages::aggregator::ChainStanding;
+use buttonwood_messages::aggregator::ChainStatus;
 use bytes::Bytes;
 use hyper::StatusCode;
 use serde_json::{Value, json};
@@ -65,7 +65,7 @@ async fn fetch_summary(gateway: &Gateway) -> Result<Value, String> {
 }
 
 /// An array, because field names would make the response four times as large.
-fn summarize_chain(health: &NetworkHealth, chain: &ChainStanding) -> Value {
+fn summarize_chain(health: &NetworkHealth, chain: &ChainStatus) -> Value {
     let problems = health.list_problems(chain).into_iter();
     let problems = problems.map(|ChainProblem { kind, cause }| json!([kind.get_name(), cause]));
     let [exits_per_second, claims_per_second] = chain.recent.compute_rates();

@@ -12,7 +12,6 @@ use std::fmt;
 pub(crate) use model::{list_credits, list_exits};
 
 use self::model::Model;
-use crate::history::get_group;
 use crate::{Call, Outcome};
 
 type Verdict = Result<(), String>;
@@ -92,7 +91,7 @@ fn check_calls<'a>(
 fn check_elections(model: &Model) -> Verdict {
     let mut leaders = BTreeMap::new();
     for &(node, incarnation, term) in &model.outcome.elections {
-        if let Some(other) = leaders.insert((get_group(node), term), (node, incarnation)) {
+        if let Some(other) = leaders.insert((node.get_group(), term), (node, incarnation)) {
             ensure!(other == (node, incarnation), "{} and {node} led in term {term}", other.0);
         }
     }

@@ -16,7 +16,6 @@ use tokio::time::sleep;
 use super::partitions::list_both_directions;
 use super::{FaultInjector, STEP_TIMEOUT_MS};
 use crate::configuration::choose;
-use crate::history::get_group;
 use crate::node::DATA_DIRECTORY;
 use crate::observer::ObservedRole;
 use crate::{Client, Task};
@@ -86,7 +85,7 @@ impl FaultInjector<'_> {
     /// after its gate it reaches only the stale leader.
     pub(super) fn lose_vote(&mut self) {
         let Some([stale, first, second]) = self.draw_roles() else { return };
-        let group = get_group(stale).expect("the node is a replica");
+        let group = stale.get_group().expect("the node is a replica");
         let mut peers = [first, second]
             .map(|node| (node, self.copy_disk(node), self.separate_nodes(stale, node)));
         let has_successor = self.run_until(STEP_TIMEOUT_MS, |cluster| {
@@ -159,13 +158,13 @@ impl FaultInjector<'_> {
         let recovery = self
             .cluster
             .spawn_task(NodeId::Operator, move |client| wait_for_catch_up(client, node));
-        self.recoveries.insert(get_group(node).expect("the node is a replica"), recovery);
+        self.recoveries.insert(node.get_group().expect("the node is a replica"), recovery);
     }
 
     /// The old incarnation keeps running, cut off for a while or not at all.
     fn replace_replica(&mut self, node: NodeId, old_machine: MachineId) {
         if self.random.random_bool(0.5) {
-            let peers = list_replicas(get_group(node).expect("the node is a replica"));
+            let peers = list_replicas(node.get_group().expect("the node is a replica"));
             let peers = self.cluster.list_machines(&peers);
             self.block_temporarily(list_both_directions(vec![old_machine], peers));
         }
@@ -196,7 +195,7 @@ impl FaultInjector<'_> {
 /// the time that a sync takes.
 async fn wait_for_catch_up(client: Client, node: NodeId) {
     let get_status = async |node| get_replica_status(&client.endpoint, node).await.ok();
-    let replicas = list_replicas(get_group(node).expect("the node is a replica"));
+    let replicas = list_replicas(node.get_group().expect("the node is a replica"));
     let target_index = loop {
         sleep(STATUS_INTERVAL).await;
         let statuses = join_all(replicas.iter().copied().map(get_status)).await;

@@ -1,6 +1,6 @@
 //! Each test doctors a correct history, and expects the check of that promise to fail.
 
-use buttonwood_client::ErrorCode;
+use buttonwood_client::{ErrorCode, Stage};
 use buttonwood_protocol::{
     Address, Amount, ChainId, ClaimMode, Exit, Height, Payment, Position, TokenId, TransferId,
 };
@@ -147,7 +147,7 @@ impl History {
         self.add_call(20, DESTINATION, request, Ok(Reply::Claimed(vec![Ok(receipt)])));
     }
 
-    fn add_status(&mut self, sent_s: u64, transfer: u32, stage: TransferStage) {
+    fn add_status(&mut self, sent_s: u64, transfer: u32, stage: Stage) {
         let reply = Reply::Status { stage, exit: None, credit: None };
         self.add_call(sent_s, SOURCE, Request::GetStatus(transfer), Ok(reply));
     }

@@ -72,7 +72,7 @@ fn a_transfer_that_executes_twice_fails() {
 #[test]
 fn a_rejected_transfer_that_executes_fails() {
     assert_violations(&[Check::SingleExecution], |history| {
-        history.add_status(20, OVERDRAWN_ROW, TransferStage::Committed);
+        history.add_status(20, OVERDRAWN_ROW, Stage::Committed);
     });
     assert_violations(&[Check::SingleExecution, Check::RetriableErrors], |history| {
         history.add_error(0, SOURCE, Request::Withdraw(SETTLED_ROW), ErrorCode::Expired);
@@ -112,12 +112,12 @@ fn a_latest_height_that_goes_back_in_real_time_fails() {
 fn a_status_that_goes_back_fails() {
     for (sent_s, expected) in [(0, &[][..]), (2, &[Check::StatusOrder])] {
         assert_violations(expected, |history| {
-            history.add_status(0, SETTLED_ROW, TransferStage::Committed);
-            history.add_status(sent_s, SETTLED_ROW, TransferStage::Unknown);
+            history.add_status(0, SETTLED_ROW, Stage::Committed);
+            history.add_status(sent_s, SETTLED_ROW, Stage::Unknown);
         });
     }
     for (transfer, stage) in
-        [(UNCLAIMED_ROW, TransferStage::Committed), (SETTLED_ROW, TransferStage::ClaimCommitted)]
+        [(UNCLAIMED_ROW, Stage::Committed), (SETTLED_ROW, Stage::ClaimCommitted)]
     {
         assert_violations(&[Check::StatusOrder], |history| history.add_status(20, transfer, stage));
     }

@@ -54,11 +54,11 @@ pub(in crate::run) fn list_local_nodes(trace: &Trace) -> Vec<NodeId> {
 /// The checks account for every exit since the genesis.
 pub(in crate::run) async fn check_network_is_unused(client: &Client) -> anyhow::Result<()> {
     let (status, genesis) = (client.get_network_status().await?, client.get_genesis());
-    for (standing, chain) in status.chains.iter().zip(&genesis.chains) {
+    for (current, chain) in status.chains.iter().zip(&genesis.chains) {
         ensure!(
-            standing.header.get_next_position() == chain.first_header.get_next_position(),
+            current.header.get_next_position() == chain.first_header.get_next_position(),
             "chain {} already has exits; run prepare again, and start the hosts on empty disks",
-            standing.header.chain
+            current.header.chain
         );
     }
     Ok(())

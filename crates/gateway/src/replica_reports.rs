@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::Backend;
 
-/// A dead replica delays a survey by at most this.
+/// A dead replica delays the reports by at most this.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
 /// However many clients ask, a chain's replicas are asked at most once in this time.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(1);
@@ -27,22 +27,22 @@ type SharedReports = Arc<OnceCell<(ReplicaReports, Instant)>>;
 
 /// Holds an entry only for chains of the registry.
 #[derive(Default)]
-pub(crate) struct ReplicaSurvey(Mutex<BTreeMap<ChainId, SharedReports>>);
+pub(crate) struct ReplicaReportCache(Mutex<BTreeMap<ChainId, SharedReports>>);
 
-impl ReplicaSurvey {
+impl ReplicaReportCache {
     pub async fn add_reports(
         &self,
         backend: &dyn Backend,
         health: &mut NetworkHealth,
         scope: ReplicaScope,
     ) {
-        let standings = health.status.chains.iter().filter(|chain| match scope {
+        let statuses = health.status.chains.iter().filter(|chain| match scope {
             ReplicaScope::REPLICA_SCOPE_NONE => false,
             ReplicaScope::REPLICA_SCOPE_STALLED_CHAINS => health.is_stalled(chain),
             ReplicaScope::REPLICA_SCOPE_ALL_CHAINS => true,
         });
         let registry = backend.get_registry();
-        let chains = standings.map(|standing| standing.header.chain);
+        let chains = statuses.map(|status| status.header.chain);
         let chains = Vec::from_iter(chains.filter(|chain| !registry.lacks_replicas(*chain)));
         let reports = stream::iter(chains).map(|chain| async move {
             let shared = self.get_current_entry(chain);
