@@ -1,13 +1,14 @@
 //! The aggregator: three Raft replicas that order attested headers into signed checkpoints.
 //!
-//! A submission flows through `service` (permissions and rate limits), `verifier` (signatures) and
-//! `proposer` (one Raft entry a checkpoint). `state`, `round` and `clock` make the decisions and do
-//! no network IO.
+//! A submission flows through `service` (permissions, rate limits and the `pacer`), `verifier`
+//! (signatures) and `proposer` (one Raft entry a checkpoint). `state`, `round` and `clock` make the
+//! decisions and do no network IO.
 
 mod clock;
 mod clock_service;
 mod machine;
 mod metrics;
+mod pacer;
 mod proposer;
 mod round;
 mod service;

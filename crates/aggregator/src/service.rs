@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_messages::aggregator::{
     AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService, AttestedHeader,
@@ -19,10 +20,11 @@ use buttonwood_runtime::RateLimiter;
 use buttonwood_transport::{Endpoint, serve_rpc};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::AggregatorSettings;
 use crate::machine::Machine;
+use crate::pacer::Pacer;
 use crate::proposer::Request;
 use crate::signer::Signer;
 use crate::state::StateView;
@@ -49,7 +51,7 @@ pub struct Aggregator {
     requests: mpsc::Sender<Request>,
     // The keys of these maps come from operator-signed node records and the registry.
     refusals: Mutex<BTreeMap<ChainId, AggregatorError>>,
-    header_limiters: Mutex<BTreeMap<ChainId, RateLimiter>>,
+    header_limiters: Mutex<BTreeMap<ChainId, (RateLimiter, Pacer)>>,
     read_limiters: Mutex<BTreeMap<NodeId, RateLimiter>>,
 }
 
@@ -219,22 +221,36 @@ impl Aggregator {
         headers: Vec<AttestedHeader>,
     ) -> Result<Certifications, AggregatorError> {
         let mut submission = Submission::new(chain, headers)?;
-        let admitted_count = self.admit_headers(chain, submission.headers.len())?;
+        let (admitted_count, release_at) = self.admit_headers(chain, submission.headers.len())?;
         submission.headers.truncate(admitted_count);
+        if Instant::now() < release_at {
+            sleep_until(release_at).await;
+        }
         let (reply, receiver) = oneshot::channel();
         self.verifier.push_submission(submission, reply);
         self.wait_for_reply(receiver).await
     }
 
-    /// Returns how many of `header_count` headers the chain's rate limit admits: at least one.
-    fn admit_headers(&self, chain: ChainId, header_count: usize) -> Result<usize, AggregatorError> {
+    /// Returns how many of `header_count` headers the chain's rate limit admits, which is at least
+    /// one, and when they may proceed. That limit also bounds the submissions that wait.
+    fn admit_headers(
+        &self,
+        chain: ChainId,
+        header_count: usize,
+    ) -> Result<(usize, Instant), AggregatorError> {
         let AggregatorSettings { headers_per_second, header_burst, .. } = self.settings;
-        let (mut limiters, now) = (self.header_limiters.lock(), Instant::now());
-        let build_limiter = || RateLimiter::new(headers_per_second, header_burst, now);
-        let limiter = limiters.entry(chain).or_insert_with(build_limiter);
+        let mut limiters = self.header_limiters.lock();
+        let now = Instant::now();
+        let (limiter, pacer) = limiters.entry(chain).or_insert_with(|| {
+            let interval = Duration::from_millis(self.settings.submission_interval_ms.unwrap_or(0));
+            (RateLimiter::new(headers_per_second, header_burst, now), Pacer::new(interval, now))
+        });
         let count = limiter.get_available(now).min(header_count as u64);
+        if count == 0 {
+            return Err(AggregatorError::Overloaded);
+        }
         limiter.take_saturating(count, now);
-        (count > 0).then_some(count as usize).ok_or(AggregatorError::Overloaded)
+        Ok((count as usize, pacer.schedule_release(now)))
     }
 
     async fn update_registry(

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// Leaves a chain time to meet its 10 s deadline.
 const MAX_INTERVAL_MS: u64 = 5_000;
+/// Leaves a delayed submission time to be answered within its caller's timeout of 5 s.
+const MAX_SUBMISSION_INTERVAL_MS: u64 = 2_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -17,6 +19,11 @@ pub struct AggregatorSettings {
     /// The headers that one chain may submit a second, resubmitted and invalid ones included.
     pub headers_per_second: u64,
     pub header_burst: u64,
+    /// The submissions of a chain that submits more often are delayed, and certified together. It
+    /// bounds the checkpoints that one chain causes, and is set for the fixed cadence. At the
+    /// adaptive cadence honest chains already cause one every `checkpoint_interval_ms`, so it would
+    /// save nothing. See `journal/aggregator.md`.
+    pub submission_interval_ms: Option<u64>,
     pub replication: ReplicationSettings,
 }
 
@@ -27,6 +34,7 @@ impl Default for AggregatorSettings {
             idle_checkpoint_interval_ms: 1_000,
             headers_per_second: 250,
             header_burst: 4 * MAX_UNSTORED_EPOCHS,
+            submission_interval_ms: None,
             replication: ReplicationSettings::default(),
         }
     }
@@ -40,6 +48,11 @@ impl AggregatorSettings {
             ("idle_checkpoint_interval_ms", self.idle_checkpoint_interval_ms, idle_intervals_ms),
             ("headers_per_second", self.headers_per_second, 1..=u32::MAX.into()),
             ("header_burst", self.header_burst, 1..=u32::MAX.into()),
+            (
+                "submission_interval_ms",
+                self.submission_interval_ms.unwrap_or(0),
+                0..=MAX_SUBMISSION_INTERVAL_MS,
+            ),
         ] {
             if !range.contains(&value) {
                 let (minimum, maximum) = range.into_inner();

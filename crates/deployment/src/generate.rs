@@ -240,7 +240,7 @@ pub(crate) fn build_config(
         log_filter: None,
         address_overrides: BTreeMap::new(),
         chain: node.get_chain().map(|_| settings.chain.clone()),
-        aggregator: is_aggregator.then(|| settings.aggregator.clone()),
+        aggregator: is_aggregator.then(|| settings.build_aggregator_settings()),
         checker: matches!(node, NodeId::Checker(_)).then(|| settings.checker.clone()),
         relayer: matches!(node, NodeId::Relayer(_)).then(|| settings.relayer.clone()),
         gateway: matches!(node, NodeId::Gateway(_)).then(|| settings.gateway.clone()),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use buttonwood_aggregator::AggregatorSettings;
-use buttonwood_chain::ChainSettings;
+use buttonwood_chain::{ChainSettings, EpochCadence};
 use buttonwood_checker::CheckerSettings;
 use buttonwood_gateway::GatewaySettings;
 use buttonwood_protocol::{
@@ -18,6 +18,8 @@ const MIN_POOL_SIZE: usize = 2;
 const CHAINS_PER_CHECKER: usize = 75;
 const CHAINS_PER_RELAYER: usize = 100;
 const CHAINS_PER_GATEWAY: usize = 150;
+/// At the fixed cadence, a chain that has used up its quota seals this often.
+const FIXED_CADENCE_SUBMISSION_INTERVAL_MS: u64 = 1_000;
 
 #[derive(Clone, Debug)]
 pub struct ChainSpec {
@@ -54,6 +56,15 @@ pub struct RoleSettings {
 }
 
 impl RoleSettings {
+    /// Returns `aggregator` with the defaults that depend on the chains' cadence.
+    pub(crate) fn build_aggregator_settings(&self) -> AggregatorSettings {
+        let mut settings = self.aggregator.clone();
+        if self.chain.epoch_cadence == EpochCadence::Fixed {
+            settings.submission_interval_ms.get_or_insert(FIXED_CADENCE_SUBMISSION_INTERVAL_MS);
+        }
+        settings
+    }
+
     /// An error holds the role's key and the cause.
     pub(crate) fn validate(&self) -> Result<(), (&'static str, String)> {
         let results = [

@@ -75,6 +75,8 @@ fn every_node_loads_and_holds_only_its_own_secrets() {
         text.contains("epoch_cadence = \"fixed\"") && !text.contains("max_epoch_bytes"),
         "{text}"
     );
+    let aggregator = deployment.load_node(NodeId::Replica { group: GroupId::Aggregator, index: 0 });
+    assert_eq!(aggregator.unwrap().config.aggregator.unwrap().submission_interval_ms, Some(1_000));
     let chain_genesis =
         deployment.load_node(REPLICA).unwrap().build_chain_genesis_reader()().unwrap();
     let first_header = chain_genesis.build_state().unwrap().get_header().clone();

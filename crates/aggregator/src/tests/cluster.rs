@@ -1,6 +1,6 @@
 //! Three replicas on loopback. Each has its own runtime, so that a test can kill one.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use buttonwood_messages::Call;
 use buttonwood_messages::aggregator::*;
@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::fixture::*;
 use crate::AggregatorSettings;
+use crate::pacer::RELEASE_BURST;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -219,6 +220,27 @@ fn header_rate_limit_certifies_a_prefix_and_spares_other_chains() {
             let call = build_call(&build_headers(chain, 10));
             let reply = cluster.call_leader(get_chain_replica(chain, 0), call).await;
             assert_eq!(reply.unwrap().inclusions.len(), 3);
+        }
+    });
+}
+
+#[test]
+fn chain_that_submits_without_pause_causes_one_checkpoint_an_interval() {
+    const INTERVAL_MS: u64 = 500;
+    const CALL_HEADER_COUNT: usize = 8;
+    let settings =
+        AggregatorSettings { submission_interval_ms: Some(INTERVAL_MS), ..Default::default() };
+    let cluster = Cluster::start(settings);
+    cluster.run_client(async {
+        cluster.call_leader(NodeId::Operator, GetNetworkStatus).await.unwrap();
+        let (headers, started_at) = (build_headers(0, 64), Instant::now());
+        for (call_count, headers) in (1..).zip(headers.chunks(CALL_HEADER_COUNT)) {
+            let reply = cluster.call_leader(get_chain_replica(0, 0), build_call(headers)).await;
+            let inclusions = reply.unwrap().inclusions;
+            assert_eq!(inclusions.len(), CALL_HEADER_COUNT);
+            assert!(inclusions.iter().all(|other| other.checkpoint == inclusions[0].checkpoint));
+            let interval_count = started_at.elapsed().as_millis() as u64 / INTERVAL_MS;
+            assert!(call_count <= u64::from(RELEASE_BURST) + interval_count);
         }
     });
 }

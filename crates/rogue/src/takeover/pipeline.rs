@@ -20,7 +20,8 @@ const IDLE_EPOCH_INTERVAL: Duration = Duration::from_secs(2);
 /// How often the sealer looks for a full epoch of spam, or for work that is due.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CHECKS_IN_FLIGHT: usize = 8;
-const MAX_SUBMITTED_HEADERS: usize = 8;
+/// At the fixed cadence the aggregator answers one call a second, so a call carries many.
+const MAX_SUBMITTED_HEADERS: usize = 26;
 const _: () =
     assert!(MAX_CHECKS_IN_FLIGHT + 2 * MAX_SUBMITTED_HEADERS + 3 < MAX_UNSTORED_EPOCHS as usize);
 
