@@ -55,6 +55,21 @@ struct State {
 }
 
 impl LocalCluster {
+    /// Starts no node.
+    pub fn new(
+        deployment: Deployment,
+        ports: LoopbackPorts,
+        options: ClusterOptions,
+    ) -> Result<Self, DeploymentError> {
+        raise_open_file_limit();
+        Ok(Self {
+            operator: Operator::new(&deployment)?,
+            spawner: Spawner::new().with_action("prepare to spawn processes")?,
+            state: Mutex::new(State { options, children: BTreeMap::new(), ports }),
+            deployment,
+        })
+    }
+
     /// Starts every node, initializes the Raft groups if that was never completed, and waits until
     /// every chain has a sequencer and a certified epoch. `ports` is the value that assigned the
     /// deployment's addresses, or a new one for a deployment that ran before.
@@ -75,13 +90,7 @@ impl LocalCluster {
         ports: LoopbackPorts,
         options: ClusterOptions,
     ) -> Result<Self, DeploymentError> {
-        raise_open_file_limit();
-        let cluster = Self {
-            operator: Operator::new(&deployment)?,
-            spawner: Spawner::new().with_action("prepare to spawn processes")?,
-            state: Mutex::new(State { options, children: BTreeMap::new(), ports }),
-            deployment,
-        };
+        let cluster = Self::new(deployment, ports, options)?;
         // The hub starts first, so that the chains' first connections succeed.
         nodes.sort_by_key(|node| node.get_chain().is_some());
         for node in nodes {

@@ -97,7 +97,8 @@ impl Operator {
         self.deployment.mark_initialized()
     }
 
-    pub(crate) async fn initialize_group(
+    /// Returns once the group has a leader.
+    pub async fn initialize_group(
         &self,
         group: GroupId,
         first_leader: u8,
