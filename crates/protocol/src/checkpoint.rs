@@ -1,4 +1,4 @@
-//! Checkpoints, and the certificates that place a header in one.
+//! Checkpoints, and the certificates that prove a header's inclusion in one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::compute_root_from_proof;

@@ -1,0 +1,44 @@
+//! Why a genesis or an entry does not yield a registry.
+
+use crate::limits::{MAX_SYMBOL_LENGTH, MAX_TOKEN_DECIMALS};
+use crate::{ChainId, CheckerId, PublicKey, RegistryVersion, TokenId};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RegistryError {
+    #[error("the update is for registry version {found}, but the next version is {expected}")]
+    WrongVersion { expected: RegistryVersion, found: RegistryVersion },
+    #[error("the update is not signed by the current operator key")]
+    InvalidSignature,
+    #[error("{0} is not a usable Ed25519 key")]
+    InvalidKey(PublicKey),
+    #[error("chain {0} is not in the registry")]
+    UnknownChain(ChainId),
+    #[error("checker {0} is not an active checker")]
+    UnknownChecker(CheckerId),
+    #[error("checker key {0} is already in the registry")]
+    RepeatedCheckerKey(PublicKey),
+    #[error("attestation threshold {threshold} is not between 1 and the {checker_count} checkers")]
+    InvalidThreshold { threshold: u8, checker_count: usize },
+    #[error("a quota needs exits_per_second and burst_seconds of at least 1")]
+    EmptyQuota,
+    #[error(
+        "symbol {0:?} is not 1 to {MAX_SYMBOL_LENGTH} characters of A-Z, 0-9 and '-' that start \
+         with a letter"
+    )]
+    InvalidSymbol(String),
+    #[error("decimals is {0}; expected 0 to {MAX_TOKEN_DECIMALS}")]
+    InvalidDecimals(u8),
+    #[error("token {0} is already listed, and a listing is immutable")]
+    RepeatedToken(TokenId),
+    #[error("symbol {symbol} already belongs to token {token}")]
+    RepeatedSymbol { symbol: String, token: TokenId },
+    #[error("the registry already has its maximum number of {0}")]
+    Full(&'static str),
+    #[error("an aggregator key rotation, and no other update, needs a retirement by the new key")]
+    InvalidRetirement,
+    #[error(
+        "the first header of chain {0} differs from that chain's empty header in more than \
+         first_position, balance_root and ledger_hash"
+    )]
+    InvalidFirstHeader(ChainId),
+}

@@ -1,0 +1,177 @@
+//! The registry: chains, keys, quotas and listed tokens, as the genesis plus operator-signed updates.
+
+mod entry;
+mod error;
+mod rules;
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use self::entry::{KeyRetirement, RegistryChange, RegistryEntry, RegistryUpdate};
+pub use self::error::RegistryError;
+use crate::token_listing::TokenList;
+use crate::{
+    ChainId, CheckerId, EpochHeader, KeyHolder, NetworkId, PublicKey, RegistryVersion, TokenId,
+    TokenListing,
+};
+
+/// A token bucket of exits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Quota {
+    pub exits_per_second: u32,
+    pub burst_seconds: u32,
+}
+
+impl Default for Quota {
+    fn default() -> Self {
+        Self { exits_per_second: 20_000, burst_seconds: 20 }
+    }
+}
+
+impl Quota {
+    pub fn get_burst_exits(&self) -> u64 {
+        u64::from(self.exits_per_second) * u64::from(self.burst_seconds)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChainRecord {
+    pub key: PublicKey,
+    pub quota: Quota,
+    pub is_active: bool,
+    pub first_header: EpochHeader,
+    pub admitted_version: RegistryVersion,
+    /// False for a chain that runs other software and takes part only through the public API.
+    pub has_replicas: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CheckerRecord {
+    pub key: PublicKey,
+    pub is_active: bool,
+}
+
+/// An aggregator key and the checkpoints that it may sign.
+#[derive(Clone, Debug)]
+pub(crate) struct KeyPeriod {
+    pub key: PublicKey,
+    pub first_sequence: u64,
+    pub installed_version: RegistryVersion,
+    pub retirement: Option<KeyRetirement>,
+}
+
+/// The registry at its latest known version. Every value has been verified from the genesis on.
+#[derive(Clone, Debug)]
+pub struct Registry {
+    network: NetworkId,
+    entries: Vec<RegistryEntry>,
+    /// The keys that rotations have replaced, oldest first.
+    retired_keys: Vec<(KeyHolder, PublicKey)>,
+    operator_key: PublicKey,
+    key_periods: Vec<KeyPeriod>,
+    attestation_threshold: u8,
+    checkers: Vec<CheckerRecord>,
+    chains: Vec<ChainRecord>,
+    token_list: TokenList,
+}
+
+impl Registry {
+    pub fn get_network(&self) -> NetworkId {
+        self.network
+    }
+
+    pub fn get_version(&self) -> RegistryVersion {
+        RegistryVersion(self.entries.len() as u32)
+    }
+
+    /// Returns the entries that follow `version`.
+    pub fn get_entries_after(&self, version: RegistryVersion) -> &[RegistryEntry] {
+        self.entries.get(version.0 as usize..).unwrap_or_default()
+    }
+
+    /// Returns the current key of `holder`, or the last key of a removed checker.
+    pub fn get_key(&self, holder: KeyHolder) -> Option<PublicKey> {
+        match holder {
+            KeyHolder::Operator => Some(self.operator_key),
+            KeyHolder::Aggregator => Some(self.get_aggregator_key().0),
+            KeyHolder::Chain(chain) => self.get_chain(chain).map(|record| record.key),
+            KeyHolder::Checker(id) => self.checkers.get(usize::from(id.0)).map(|record| record.key),
+        }
+    }
+
+    /// Returns every key that `holder` has had, the current one last.
+    pub fn list_keys(&self, holder: KeyHolder) -> Vec<PublicKey> {
+        let retired = self.retired_keys.iter().filter(|(retired, _)| *retired == holder);
+        retired.map(|(_, key)| *key).chain(self.get_key(holder)).collect()
+    }
+
+    pub fn get_operator_key(&self) -> PublicKey {
+        self.operator_key
+    }
+
+    /// Returns the current aggregator key and the version that installed it.
+    pub fn get_aggregator_key(&self) -> (PublicKey, RegistryVersion) {
+        let period = self.get_key_period(u64::MAX);
+        (period.key, period.installed_version)
+    }
+
+    pub fn is_checkpoint_key_retired(&self, sequence: u64) -> bool {
+        self.get_key_period(sequence).retirement.is_some()
+    }
+
+    pub(crate) fn get_key_period(&self, sequence: u64) -> &KeyPeriod {
+        let count = self.key_periods.partition_point(|period| period.first_sequence <= sequence);
+        &self.key_periods[count.saturating_sub(1)]
+    }
+
+    pub fn get_attestation_threshold(&self) -> u8 {
+        self.attestation_threshold
+    }
+
+    /// Returns every checker that was ever listed, by id.
+    pub fn get_checkers(&self) -> &[CheckerRecord] {
+        &self.checkers
+    }
+
+    /// Returns the key of an active checker.
+    pub fn get_checker_key(&self, checker: CheckerId) -> Option<PublicKey> {
+        let record = self.checkers.get(usize::from(checker.0))?;
+        record.is_active.then_some(record.key)
+    }
+
+    pub fn get_chain(&self, chain: ChainId) -> Option<&ChainRecord> {
+        self.chains.get(chain.0 as usize)
+    }
+
+    /// Returns whether `chain` is listed as one that no node of the network serves.
+    pub fn lacks_replicas(&self, chain: ChainId) -> bool {
+        self.get_chain(chain).is_some_and(|record| !record.has_replicas)
+    }
+
+    pub fn get_chain_count(&self) -> u32 {
+        self.chains.len() as u32
+    }
+
+    /// Returns how many chains `version` lists. Their ids count from 0.
+    pub fn get_chain_count_at(&self, version: RegistryVersion) -> u32 {
+        self.chains.partition_point(|chain| chain.admitted_version <= version) as u32
+    }
+
+    pub fn get_listed_tokens(&self) -> &BTreeSet<TokenId> {
+        &self.token_list.tokens
+    }
+
+    pub fn get_token_listing(&self, token: TokenId) -> Option<&TokenListing> {
+        self.token_list.listings.get(&token)
+    }
+
+    pub fn find_token_listing(&self, symbol: &str) -> Option<&TokenListing> {
+        self.get_token_listing(*self.token_list.tokens_by_symbol.get(symbol)?)
+    }
+
+    /// Yields the listings in token order.
+    pub fn iterate_token_listings(&self) -> impl Iterator<Item = &TokenListing> {
+        self.token_list.listings.values()
+    }
+}

@@ -1,0 +1,216 @@
+//! The rules by which the genesis and each entry change the registry.
+
+use super::KeyPeriod;
+use crate::limits::{MAX_CHAINS, MAX_CHECKERS};
+use crate::token_listing::TokenList;
+use crate::{
+    ChainId, ChainRecord, CheckerRecord, EpochHeader, Genesis, KeyRetirement, PublicKey, Quota,
+    Registry, RegistryChange, RegistryEntry, RegistryError, RegistryUpdate, RegistryVersion,
+    TokenListing,
+};
+
+fn check_key(key: PublicKey) -> Result<PublicKey, RegistryError> {
+    key.is_valid().then_some(key).ok_or(RegistryError::InvalidKey(key))
+}
+
+fn check_quota(quota: Quota) -> Result<Quota, RegistryError> {
+    (quota.get_burst_exits() > 0).then_some(quota).ok_or(RegistryError::EmptyQuota)
+}
+
+fn check_threshold(threshold: u8, checker_count: usize) -> Result<u8, RegistryError> {
+    let is_valid = (1..=checker_count).contains(&threshold.into());
+    is_valid
+        .then_some(threshold)
+        .ok_or(RegistryError::InvalidThreshold { threshold, checker_count })
+}
+
+impl Registry {
+    pub fn from_genesis(genesis: &Genesis) -> Result<Self, RegistryError> {
+        let period = KeyPeriod {
+            key: check_key(genesis.aggregator_key)?,
+            first_sequence: 1,
+            installed_version: RegistryVersion(0),
+            retirement: None,
+        };
+        let threshold = check_threshold(genesis.attestation_threshold, genesis.checker_keys.len())?;
+        let mut registry = Self {
+            network: genesis.compute_network_id(),
+            entries: Vec::new(),
+            retired_keys: Vec::new(),
+            operator_key: check_key(genesis.operator_key)?,
+            key_periods: vec![period],
+            attestation_threshold: threshold,
+            checkers: Vec::new(),
+            chains: Vec::with_capacity(genesis.chains.len()),
+            token_list: TokenList::default(),
+        };
+        for key in &genesis.checker_keys {
+            registry.add_checker(*key)?;
+        }
+        for chain in &genesis.chains {
+            let header = chain.first_header.clone();
+            registry.add_chain(chain.key, chain.quota, header, RegistryVersion(0))?;
+        }
+        for listing in &genesis.listed_tokens {
+            registry.list_token(listing)?;
+        }
+        Ok(registry)
+    }
+
+    /// Verifies and applies the entry for the next version. An error changes nothing.
+    pub fn apply_entry(&mut self, entry: RegistryEntry) -> Result<(), RegistryError> {
+        let RegistryUpdate { version, change, signature } = &entry.update;
+        let expected = RegistryVersion(self.get_version().0.saturating_add(1));
+        if *version != expected {
+            return Err(RegistryError::WrongVersion { expected, found: *version });
+        }
+        let statement = RegistryUpdate::build_statement(self.network, *version, change);
+        if !statement.to_check(self.operator_key, *signature).is_valid() {
+            return Err(RegistryError::InvalidSignature);
+        }
+        let replaced_key =
+            change.get_rotation().and_then(|(holder, _)| Some((holder, self.get_key(holder)?)));
+        match (change, entry.retirement) {
+            (&RegistryChange::RotateAggregatorKey { key }, Some(retirement)) => {
+                self.rotate_aggregator_key(key, retirement, *version)?;
+            }
+            (_, Some(_)) => return Err(RegistryError::InvalidRetirement),
+            (change, None) => self.apply_change(change, *version)?,
+        }
+        self.retired_keys.extend(replaced_key);
+        self.entries.push(entry);
+        Ok(())
+    }
+
+    /// Applies those of `entries` that are above this version. An error keeps the ones before it.
+    pub fn apply_later_entries(&mut self, entries: &[RegistryEntry]) -> Result<(), RegistryError> {
+        let version = self.get_version();
+        let mut later = entries.iter().filter(|entry| entry.update.version > version);
+        later.try_for_each(|entry| self.apply_entry(entry.clone()))
+    }
+
+    fn apply_change(
+        &mut self,
+        change: &RegistryChange,
+        version: RegistryVersion,
+    ) -> Result<(), RegistryError> {
+        let checker_count = self.checkers.iter().filter(|checker| checker.is_active).count();
+        match *change {
+            RegistryChange::AdmitChain { key, quota, ledger_hash, has_replicas } => {
+                let header = EpochHeader::new_empty(ChainId(self.get_chain_count()), ledger_hash);
+                let chain = header.chain;
+                self.add_chain(key, quota, header, version)?;
+                self.get_chain_mut(chain)?.has_replicas = has_replicas;
+            }
+            RegistryChange::SetChainActive { chain, is_active } => {
+                self.get_chain_mut(chain)?.is_active = is_active;
+            }
+            RegistryChange::SetChainQuota { chain, quota } => {
+                self.get_chain_mut(chain)?.quota = check_quota(quota)?;
+            }
+            RegistryChange::RotateChainKey { chain, key } => {
+                self.get_chain_mut(chain)?.key = check_key(key)?;
+            }
+            RegistryChange::ListToken(ref listing) => self.list_token(listing)?,
+            RegistryChange::AddChecker { key } => self.add_checker(key)?,
+            RegistryChange::RemoveChecker { checker } => {
+                self.get_checker_key(checker).ok_or(RegistryError::UnknownChecker(checker))?;
+                check_threshold(self.attestation_threshold, checker_count - 1)?;
+                self.checkers[usize::from(checker.0)].is_active = false;
+            }
+            RegistryChange::SetAttestationThreshold { threshold } => {
+                self.attestation_threshold = check_threshold(threshold, checker_count)?;
+            }
+            RegistryChange::RotateAggregatorKey { .. } => {
+                return Err(RegistryError::InvalidRetirement);
+            }
+            RegistryChange::RotateOperatorKey { key } => self.operator_key = check_key(key)?,
+            RegistryChange::RotateCheckerKey { checker, key } => {
+                self.get_checker_key(checker).ok_or(RegistryError::UnknownChecker(checker))?;
+                self.checkers[usize::from(checker.0)].key = self.check_new_checker_key(key)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_chain(
+        &mut self,
+        key: PublicKey,
+        quota: Quota,
+        first_header: EpochHeader,
+        admitted_version: RegistryVersion,
+    ) -> Result<(), RegistryError> {
+        let chain = ChainId(self.get_chain_count());
+        if self.chains.len() >= MAX_CHAINS {
+            return Err(RegistryError::Full("chains"));
+        }
+        let expected_header = EpochHeader {
+            first_position: first_header.first_position,
+            balance_root: first_header.balance_root,
+            ..EpochHeader::new_empty(chain, first_header.ledger_hash)
+        };
+        if first_header != expected_header {
+            return Err(RegistryError::InvalidFirstHeader(chain));
+        }
+        let (key, quota) = (check_key(key)?, check_quota(quota)?);
+        self.chains.push(ChainRecord {
+            has_replicas: true,
+            key,
+            quota,
+            is_active: true,
+            first_header,
+            admitted_version,
+        });
+        Ok(())
+    }
+
+    fn list_token(&mut self, listing: &TokenListing) -> Result<(), RegistryError> {
+        self.get_chain_mut(listing.token.issuer)?;
+        self.token_list.add_listing(listing)
+    }
+
+    fn add_checker(&mut self, key: PublicKey) -> Result<(), RegistryError> {
+        if self.checkers.len() >= MAX_CHECKERS {
+            return Err(RegistryError::Full("checkers"));
+        }
+        let key = self.check_new_checker_key(key)?;
+        self.checkers.push(CheckerRecord { key, is_active: true });
+        Ok(())
+    }
+
+    fn check_new_checker_key(&self, key: PublicKey) -> Result<PublicKey, RegistryError> {
+        if self.checkers.iter().any(|checker| checker.key == key) {
+            return Err(RegistryError::RepeatedCheckerKey(key));
+        }
+        check_key(key)
+    }
+
+    fn rotate_aggregator_key(
+        &mut self,
+        key: PublicKey,
+        retirement: KeyRetirement,
+        version: RegistryVersion,
+    ) -> Result<(), RegistryError> {
+        let KeyRetirement { checkpoint_count, checkpoints_root, signature } = retirement;
+        let statement = KeyRetirement::build_statement(
+            self.network,
+            version,
+            checkpoint_count,
+            &checkpoints_root,
+        );
+        let is_signed = statement.to_check(check_key(key)?, signature).is_valid();
+        let retired = self.key_periods.last_mut().expect("the genesis has an aggregator key");
+        let first_sequence = retired.first_sequence.checked_add(checkpoint_count);
+        let first_sequence =
+            first_sequence.filter(|_| is_signed).ok_or(RegistryError::InvalidRetirement)?;
+        retired.retirement = Some(retirement);
+        let period =
+            KeyPeriod { key, first_sequence, installed_version: version, retirement: None };
+        self.key_periods.push(period);
+        Ok(())
+    }
+
+    fn get_chain_mut(&mut self, chain: ChainId) -> Result<&mut ChainRecord, RegistryError> {
+        self.chains.get_mut(chain.0 as usize).ok_or(RegistryError::UnknownChain(chain))
+    }
+}
