@@ -11,9 +11,11 @@ mod metrics;
 mod sequencer;
 mod service;
 mod settings;
+mod startup;
 mod state;
 
 pub use epoch_cache::EpochCache;
-pub use handle::{ChainConfig, ChainHandle, ChainStartError, start};
+pub use handle::ChainHandle;
 pub use settings::{ChainSettings, EpochCadence};
+pub use startup::{ChainConfig, ChainStartError, start};
 pub use state::Epoch;

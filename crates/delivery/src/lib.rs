@@ -11,7 +11,6 @@ mod publisher;
 mod shared_state;
 mod subscriber;
 mod subscription;
-mod throttle;
 pub mod wire;
 
 pub use exit_log::ExitLog;
@@ -19,4 +18,3 @@ pub use ports::*;
 pub use publisher::Publisher;
 pub use subscriber::run_subscriber;
 pub use subscription::{MAX_SUBSCRIPTION_GAPS, Subscription, Violation, compute_bundle_credit};
-pub use throttle::Throttle;

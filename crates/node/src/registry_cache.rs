@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::GetRegistry;
-use buttonwood_protocol::{Registry, RegistryEntry, RegistryError, RegistryVersion};
+use buttonwood_protocol::{
+    ChainId, ChainRecord, Registry, RegistryEntry, RegistryError, RegistryVersion,
+};
 use buttonwood_transport::Endpoint;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until};
@@ -71,6 +73,14 @@ impl RegistryCache {
         }
         self.fetch_latest().await;
         get_if_recent()
+    }
+
+    /// Returns the record of `chain`, or `None` if one fetch does not yield a registry that lists it.
+    pub async fn fetch_chain(&self, chain: ChainId) -> Option<ChainRecord> {
+        if self.get().get_chain(chain).is_none() {
+            self.fetch_latest().await;
+        }
+        self.get().get_chain(chain).cloned()
     }
 
     /// Returns a registry that was the latest at some time after this call began, or `None` if the

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use buttonwood_delivery::DeliveryPath;
 use buttonwood_delivery::wire::{Delivery, RelayRequest, compute_encoded_bytes};
-use buttonwood_delivery::{DeliveryPath, Throttle};
 use buttonwood_protocol::ChainId;
+use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Incoming, Receiver, Sender, Service, TransportError};
 use tokio::sync::{Mutex, Notify};
 
@@ -93,18 +94,11 @@ async fn receive_requests(
             let filter_bytes = compute_encoded_bytes(filter);
             cost += subscriptions.len() * (REQUEST_OVERHEAD_BYTES + filter_bytes / FILTER_SHARING);
             if let Some(source) = subscriptions.iter().map(|(source, _)| *source).max() {
-                check_source(relay, source).await?;
+                let record = relay.context.registry.fetch_chain(source).await;
+                record.ok_or(ConnectionError::UnknownSource(source))?;
             }
         }
         throttle.lock().await.charge_cost(cost as u64).await;
         relay.modify_router(|router| router.apply_request(id, request))?;
     }
-}
-
-async fn check_source(relay: &Relay, source: ChainId) -> Result<(), ConnectionError> {
-    let registry = &relay.context.registry;
-    if registry.get().get_chain(source).is_none() {
-        registry.fetch_latest().await;
-    }
-    registry.get().get_chain(source).map(|_| ()).ok_or(ConnectionError::UnknownSource(source))
 }

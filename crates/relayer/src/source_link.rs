@@ -7,9 +7,10 @@ use std::time::Duration;
 use buttonwood_delivery::wire::{
     Delivery, EpochExits, Publication, PublishedBundle, PublisherRequest, compute_encoded_bytes,
 };
-use buttonwood_delivery::{DeliveryPath, Throttle, Violation};
+use buttonwood_delivery::{DeliveryPath, Violation};
 use buttonwood_protocol::limits::{MAX_BUNDLE_EXITS, MAX_EPOCH_EXITS};
 use buttonwood_protocol::{ChainId, ClaimBundle};
+use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Receiver, Sender, TransportError};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};

@@ -1,4 +1,4 @@
-//! What a node takes from its machine, and the pure scheduling primitives that every role uses.
+//! What a node takes from its machine, and the scheduling primitives that every role uses.
 //!
 //! Node code gets sockets, files, the wall clock, randomness and blocking threads only from
 //! [`Host`], and monotonic time only from `tokio::time`. The same code therefore runs on a real
@@ -13,8 +13,10 @@ mod native_platform;
 mod rate_limiter;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+mod throttle;
 
 pub use fair_queue::{FairQueue, FairQueueLimits};
 pub use file_system::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileSystem};
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
 pub use rate_limiter::RateLimiter;
+pub use throttle::Throttle;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use buttonwood_node::{NodeContext, RegistryCache};
 use buttonwood_protocol::ChainId;
+use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Receiver, Redirect, Sender, TransportError};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -21,7 +22,7 @@ use self::exit_index::MIN_RESCAN_AGE;
 use self::state::{ConnectionId, PublisherState};
 use crate::shared_state::SharedState;
 use crate::wire::{Publication, PublisherRequest, PublisherService, compute_encoded_bytes};
-use crate::{CertifiedExits, DeliveryPath, ExitHistory, Throttle};
+use crate::{CertifiedExits, DeliveryPath, ExitHistory};
 
 /// After a redirect, a connection stays open this long in case its replica wins an election. So a
 /// relayer learns of a new sequencer at once, without repeating TLS handshakes to poll for it.

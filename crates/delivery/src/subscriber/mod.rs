@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{ChainId, ClaimPolicy, NodeId, Registry};
+use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Receiver, Sender, Service, TransportError, race_staggered};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -17,7 +18,7 @@ use self::rescan_planner::{MAX_SWEEP_GAPS, RescanPlanner};
 use self::state::{RelayerFault, SubscriberState};
 use crate::shared_state::SharedState;
 use crate::wire::{Delivery, ExitFilter, RelayRequest, RescanService, SubscriptionService};
-use crate::{ClaimSink, DeliveryPath, Subscription, Throttle, compute_bundle_credit};
+use crate::{ClaimSink, DeliveryPath, Subscription, compute_bundle_credit};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The delay before the next relayer doubles until a connection lasts for [`STABLE_DURATION`].
@@ -51,7 +52,7 @@ enum RelayerError {
 struct Subscriber<'a, S> {
     context: &'a NodeContext,
     chain: ChainId,
-    filter: ClaimPolicy,
+    policy: ClaimPolicy,
     sink: Arc<S>,
     state: Arc<SharedState<SubscriberState>>,
     /// The index of the primary relayer in [`Self::list_relayers`], modulo its length.
@@ -60,11 +61,11 @@ struct Subscriber<'a, S> {
 
 /// Pulls the automatic exits to this replica's chain into `sink`. It runs while the replica is the
 /// sequencer and never returns: drop the future to stop it.
-pub async fn run_subscriber(context: &NodeContext, filter: ClaimPolicy, sink: Arc<impl ClaimSink>) {
+pub async fn run_subscriber(context: &NodeContext, policy: ClaimPolicy, sink: Arc<impl ClaimSink>) {
     let chain = context.endpoint.get_node_id().get_chain().expect("the node is a chain's replica");
     let state = Arc::new(SharedState::new(SubscriberState::default()));
     let primary_index = SharedState::new(0);
-    let subscriber = Subscriber { context, chain, filter, sink, state, primary_index };
+    let subscriber = Subscriber { context, chain, policy, sink, state, primary_index };
     subscriber.add_sources(&context.registry.get());
     tokio::join!(biased; subscriber.run_subscriptions(), subscriber.run_rescans());
 }
@@ -99,14 +100,14 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         let sources = (0..registry.get_chain_count()).map(ChainId).filter(|source| {
             *source != self.chain
                 && !registry.lacks_replicas(*source)
-                && !self.filter.blocked_sources.contains(source)
+                && !self.policy.blocked_sources.contains(source)
         });
         let now = Instant::now();
         self.state.modify(|state| sources.for_each(|source| state.add_source(source, now)));
     }
 
     fn build_exit_filter(&self) -> Arc<ExitFilter> {
-        Arc::new(ExitFilter::new(&self.filter, self.context.registry.get().get_listed_tokens()))
+        Arc::new(ExitFilter::new(&self.policy, self.context.registry.get().get_listed_tokens()))
     }
 
     async fn open_channel<T: Service>(

@@ -272,10 +272,6 @@ impl Simulation {
         self.network.lock().reset_connections(machine);
     }
 
-    pub fn set_network_delay_ms(&mut self, delay_ms: RangeInclusive<u64>) {
-        self.network.lock().delay_ms = delay_ms;
-    }
-
     fn run_tick(&mut self) {
         let mut network = self.network.lock();
         network.deliver_due_segments();

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use buttonwood_runtime::RateLimiter;
 use tokio::time::{Instant, sleep};
+
+use crate::RateLimiter;
 
 pub struct Throttle {
     limiter: RateLimiter,

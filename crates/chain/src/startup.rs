@@ -1,0 +1,115 @@
+//! Starts a chain replica, after checking its settings and genesis.
+
+use std::sync::Arc;
+
+use buttonwood_delivery::Publisher;
+use buttonwood_messages::aggregator::GetChain;
+use buttonwood_node::{Keyring, NodeContext};
+use buttonwood_protocol::{ChainGenesis, ChainId, Height, NodeId};
+use buttonwood_replication::{Replica, ReplicationError};
+use buttonwood_storage::{DataDirectory, Store};
+use tokio::sync::watch;
+
+use crate::handle::get_leader;
+use crate::leadership::{Phase, follow_leadership};
+use crate::sequencer::Chain;
+use crate::state::ChainMachine;
+use crate::{ChainHandle, ChainSettings};
+
+pub struct ChainConfig {
+    pub directory: DataDirectory,
+    pub chain_keys: Keyring,
+    /// A function, so that a large genesis is in memory only while it is needed.
+    pub read_genesis: Arc<dyn Fn() -> Result<ChainGenesis, String> + Send + Sync>,
+    pub settings: ChainSettings,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ChainStartError {
+    #[error("{0} is not a replica of a chain in the registry")]
+    UnknownChain(NodeId),
+    #[error("invalid chain settings: {0}")]
+    Settings(String),
+    #[error("invalid chain genesis: {0}")]
+    Genesis(String),
+    #[error(transparent)]
+    Replication(#[from] ReplicationError),
+}
+
+/// Starts the replica that `context` identifies, on the current runtime.
+pub async fn start(
+    context: NodeContext,
+    config: ChainConfig,
+) -> Result<ChainHandle, ChainStartError> {
+    let ChainConfig { directory, chain_keys, read_genesis, settings } = config;
+    settings.validate().map_err(ChainStartError::Settings)?;
+    let id = check_genesis(&context, &read_genesis().map_err(ChainStartError::Genesis)?).await?;
+    let load_machine = move |store: &mut Store| {
+        ChainMachine::load(store).unwrap_or_else(|| {
+            ChainMachine::from_genesis(&read_genesis().expect("the genesis was just read"), store)
+        })
+    };
+    let replica =
+        Replica::start(&context.endpoint, directory, settings.replication.clone(), load_machine)
+            .await?;
+    let role = replica.watch_role();
+    let publisher = Publisher::start(&context, move || get_leader(&role.borrow()));
+    let (checkpoint_cache, retirement_cache, progress, metrics) = Default::default();
+    let chain = Chain {
+        id,
+        context,
+        replica,
+        keys: chain_keys,
+        settings,
+        publisher,
+        checkpoint_cache,
+        retirement_cache,
+        progress,
+        metrics,
+    };
+    let (phase_sender, phase) = watch::channel(Phase::NotLeading);
+    let handle = ChainHandle { chain: Arc::new(chain), phase };
+    tokio::spawn(follow_leadership(handle.chain.clone(), phase_sender));
+    tokio::spawn(serve_admin(handle.chain.clone()));
+    tokio::spawn(handle.clone().serve_gateways());
+    Ok(handle)
+}
+
+/// Returns this node's chain, if `genesis` yields the first header that the registry has for it.
+async fn check_genesis(
+    context: &NodeContext,
+    genesis: &ChainGenesis,
+) -> Result<ChainId, ChainStartError> {
+    let node = context.endpoint.get_node_id();
+    let id = node.get_chain().ok_or(ChainStartError::UnknownChain(node))?;
+    let record =
+        context.registry.fetch_chain(id).await.ok_or(ChainStartError::UnknownChain(node))?;
+    let state =
+        genesis.build_state().map_err(|error| ChainStartError::Genesis(error.to_string()))?;
+    if *state.get_header() != record.first_header {
+        let message =
+            format!("it does not yield the first header that the registry has for chain {id}");
+        return Err(ChainStartError::Genesis(message));
+    }
+    Ok(id)
+}
+
+/// A chain that the aggregator has certified must never start again from its genesis.
+async fn serve_admin(chain: Arc<Chain>) {
+    let replica = chain.replica.clone();
+    let is_run_by_member = chain.id.0 as usize >= chain.context.genesis.chains.len();
+    let check_initialization = move || {
+        let chain = chain.clone();
+        async move {
+            let view = chain.context.aggregator.call(GetChain { chain: chain.id }).await;
+            match view.map_err(|error| error.to_string())?.header.height {
+                Height(0) => Ok(()),
+                height => Err(format!(
+                    "the aggregator has certified chain {} up to height {height}",
+                    chain.id
+                )),
+            }
+        }
+    };
+    replica.serve_admin(is_run_by_member, check_initialization).await;
+}
