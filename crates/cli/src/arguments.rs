@@ -1,7 +1,7 @@
 //! The list of commands, and the global options. Each command's own options are beside its code.
 //! Doc comments here are the `--help` text.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use buttonwood_client::{ApiError, ErrorCode};
 use buttonwood_protocol::{Address, NetworkId, TransferId};
@@ -25,23 +25,33 @@ pub struct GlobalOptions {
     /// Print each result, or the error, as one line of JSON on standard output
     #[arg(long, global = true)]
     pub json: bool,
-    /// A gateway or chain replica; repeat it for fallbacks [default: the devnet's gateways]
+    /// A gateway or chain replica; repeat it for fallbacks [default: the gateways of
+    /// --deployment or the devnet]
     #[arg(long, global = true, env = "BUTTONWOOD_URL", value_delimiter = ',')]
     pub url: Vec<String>,
     /// The PEM certificates that an https URL must chain to [default: the system's]
     #[arg(long, global = true, env = "BUTTONWOOD_CA_FILE", value_name = "FILE")]
     pub ca_file: Option<PathBuf>,
-    /// The devnet's directory
-    #[arg(long, global = true, env = "BUTTONWOOD_DEVNET", default_value = ".devnet")]
-    #[arg(value_name = "DIRECTORY")]
-    pub devnet: PathBuf,
-    /// Refuse a server or an export of any other network
+    /// The devnet's directory [default: .devnet]
+    #[arg(long, global = true, env = "BUTTONWOOD_DEVNET", value_name = "DIRECTORY")]
+    pub devnet: Option<PathBuf>,
+    /// An operator's or a member's directory, used instead of the devnet [default for `deploy`:
+    /// deployment; for `member`: member]
+    #[arg(long, global = true, env = "BUTTONWOOD_DEPLOYMENT", value_name = "DIRECTORY")]
+    pub deployment: Option<PathBuf>,
+    /// Refuse a server or an export of any other network; a --url on another machine needs it
     #[arg(long, global = true, env = "BUTTONWOOD_NETWORK", value_name = "NETWORK_ID")]
     pub network: Option<NetworkId>,
     /// How long each request is retried
     #[arg(long, global = true, default_value_t = 60)]
     #[arg(value_parser = value_parser!(u64).range(1..=MAX_TIMEOUT_SECONDS))]
     pub timeout_seconds: u64,
+}
+
+impl GlobalOptions {
+    pub fn get_devnet_directory(&self) -> &Path {
+        self.devnet.as_deref().unwrap_or(Path::new(".devnet"))
+    }
 }
 
 #[derive(Subcommand)]

@@ -1,20 +1,55 @@
-//! Connects a client command to `--url`, or to the local devnet.
+//! Finds the network that a command acts on, and connects a client to it.
 
 use std::time::Duration;
 
-use buttonwood_client::{Client, ClientSettings, RetryPolicy, TrustRoots};
-use buttonwood_deployment::read_text_file;
+use buttonwood_client::{Client, ClientSettings, ErrorCode, RetryPolicy, TrustRoots};
+use buttonwood_deployment::{Deployment, read_text_file};
+use buttonwood_protocol::NetworkId;
 
 use crate::arguments::GlobalOptions;
 use crate::devnet::Devnet;
 use crate::failure::Failure;
 
+/// Opens `--deployment`, or else the devnet with `open_devnet`.
+pub fn open_deployment(
+    options: &GlobalOptions,
+    open_devnet: impl FnOnce(&Devnet) -> Result<Deployment, Failure>,
+) -> Result<Deployment, Failure> {
+    match (&options.deployment, &options.devnet) {
+        (Some(_), Some(_)) => {
+            let message = "--deployment (BUTTONWOOD_DEPLOYMENT) and --devnet (BUTTONWOOD_DEVNET) \
+                           are both set; unset the one that this command should not use";
+            Err(Failure::from_code(ErrorCode::InvalidArgument, message))
+        }
+        (Some(root), None) => Ok(Deployment::open(root)?),
+        (None, _) => open_devnet(&Devnet::new(options.get_devnet_directory())?)
+            .map_err(|failure| failure.with_note("or name a directory with --deployment")),
+    }
+}
+
+/// The network id in an export proves nothing, because anyone can create a network.
+pub fn find_trusted_network(options: &GlobalOptions) -> Result<NetworkId, Failure> {
+    if let Some(network) = options.network {
+        return Ok(network);
+    }
+    let deployment = open_deployment(options, Devnet::open).map_err(|failure| {
+        let message = "pass --network with the id that the network's operator has published: \
+                       anyone can create a network, and exports of it that pass";
+        match options.deployment {
+            Some(_) => failure,
+            None => Failure::from_code(ErrorCode::InvalidArgument, message),
+        }
+    })?;
+    Ok(deployment.get_network_id())
+}
+
 pub async fn connect(options: &GlobalOptions) -> Result<Client, Failure> {
     let (urls, expected_network) = if options.url.is_empty() {
-        let deployment = Devnet::new(&options.devnet)?
-            .open_running()
+        let deployment = open_deployment(options, Devnet::open_running)
             .map_err(|failure| failure.with_note("or name a gateway with --url"))?;
         (deployment.list_gateway_urls(), options.network.or(Some(deployment.get_network_id())))
+    } else if options.deployment.is_some() {
+        (options.url.clone(), Some(find_trusted_network(options)?))
     } else {
         (options.url.clone(), options.network)
     };

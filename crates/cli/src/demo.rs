@@ -5,7 +5,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use buttonwood_audit::audit_chain;
-use buttonwood_client::{ClaimWait, Client, ClientSettings, OutputStatus, TransferStatus, Wallet};
+use buttonwood_client::{
+    ClaimWait, Client, ClientSettings, OutputStatus, TransferStatus, Wallet, generate_transfer_id,
+};
 use buttonwood_deployment::{
     ChainSpec, ClusterOptions, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
     generate_network,
@@ -152,7 +154,8 @@ impl Demo {
         print_step(self.printer, "2. Automatic transfer: Alice sends 100 to Bob on chain 1")?;
         let output = self.plan_payment(ChainId(1), 100, ClaimMode::Automatic);
         let started_at = Instant::now();
-        let receipt = self.client.withdraw(&self.alice, SOURCE, vec![output]).await?;
+        let receipt =
+            self.client.withdraw(&self.alice, SOURCE, generate_transfer_id(), vec![output]).await?;
         let credit = &self.client.wait_for_settlement(&receipt).await?[0];
         let statement = format!(
             "certified in epoch {} of chain {SOURCE} and credited in epoch {} of chain {}, in {:.0?}",
@@ -169,7 +172,8 @@ impl Demo {
         print_step(self.printer, "3. Manual transfer: Alice sends 250 to Bob on chain 2")?;
         let output = self.plan_payment(ChainId(2), 250, ClaimMode::Manual);
         let action = Action::Withdraw { outputs: vec![output] };
-        let signed = self.alice.sign_action(&self.client, SOURCE, action).await?;
+        let signed =
+            self.alice.sign_action(&self.client, SOURCE, generate_transfer_id(), action).await?;
         let exit = self.client.submit(signed.clone()).await?.get_exits()[0];
         let is_waiting = matches!(
             self.client.get_transfer_status((&signed).into()).await?,
@@ -203,7 +207,11 @@ impl Demo {
             |(output, index)| async move {
                 tokio::time::sleep(FAILOVER_TRANSFER_INTERVAL * index).await;
                 client
-                    .wait_for_settlement(&client.withdraw(alice, SOURCE, vec![output]).await?)
+                    .wait_for_settlement(
+                        &client
+                            .withdraw(alice, SOURCE, generate_transfer_id(), vec![output])
+                            .await?,
+                    )
                     .await
             },
         ));

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use crate::arguments::GlobalOptions;
 use crate::failure::{Failure, FailureClass};
 use crate::operator::add_publication;
 use crate::output::print_notice;
@@ -23,10 +24,6 @@ const MAX_LISTED_PROBLEMS: usize = 3;
 
 #[derive(Args)]
 pub struct DeployArguments {
-    /// The operator's directory, with the network's keys and each host's bundle
-    #[arg(long, global = true, env = "BUTTONWOOD_DEPLOYMENT", default_value = "deployment")]
-    #[arg(value_name = "DIRECTORY")]
-    deployment: PathBuf,
     #[command(subcommand)]
     command: DeployCommand,
 }
@@ -63,8 +60,12 @@ enum DeployCommand {
     },
 }
 
-pub async fn run_command(arguments: DeployArguments, timeout: Duration) -> Result<Value, Failure> {
-    let (root, deadline) = (&arguments.deployment, Instant::now() + timeout);
+pub async fn run_command(
+    arguments: DeployArguments,
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    let root = options.deployment.as_deref().unwrap_or(Path::new("deployment"));
+    let deadline = Instant::now() + Duration::from_secs(options.timeout_seconds);
     raise_open_file_limit();
     match arguments.command {
         DeployCommand::Generate { topology_file } => generate_bundles(&topology_file, root),

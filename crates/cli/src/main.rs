@@ -1,6 +1,5 @@
 //! The `buttonwood` binary: parses the command line and runs one command.
 
-mod acceptance;
 mod amounts;
 mod arguments;
 mod audit;
@@ -67,11 +66,10 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         }
         Command::Demo => run_async(demo::run_demo(printer)),
         Command::Devnet(command) => {
-            run_async(devnet::run_command(command, &options.devnet, printer))
+            run_async(devnet::run_command(command, options.get_devnet_directory(), printer))
         }
         Command::Deploy(arguments) => {
-            let timeout = std::time::Duration::from_secs(options.timeout_seconds);
-            printer.print_report(&run_async(deploy::run_command(arguments, timeout))?)
+            printer.print_report(&run_async(deploy::run_command(arguments, options))?)
         }
         Command::Host(command) => run_async(host::run_command(command, printer)),
         Command::Wallet(command) => printer.print_report(&wallet::run_command(command)?),

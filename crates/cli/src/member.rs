@@ -1,6 +1,6 @@
 //! `member`: how a chain joins a running network without sharing a secret.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use buttonwood_client::ErrorCode;
@@ -17,10 +17,6 @@ use crate::failure::Failure;
 
 #[derive(Args)]
 pub struct MemberArguments {
-    /// The member's directory, with its keys and each host's bundle
-    #[arg(long, global = true, env = "BUTTONWOOD_DEPLOYMENT", default_value = "member")]
-    #[arg(value_name = "DIRECTORY")]
-    deployment: PathBuf,
     #[command(subcommand)]
     command: MemberCommand,
 }
@@ -63,7 +59,7 @@ pub async fn run_command(
     arguments: MemberArguments,
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
-    let root = &arguments.deployment;
+    let root = options.deployment.as_deref().unwrap_or(Path::new("member"));
     match arguments.command {
         MemberCommand::Request { token_authority, ledger_hash, replicas } => {
             let member = Member::create(root, token_authority, ledger_hash, replicas);

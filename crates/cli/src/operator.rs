@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use buttonwood_client::ErrorCode;
-use buttonwood_deployment::{AdmissionRequest, Deployment, Publication, RegistryAdmin};
+use buttonwood_deployment::{AdmissionRequest, Publication, RegistryAdmin};
 use buttonwood_protocol::{
     ChainId, CheckerId, KeyHolder, PublicKey, Quota, Registry, TokenId, TokenListing,
 };
@@ -12,6 +12,7 @@ use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::arguments::GlobalOptions;
+use crate::connection::open_deployment;
 use crate::deploy::convert_error;
 use crate::devnet::Devnet;
 use crate::failure::Failure;
@@ -21,16 +22,7 @@ use crate::output::{OutputFile, write_file};
 const MAX_LISTED_NODES: usize = 20;
 
 #[derive(Args)]
-pub struct DeploymentOption {
-    /// The directory with the nodes' files [default: the devnet]
-    #[arg(long, global = true, env = "BUTTONWOOD_DEPLOYMENT", value_name = "DIRECTORY")]
-    deployment: Option<PathBuf>,
-}
-
-#[derive(Args)]
 pub struct OperatorArguments {
-    #[command(flatten)]
-    deployment: DeploymentOption,
     #[command(subcommand)]
     command: OperatorCommand,
 }
@@ -115,26 +107,11 @@ pub struct AddKeyArguments {
     /// The secret key; it is generated if the file does not exist
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
-    #[command(flatten)]
-    deployment: DeploymentOption,
-}
-
-impl DeploymentOption {
-    fn open(
-        &self,
-        open_devnet: impl FnOnce() -> Result<Deployment, Failure>,
-    ) -> Result<Deployment, Failure> {
-        match &self.deployment {
-            Some(root) => Ok(Deployment::open(root)?),
-            None => open_devnet()
-                .map_err(|failure| failure.with_note("or name a directory with --deployment")),
-        }
-    }
 }
 
 pub fn add_key(arguments: AddKeyArguments, options: &GlobalOptions) -> Result<Value, Failure> {
-    let AddKeyArguments { holder, key_file, deployment } = arguments;
-    let deployment = deployment.open(|| Devnet::new(&options.devnet)?.open())?;
+    let AddKeyArguments { holder, key_file } = arguments;
+    let deployment = open_deployment(options, Devnet::open)?;
     let (key, nodes) = deployment.add_signing_key(holder, &key_file).map_err(convert_error)?;
     let directories = nodes.iter().map(|node| deployment.get_node_directory(*node));
     Ok(json!({
@@ -148,7 +125,7 @@ pub async fn run_command(
     arguments: OperatorArguments,
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
-    let deployment = arguments.deployment.open(|| Devnet::new(&options.devnet)?.open_running())?;
+    let deployment = open_deployment(options, Devnet::open_running)?;
     let timeout = Duration::from_secs(options.timeout_seconds);
     let admin = &mut RegistryAdmin::open(&deployment, timeout).await.map_err(convert_error)?;
     if let OperatorCommand::Registry = arguments.command {

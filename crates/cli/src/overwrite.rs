@@ -12,6 +12,8 @@ use crate::key_file::ENCRYPTED_FORMAT;
 
 /// Holds every magic string, and exceeds the length of an unencrypted key file.
 const PREFIX_BYTES: usize = 256;
+/// Ends the first line of a gateway's TLS key.
+const PEM_KEY_MARKER: &str = "PRIVATE KEY-----";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum ProtectedKind {
@@ -34,7 +36,9 @@ fn identify_file(path: &Path) -> Result<Option<ProtectedKind>, Failure> {
     if prefix.starts_with(BACKUP_MAGIC) {
         return Ok(Some(ProtectedKind::Backup));
     }
-    let is_key = String::from_utf8_lossy(&prefix).contains(ENCRYPTED_FORMAT)
+    let text = String::from_utf8_lossy(&prefix);
+    let is_key = text.contains(ENCRYPTED_FORMAT)
+        || text.contains(PEM_KEY_MARKER)
         || (prefix.len() < PREFIX_BYTES && read_key_file(path).is_ok());
     Ok(is_key.then_some(ProtectedKind::Key))
 }

@@ -1,9 +1,11 @@
 //! `policy show` and `policy set`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use buttonwood_client::{ApiError, ErrorCode};
-use buttonwood_protocol::{ChainId, ClaimPolicy, Registry, VersionedPolicy};
+use buttonwood_client::listings::PageRequest;
+use buttonwood_client::{ApiError, Client, ErrorCode};
+use buttonwood_protocol::{ChainId, ClaimPolicy, Registry, TokenId, VersionedPolicy};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
@@ -59,15 +61,24 @@ pub struct PolicyChanges {
 }
 
 impl PolicyChanges {
-    fn apply_to(&self, policy: &mut ClaimPolicy, registry: &Registry) -> Result<(), ApiError> {
-        for source in &self.block {
+    /// Returns the tokens that the changes name and `policy` did not.
+    fn apply_to(
+        &self,
+        chain: ChainId,
+        policy: &mut ClaimPolicy,
+        registry: &Registry,
+    ) -> Result<BTreeSet<TokenId>, ApiError> {
+        for source in self.block.iter().chain(&self.unblock) {
             if registry.get_chain(*source).is_none() {
                 let message = format!("chain {source} is not in the registry");
                 return Err(ApiError::new(ErrorCode::UnknownChain, message));
             }
-            if self.unblock.contains(source) {
-                return Err(refuse_value("chain", &source.to_string(), "is blocked and unblocked"));
-            }
+        }
+        if self.block.contains(&chain) {
+            return Err(refuse_value("--block", &chain.to_string(), "is the policy's own chain"));
+        }
+        if let Some(source) = self.block.iter().find(|source| self.unblock.contains(source)) {
+            return Err(refuse_value("chain", &source.to_string(), "is blocked and unblocked"));
         }
         policy.blocked_sources.extend(&self.block);
         policy.blocked_sources.retain(|source| !self.unblock.contains(source));
@@ -79,6 +90,9 @@ impl PolicyChanges {
         if let Some(token) = accepted.iter().find(|token| refused.contains(token)) {
             return Err(refuse_value("token", &token.to_string(), "is accepted and refused"));
         }
+        let mut old_tokens = policy.accepted_tokens.clone().unwrap_or_default();
+        old_tokens.extend(policy.minimum_amounts.keys());
+        let mut named_tokens = BTreeSet::from_iter(accepted.iter().chain(&refused).copied());
         if self.accept_listed {
             policy.accepted_tokens = None;
         } else if !accepted.is_empty() || !refused.is_empty() {
@@ -92,11 +106,30 @@ impl PolicyChanges {
             let refuse_format = || refuse_value("minimum", text, "is not TOKEN=AMOUNT");
             let (token, amount) = text.split_once('=').ok_or_else(refuse_format)?;
             let token = parse_token(token, registry)?;
+            named_tokens.insert(token);
             policy.minimum_amounts.insert(token, parse_amount(amount, token, registry)?);
         }
         policy.minimum_amounts.retain(|_, amount| amount.0 > 1);
-        Ok(())
+        Ok(&named_tokens - &old_tokens)
     }
+}
+
+/// The issuer confirms a token that is not listed, unless it runs other software.
+async fn check_token_exists(client: &Client, token: TokenId) -> Result<(), ApiError> {
+    let (registry, issuer) = (client.get_registry(), token.issuer);
+    if registry.get_token_listing(token).is_some() || registry.lacks_replicas(issuer) {
+        return Ok(());
+    }
+    let mut next_page = Some(PageRequest::default());
+    while let Some(request) = next_page {
+        let (page, _) = client.get_balance_tree(issuer, &request).await?;
+        if page.items.iter().any(|holding| holding.token == token && holding.supply.is_some()) {
+            return Ok(());
+        }
+        next_page = page.next;
+    }
+    let message = format!("chain {issuer} has not created token {token}");
+    Err(ApiError::new(ErrorCode::UnknownToken, message))
 }
 
 pub async fn run_command(
@@ -109,7 +142,9 @@ pub async fn run_command(
     if let PolicyCommand::Set { key, passphrase, changes, .. } = command {
         let wallet = KeyFile::read(&key)?.unlock_wallet(&passphrase)?;
         let mut policy = current.policy.clone();
-        changes.apply_to(&mut policy, &registry)?;
+        for token in changes.apply_to(chain, &mut policy, &registry)? {
+            check_token_exists(&client, token).await?;
+        }
         if policy != current.policy {
             current = VersionedPolicy { version: current.version.saturating_add(1), policy };
             client.set_claim_policy(&wallet, chain, current.clone()).await?;

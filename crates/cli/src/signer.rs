@@ -1,5 +1,6 @@
 //! [`Signer`]: a wallet that signs and submits operations on one chain.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use buttonwood_client::{
@@ -12,7 +13,6 @@ use buttonwood_protocol::{
 use clap::Args;
 use serde_json::Value;
 
-use crate::acceptance::warn_if_paused;
 use crate::amounts::convert_error_amounts;
 use crate::arguments::{GlobalOptions, parse_transfer_id};
 use crate::connection::connect;
@@ -42,6 +42,13 @@ pub struct Signer {
     pub chain: ChainId,
 }
 
+/// Explains in advance why a command that needs `chain` will time out.
+pub fn warn_if_paused(client: &Client, chain: ChainId) {
+    if client.get_registry().get_chain(chain).is_some_and(|record| !record.is_active) {
+        print_notice(&format!("chain {chain} is paused; its transfers wait until it is resumed"));
+    }
+}
+
 impl Signer {
     pub async fn open(
         arguments: &SignerArguments,
@@ -57,6 +64,7 @@ impl Signer {
         Ok(Self { client, wallet, chain })
     }
 
+    /// Does not check the destinations' policies.
     pub async fn sign_action(
         &self,
         transfer_id: TransferId,
@@ -85,7 +93,18 @@ impl Signer {
             }
             _ => None,
         };
-        let signed = self.sign_action(transfer_id, action).await?;
+        if let Action::Withdraw { outputs } = &action {
+            for destination in BTreeSet::from_iter(outputs.iter().map(|output| output.destination))
+            {
+                warn_if_paused(&self.client, destination);
+            }
+        }
+        let signed = self.wallet.sign_action(&self.client, self.chain, transfer_id, action).await;
+        let signed = signed.map_err(|error| {
+            let is_refused = error.code == ErrorCode::RefusedByPolicy;
+            let advice = if is_refused { "; --manual sends it for a later `claim`" } else { "" };
+            Failure::from(error).with_note(format!("this run sent nothing{advice}"))
+        })?;
         let advice = format!("repeat the command with --id {transfer_id}");
         print_notice(&format!("sending; if interrupted, {advice}"));
         match self.client.submit(signed).await {

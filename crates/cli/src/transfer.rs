@@ -1,7 +1,7 @@
 //! `transfer`: pays wallets on the same chain or on others, and waits for settlement.
 
 use buttonwood_client::{
-    ApiError, ClaimWait, ErrorCode, OutputStatus, RetryPolicy, TransferStatus,
+    ApiError, ClaimWait, DESTINATION_TIMEOUT, ErrorCode, OutputStatus, RetryPolicy, TransferStatus,
 };
 use buttonwood_protocol::{
     Action, Address, ChainId, ClaimMode, OperationReceipt, Output, Registry, TransferId,
@@ -9,7 +9,6 @@ use buttonwood_protocol::{
 use clap::{ArgGroup, Args};
 use serde_json::{Value, json};
 
-use crate::acceptance::{DESTINATION_TIMEOUT, check_destinations};
 use crate::amounts::{parse_amount, parse_token, refuse_value};
 use crate::arguments::{GlobalOptions, parse_address};
 use crate::failure::Failure;
@@ -93,11 +92,6 @@ pub async fn run_command(
     let signer = Signer::open(&arguments.signer, options).await?;
     let registry = signer.client.get_registry();
     let action = arguments.build_action(signer.chain, &registry)?;
-    if let Action::Withdraw { outputs } = &action
-        && !arguments.manual
-    {
-        check_new_withdrawal(&signer, arguments.signer.id, outputs).await?;
-    }
     let (transfer_id, receipt) = signer.submit_action(arguments.signer.id, action.clone()).await?;
     if let Action::Transfer { recipient, token, amount } = action {
         let mut report = signer.describe_submission(transfer_id, receipt, Vec::new());
@@ -112,24 +106,6 @@ pub async fn run_command(
              except with --id {transfer_id}"
         ))),
     }
-}
-
-/// A repeat of an executed withdrawal debits nothing, so it passes whatever the policies are now.
-async fn check_new_withdrawal(
-    signer: &Signer,
-    transfer_id: Option<TransferId>,
-    outputs: &[Output],
-) -> Result<(), Failure> {
-    let Err(failure) = check_destinations(&signer.client, signer.chain, outputs).await else {
-        return Ok(());
-    };
-    if let Some(transfer_id) = transfer_id
-        && let TransferStatus::Committed { .. } | TransferStatus::Certified { .. } =
-            signer.client.get_transfer_status(signer.build_query(transfer_id)).await?
-    {
-        return Ok(());
-    }
-    Err(failure.with_note("this run sent nothing; --manual sends it for a later `claim`"))
 }
 
 /// Returns whether no relayer will deliver the exit. A claim then either settles it or says why it

@@ -1,12 +1,14 @@
 //! The `Client` handle: connecting, and deriving handles with other servers or policies.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Genesis, NetworkId, Registry};
 use parking_lot::Mutex;
 
+use crate::destinations::PolicyCache;
 use crate::failure::Failure;
 use crate::retry::Caller;
 use crate::routes::Routes;
@@ -15,7 +17,7 @@ use crate::{FailedAttempt, RetryPolicy, TrustRoots};
 
 #[derive(Clone, Debug, Default)]
 pub struct ClientSettings {
-    /// Without it, the client trusts the genesis of the first server that answers.
+    /// The id against which every response is verified. Only loopback URLs may go without it.
     pub expected_network: Option<NetworkId>,
     pub retry: RetryPolicy,
     pub trust_roots: TrustRoots,
@@ -26,6 +28,13 @@ pub struct ClientSettings {
 pub struct Client {
     pub(crate) caller: Caller,
     pub(crate) verifier: Arc<Verifier>,
+    pub(crate) policies: Arc<PolicyCache>,
+}
+
+/// `address` is `host:port`.
+fn is_loopback(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
 }
 
 impl Client {
@@ -37,6 +46,16 @@ impl Client {
         settings: ClientSettings,
     ) -> Result<Self, ApiError> {
         let routes = Arc::new(Routes::new(urls, settings.trust_roots)?);
+        let remote_server =
+            routes.get_servers().iter().find(|server| !is_loopback(&server.address));
+        if let Some(server) = remote_server.filter(|_| settings.expected_network.is_none()) {
+            let message = format!(
+                "{} is not on this machine, so it needs the network id that the operator has \
+                 published (--network or expected_network); without it a server can forge receipts",
+                server.url
+            );
+            return Err(ApiError::new(ErrorCode::InvalidArgument, message));
+        }
         let caller = Caller { routes, policy: settings.retry, observer: None };
         // Retrying is futile once no server is left whose certificate could be trusted.
         let candidate_urls =
@@ -61,7 +80,7 @@ impl Client {
             Verifier::new(&info)
         });
         let verifier = Arc::new(verifier.await?);
-        Ok(Self { caller, verifier })
+        Ok(Self { caller, verifier, policies: Arc::default() })
     }
 
     /// Returns a client with its own connections, to `urls`, that shares the verified registry and

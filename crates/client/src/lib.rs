@@ -2,7 +2,7 @@
 //!
 //! ```no_run
 //! use buttonwood_client::protocol::{Amount, ChainId, ClaimMode, Output};
-//! use buttonwood_client::{Client, ClientSettings, Wallet};
+//! use buttonwood_client::{Client, ClientSettings, Wallet, generate_transfer_id};
 //!
 //! # async fn pay(wallet: Wallet, recipient: Wallet) -> Result<(), buttonwood_client::ApiError> {
 //! let client = Client::connect(&["127.0.0.1:8080"], ClientSettings::default()).await?;
@@ -13,7 +13,8 @@
 //!     amount: Amount(25),
 //!     claim_mode: ClaimMode::Automatic,
 //! };
-//! let receipt = client.withdraw(&wallet, ChainId(0), vec![output]).await?;
+//! let transfer_id = generate_transfer_id(); // keep it until the outcome is known
+//! let receipt = client.withdraw(&wallet, ChainId(0), transfer_id, vec![output]).await?;
 //! let credits = client.wait_for_settlement(&receipt).await?;
 //! # Ok(()) }
 //! ```
@@ -23,6 +24,7 @@
 
 mod claims;
 mod client;
+mod destinations;
 mod failure;
 mod hub;
 pub mod listings;
@@ -51,6 +53,7 @@ pub use buttonwood_messages as messages;
 pub use buttonwood_protocol as protocol;
 pub use claims::ClaimResults;
 pub use client::{Client, ClientSettings};
+pub use destinations::DESTINATION_TIMEOUT;
 pub use hub::HubClient;
 pub use messages::aggregator::NetworkStatus;
 pub use messages::chain::{Balances, ClaimProof, GetClaimProof, PolicyHold, ReplicaStatus};

@@ -1,12 +1,15 @@
 //! Submits wallet operations and follows their status.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use buttonwood_api::field::{check_length, encode_field};
 use buttonwood_api::{OutputStatus, TransferQuery, TransferStatus};
-use buttonwood_messages::ApiError;
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{
     Action, Address, Amount, ChainId, Exit, OperationReceipt, Output, SignedOperation, TokenId,
-    TokenOperation,
+    TokenOperation, TransferId,
 };
 use bytes::Bytes;
 
@@ -20,13 +23,57 @@ pub(crate) fn encode_operation(signed: &SignedOperation) -> Result<Bytes, ApiErr
     Ok(encode_field(signed))
 }
 
+/// A chain does not record a refusal, so an unanswered attempt can execute once its cause is gone.
+fn withhold_refusal(error: ApiError, signed: &SignedOperation) -> ApiError {
+    use ErrorCode::{InsufficientBalance, InvalidDestination, UnknownToken};
+    if !matches!(error.code, InsufficientBalance | InvalidDestination | UnknownToken) {
+        return error;
+    }
+    let message = format!(
+        "an unanswered attempt can still execute until valid_until_ms {}; the last attempt got {error}",
+        signed.operation.valid_until_ms
+    );
+    ApiError::new(ErrorCode::Unavailable, message)
+}
+
 impl Client {
     /// Returns the operation's verified receipt, once its epoch is certified. Every attempt sends
     /// the same bytes. Concurrent calls are batched onto one stream.
+    ///
+    /// A refusal that follows an unanswered attempt, which may still execute, is `UNAVAILABLE`.
     pub async fn submit(&self, operation: SignedOperation) -> Result<OperationReceipt, ApiError> {
-        let (encoded, operation) = (&encode_operation(&operation)?, &operation);
+        let unresolved_count = AtomicU32::new(0);
+        let result = self.run_submission(&operation, &unresolved_count).await;
+        result.map_err(|error| match unresolved_count.into_inner() {
+            0 => error,
+            _ => withhold_refusal(error, &operation),
+        })
+    }
+
+    /// As [`Self::submit`], but returns every refusal as it is. For a caller that never repeats a
+    /// refused payment under another transfer id.
+    pub async fn submit_raw(
+        &self,
+        operation: SignedOperation,
+    ) -> Result<OperationReceipt, ApiError> {
+        self.run_submission(&operation, &AtomicU32::new(0)).await
+    }
+
+    /// `unresolved_count` counts the attempts that no server has refused.
+    async fn run_submission(
+        &self,
+        operation: &SignedOperation,
+        unresolved_count: &AtomicU32,
+    ) -> Result<OperationReceipt, ApiError> {
+        let encoded = &encode_operation(operation)?;
         let call = self.caller.call(Some(operation.operation.chain), |server| async move {
-            let receipt = server.submit_stream.submit(encoded.clone()).await?;
+            unresolved_count.fetch_add(1, Relaxed);
+            let receipt = server.submit_stream.submit(encoded.clone()).await;
+            let receipt = receipt.inspect_err(|failure| {
+                if failure.error.code != ErrorCode::Unavailable {
+                    unresolved_count.fetch_sub(1, Relaxed);
+                }
+            })?;
             receipt.verify(operation, &self.verifier, &server).await
         });
         call.await
@@ -40,15 +87,17 @@ impl Client {
         futures::future::join_all(operations.into_iter().map(|signed| self.submit(signed))).await
     }
 
-    /// Signs and submits a withdrawal with a random transfer id. To resolve an unknown outcome
-    /// afterwards, use [`Wallet::sign_action`] and [`Self::submit`], and keep the operation.
+    /// Signs and submits a withdrawal. To resolve an unknown outcome, call it again with the same
+    /// `transfer_id`.
     pub async fn withdraw(
         &self,
         wallet: &Wallet,
         source: ChainId,
+        transfer_id: TransferId,
         outputs: Vec<Output>,
     ) -> Result<OperationReceipt, ApiError> {
-        self.submit(wallet.sign_action(self, source, Action::Withdraw { outputs }).await?).await
+        let action = Action::Withdraw { outputs };
+        self.submit(wallet.sign_action(self, source, transfer_id, action).await?).await
     }
 
     /// Like [`Self::withdraw`], for a payment on one chain.
@@ -56,12 +105,13 @@ impl Client {
         &self,
         wallet: &Wallet,
         chain: ChainId,
+        transfer_id: TransferId,
         recipient: Address,
         token: TokenId,
         amount: Amount,
     ) -> Result<OperationReceipt, ApiError> {
         let action = Action::Transfer { recipient, token, amount };
-        self.submit(wallet.sign_action(self, chain, action).await?).await
+        self.submit(wallet.sign_action(self, chain, transfer_id, action).await?).await
     }
 
     /// Like [`Self::withdraw`], to create or mint a token. `wallet` is the token authority.
@@ -69,11 +119,12 @@ impl Client {
         &self,
         wallet: &Wallet,
         chain: ChainId,
+        transfer_id: TransferId,
         recipient: Address,
         operation: TokenOperation,
     ) -> Result<OperationReceipt, ApiError> {
         let action = Action::Issue { recipient, operation };
-        self.submit(wallet.sign_action(self, chain, action).await?).await
+        self.submit(wallet.sign_action(self, chain, transfer_id, action).await?).await
     }
 
     /// Verifies the receipts in the status. A withdrawal's status needs a gateway. A local

@@ -7,7 +7,7 @@ use buttonwood_protocol::{
     Action, Address, ChainId, NetworkId, Operation, SecretKey, SignedOperation, TransferId,
 };
 
-use crate::Client;
+use crate::{Client, TransferQuery, TransferStatus};
 
 /// How long an operation from [`Wallet::sign_action`] stays valid.
 pub const DEFAULT_OPERATION_LIFETIME: Duration = Duration::from_secs(300);
@@ -47,16 +47,29 @@ impl Wallet {
         operation.sign(network, &self.key)
     }
 
-    /// Signs `action` with a random transfer id, valid for [`DEFAULT_OPERATION_LIFETIME`] of
-    /// checkpoint time.
+    /// Signs `action`, valid for [`DEFAULT_OPERATION_LIFETIME`] of checkpoint time. It refuses a
+    /// withdrawal that fails [`Client::check_destinations`], unless `transfer_id` has executed.
     pub async fn sign_action(
         &self,
         client: &Client,
         chain: ChainId,
+        transfer_id: TransferId,
         action: Action,
     ) -> Result<SignedOperation, ApiError> {
+        if let Action::Withdraw { outputs } = &action
+            && let Err(error) = client.check_destinations(chain, outputs).await
+        {
+            let query = TransferQuery {
+                source: chain,
+                sender: self.address,
+                transfer_id,
+                valid_until_ms: None,
+            };
+            if let TransferStatus::Unknown = client.get_transfer_status(query).await? {
+                return Err(error);
+            }
+        }
         let valid_until_ms = client.compute_valid_until_ms(DEFAULT_OPERATION_LIFETIME).await?;
-        let transfer_id = generate_transfer_id();
         let operation = Operation { chain, transfer_id, valid_until_ms, action };
         Ok(self.sign_operation(client.get_network_id(), operation))
     }

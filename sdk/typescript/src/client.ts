@@ -8,9 +8,10 @@ import {
   type CallOptions,
   type Service,
 } from "./caller.js";
-import { ButtonwoodError, checkProof, readErrorMessage } from "./error.js";
+import { DestinationChecker } from "./destinations.js";
+import { ButtonwoodError, checkProof, createUnavailableError, readErrorMessage } from "./error.js";
 import * as listings from "./listings.js";
-import { WaitingFor } from "./proto.js";
+import { Stage, WaitingFor } from "./proto.js";
 import {
   type ClaimReceipt,
   type EpochTransfers,
@@ -38,11 +39,19 @@ import { type TransferQuery, type TransferStatus, verifyTransferStatus } from ".
 import { type EpochDeposits, EpochReader, type SubscribeOptions } from "./streams.js";
 import { SubmitQueue } from "./submit-queue.js";
 import { Verifier } from "./verifier.js";
-import { encodeSignedOperation, generateTransferId, type Signer, signOperation } from "./wallet.js";
+import {
+  encodeSignedOperation,
+  generateTransferId,
+  getAddress,
+  type Signer,
+  signOperation,
+} from "./wallet.js";
 
 const DEFAULT_LIFETIME_MS = 300_000;
 /** For each chain. An operation's timeout starts only when it enters this window. */
 const MAX_BATCH_OPERATIONS_IN_FLIGHT = 4000;
+/** A chain does not record these, so an unanswered attempt can execute once their cause is gone. */
+const REVERSIBLE_REFUSALS = ["INSUFFICIENT_BALANCE", "INVALID_DESTINATION", "UNKNOWN_TOKEN"];
 
 export interface ClientOptions extends CallerOptions {
   /** The hash of the genesis. Get it from the operator, never from the server that it is to check. */
@@ -72,12 +81,14 @@ export class Client {
   readonly #caller: Caller;
   readonly #verifier: Verifier;
   readonly #epochReader: EpochReader;
+  readonly #destinationChecker: DestinationChecker;
   readonly #submitQueues = new Map<Service, Map<number, SubmitQueue>>();
 
   private constructor(caller: Caller, verifier: Verifier) {
     this.#caller = caller;
     this.#verifier = verifier;
     this.#epochReader = new EpochReader(caller, verifier);
+    this.#destinationChecker = new DestinationChecker(caller, verifier);
   }
 
   /** Throws `WRONG_NETWORK` if the server that answers is not in `options.networkId`. */
@@ -117,7 +128,11 @@ export class Client {
     }, options);
   }
 
-  /** Signs `action` for `chain`, and sends nothing. Keep the result until its outcome is known. */
+  /**
+   * Signs `action` for `chain`, and submits nothing. Keep the result until its outcome is known.
+   * Throws `REFUSED_BY_POLICY` if a destination would refuse an automatic output, unless
+   * `options.transferId` has executed.
+   */
   async signAction(
     wallet: Signer,
     chain: number,
@@ -128,6 +143,11 @@ export class Client {
     if (!Number.isSafeInteger(lifetimeMs) || lifetimeMs < 1) {
       const reason = `lifetimeMs is ${lifetimeMs}; expected a positive integer`;
       throw new ButtonwoodError("INVALID_ARGUMENT", reason);
+    }
+    const refusal = await this.#destinationChecker.findRefusal(chain, action, options);
+    if (refusal) {
+      const query = { source: chain, sender: getAddress(wallet.publicKey), transferId };
+      if ((await this.getTransferStatus(query, options)).stage < Stage.COMMITTED) throw refusal;
     }
     const timeMs =
       this.#verifier.estimateTimeMs() ??
@@ -142,18 +162,30 @@ export class Client {
    */
   async submit(signed: SignedOperation, options?: CallOptions): Promise<OperationReceipt> {
     const encoded = encodeSignedOperation(signed);
+    // The attempts that no server has refused.
+    let unresolvedCount = 0;
     return this.#callVerified(
       async (service, signal) => {
+        unresolvedCount += 1;
         const queue = this.#getSubmitQueue(service, signed.operation.chain);
         const result = await queue.submit(encoded, signal);
-        if (result?.error) throw readErrorMessage(result.error);
+        if (result?.error) {
+          if (result.error.code !== "UNAVAILABLE") unresolvedCount -= 1;
+          throw readErrorMessage(result.error);
+        }
         checkProof(result?.receipt !== undefined, "the result has neither a receipt nor an error");
         // A copy, so that a stored receipt does not keep its whole response in memory.
         return result.receipt.encoded.slice();
       },
       (registry, receipt) => verifyOperationReceipt(registry, receipt, signed),
       options,
-    );
+    ).catch((error: unknown) => {
+      const isReversible =
+        error instanceof ButtonwoodError && REVERSIBLE_REFUSALS.includes(error.code);
+      if (!isReversible || unresolvedCount === 0) throw error;
+      const reason = `an unanswered attempt can still execute until validUntilMs ${signed.operation.validUntilMs}`;
+      throw createUnavailableError(`${reason}; the last attempt got ${error.message}`, error);
+    });
   }
 
   #getSubmitQueue(service: Service, chain: number): SubmitQueue {

@@ -180,6 +180,45 @@ test("a lost response is retried on the next server without a second payment", a
   assert.equal(await client.getBalance(0, recipient, "0:0"), 9n);
 });
 
+test("a refusal after an unanswered attempt is an unknown outcome", async (context) => {
+  const url = await startServer(
+    context,
+    createProxyHandler(devnet, () => ({
+      submitBatch() {
+        throw new Error("the request is delayed");
+      },
+    })),
+  );
+  const overdraft = buildTransfer(await generateAddress(), 2n ** 100n);
+  const signed = await client.signAction(alice, 0, overdraft);
+  const failingOver = await Client.connect({ ...devnet, urls: [url, ...devnet.urls] });
+  const expected = { code: "UNAVAILABLE", retriable: true, message: /INSUFFICIENT_BALANCE/ };
+  await assert.rejects(failingOver.submit(signed), expected);
+});
+
+test("a withdrawal that its destination would refuse is not signed", async (context) => {
+  const setPolicy = (...changes: string[]) => {
+    const key = `${devnet.directory}/wallets/alice.key`;
+    return devnet.runCommand("policy", "set", "--chain", "1", "--key", key, ...changes);
+  };
+  const withdrawal = buildWithdrawal(await generateAddress(), [1n]);
+  const { signed, receipt } = await executeAction(withdrawal);
+  await client.waitForSettlement(receipt);
+  context.after(() => setPolicy("--unblock", "0", "--accept-listed"));
+
+  await setPolicy("--block", "0");
+  const fresh = await Client.connect(devnet);
+  await assert.rejects(fresh.signAction(alice, 0, withdrawal), /REFUSED_BY_POLICY.*blocks source/);
+  await setPolicy("--unblock", "0", "--refuse", "0:0");
+  await assert.rejects(fresh.signAction(alice, 0, withdrawal), /REFUSED_BY_POLICY.*token 0:0/);
+  const { transferId } = signed.operation;
+  const repeated = await fresh.signAction(alice, 0, withdrawal, { transferId });
+  assert.deepEqual(await fresh.submit(repeated), receipt);
+  await fresh.signAction(alice, 0, buildWithdrawal(alice.address, [1n], "manual"));
+  await setPolicy("--accept-listed");
+  await fresh.signAction(alice, 0, withdrawal);
+});
+
 test("bad arguments fail without a retry", async () => {
   const onRetry = (error: ButtonwoodError) => assert.fail(error);
   const strict = await Client.connect({ ...devnet, onRetry });

@@ -182,7 +182,7 @@ impl RecordingClient {
     ) -> Result<OperationReceipt, ApiError> {
         let transfer = self.table.get_transfer(index);
         let send = |client: Client| async move {
-            client.submit(self.table.build_signed_operation(index)).await
+            client.submit_raw(self.table.build_signed_operation(index)).await
         };
         let build_reply = |receipt: &_| Reply::Withdrawn(self.build_exit_receipt(receipt));
         let result = self

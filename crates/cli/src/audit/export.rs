@@ -145,11 +145,16 @@ fn read_audited_heights(
     only_chain: Option<ChainId>,
 ) -> Result<BTreeMap<ChainId, Height>, Failure> {
     let mut heights = BTreeMap::new();
-    if !directory.exists() {
-        return Ok(heights);
+    let chains = list_saved_chains(directory);
+    let is_empty = fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_none());
+    if !is_empty && (!directory.exists() || chains.as_ref().is_ok_and(Vec::is_empty)) {
+        let message = format!(
+            "--state {} holds no audit state; to start from epoch 1, name an empty directory",
+            directory.display()
+        );
+        return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
     }
-    let chains =
-        list_saved_chains(directory).with_action(format_args!("read {}", directory.display()))?;
+    let chains = chains.with_action(format_args!("read {}", directory.display()))?;
     for chain in chains.into_iter().filter(|chain| only_chain.is_none_or(|only| only == *chain)) {
         let audit =
             SavedAudit::open(directory, (client.get_network_id(), chain), None, MIN_CACHE_BYTES)?;

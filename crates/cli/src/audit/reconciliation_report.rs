@@ -48,7 +48,7 @@ const ROUTE_COLUMNS: [&str; 12] = [
 
 #[derive(Args)]
 pub struct ReconcileArguments {
-    /// Ranges of any chains, in any order. They may overlap
+    /// Ranges of any chains, in any order, or directories of *.export files. They may overlap
     #[arg(required_unless_present = "state", value_name = "EXPORT_FILE")]
     export_files: Vec<PathBuf>,
     /// Continue from the state in this directory, save it there, and include all of its chains

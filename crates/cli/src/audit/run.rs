@@ -1,7 +1,7 @@
 //! Audits export files into a state directory: in order of height, with progress, until a signal.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::BufReader;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
@@ -17,7 +17,7 @@ use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 
 use crate::arguments::GlobalOptions;
-use crate::devnet::Devnet;
+use crate::connection::find_trusted_network;
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::output::{print_notice, show_progress};
 use crate::signals::StopSignals;
@@ -66,17 +66,21 @@ fn open_export(path: &Path) -> Result<OpenExport, Failure> {
     ExportReader::open(input).map_err(|error| locate_error(path, error))
 }
 
-/// An export's own network id proves nothing, because anyone can create a network.
-fn find_trusted_network(options: &GlobalOptions) -> Result<NetworkId, Failure> {
-    if let Some(network) = options.network {
-        return Ok(network);
+/// Returns `path`, or the `*.export` files in it if it is a directory.
+fn list_exports(path: &Path) -> Result<Vec<PathBuf>, Failure> {
+    if !path.is_dir() {
+        return Ok(vec![path.to_owned()]);
     }
-    let deployment = Devnet::new(&options.devnet)?.open().map_err(|_| {
-        let message = "pass --network with the id that the network's operator has published: \
-                       anyone can create a network, and exports of it that pass";
-        Failure::new(FailureClass::Usage, "INVALID_ARGUMENT", message)
-    })?;
-    Ok(deployment.get_network_id())
+    let paths =
+        fs::read_dir(path).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<PathBuf> = paths.with_action(format_args!("read {}", path.display()))?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "export"));
+    paths.sort();
+    if paths.is_empty() {
+        let message = format!("the directory {} holds no *.export file", path.display());
+        return Err(Failure::new(FailureClass::Usage, "INVALID_ARGUMENT", message));
+    }
+    Ok(paths)
 }
 
 impl AuditRun {
@@ -107,7 +111,8 @@ impl AuditRun {
     /// Reads the headers of `paths`, and sorts each chain's files by their first epoch.
     pub fn group_files(&self, paths: &[PathBuf]) -> Result<FilesByChain, Failure> {
         let mut files = FilesByChain::new();
-        for path in paths {
+        let paths = paths.iter().map(|path| list_exports(path)).collect::<Result<Vec<_>, _>>()?;
+        for path in paths.iter().flatten() {
             let (reader, header) = open_export(path)?;
             header.origin.check_network(self.network).map_err(|error| locate_error(path, error))?;
             files.entry(header.origin.chain_genesis.chain).or_default().push(ExportFile {

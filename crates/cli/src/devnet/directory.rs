@@ -46,7 +46,14 @@ impl Devnet {
             let message = format!("{root} holds no devnet; create one with `buttonwood devnet up`");
             return Err(Failure::new(FailureClass::Local, "DEVNET_NOT_FOUND", message));
         }
-        Ok(Deployment::open(&self.root)?)
+        let deployment = Deployment::open(&self.root)?;
+        // Its nodes would run a second time, with the credentials of the real ones.
+        if !deployment.list_hosts().is_empty() {
+            let message =
+                format!("{} holds a deployment's hosts, not a devnet", self.root.display());
+            return Err(Failure::new(FailureClass::Usage, "DEVNET_MISMATCH", message));
+        }
+        Ok(deployment)
     }
 
     pub fn open_running(&self) -> Result<Deployment, Failure> {

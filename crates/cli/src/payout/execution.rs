@@ -130,10 +130,13 @@ impl<'a> Execution<'a> {
         }
     }
 
-    /// Returns the checkpoint time at which an earlier run started this payout, if one did. Fails
-    /// with `TRANSFER_ID_CONFLICT` if the name belongs to other payments.
-    pub async fn find_start_time_ms(&self) -> Result<Option<u64>, ApiError> {
-        let operations = self.plan.list_named_operations().into_iter();
+    /// Returns the checkpoint time at which the first of `operations` executed, if one has. Fails
+    /// with `TRANSFER_ID_CONFLICT` if one of their ids has executed another action.
+    pub async fn find_start_time_ms(
+        &self,
+        operations: Vec<(TransferId, Action)>,
+    ) -> Result<Option<u64>, ApiError> {
+        let operations = operations.into_iter();
         let found = try_join_all(operations.map(|(id, action)| self.find_operation(id, action)));
         let receipts = found.await?.into_iter().flatten();
         Ok(receipts.map(|(receipt, _)| receipt.certificate.header.timestamp_ms).min())
@@ -162,23 +165,27 @@ impl<'a> Execution<'a> {
     }
 
     pub async fn has_naming_marker(&self) -> Result<bool, ApiError> {
-        let (transfer_id, action) = self.plan.build_naming_marker(self.signer.wallet.get_address());
+        let (transfer_id, action) = self.plan.build_naming_marker();
         match self.find_operation(transfer_id, action).await {
             Err(error) if error.code == ErrorCode::TransferIdConflict => Ok(true),
             result => result.map(|found| found.is_some()),
         }
     }
 
-    pub async fn submit_guards(&self, has_explicit_name: bool) -> Result<(), ApiError> {
+    pub async fn submit_name_guards(&self, has_explicit_name: bool) -> Result<(), ApiError> {
         if has_explicit_name && !self.has_naming_marker().await? {
-            let (id, action) = self.plan.build_naming_marker(self.signer.wallet.get_address());
+            let (id, action) = self.plan.build_naming_marker();
             match self.submit_action(id, action).await {
                 // A concurrent payout of another token has recorded it.
                 Err(error) if error.code == ErrorCode::TransferIdConflict => {}
                 result => drop(result?),
             }
         }
-        let guards = self.plan.guards.iter().cloned();
+        self.submit_guards(&self.plan.name_guards).await
+    }
+
+    pub async fn submit_guards(&self, guards: &[(TransferId, Action)]) -> Result<(), ApiError> {
+        let guards = guards.iter().cloned();
         try_join_all(guards.map(|(id, action)| self.submit_action(id, action))).await.map(drop)
     }
 

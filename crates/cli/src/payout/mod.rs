@@ -41,6 +41,10 @@ pub struct PayoutArguments {
     /// a new one. Only a wallet's first payout may omit it
     #[arg(long, conflicts_with_all = ["to", "output"], value_parser = parse_name)]
     name: Option<String>,
+    /// Pay again the same rows as the payout NAME, the latest that paid them
+    #[arg(long, requires = "name", conflicts_with_all = ["to", "output"])]
+    #[arg(value_name = "NAME", value_parser = parse_name)]
+    repeat_of: Option<String>,
     /// Validate the file and look up which rows are paid, without paying any
     #[arg(long, conflicts_with_all = ["to", "output"])]
     dry_run: bool,
@@ -109,7 +113,8 @@ pub async fn run_payout(
     })?;
     let sender = (signer.chain, signer.wallet.get_address());
     let get_row_text = |index: usize| sheet.rows[index].cells.as_slice();
-    let plan = &Plan::new(name, sender, &payments, &totals, get_row_text);
+    let names = (name, arguments.payout.repeat_of.as_deref());
+    let plan = &Plan::new(names, sender, &payments, &totals, get_row_text);
     let execution = Execution::new(signer, plan, Duration::from_secs(options.timeout_seconds));
     let payout = Payout { name, arguments, signer, sheet, plan, totals, execution, results_path };
     payout.run_steps().await

@@ -5,6 +5,9 @@
 //! an edited file. *Guards* rule that out: they are transfers from the wallet to itself whose ids
 //! depend only on the name, and whose amounts encode the digest. No row is paid until all guards
 //! have executed, and those of an edited file conflict with the original's.
+//!
+//! The ids also cover the name, and so would differ for a mistyped one. *Digest guards* rule that
+//! out in the same way: their ids depend on the digest, and their amounts encode the name.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -35,7 +38,12 @@ pub struct Plan {
     pub row_indexes: Vec<usize>,
     pub batches: Vec<Batch>,
     /// Empty for a single batch, which takes the first guard's id and so guards itself.
-    pub guards: Vec<(TransferId, Action)>,
+    pub name_guards: Vec<(TransferId, Action)>,
+    /// They conflict with those of the same payments under another name.
+    pub digest_guards: Vec<(TransferId, Action)>,
+    sender: Address,
+    digest: Hash,
+    totals: BTreeMap<TokenId, Amount>,
 }
 
 fn hash_parts(domain: &str, name: &str, digest: &Hash, index: usize) -> [u8; 16] {
@@ -62,8 +70,9 @@ pub fn sum_payments<'a>(
 impl Plan {
     /// `totals` are the sums of `rows`, which have nonzero amounts. `get_row_text` orders equal
     /// payments, so that each row keeps its transfer when the file is sorted differently.
+    /// `repeated_name` is an earlier payout of the same payments, which this one pays again.
     pub fn new<'a>(
-        name: &str,
+        (name, repeated_name): (&str, Option<&str>),
         (source, sender): (ChainId, Address),
         rows: &[Output],
         totals: &BTreeMap<TokenId, Amount>,
@@ -84,14 +93,34 @@ impl Plan {
                 start += chunk.len();
             }
         }
-        let guards = match &mut batches[..] {
+        let name_guards = match &mut batches[..] {
             [batch] => {
                 batch.transfer_id = derive_guard_id(name, 0);
                 Vec::new()
             }
-            _ => build_guards(name, sender, &digest, totals),
+            _ => build_guards(name, sender, &digest, totals, |index| derive_guard_id(name, index)),
         };
-        Self { source, payments, row_indexes, batches, guards }
+        let digest_guards = build_guards(name, sender, &digest, totals, |index| {
+            let repeated_name = repeated_name.unwrap_or_default();
+            TransferId(hash_parts("digest-guard-id", repeated_name, &digest, index))
+        });
+        let totals = totals.clone();
+        Self {
+            source,
+            payments,
+            row_indexes,
+            batches,
+            name_guards,
+            digest_guards,
+            sender,
+            digest,
+            totals,
+        }
+    }
+
+    /// Returns `false` for a payout of one base unit, whose digest guard is the same under any name.
+    pub fn can_encode_name(&self) -> bool {
+        count_pairs(&self.totals) > 1
     }
 
     pub fn build_action(&self, batch: &Batch) -> Action {
@@ -105,35 +134,42 @@ impl Plan {
         }
     }
 
-    /// Returns the self-transfer that records that `sender` has paid a file under an explicit name.
+    /// Returns the self-transfer that records that the sender has paid a file under an explicit name.
     /// Its id is a constant, so it executes once for each wallet.
-    pub fn build_naming_marker(&self, sender: Address) -> (TransferId, Action) {
+    pub fn build_naming_marker(&self) -> (TransferId, Action) {
         let action = Action::Transfer {
-            recipient: sender,
+            recipient: self.sender,
             token: self.payments[0].token,
             amount: Amount(1),
         };
         (TransferId(hash_parts("naming-marker-id", "", &Hash::default(), 0)), action)
     }
 
-    /// Returns the operations whose ids depend only on the payout's name.
-    pub fn list_named_operations(&self) -> Vec<(TransferId, Action)> {
+    /// Returns the operations whose ids depend only on `name`, for these payments under that name.
+    pub fn list_named_operations(&self, name: &str) -> Vec<(TransferId, Action)> {
+        let derive_id = |index| derive_guard_id(name, index);
         match &self.batches[..] {
-            [batch] => vec![(batch.transfer_id, self.build_action(batch))],
-            _ => self.guards.clone(),
+            [batch] => vec![(derive_id(0), self.build_action(batch))],
+            _ => build_guards(name, self.sender, &self.digest, &self.totals, derive_id),
         }
     }
 }
 
-/// Each guard is one of the pairs of a token and an amount up to that token's total, so a wallet
-/// that can afford the payout can afford each guard. Several batches have at least two such pairs.
+/// Counts the pairs of a token and an amount from 1 to that token's total.
+fn count_pairs(totals: &BTreeMap<TokenId, Amount>) -> u128 {
+    totals.values().fold(0, |sum, total| sum.saturating_add(total.0))
+}
+
+/// Each guard is one of the pairs of [`count_pairs`], so a wallet that can afford the payout can
+/// afford each guard. Several batches have at least two such pairs.
 fn build_guards(
     name: &str,
     sender: Address,
     digest: &Hash,
     totals: &BTreeMap<TokenId, Amount>,
+    derive_id: impl Fn(usize) -> TransferId,
 ) -> Vec<(TransferId, Action)> {
-    let pair_count = totals.values().fold(0u128, |sum, total| sum.saturating_add(total.0));
+    let pair_count = count_pairs(totals);
     let build_guard = |index| {
         let mut offset = u128::from_le_bytes(hash_parts("guard", name, digest, index)) % pair_count;
         let token = totals.iter().find(|(_, total)| {
@@ -141,9 +177,10 @@ fn build_guards(
         });
         let token = *token.expect("the offset is below the sum of the totals").0;
         let action = Action::Transfer { recipient: sender, token, amount: Amount(offset + 1) };
-        (derive_guard_id(name, index), action)
+        (derive_id(index), action)
     };
-    (0..GUARD_BITS.div_ceil(pair_count.ilog2()) as usize).map(build_guard).collect()
+    let guard_count = if pair_count > 1 { GUARD_BITS.div_ceil(pair_count.ilog2()) } else { 1 };
+    (0..guard_count as usize).map(build_guard).collect()
 }
 
 #[cfg(test)]
@@ -162,7 +199,7 @@ mod tests {
             claim_mode: ClaimMode::Automatic,
         }));
         let totals = sum_payments(&rows).unwrap();
-        Plan::new(name, (ChainId(0), Address([1; 20])), &rows, &totals, |_| "")
+        Plan::new((name, None), (ChainId(0), Address([1; 20])), &rows, &totals, |_| "")
     }
 
     fn list_ids(plan: &Plan) -> Vec<TransferId> {
@@ -191,7 +228,7 @@ mod tests {
             &[(1, 0, 1), (1, 0, 1)],
             &[(0, 0, u128::MAX), (0, 1, u128::MAX)],
         ];
-        let operations = files.map(|rows| build_plan("a", rows).list_named_operations());
+        let operations = files.map(|rows| build_plan("a", rows).list_named_operations("a"));
         for (index, left) in operations.iter().enumerate() {
             for right in &operations[..index] {
                 assert!(left.iter().zip(right).any(|(a, b)| a.0 == b.0 && a.1 != b.1));

@@ -1,6 +1,6 @@
 //! One run of a validated payout: checks earlier runs and the balance, pays, and reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -13,12 +13,11 @@ use super::execution::Execution;
 use super::plan::{Plan, sum_payments};
 use super::results::{Status, write_results};
 use super::sheet::Sheet;
-use crate::acceptance::check_destinations;
 use crate::amounts::{format_amount, format_token};
 use crate::failure::{Failure, FailureClass};
 use crate::output::{print_notice, show_progress};
 use crate::signals::StopSignals;
-use crate::signer::Signer;
+use crate::signer::{Signer, warn_if_paused};
 use crate::transfer::TransferArguments;
 use crate::views::add_amount;
 
@@ -72,13 +71,15 @@ impl Payout<'_> {
 
     /// Returns when the first run started, if there was one, and looks up what is paid.
     async fn find_earlier_runs(&self) -> Result<Option<u64>, Failure> {
-        let start_time_ms = self.execution.find_start_time_ms().await;
+        let named_operations = self.plan.list_named_operations(self.name);
+        let start_time_ms = self.execution.find_start_time_ms(named_operations).await;
         let Some(time_ms) = start_time_ms.map_err(|error| self.explain_error(error))? else {
             if self.arguments.payout.name.is_none() && self.execution.has_naming_marker().await? {
                 let message = "this wallet has paid files under a --name, and this may be one of \
                                them, so this run paid nothing; pass the payout's --name, or a new one";
                 return Err(Failure::new(FailureClass::Duplicate, "PAYOUT_NAME_REQUIRED", message));
             }
+            self.check_other_names().await?;
             return Ok(None);
         };
         print_notice(&format!("payout {:?} started at {}", self.name, format_time(time_ms)));
@@ -90,6 +91,29 @@ impl Payout<'_> {
         }
         self.show_progress("looking up", self.execution.look_up_batches()).await?;
         Ok(Some(time_ms))
+    }
+
+    /// Refuses a new name for payments that another name has started, unless it repeats that one.
+    async fn check_other_names(&self) -> Result<(), Failure> {
+        if let Some(name) = &self.arguments.payout.repeat_of {
+            match self.execution.find_start_time_ms(self.plan.list_named_operations(name)).await {
+                Ok(Some(_)) => {}
+                Err(error) if error.code != ErrorCode::TransferIdConflict => {
+                    return Err(error.into());
+                }
+                _ => {
+                    let message = format!(
+                        "--repeat-of {name}: this wallet has no payout of that name with these \
+                         rows, so this run paid nothing"
+                    );
+                    return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
+                }
+            }
+        }
+        match self.execution.find_start_time_ms(self.plan.digest_guards.clone()).await {
+            Ok(Some(_)) if !self.plan.can_encode_name() => Err(refuse_other_name()),
+            result => result.map(drop).map_err(explain_digest_error),
+        }
     }
 
     fn check_balances(&self, balances: &BTreeMap<TokenId, Amount>) -> Result<(), Failure> {
@@ -112,8 +136,12 @@ impl Payout<'_> {
 
     async fn check_policies(&self) -> Result<(), Failure> {
         let Signer { client, chain, .. } = self.signer;
-        let result = check_destinations(client, *chain, self.execution.iterate_unpaid()).await;
-        result.map_err(|failure| failure.with_note("this run paid nothing"))
+        let destinations = self.execution.iterate_unpaid().map(|payment| payment.destination);
+        for destination in BTreeSet::from_iter(destinations.filter(|other| other != chain)) {
+            warn_if_paused(client, destination);
+        }
+        let result = client.check_destinations(*chain, self.execution.iterate_unpaid()).await;
+        result.map_err(|error| Failure::from(error).with_note("this run paid nothing"))
     }
 
     fn check_quota(&self) -> Result<(), Failure> {
@@ -135,8 +163,14 @@ impl Payout<'_> {
         if !is_paid {
             // If this process is killed, the file must not call a paid row unpaid.
             self.write_results(Status::Unknown)?;
-            let guarded = self.execution.submit_guards(self.arguments.payout.name.is_some()).await;
+            let has_explicit_name = self.arguments.payout.name.is_some();
+            let guarded = self.execution.submit_name_guards(has_explicit_name).await;
             guarded.map_err(|error| self.explain_error(error))?;
+            // A paid row shows that they have executed, so a resumption needs no `--repeat-of`.
+            if self.execution.count_rows(Status::Unpaid) == self.sheet.rows.len() {
+                let guarded = self.execution.submit_guards(&self.plan.digest_guards).await;
+                guarded.map_err(explain_digest_error)?;
+            }
         }
         let result = self.execution.pay_batches(!self.arguments.no_wait).await;
         result.map_err(|error| self.explain_error(error))
@@ -207,10 +241,21 @@ impl Payout<'_> {
 fn refuse_repeat(cause: &str, start_time_ms: u64) -> Failure {
     let message = format!(
         "{cause}: this wallet started the same payout at {}, so this run paid nothing; to pay the \
-         rows a second time, pass a new --name",
+         rows a second time, pass a new --name and --repeat-of {DEFAULT_NAME}",
         format_time(start_time_ms)
     );
     Failure::new(FailureClass::Duplicate, "PAYOUT_REPEATED", message)
+}
+
+fn refuse_other_name() -> Failure {
+    let message = "this wallet has started the same rows under another name, so this run paid \
+                   nothing. To resume that payout, check the spelling of --name. To pay the rows \
+                   again, pass --repeat-of with the name of the latest payout that paid them";
+    Failure::new(FailureClass::Duplicate, "PAYOUT_REPEATED", message)
+}
+
+fn explain_digest_error(error: ApiError) -> Failure {
+    if error.code == ErrorCode::TransferIdConflict { refuse_other_name() } else { error.into() }
 }
 
 fn format_time(time_ms: u64) -> String {

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
 use buttonwood_audit::{ExportReader, encode_export};
-use buttonwood_client::{Client, Wallet};
+use buttonwood_client::{Client, Wallet, generate_transfer_id};
 use buttonwood_protocol::{ChainId, ClaimMode, Height, Output, TokenListing};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -20,7 +20,10 @@ const LOAD_AMOUNT: u128 = 100;
 async fn send_transfers(client: Client, output: Output, settled_count: watch::Sender<u64>) -> u64 {
     let alice = Wallet::from_seed([1; 32]);
     while !settled_count.is_closed() {
-        let receipt = client.withdraw(&alice, ChainId(0), vec![output]).await.unwrap();
+        let receipt = client
+            .withdraw(&alice, ChainId(0), generate_transfer_id(), vec![output])
+            .await
+            .unwrap();
         client.wait_for_settlement(&receipt).await.unwrap();
         settled_count.send_modify(|count| *count += 1);
     }
@@ -73,6 +76,12 @@ impl Auditor<'_> {
         audit("cut --state saved").expect_error(6, "AUDIT_FAILED", "cut: epoch 5 is incomplete");
         assert_eq!(audit("overlap --state saved").expect_json()["new_epoch_count"], 1);
 
+        for state in ["svaed", "network"] {
+            let outcome =
+                self.network.run(&format!("export --chain 1 --output-file next --state {state}"));
+            outcome.expect_error(2, "INVALID_ARGUMENT", "holds no audit state");
+        }
+        audit("network").expect_error(2, "INVALID_ARGUMENT", "no *.export file");
         let next = self.export_chain("next --state saved");
         assert_eq!(next["first_height"], 6);
         let mut continued = audit("next --state saved --credits-csv credits.csv").expect_json();
@@ -187,11 +196,9 @@ impl Auditor<'_> {
 
 /// Exports the epochs that the state lacks, and reconciles them.
 fn reconcile_all_chains(network: &Network) -> Value {
-    let exported =
-        network.run("export --all-chains --output-directory exports --state all").expect_json();
-    let [first, second] = [0, 1].map(|chain| exported["exports"][chain]["file"].as_str().unwrap());
-    let report =
-        run_offline(network, &format!("reconcile {first} {second} --state all")).expect_json();
+    fs::create_dir_all(network.directory.path().join("all")).unwrap();
+    network.run("export --all-chains --output-directory exports --state all").expect_json();
+    let report = run_offline(network, "reconcile exports --state all").expect_json();
     assert_eq!(report["result"], "balanced");
     report
 }
@@ -204,7 +211,11 @@ async fn ranges_are_audited_continued_and_reconciled_under_load() {
     })
     .await;
     let unclaimed = network.build_output(UNCLAIMED_AMOUNT, ClaimMode::Manual);
-    network.client.withdraw(&network.alice, ChainId(0), vec![unclaimed]).await.unwrap();
+    network
+        .client
+        .withdraw(&network.alice, ChainId(0), generate_transfer_id(), vec![unclaimed])
+        .await
+        .unwrap();
     let (sender, settled_count) = watch::channel(0);
     let output = network.build_output(LOAD_AMOUNT, ClaimMode::Automatic);
     let load = tokio::spawn(send_transfers(network.client.clone(), output, sender));

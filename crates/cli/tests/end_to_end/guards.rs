@@ -91,3 +91,21 @@ async fn errors_name_amounts_missing_tokens_pauses_and_outages() {
     let outcome = run(network.directory.path(), &format!("status --json --url {urls}"));
     outcome.expect_error(4, "AGGREGATOR_UNAVAILABLE", "Cause: the aggregator");
 }
+
+#[tokio::test]
+async fn client_commands_use_the_deployment_and_keep_a_tls_key() {
+    let network = Network::start().await;
+    let directory = network.directory.path();
+    let run_client =
+        |arguments: &str| run(directory, &format!("{arguments} --json --deployment ."));
+    assert_eq!(run_client("policy show --chain 1").expect_json()["chain"], 1);
+    run_client("status --devnet other").expect_error(2, "INVALID_ARGUMENT", "are both set");
+
+    std::fs::write(directory.join("key.pem"), "-----BEGIN EC PRIVATE KEY-----\n").unwrap();
+    let outcome = run_client("witness --chain 0 --height 1 --output-file key.pem");
+    outcome.expect_error(2, "DATA_EXISTS", "a secret key");
+
+    std::fs::create_dir_all(directory.join("hosts/a1/nodes")).unwrap();
+    let outcome = run(directory, "devnet up --json --devnet .");
+    outcome.expect_error(2, "DEVNET_MISMATCH", "not a devnet");
+}

@@ -4,12 +4,14 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use buttonwood_client::{Client, ClientSettings, Wallet};
+use buttonwood_client::{Client, ClientSettings, Wallet, generate_transfer_id};
 use buttonwood_deployment::{
     ChainSpec, ClusterOptions, Deployment, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
     create_key_file, generate_network,
 };
-use buttonwood_protocol::{Allocation, Amount, ChainId, ClaimMode, Output, TokenId};
+use buttonwood_protocol::{
+    Action, Allocation, Amount, ChainId, ClaimMode, Operation, OperationReceipt, Output, TokenId,
+};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -82,6 +84,18 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "timed out waiting until {description}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Withdraws without the SDK's check of the destinations' policies.
+pub async fn withdraw_unchecked(
+    client: &Client,
+    wallet: &Wallet,
+    chain: ChainId,
+    outputs: Vec<Output>,
+) -> OperationReceipt {
+    let (transfer_id, action) = (generate_transfer_id(), Action::Withdraw { outputs });
+    let operation = Operation { chain, transfer_id, valid_until_ms: u64::MAX, action };
+    client.submit(wallet.sign_operation(client.get_network_id(), operation)).await.unwrap()
 }
 
 /// On chain 0, Alice holds `SUPPLY` of `TOKEN`. She is the token authority of both chains. Her and

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command};
 
-use buttonwood_client::{Client, ClientSettings, Wallet};
+use buttonwood_client::{Client, ClientSettings, Wallet, generate_transfer_id};
 use buttonwood_deployment::{Deployment, LoopbackPorts, PortRange};
 use buttonwood_protocol::{Amount, ChainId, ClaimMode, NodeId, Output};
 use rustix::process::{Pid, Signal, kill_process};
@@ -173,8 +173,14 @@ impl Load {
                         amount: Amount(1),
                         claim_mode: ClaimMode::Automatic,
                     };
-                    let receipt =
-                        client.withdraw(&get_wallet(1), ChainId(source), vec![output]).await;
+                    let receipt = client
+                        .withdraw(
+                            &get_wallet(1),
+                            ChainId(source),
+                            generate_transfer_id(),
+                            vec![output],
+                        )
+                        .await;
                     client.wait_for_settlement(&receipt.unwrap()).await.unwrap();
                     settled_count += 1;
                 }

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use buttonwood_audit::{audit_chain, audit_export, export_chain};
-use buttonwood_client::{ErrorCode, GetClaimProof, Wallet};
+use buttonwood_client::{ErrorCode, GetClaimProof, Wallet, generate_transfer_id};
 use buttonwood_deployment::list_replicas;
 use buttonwood_protocol::ClaimMode::{Automatic, Manual};
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
@@ -45,7 +45,10 @@ async fn check_invalid_withdrawals_debit_nothing(chains: &ThreeChains) {
     ] {
         let outputs = [(1, 5), (destination, amount)]
             .map(|(destination, amount)| build_output(destination, wallet, amount, Automatic));
-        let result = chains.client.withdraw(&chains.alice, ChainId(0), outputs.into()).await;
+        let result = chains
+            .client
+            .withdraw(&chains.alice, ChainId(0), generate_transfer_id(), outputs.into())
+            .await;
         assert_eq!(result.unwrap_err().code, expected);
     }
     assert_eq!(chains.get_balance(0, wallet, TOKEN).await, SUPPLY);

@@ -7,7 +7,8 @@ use buttonwood_client::listings::{
     EntryKind, HistoryEntry, HistoryQuery, Order, Page, PageRequest, UnclaimedQuery, WalletRole,
 };
 use buttonwood_client::{
-    ApiError, ClaimWait, ErrorCode, GetClaimProof, OutputStatus, PolicyHold, TransferStatus, Wallet,
+    ApiError, ClaimWait, ErrorCode, GetClaimProof, OutputStatus, PolicyHold, TransferStatus,
+    Wallet, generate_transfer_id,
 };
 use buttonwood_deployment::{ChainSpec, list_replicas};
 use buttonwood_protocol::{
@@ -18,7 +19,7 @@ use futures::future::try_join_all;
 use serde_json::json;
 
 use crate::api::post_json;
-use crate::harness::{Network, SUPPLY, TIMEOUT, TOKEN, check_error};
+use crate::harness::{Network, SUPPLY, TIMEOUT, TOKEN, check_error, withdraw_unchecked};
 
 /// With 1,000 outputs each, these fill more than one batch of each index.
 const LARGE_WITHDRAWAL_COUNT: usize = 18;
@@ -57,7 +58,7 @@ fn build_query(chain: u32, wallet: Address, kinds: &[EntryKind], order: Order) -
 }
 
 async fn withdraw(network: &Network, source: u32, outputs: Vec<Output>) -> OperationReceipt {
-    network.client.withdraw(&network.alice, ChainId(source), outputs).await.unwrap()
+    withdraw_unchecked(&network.client, &network.alice, ChainId(source), outputs).await
 }
 
 /// The next sequencer has no epoch in memory, so it reads each from the archive.
@@ -149,7 +150,9 @@ async fn archived_epochs_give_the_original_receipts_and_every_kind_of_entry() {
     });
     let mut operations = Vec::new();
     for action in actions {
-        operations.push(alice.sign_action(client, ChainId(0), action).await.unwrap());
+        operations.push(
+            alice.sign_action(client, ChainId(0), generate_transfer_id(), action).await.unwrap(),
+        );
     }
     let receipts = try_join_all(operations.iter().map(|signed| client.submit(signed.clone())));
     let receipts = receipts.await.unwrap();
@@ -160,9 +163,12 @@ async fn archived_epochs_give_the_original_receipts_and_every_kind_of_entry() {
     let credits = try_join_all(receipts.iter().map(|receipt| client.wait_for_settlement(receipt)));
     let credits = credits.await.unwrap();
     let create = TokenOperation::Create { index: 7, amount: Amount(5), cap: Amount(9) };
-    client.issue_token(alice, ChainId(0), bob, create).await.unwrap();
+    client.issue_token(alice, ChainId(0), generate_transfer_id(), bob, create).await.unwrap();
     let own_address = alice.get_address();
-    client.transfer(alice, ChainId(0), own_address, TOKEN, Amount(1)).await.unwrap();
+    client
+        .transfer(alice, ChainId(0), generate_transfer_id(), own_address, TOKEN, Amount(1))
+        .await
+        .unwrap();
     tokio::join!(replace_sequencer(network, 0), replace_sequencer(network, 1));
 
     for ((signed, receipt), credits) in operations.iter().zip(&receipts).zip(credits) {
@@ -234,7 +240,10 @@ async fn searches_find_unclaimed_transfers_and_shared_ids_and_name_a_stalled_cha
     let to_alice = Output { recipient: alice.get_address(), ..manual };
     let second = withdraw(network, 0, vec![to_alice, elsewhere]).await;
     let create = TokenOperation::Create { index: 1, amount: Amount(5), cap: Amount(5) };
-    client.issue_token(alice, ChainId(2), alice.get_address(), create).await.unwrap();
+    client
+        .issue_token(alice, ChainId(2), generate_transfer_id(), alice.get_address(), create)
+        .await
+        .unwrap();
     let unlisted = TokenId { issuer: ChainId(2), index: 1 };
     let held = Output { token: unlisted, claim_mode: ClaimMode::Automatic, ..manual };
     let third = withdraw(network, 2, vec![held, manual]).await;
@@ -257,7 +266,10 @@ async fn searches_find_unclaimed_transfers_and_shared_ids_and_name_a_stalled_cha
         assert_eq!(list_unclaimed(network, (0, alice, WalletRole::Sender), size).await, sent);
     }
 
-    client.transfer(alice, ChainId(0), bob.get_address(), TOKEN, Amount(1)).await.unwrap();
+    client
+        .transfer(alice, ChainId(0), generate_transfer_id(), bob.get_address(), TOKEN, Amount(1))
+        .await
+        .unwrap();
     let transfer_id = TransferId([7; 16]);
     let valid_until_ms = client.compute_valid_until_ms(TIMEOUT).await.unwrap();
     let mut expected = Vec::new();

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
 
+use buttonwood_client::generate_transfer_id;
 use buttonwood_client::messages::aggregator::UpdateRegistry;
 use buttonwood_deployment::list_replicas;
 use buttonwood_node::AggregatorClient;
@@ -55,7 +56,7 @@ async fn metrics_show_transfers_refusals_and_equivocation() {
     let sum = |series| sum_series(cluster, &nodes, series);
     let withdraw = |amount, count| {
         let outputs = vec![network.build_output(amount, ClaimMode::Automatic); count];
-        client.withdraw(alice, ChainId(0), outputs)
+        client.withdraw(alice, ChainId(0), generate_transfer_id(), outputs)
     };
     client.wait_for_settlement(&withdraw(1, 7).await.unwrap()).await.unwrap();
     withdraw(SUPPLY, 1).await.unwrap_err();

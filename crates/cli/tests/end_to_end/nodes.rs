@@ -3,7 +3,7 @@
 use std::fs;
 
 use buttonwood_audit::audit_chain;
-use buttonwood_client::Wallet;
+use buttonwood_client::{Wallet, generate_transfer_id};
 use buttonwood_deployment::{ClusterOptions, DeploymentError, LocalCluster, NodeAddresses, Role};
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
 
@@ -39,7 +39,9 @@ async fn transfers_settle_while_leaders_are_stopped_paused_and_replaced() {
     let settle_transfer = async || {
         let outputs = vec![network.build_output(1, ClaimMode::Automatic)];
         client
-            .wait_for_settlement(&client.withdraw(alice, ChainId(0), outputs).await.unwrap())
+            .wait_for_settlement(
+                &client.withdraw(alice, ChainId(0), generate_transfer_id(), outputs).await.unwrap(),
+            )
             .await
             .unwrap();
     };

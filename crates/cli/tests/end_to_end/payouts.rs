@@ -108,11 +108,33 @@ async fn a_payout_is_paid_once_however_its_file_is_saved() {
     }
     network.check_balances(247_200, 246_900).await;
 
-    for (name, earlier_count) in [("February", 0), ("february", 3)] {
+    for (name, earlier_count) in [("February --repeat-of default", 0), ("february", 3)] {
         let report = network.run(&format!("{PAYOUT} a.csv --name {name}")).expect_json();
         assert_eq!(get_counts(&report), [3, 0, earlier_count]);
     }
     network.check_balances(2 * 247_200, 2 * 246_900).await;
+}
+
+#[tokio::test]
+async fn a_mistyped_name_pays_nothing() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    // Several batches, one batch, and a total too small to encode a name.
+    for (file, row_count) in [("a", 150), ("b", 2), ("c", 1)] {
+        let rows = format!("1,{bob},USD,1base\n").repeat(row_count);
+        write_file(&network, file, format!("{HEADER}\n{rows}"));
+        let run_payout = |name: &str| network.run(&format!("{PAYOUT} {file} --name {file}-{name}"));
+        run_payout("june").expect_json();
+        for name in ["jnue", "jnue --dry-run"] {
+            run_payout(name).expect_error(7, "PAYOUT_REPEATED", "under another name");
+        }
+        let outcome = run_payout(&format!("july --repeat-of {file}-jnue"));
+        outcome.expect_error(2, "INVALID_ARGUMENT", "no payout of that name");
+        run_payout(&format!("july --repeat-of {file}-june")).expect_json();
+        let outcome = run_payout(&format!("jluy --repeat-of {file}-june"));
+        outcome.expect_error(7, "PAYOUT_REPEATED", "under another name");
+    }
+    network.check_balances(2 * 153, 2 * 153).await;
 }
 
 #[tokio::test]
@@ -144,6 +166,8 @@ async fn a_killed_payout_resumes_from_a_sorted_copy_without_paying_twice() {
     network.cluster.kill_node(sequencer.unwrap()).unwrap();
 
     network.run(&format!("{PAYOUT} a.csv")).expect_error(7, "PAYOUT_NAME_REQUIRED", "--name");
+    let outcome = network.run(&format!("{PAYOUT} a.csv --name jnue"));
+    outcome.expect_error(7, "PAYOUT_REPEATED", "under another name");
     let report = network.run(&format!("{PAYOUT} sorted.csv --name june")).expect_json();
     let [settled_count, _, earlier_count] = get_counts(&report).map(u128::from);
     assert!(settled_count == ROW_COUNT && (1..ROW_COUNT).contains(&earlier_count), "{report}");
@@ -159,28 +183,31 @@ async fn a_killed_payout_resumes_from_a_sorted_copy_without_paying_twice() {
 }
 
 #[tokio::test]
-async fn concurrent_runs_under_one_name_pay_at_most_one_file() {
+async fn concurrent_runs_pay_a_name_and_a_file_at_most_once() {
     let network = start_usd_network().await;
     let bob = network.bob.get_address();
-    for (file, amount) in [("a.csv", 10), ("b.csv", 20)] {
+    for (file, amount) in [("a.csv", 10), ("b.csv", 20), ("c.csv", 30), ("d.csv", 40)] {
         let rows = format!("1,{bob},USD,{amount}\n").repeat(150);
         write_file(&network, file, format!("{HEADER}\n{rows}"));
     }
-    let run_concurrently = |name: &str, files: [&str; 2]| {
-        let children = files.map(|file| {
+    let run_concurrently = |names: [&str; 2], files: [&str; 2]| {
+        let children = [0, 1].map(|index| {
+            let (file, name) = (files[index], names[index]);
             let arguments = format!("{PAYOUT} {file} --name {name} --url {}", network.get_url());
             let mut command = build_command(network.directory.path(), &arguments);
             command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
         });
         children.map(|mut child| child.wait().unwrap().code().unwrap())
     };
-    assert_eq!(run_concurrently("same", ["a.csv", "a.csv"]), [0, 0]);
-    let amount = match run_concurrently("different", ["a.csv", "b.csv"]) {
-        [0, 7] => 10,
-        [7, 0] => 20,
+    let select_paid = |exit_codes: [i32; 2], amounts: [u128; 2]| match exit_codes {
+        [0, 7] => amounts[0],
+        [7, 0] => amounts[1],
         [7, 7] => 0,
         exit_codes => panic!("unexpected exit codes {exit_codes:?}"),
     };
+    assert_eq!(run_concurrently(["same"; 2], ["a.csv"; 2]), [0, 0]);
+    let amount = select_paid(run_concurrently(["different"; 2], ["b.csv", "c.csv"]), [20, 30])
+        + select_paid(run_concurrently(["first", "second"], ["d.csv"; 2]), [40; 2]);
     let total = 150 * 100 * (10 + amount);
     network.check_balances(total, total).await;
 }

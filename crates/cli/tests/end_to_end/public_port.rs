@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use buttonwood_client::{Client, ClientSettings, TrustRoots};
+use buttonwood_client::{Client, ClientSettings, TrustRoots, generate_transfer_id};
 use buttonwood_deployment::list_replicas;
 use buttonwood_gateway::GatewaySettings;
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
@@ -89,7 +89,8 @@ async fn connect_with_authority(network: &Network, url: &str) -> Client {
 
 async fn settle_transfer(network: &Network, client: &Client) {
     let outputs = vec![network.build_output(1, ClaimMode::Automatic)];
-    let receipt = client.withdraw(&network.alice, ChainId(0), outputs).await.unwrap();
+    let receipt =
+        client.withdraw(&network.alice, ChainId(0), generate_transfer_id(), outputs).await.unwrap();
     client.wait_for_settlement(&receipt).await.unwrap();
 }
 
@@ -155,7 +156,7 @@ async fn client_follows_a_replica_to_its_sequencer_over_tls() {
     let (_, follower_url) = urls.iter().find(|(node, _)| *node != sequencer).unwrap();
     let client = connect_with_authority(&network, follower_url).await;
     let outputs = vec![network.build_output(1, ClaimMode::Manual)];
-    client.withdraw(&network.alice, ChainId(0), outputs).await.unwrap();
+    client.withdraw(&network.alice, ChainId(0), generate_transfer_id(), outputs).await.unwrap();
     network.check_balances(1, 0).await;
 }
 

@@ -1,6 +1,6 @@
 //! A cluster of three chains whose positions start at 0, on each of which Alice has funds.
 
-use buttonwood_client::{Client, ClientSettings, Wallet};
+use buttonwood_client::{Client, ClientSettings, Wallet, generate_transfer_id};
 use buttonwood_deployment::{
     ChainSpec, ClusterOptions, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
     generate_network,
@@ -52,7 +52,10 @@ impl ThreeChains {
     }
 
     pub async fn withdraw(&self, source: u32, outputs: Vec<Output>) -> OperationReceipt {
-        self.client.withdraw(&self.alice, ChainId(source), outputs).await.unwrap()
+        self.client
+            .withdraw(&self.alice, ChainId(source), generate_transfer_id(), outputs)
+            .await
+            .unwrap()
     }
 
     /// Withdraws `output`, whose claim is automatic, and returns its credit.

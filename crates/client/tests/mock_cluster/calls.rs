@@ -109,7 +109,10 @@ async fn position_zero_of_chain_zero_is_claimed_once_with_a_fetched_proof() {
     let server = MockServer::start().await;
     let client = server.connect().await;
     let (source, destination, position) = (ChainId(0), ChainId(1), Position(0));
-    client.withdraw(&get_wallet(), source, vec![build_output(1, 5)]).await.unwrap();
+    client
+        .withdraw(&get_wallet(), source, generate_transfer_id(), vec![build_output(1, 5)])
+        .await
+        .unwrap();
     assert_eq!(client.get_claim(destination, source, position).await, Ok(None));
 
     let request = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
@@ -127,9 +130,14 @@ async fn reads_return_verified_chain_and_network_state() {
     let server = MockServer::start().await;
     let client = server.connect().await;
     let (chain, wallet) = (ChainId(0), get_wallet());
-    let receipt =
-        client.transfer(&wallet, chain, Address([2; 20]), TOKEN, Amount(1)).await.unwrap();
-    client.withdraw(&wallet, chain, vec![build_output(1, 5)]).await.unwrap();
+    let receipt = client
+        .transfer(&wallet, chain, generate_transfer_id(), Address([2; 20]), TOKEN, Amount(1))
+        .await
+        .unwrap();
+    client
+        .withdraw(&wallet, chain, generate_transfer_id(), vec![build_output(1, 5)])
+        .await
+        .unwrap();
 
     assert_eq!(client.get_balance(chain, wallet.get_address(), TOKEN).await, Ok(BALANCE));
     assert_eq!(client.get_certificate(chain, Some(Height(1))).await, Ok(receipt.certificate));
@@ -149,7 +157,10 @@ async fn receipt_under_a_rotated_aggregator_key_is_verified_after_a_registry_fet
     let server = MockServer::start().await;
     let (client, codes) = observe_codes(&server.connect().await);
     server.lock_chains().network.rotate_aggregator_key();
-    client.withdraw(&get_wallet(), ChainId(0), vec![build_output(1, 5)]).await.unwrap();
+    client
+        .withdraw(&get_wallet(), ChainId(0), generate_transfer_id(), vec![build_output(1, 5)])
+        .await
+        .unwrap();
     assert_eq!(client.get_registry().get_version(), RegistryVersion(1));
     assert_eq!(*codes.lock().unwrap(), []);
 }

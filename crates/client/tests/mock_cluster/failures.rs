@@ -17,7 +17,9 @@ fn refuse_call(code: ErrorCode) -> Reply {
 }
 
 async fn withdraw_once(client: &Client, source: u32) -> Result<OperationReceipt, ApiError> {
-    client.withdraw(&get_wallet(), ChainId(source), vec![build_output(2, 5)]).await
+    client
+        .withdraw(&get_wallet(), ChainId(source), generate_transfer_id(), vec![build_output(2, 5)])
+        .await
 }
 
 /// Makes `follower` answer as a replica of chain 0 whose sequencer is `sequencer`.
@@ -206,7 +208,10 @@ async fn valid_proofs_of_something_else_are_refused() {
 async fn claim_retries_one_exit_and_keeps_the_results_of_the_others() {
     let server = MockServer::start().await;
     let client = server.connect().await;
-    client.withdraw(&get_wallet(), ChainId(0), vec![build_output(1, 5); 3]).await.unwrap();
+    client
+        .withdraw(&get_wallet(), ChainId(0), generate_transfer_id(), vec![build_output(1, 5); 3])
+        .await
+        .unwrap();
     let request =
         GetClaimProof { position: Position(0), max_exit_count: 3, exit_root_height: None };
     let bundle = client.get_claim_proof(ChainId(0), request).await.unwrap().bundle;
@@ -244,7 +249,9 @@ async fn stalled_chain_is_refused_and_does_not_block_its_stream() {
     let withdraw = |source| {
         let client = client.clone();
         let outputs = vec![build_output(2, 1); 1_000];
-        tokio::spawn(async move { client.withdraw(&get_wallet(), ChainId(source), outputs).await })
+        tokio::spawn(async move {
+            client.withdraw(&get_wallet(), ChainId(source), generate_transfer_id(), outputs).await
+        })
     };
     let mut stalled = Vec::new();
     for request_count in 1..=5 {
@@ -301,4 +308,29 @@ async fn stream_refuses_a_skipped_epoch() {
     let mut stream = client.subscribe_transfers(ChainId(0), TransferKind::Exits, Height(1));
     assert_eq!(stream.receive_epoch().await.unwrap_err().code, InvalidResponse);
     assert_eq!(stream.receive_epoch().await.unwrap().certificate.header.height, Height(1));
+}
+
+#[tokio::test]
+async fn refusal_after_an_unanswered_attempt_is_an_unknown_outcome() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    for (first_code, expected) in [(Unavailable, Unavailable), (Overloaded, InsufficientBalance)] {
+        let mut codes = [first_code, InsufficientBalance].into_iter();
+        server.rewrite_replies(move |_, _| refuse_call(codes.next().unwrap()));
+        let error = withdraw_once(&client, 0).await.unwrap_err();
+        assert_eq!(error.code, expected);
+        assert!(error.to_string().contains("INSUFFICIENT_BALANCE"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn remote_url_needs_the_network_id() {
+    let server = MockServer::start().await;
+    // The first URL would answer, so the second is never dialled.
+    let urls = [server.address.as_str(), "https://gateway.invalid"];
+    let error = Client::connect(&urls, ClientSettings::default()).await.err().unwrap();
+    assert!(error.code == InvalidArgument && error.message.contains("network id"), "{error}");
+    let expected_network = Some(server.connect().await.get_network_id());
+    let settings = ClientSettings { expected_network, ..ClientSettings::default() };
+    assert!(Client::connect(&urls, settings).await.is_ok());
 }

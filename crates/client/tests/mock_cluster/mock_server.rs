@@ -197,7 +197,7 @@ pub fn build_output(destination: u32, amount: u128) -> Output {
 
 pub async fn sign_withdrawal(client: &Client, source: u32, outputs: &[Output]) -> SignedOperation {
     let action = Action::Withdraw { outputs: outputs.to_vec() };
-    get_wallet().sign_action(client, ChainId(source), action).await.unwrap()
+    get_wallet().sign_action(client, ChainId(source), generate_transfer_id(), action).await.unwrap()
 }
 
 /// Returns a client whose failed attempts' codes are appended to the list.

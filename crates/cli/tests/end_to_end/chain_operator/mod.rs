@@ -4,6 +4,7 @@ mod backup;
 mod other_software;
 mod policy;
 
+use buttonwood_client::generate_transfer_id;
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -28,7 +29,12 @@ impl Payments {
         let task = tokio::spawn(async move {
             let mut receipts = Vec::new();
             while *receiver.borrow() || receipts.is_empty() {
-                receipts.push(client.withdraw(&alice, ChainId(0), vec![output; 20]).await.unwrap());
+                receipts.push(
+                    client
+                        .withdraw(&alice, ChainId(0), generate_transfer_id(), vec![output; 20])
+                        .await
+                        .unwrap(),
+                );
             }
             for receipt in &receipts {
                 client.wait_for_settlement(receipt).await.unwrap();

@@ -7,13 +7,13 @@ use buttonwood_protocol::{ChainId, ClaimMode, OperationReceipt, VersionedPolicy}
 use serde_json::json;
 
 use super::{Payments, get_replica};
-use crate::harness::{Network, TOKEN};
+use crate::harness::{Network, TOKEN, withdraw_unchecked};
 
 const SET: &str = "policy set --chain 1 --key alice.key";
 
 async fn withdraw_held(network: &Network, amount: u128, expected: PolicyHold) -> OperationReceipt {
     let outputs = vec![network.build_output(amount, ClaimMode::Automatic)];
-    let receipt = network.client.withdraw(&network.alice, ChainId(0), outputs).await.unwrap();
+    let receipt = withdraw_unchecked(&network.client, &network.alice, ChainId(0), outputs).await;
     let (source, payment) = (ChainId(0), receipt.get_exits()[0].payment);
     let (sender, transfer_id) = (payment.sender, payment.transfer_id);
     let query = TransferQuery { source, sender, transfer_id, valid_until_ms: None };
@@ -35,6 +35,11 @@ async fn policy_needs_the_authority_survives_restarts_and_releases_held_exits() 
     let outcome = network.run("policy set --chain 1 --key bob.key --block 0");
     outcome.expect_error(3, "PERMISSION_DENIED", "is not the token authority");
     network.run(&format!("{SET} --block 9")).expect_error(3, "UNKNOWN_CHAIN", "chain 9");
+    network.run(&format!("{SET} --unblock 9")).expect_error(3, "UNKNOWN_CHAIN", "chain 9");
+    network.run(&format!("{SET} --block 1")).expect_error(2, "INVALID_ARGUMENT", "own chain");
+    for change in ["--accept 0:7", "--refuse 1:0", "--minimum 0:7=5base"] {
+        network.run(&format!("{SET} {change}")).expect_error(3, "UNKNOWN_TOKEN", "has not created");
+    }
     assert_eq!(network.run("policy show --chain 1").expect_json()["version"], 0);
 
     network.run(&format!("{SET} --minimum {TOKEN}=5base")).expect_json();

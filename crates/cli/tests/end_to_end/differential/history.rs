@@ -1,6 +1,7 @@
 //! The exported history of a real cluster, with the keys that are needed to mutate it.
 
 use buttonwood_audit::{ChainOrigin, ExportReader, export_chain};
+use buttonwood_client::generate_transfer_id;
 use buttonwood_fuzz::witness_mutation::CheckpointSigner;
 use buttonwood_merkle::log::MerkleLog;
 use buttonwood_protocol::ClaimMode::{Automatic, Manual};
@@ -33,7 +34,7 @@ async fn run_workload(chains: &ThreeChains, source: u32) {
         let outputs = [(1, Manual), (1, Manual), (1, Manual), (2, Automatic), (2, Automatic)]
             .map(|(offset, mode)| build_output((source + offset) % 3, wallet, 1 << 62, mode));
         let (issued, receipt) = tokio::join!(
-            client.issue_token(alice, ChainId(source), wallet, operation),
+            client.issue_token(alice, ChainId(source), generate_transfer_id(), wallet, operation),
             chains.withdraw(source, outputs.into())
         );
         issued.unwrap();

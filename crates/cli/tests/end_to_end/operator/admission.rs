@@ -6,7 +6,7 @@ use buttonwood_client::{Client, Wallet};
 use buttonwood_deployment::{Admission, create_key_file};
 use buttonwood_protocol::{Amount, ChainId, ClaimMode, NodeId, OperationReceipt, Output, TokenId};
 
-use crate::harness::{TOKEN, wait_until};
+use crate::harness::{TOKEN, wait_until, withdraw_unchecked};
 use crate::hosts::{CHAIN_COUNT, Hosts, Load, get_wallet};
 
 const CHAIN: ChainId = ChainId(CHAIN_COUNT);
@@ -35,7 +35,7 @@ async fn withdraw(
 ) -> OperationReceipt {
     let (recipient, claim_mode) = (get_wallet(3).get_address(), ClaimMode::Automatic);
     let output = Output { destination, recipient, token, amount: Amount(5), claim_mode };
-    client.withdraw(sender, source, vec![output]).await.unwrap()
+    withdraw_unchecked(client, sender, source, vec![output]).await
 }
 
 /// Sends 5 of the member's token to each other chain and back.

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{self, Write};
 
 use buttonwood_audit::export_chain;
-use buttonwood_client::ErrorCode;
+use buttonwood_client::{ErrorCode, generate_transfer_id};
 use buttonwood_protocol::{Amount, ChainId, ClaimMode, GroupId, NodeId, Output};
 
 use crate::harness::{TOKEN, run};
@@ -82,7 +82,10 @@ async fn rotations_keep_old_exits_claimable_audits_passing_and_nodes_restartable
     let (recipient, claim_mode) = (get_wallet(3).get_address(), ClaimMode::Manual);
     let output =
         Output { destination: ChainId(1), recipient, token: TOKEN, amount: Amount(7), claim_mode };
-    let old_exit = client.withdraw(&get_wallet(4), ChainId(0), vec![output]).await.unwrap();
+    let old_exit = client
+        .withdraw(&get_wallet(4), ChainId(0), generate_transfer_id(), vec![output])
+        .await
+        .unwrap();
     let (load, process_ids) = (Load::start(&client), hosts.get_process_ids());
     let aggregator = NodeId::Replica { group: GroupId::Aggregator, index: 0 };
     let old_key = hosts.open_deployment().load_node(aggregator).unwrap().signing_keys.remove(0);
