@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::member::Member;
 use crate::raft_types::build_membership;
 use crate::startup::probe_peer;
-use crate::types::{has_data, list_peers};
+use crate::types::{HardState, has_data, list_peers};
 use crate::{AdminError, Role};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -206,7 +206,7 @@ pub(crate) fn get_status(member: &Member) -> ReplicaStatus {
     ReplicaStatus {
         role: member.role.borrow().clone(),
         incarnation: member.peers.own_record.record.incarnation,
-        term: log.read_hard_state(|state| state.vote.map_or(0, |vote| vote.term)),
+        term: log.read_hard_state(HardState::get_term),
         last_log_index: log.get_last_id().map(|id| id.index),
         applied_index: applied_id.map(|id| id.index).max(flushed_index),
         flushed_index,

@@ -39,7 +39,7 @@ pub(crate) struct FlushedState {
 
 pub(crate) enum SnapshotData {
     /// This replica's own state, to be sent.
-    Flushed(StoreSnapshot),
+    Flushed(FlushedState),
     /// The leader's state, to be installed.
     Imported(ImportedSnapshot),
 }
@@ -60,7 +60,7 @@ impl FlushedState {
     }
 
     fn to_snapshot(&self) -> Snapshot {
-        build_snapshot(self.id, SnapshotData::Flushed(self.snapshot.clone()))
+        build_snapshot(self.id, SnapshotData::Flushed(self.clone()))
     }
 }
 

@@ -16,6 +16,7 @@ use crate::MAX_COMMAND_BYTES;
 use crate::applier::{APPLIED_ID_KEY, decode_applied_id};
 use crate::log::Log;
 use crate::member::{LOG_DIRECTORY, Member};
+use crate::snapshot_transfer::export_chunk;
 use crate::types::{Entry, LogId, get_next_index};
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -113,9 +114,11 @@ async fn send_backup(
     }
     let host = member.peers.endpoint.get_host();
     let mut exporter = host.run_blocking(move || flushed.snapshot.begin_export()).await;
-    loop {
-        let read = move || (exporter.read_chunk(CHUNK_BYTES), exporter);
-        let (Some(chunk), returned) = host.run_blocking(read).await else { break };
+    let describe_corruption =
+        |error| format!("{error}; the replica has asked its peers for that block, so try again");
+    while let Some((chunk, returned)) =
+        export_chunk(&member.peers, exporter, CHUNK_BYTES).await.map_err(describe_corruption)?
+    {
         exporter = returned;
         let pause = sleep(Duration::from_secs_f64(chunk.len() as f64 / STATE_BYTES_PER_SECOND));
         send_chunk(sender, receiver, Content::State(chunk)).await?;

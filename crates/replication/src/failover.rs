@@ -24,21 +24,31 @@ const RESTARTED_LEADER_INTERVAL: Duration = Duration::from_millis(100);
 
 /// `vote` is for another replica. Calls to `raft` fail only if it has stopped.
 async fn drop_lease(raft: &Raft, vote: Vote) {
-    // A transfer to any other replica makes openraft drop the lease of `vote`, and nothing more.
+    // A transfer to any other replica makes openraft disable the lease until the vote changes.
+    // Heartbeats do not restore it, so this needs evidence that the leader is gone.
     let request = TransferLeaderRequest::new(vote.into(), vote.voted_for, None);
     _ = raft.handle_transfer_leader(request).await;
 }
 
-/// Shortens the restart of a whole group. `vote` is the one with which Raft has started.
-///
-/// A follower has not heard from its leader in this process, so it holds no lease for it. The former
-/// leader campaigns at once.
-pub(crate) async fn replace_leader_after_restart(member: &Member, raft: &Raft, vote: Option<Vote>) {
-    let Some(vote) = vote.filter(|vote| vote.is_committed) else { return };
-    if vote.voted_for != member.peers.own_index {
-        return drop_lease(raft, vote).await;
+/// Drops the lease if `pre_vote` is from this replica's own leader, which therefore no longer leads.
+/// openraft makes that exception for a vote, but not for a pre-vote.
+pub(crate) async fn drop_lease_if_leader_campaigns(member: &Member, raft: &Raft, pre_vote: Vote) {
+    if let Some(vote) = member.peers.log.get_vote()
+        && vote.is_committed
+        && vote.voted_for == pre_vote.voted_for
+        && vote.term < pre_vote.term
+    {
+        drop_lease(raft, vote).await;
     }
-    let get_term = || member.peers.log.read_hard_state(|state| state.vote.map(|vote| vote.term));
+}
+
+/// Shortens the restart of a whole group: the former leader campaigns at once. `vote` is the one
+/// with which Raft has started.
+pub(crate) async fn campaign_if_former_leader(member: &Member, raft: &Raft, vote: Option<Vote>) {
+    let is_own_leadership =
+        |vote: &Vote| vote.is_committed && vote.voted_for == member.peers.own_index;
+    let Some(vote) = vote.filter(is_own_leadership) else { return };
+    let get_term = || member.peers.log.get_vote().map(|vote| vote.term);
     for _ in 0..RESTARTED_LEADER_ATTEMPTS {
         if get_term() == Some(vote.term) && member.may_campaign() {
             _ = raft.trigger().elect(true).await;
@@ -51,8 +61,9 @@ pub(crate) async fn replace_leader_after_restart(member: &Member, raft: &Raft, v
 pub(crate) async fn replace_leader_if_stopped(member: &Member, peer: u8) {
     let Ok(raft) = member.get_raft() else { return };
     let peers = &member.peers;
-    let get_vote = || peers.log.read_hard_state(|state| state.vote);
-    let Some(vote) = get_vote().filter(|vote| vote.is_committed && vote.voted_for == peer) else {
+    let Some(vote) =
+        peers.log.get_vote().filter(|vote| vote.is_committed && vote.voted_for == peer)
+    else {
         return;
     };
     // A live leader also closes connections. A slow one is left to the election timeout.
@@ -65,7 +76,7 @@ pub(crate) async fn replace_leader_if_stopped(member: &Member, peer: u8) {
     drop_lease(raft, vote).await;
     let is_first = list_peers(peer).next() == Some(peers.own_index);
     sleep(if is_first { FIRST_CANDIDATE_DELAY } else { SECOND_CANDIDATE_DELAY }).await;
-    if get_vote() == Some(vote) && member.may_campaign() {
+    if peers.log.get_vote() == Some(vote) && member.may_campaign() {
         _ = raft.trigger().elect(true).await;
     }
 }

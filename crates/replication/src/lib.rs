@@ -7,6 +7,7 @@
 mod admin;
 mod append_stream;
 mod applier;
+mod archive_repair;
 mod backup;
 mod error;
 mod failover;
@@ -25,6 +26,7 @@ mod peers;
 mod purge;
 mod raft_types;
 mod replica;
+mod request_checks;
 mod role;
 mod server;
 mod settings;

@@ -55,7 +55,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<RaftVote>> {
-        Ok(self.read_hard_state(|state| state.vote).map(Into::into))
+        Ok(self.get_vote().map(Into::into))
     }
 }
 

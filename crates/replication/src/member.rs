@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use buttonwood_protocol::NodeId;
-use buttonwood_storage::{ArchivePrefix, DataDirectory};
+use buttonwood_storage::{ArchivePrefix, ArchiveRepairer, DataDirectory};
 use buttonwood_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
@@ -89,6 +89,10 @@ impl Member {
 
     pub fn get_raft(&self) -> Result<&Raft, Refusal> {
         self.raft.get().ok_or(Refusal::Gated)
+    }
+
+    pub fn get_archive_repairer(&self) -> ArchiveRepairer {
+        self.flushed.borrow().snapshot.get_archive_repairer()
     }
 
     pub fn lock_gate(&self) -> MutexGuard<'_, Gate> {

@@ -103,14 +103,17 @@ pub(crate) enum ControlRequest {
     },
     /// Only a follower that is past its gate and may campaign answers it.
     GetAppliedIndex,
+    ReadArchiveBlock {
+        offset: u64,
+    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct AppendRequest {
-    vote: Vote,
-    previous_id: Option<LogId>,
-    committed_id: Option<LogId>,
-    entries: Vec<Entry>,
+    pub vote: Vote,
+    pub previous_id: Option<LogId>,
+    pub committed_id: Option<LogId>,
+    pub entries: Vec<Entry>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -166,6 +169,8 @@ pub(crate) enum Response {
         vote: Vote,
     },
     AppliedIndex(Option<u64>),
+    /// `None` if the responder's copy is missing or corrupt.
+    ArchiveBlock(Option<Vec<u8>>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

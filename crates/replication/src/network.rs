@@ -121,13 +121,13 @@ impl RaftNetworkV2<Types> for PeerClient {
         cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
         _option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let SnapshotData::Flushed(snapshot) = snapshot.snapshot else {
+        let SnapshotData::Flushed(flushed) = snapshot.snapshot else {
             unreachable!("the current snapshot is always the last flush");
         };
         tokio::select! {
             biased;
             closed = cancelled => Err(closed.into()),
-            result = send_snapshot(&self.peers, self.target, vote.into(), snapshot) => match result {
+            result = send_snapshot(&self.peers, self.target, vote.into(), flushed) => match result {
                 Ok(vote) => Ok(SnapshotResponse::new(vote.into())),
                 Err(error) => Err(Unreachable::from_string(error).into()),
             },

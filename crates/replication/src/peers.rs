@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId, NodeRecord, SignedNodeRecord};
+use buttonwood_storage::StorageError;
 use buttonwood_transport::{Endpoint, RpcClient, TransportError};
 
 use crate::log::Log;
 use crate::messages::{ControlRequest, ControlService, Refusal, Reply, Response};
+use crate::purge::LogPins;
 use crate::types::PerReplica;
 
 #[derive(Debug, thiserror::Error)]
@@ -15,6 +17,8 @@ pub(crate) enum PeerError {
     Transport(#[from] TransportError),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
     #[error("the peer has incarnation {0}, which has been replaced")]
     Replaced(u64),
     #[error("the peer's response does not match the request")]
@@ -26,6 +30,7 @@ pub(crate) enum PeerError {
 pub(crate) struct Peers {
     pub endpoint: Endpoint,
     pub log: Log,
+    pub log_pins: LogPins,
     pub own_index: u8,
     pub own_record: SignedNodeRecord,
     group: GroupId,
@@ -55,7 +60,17 @@ impl Peers {
             (node != endpoint.get_node_id()).then(|| RpcClient::new(&endpoint, node))
         });
         let own_record = endpoint.get_record();
-        Self { endpoint, log, own_index, own_record, group, control_clients, call_timeout }
+        let log_pins = LogPins::default();
+        Self {
+            endpoint,
+            log,
+            log_pins,
+            own_index,
+            own_record,
+            group,
+            control_clients,
+            call_timeout,
+        }
     }
 
     pub fn get_node_id(&self, index: u8) -> NodeId {

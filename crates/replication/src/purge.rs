@@ -1,16 +1,39 @@
 //! Purges the log behind the flushed state.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::member::Member;
 use crate::raft_types::Raft;
+use crate::types::PerReplica;
 
 /// A follower that is absent for less than this catches up from the log, if `retained_log_bytes`
 /// allows. The alternative, a snapshot, carries all of the tables.
 const LOG_RETENTION: Duration = Duration::from_secs(60);
+/// The log after a snapshot that is being sent is kept up to this multiple of `retained_log_bytes`.
+const PINNED_RETENTION_FACTOR: u64 = 16;
+
+/// The last index of the snapshot that is being sent to each follower. openraft would purge the
+/// entries after it, and a follower of a busy leader would need one snapshot after another.
+#[derive(Default)]
+pub(crate) struct LogPins(Mutex<PerReplica<Weak<u64>>>);
+
+impl LogPins {
+    /// Keeps the entries after `index` for `follower` until the result is dropped.
+    pub fn pin_entries_after(&self, follower: u8, index: u64) -> Arc<u64> {
+        let pin = Arc::new(index);
+        self.0.lock()[usize::from(follower)] = Arc::downgrade(&pin);
+        pin
+    }
+
+    fn get_lowest_index(&self) -> Option<u64> {
+        self.0.lock().iter().filter_map(|pin| pin.upgrade().map(|index| *index)).min()
+    }
+}
 
 /// After each flush, tells openraft about the new snapshot and purges the log. Ends with Raft.
 pub(crate) async fn purge_after_flushes(member: &Member, raft: &Raft) {
@@ -21,12 +44,17 @@ pub(crate) async fn purge_after_flushes(member: &Member, raft: &Raft) {
         let Some(flushed_id) = flushed.borrow_and_update().id else { continue };
         recent_flushes.push_back((Instant::now(), flushed_id.index));
         let retained_bytes = member.settings.retained_log_bytes;
-        let mut purge_index = member.peers.log.find_purge_index(flushed_id.index, retained_bytes);
+        let find_purge_index = |bytes| member.peers.log.find_purge_index(flushed_id.index, bytes);
+        let mut purge_index = find_purge_index(retained_bytes);
         while let Some(&(time, index)) = recent_flushes.front()
             && time.elapsed() >= LOG_RETENTION
         {
             recent_flushes.pop_front();
             purge_index = purge_index.max(Some(index));
+        }
+        if let Some(pinned_index) = member.peers.log_pins.get_lowest_index() {
+            let limit = find_purge_index(retained_bytes.saturating_mul(PINNED_RETENTION_FACTOR));
+            purge_index = purge_index.min(limit.max(Some(pinned_index)));
         }
         if raft.trigger().snapshot().await.is_err() {
             return;

@@ -8,7 +8,8 @@ use futures::StreamExt;
 use openraft::raft::TransferLeaderRequest;
 use tokio::task::JoinSet;
 
-use crate::failover::replace_leader_if_stopped;
+use crate::archive_repair::read_archive_block;
+use crate::failover::{drop_lease_if_leader_campaigns, replace_leader_if_stopped};
 use crate::leader_placement::report_applied_index;
 use crate::member::Member;
 use crate::messages::{
@@ -16,6 +17,7 @@ use crate::messages::{
     ProbeResponse, Refusal, Reply, Response, SnapshotService, VoteRequest,
 };
 use crate::peers::get_peer_index;
+use crate::request_checks::{check_append, check_vote};
 use crate::snapshot_transfer::receive_snapshot;
 use crate::types::{PerReplica, Vote};
 
@@ -71,7 +73,7 @@ async fn serve_appends(
         Some((receiver.receive().await.ok()?, receiver))
     });
     let mut replies = requests
-        .map(|request| member.peers.serve_request(&peer, handle_append(&member, request)))
+        .map(|request| member.peers.serve_request(&peer, handle_append(&member, &peer, request)))
         .buffered(MAX_APPENDS_IN_FLIGHT)
         .boxed();
     while let Some(reply) = replies.next().await
@@ -81,7 +83,12 @@ async fn serve_appends(
 }
 
 /// Raft itself rejects a term below the gate's floor: it starts in at least that term.
-async fn handle_append(member: &Member, request: AppendRequest) -> Result<Response, Refusal> {
+async fn handle_append(
+    member: &Member,
+    peer: &NodeRecord,
+    request: AppendRequest,
+) -> Result<Response, Refusal> {
+    check_append(&request, get_peer_index(peer))?;
     let result = member.get_raft()?.append_entries(request.into()).await;
     Ok(Response::Append(result.map_err(Refusal::from_error)?.into()))
 }
@@ -98,10 +105,11 @@ async fn handle_control(
         ControlRequest::Probe { .. } => {
             Err(Refusal::from_error("the probe's record differs from the connection's"))
         }
-        ControlRequest::Heartbeat(request) => handle_append(member, request).await,
-        ControlRequest::PreVote(request) => handle_vote(member, request, true).await,
-        ControlRequest::Vote(request) => handle_vote(member, request, false).await,
+        ControlRequest::Heartbeat(request) => handle_append(member, peer, request).await,
+        ControlRequest::PreVote(request) => handle_vote(member, peer, request, true).await,
+        ControlRequest::Vote(request) => handle_vote(member, peer, request, false).await,
         ControlRequest::GetAppliedIndex => report_applied_index(member),
+        ControlRequest::ReadArchiveBlock { offset } => Ok(read_archive_block(member, offset).await),
         ControlRequest::TransferLeadership { vote, successor, last_log_id } => {
             let raft = member.get_raft()?;
             if successor == member.peers.own_index && !member.may_campaign() {
@@ -134,15 +142,20 @@ async fn handle_probe(
 
 async fn handle_vote(
     member: &Member,
+    peer: &NodeRecord,
     request: VoteRequest,
     is_pre_vote: bool,
 ) -> Result<Response, Refusal> {
     let raft = member.get_raft()?;
+    check_vote(request.vote, get_peer_index(peer), false)?;
+    if is_pre_vote {
+        drop_lease_if_leader_campaigns(member, raft, request.vote).await;
+    }
     if !member.lock_gate().may_grant_vote(request.vote.term, request.last_log_id) {
         // A rejection, unlike a refusal, tells a candidate with an old term about the newer one.
         let log = &member.peers.log;
         let no_vote = Vote { term: 0, voted_for: member.peers.own_index, is_committed: false };
-        let vote = log.read_hard_state(|state| state.vote).unwrap_or(no_vote);
+        let vote = log.get_vote().unwrap_or(no_vote);
         return Ok(Response::Vote { vote, is_granted: false, last_log_id: log.get_last_id() });
     }
     let request = request.into();

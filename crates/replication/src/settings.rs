@@ -25,7 +25,8 @@ pub struct ReplicationSettings {
     /// A busy replica flushes no more often than about this, unless 32 times `flush_interval_bytes`
     /// have accumulated. Fewer, larger flushes need less compaction.
     pub min_flush_interval_ms: u32,
-    /// The most log that is kept behind the flushed state for a follower that is absent.
+    /// The most log that is kept behind the flushed state for a follower that is absent. For
+    /// one that is receiving a snapshot, it is 16 times this.
     pub retained_log_bytes: u64,
     /// The index of the replica that leads whenever it is healthy. Next in line are the following
     /// indexes, in cyclic order. `None` leaves leadership where an election puts it.

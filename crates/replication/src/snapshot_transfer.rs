@@ -4,16 +4,20 @@
 use std::time::Duration;
 
 use buttonwood_protocol::NodeRecord;
-use buttonwood_storage::StoreSnapshot;
+use buttonwood_storage::{SnapshotExporter, StorageError};
 use buttonwood_transport::{Receiver, Sender};
 use tokio::time::timeout;
 
-use crate::applier::{APPLIED_ID_KEY, SnapshotData, build_snapshot, decode_applied_id};
+use crate::applier::{
+    APPLIED_ID_KEY, FlushedState, SnapshotData, build_snapshot, decode_applied_id,
+};
+use crate::archive_repair::repair_archive;
 use crate::member::Member;
 use crate::messages::{
     Refusal, Reply, Response, SNAPSHOT_CHUNK_BYTES, SnapshotRequest, SnapshotService,
 };
-use crate::peers::{PeerError, Peers};
+use crate::peers::{PeerError, Peers, get_peer_index};
+use crate::request_checks::check_vote;
 use crate::types::Vote;
 
 /// The longest wait for a connection or for one chunk.
@@ -21,25 +25,40 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest wait for the follower to sync, compact and load the whole state.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Returns the vote of replica `target` after it has installed or rejected `snapshot`.
+/// Returns the next chunk of `exporter`, and `exporter` itself. It repairs a corrupt archive block
+/// before it returns the error, so that the next export can succeed.
+pub(crate) async fn export_chunk(
+    peers: &Peers,
+    mut exporter: SnapshotExporter,
+    target_bytes: usize,
+) -> Result<Option<(Vec<u8>, SnapshotExporter)>, StorageError> {
+    let read = move || (exporter.read_chunk(target_bytes), exporter);
+    let (result, exporter) = peers.endpoint.get_host().run_blocking(read).await;
+    if result.is_err() {
+        repair_archive(peers, exporter.get_snapshot().get_archive_repairer()).await;
+    }
+    Ok(result?.map(|chunk| (chunk, exporter)))
+}
+
+/// Returns the vote of replica `target` after it has installed or rejected the snapshot.
 pub(crate) async fn send_snapshot(
     peers: &Peers,
     target: u8,
     vote: Vote,
-    snapshot: StoreSnapshot,
+    FlushedState { id, snapshot }: FlushedState,
 ) -> Result<Vote, PeerError> {
     let host = peers.endpoint.get_host();
     let opening = peers.endpoint.open::<SnapshotService>(peers.get_node_id(target));
     let (sender, mut receiver) = timeout(CHUNK_TIMEOUT, opening).await??;
+    // Only now, so that a follower that is down pins nothing.
+    let _pin = id.map(|id| peers.log_pins.pin_entries_after(target, id.index));
     let reply = timeout(CHUNK_TIMEOUT, receiver.receive()).await??;
     let Response::SnapshotBase(base) = peers.accept_reply(target, reply)? else {
         return Err(PeerError::UnexpectedResponse);
     };
     tracing::info!(follower = target, base_bytes = base.length, "sending a snapshot");
     let mut exporter = host.run_blocking(move || snapshot.resume_export(base)).await;
-    loop {
-        let read = move || (exporter.read_chunk(SNAPSHOT_CHUNK_BYTES), exporter);
-        let (Some(chunk), returned) = host.run_blocking(read).await else { break };
+    while let Some((chunk, returned)) = export_chunk(peers, exporter, SNAPSHOT_CHUNK_BYTES).await? {
         exporter = returned;
         timeout(CHUNK_TIMEOUT, sender.send(&SnapshotRequest::Chunk(chunk))).await??;
     }
@@ -87,6 +106,7 @@ pub(crate) async fn receive_snapshot(
         importer = host.run_blocking(write).await.map_err(discard_partial_import)?;
         member.partial_import.send_replace(importer.get_archive_prefix());
     };
+    check_vote(vote, get_peer_index(peer), true)?;
     let imported = host.run_blocking(|| importer.finish()).await.map_err(discard_partial_import)?;
     let id = decode_applied_id(imported.get(APPLIED_ID_KEY));
     // A deposed leader may have flushed its successor's entries before it started to send.

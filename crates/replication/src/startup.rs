@@ -8,7 +8,8 @@ use tokio::time::sleep;
 
 use crate::Role;
 use crate::applier::Applier;
-use crate::failover::replace_leader_after_restart;
+use crate::archive_repair::repair_archive;
+use crate::failover::campaign_if_former_leader;
 use crate::gate::Report;
 use crate::leader_placement::follow_leader_preference;
 use crate::member::Member;
@@ -26,13 +27,15 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// Passes the gate and then runs the tasks that accompany Raft.
 pub(crate) async fn run_member(member: Arc<Member>) {
     let term_floor = pass_gate(&member).await;
-    let stored_vote = member.peers.log.read_hard_state(|state| state.vote);
+    // Both peers have just answered, and nothing reads the archive until Raft runs.
+    repair_archive(&member.peers, member.get_archive_repairer()).await;
+    let stored_vote = member.peers.log.get_vote();
     let raft = start_raft(&member, term_floor).await;
     let raft = member.raft.get_or_init(|| raft);
     tokio::join!(
         biased;
         enable_elections_after_catch_up(&member, raft),
-        replace_leader_after_restart(&member, raft, stored_vote.filter(|vote| vote.term >= term_floor)),
+        campaign_if_former_leader(&member, raft, stored_vote.filter(|vote| vote.term >= term_floor)),
         publish_roles(&member, raft),
         purge_after_flushes(&member, raft),
         follow_leader_preference(&member),
@@ -69,7 +72,7 @@ async fn probe_missing_peers(member: &Member) {
         };
         let hard_state = &response.hard_state;
         let report = Report {
-            term: hard_state.vote.map_or(0, |vote| vote.term),
+            term: hard_state.get_term(),
             last_log_id: response.last_log_id,
             incarnations: std::array::from_fn(|index| hard_state.get_incarnation(index as u8)),
         };
@@ -101,7 +104,7 @@ async fn start_raft(member: &Member, term_floor: u64) -> Raft {
     // earlier leaders with a term that deposes them, and campaigns only in later terms.
     let term = term_floor.max(log.get_last_id().map_or(0, |id| id.term));
     log.update_hard_state(|state| {
-        if state.vote.map_or(0, |vote| vote.term) < term {
+        if state.get_term() < term {
             state.vote = Some(Vote { term, voted_for: *own_index, is_committed: false });
         }
     });

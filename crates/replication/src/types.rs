@@ -74,6 +74,10 @@ pub(crate) struct HardState {
 }
 
 impl HardState {
+    pub fn get_term(&self) -> u64 {
+        self.vote.map_or(0, |vote| vote.term)
+    }
+
     pub fn get_incarnation(&self, index: u8) -> u64 {
         self.records[usize::from(index)].as_ref().map_or(0, |signed| signed.record.incarnation)
     }
@@ -81,5 +85,5 @@ impl HardState {
 
 /// Returns whether a replica in this state has taken part in an initialized group.
 pub(crate) fn has_data(hard_state: &HardState, last_log_id: Option<LogId>) -> bool {
-    last_log_id.is_some() || hard_state.vote.is_some_and(|vote| vote.term > 0)
+    last_log_id.is_some() || hard_state.get_term() > 0
 }

@@ -2,6 +2,8 @@
 //!
 //! A record may span segments. The archive does not record its own durable length; the tables do.
 
+mod repair;
+
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,6 +11,7 @@ use std::sync::Arc;
 use buttonwood_runtime::{File, FileSystem};
 use parking_lot::Mutex;
 
+pub use self::repair::ArchiveRepairer;
 use crate::error::{IoContext, Result, StorageError};
 use crate::record::{BLOCK_BYTES, HEADER_BYTES, MAX_RECORD_BYTES, RecordLocation};
 
@@ -148,9 +151,7 @@ impl Archive {
             let payload_index = (block.offset - start) as usize + HEADER_BYTES;
             let header = block.build_header(&bytes[payload_index..][..block.length]);
             if bytes[payload_index - HEADER_BYTES..payload_index] != header {
-                let path = self.get_segment_path(block.offset / self.segment_bytes);
-                let cause = format!("checksum mismatch at offset {}", block.offset);
-                return Err(StorageError::corrupt(&path, cause));
+                return Err(self.report_corrupt_block(block.offset));
             }
             let first = range.start.saturating_sub(block.payload_start);
             let end = block.length.min(range.end - block.payload_start);

@@ -58,8 +58,12 @@ impl StateDirectory {
         let current_path = path.join(CURRENT_FILE);
         let current = file_system.read_file(&current_path).with_path("read", &current_path)?;
         let names = file_system.list(&path).with_path("list", &path)?;
+        let numbers = names.iter().filter_map(|name| parse_generation_name(name));
+        let generations: BTreeMap<_, _> = numbers.map(|number| (number, Weak::new())).collect();
         let current_number = match &current {
-            None => 0,
+            // Generation 0 is created first, and is removed only after `current` is durable.
+            None if generations.first_key_value().is_none_or(|(number, _)| *number == 0) => 0,
+            None => return Err(StorageError::corrupt(&current_path, "the file is missing")),
             Some(contents) => {
                 let name = String::from_utf8_lossy(contents);
                 let is_present = names.iter().any(|present| *present == name);
@@ -68,8 +72,6 @@ impl StateDirectory {
                 })?
             }
         };
-        let numbers = names.iter().filter_map(|name| parse_generation_name(name));
-        let generations: BTreeMap<_, _> = numbers.map(|number| (number, Weak::new())).collect();
         let next_number = generations.keys().max().map_or(1, |highest| highest + 1);
         let catalog = Mutex::new(Catalog { current_number, next_number, generations });
         let data_directory = data_directory.clone();

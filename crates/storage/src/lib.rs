@@ -5,10 +5,11 @@
 //! archive. After a crash the store reopens at its last flush, and the log is replayed from there.
 //!
 //! ```text
-//! identity                      format version, network and node
-//! state/current                 the number of the current generation; absent means 0
-//! state/generation-N/tables/    keys and values
-//! state/generation-N/archive-M  segment M of the archive
+//! identity                          format version, network and node
+//! state/current                     the name of the current generation; absent means number 0
+//! state/generation-N/tables/        keys and values
+//! state/generation-N/archive-M      segment M of the archive
+//! state/generation-N/corrupt-block  the offset of an archive block that needs repair
 //! ```
 
 mod archive;
@@ -23,6 +24,7 @@ mod snapshot;
 mod store;
 mod tables;
 
+pub use archive::ArchiveRepairer;
 pub use archive_prefix::{ArchivePrefix, PrefixSummary};
 pub use data_directory::{DataDirectory, DirectoryIdentity, FORMAT_VERSION};
 pub use direction::Direction;

@@ -68,6 +68,14 @@ impl Block {
     }
 }
 
+/// Returns the block, with its header, at the start of `bytes` if it is valid at `offset`.
+pub(crate) fn split_valid_block(offset: u64, bytes: &[u8]) -> Option<&[u8]> {
+    let (header, rest) = bytes.split_first_chunk()?;
+    let length = u64::from_le_bytes(*header) as u32 as usize;
+    let expected = Block { offset, length, payload_start: 0 }.build_header(rest.get(..length)?);
+    (expected == *header).then(|| &bytes[..HEADER_BYTES + length])
+}
+
 /// Verifies the checksums of an archive that arrives in pieces of any size.
 #[derive(Default)]
 pub(crate) struct RecordVerifier {
@@ -90,6 +98,9 @@ impl RecordVerifier {
             self.header.extend_from_slice(header);
             let Ok(header) = self.header[..].try_into().map(u64::from_le_bytes) else { break };
             let length = header as u32 as usize;
+            if length > BLOCK_BYTES {
+                return Err(self.block_offset);
+            }
             let block = Block { offset: self.block_offset, length, payload_start: 0 };
             if self.payload_bytes_seen == 0 {
                 self.hasher = block.start_checksum();

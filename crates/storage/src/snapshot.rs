@@ -11,7 +11,8 @@ use crate::generation::{Generation, StateDirectory};
 use crate::record::RecordVerifier;
 use crate::tables::{EntryIterator, TableView};
 use crate::{
-    ArchivePrefix, Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, PrefixSummary, Store, Value,
+    ArchivePrefix, ArchiveRepairer, Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, PrefixSummary,
+    Store, Value,
 };
 
 /// The two length prefixes of an encoded entry.
@@ -52,6 +53,11 @@ impl StoreSnapshot {
         ArchivePrefix { generation: self.generation.clone(), length }
     }
 
+    /// The repairer covers the whole archive, also the records after this flush.
+    pub fn get_archive_repairer(&self) -> ArchiveRepairer {
+        ArchiveRepairer { generation: self.generation.clone() }
+    }
+
     /// Starts an export for an importer with `base`, which it leaves out if this archive agrees.
     pub fn resume_export(&self, base: PrefixSummary) -> SnapshotExporter {
         let own = self.get_archive_prefix();
@@ -59,7 +65,8 @@ impl StoreSnapshot {
         let is_shared = base.length <= own.generation.archive.get_length()
             && ArchivePrefix { length: base.length, ..own.clone() }.summarize() == base;
         let reused_length = if is_shared { base.length.min(own.length) } else { 0 };
-        SnapshotExporter { reused_length, archive_offset: reused_length, ..self.begin_export() }
+        let (archive_offset, verifier) = (reused_length, RecordVerifier::new(reused_length));
+        SnapshotExporter { reused_length, archive_offset, verifier, ..self.begin_export() }
     }
 
     /// Starts an export from the beginning.
@@ -72,6 +79,7 @@ impl StoreSnapshot {
             entry_count: 0,
             reused_length: 0,
             archive_offset: 0,
+            verifier: RecordVerifier::default(),
             is_finished: false,
             snapshot: self.clone(),
         }
@@ -85,25 +93,31 @@ pub struct SnapshotExporter {
     /// 0 once it has been announced.
     reused_length: u64,
     archive_offset: u64,
+    verifier: RecordVerifier,
     is_finished: bool,
     snapshot: StoreSnapshot,
 }
 
 impl SnapshotExporter {
     /// Returns the next chunk, or `None` after the last. A chunk exceeds `target_bytes` by at most
-    /// one entry and 16 bytes. It blocks, and panics on a storage failure.
-    pub fn read_chunk(&mut self, target_bytes: usize) -> Option<Vec<u8>> {
+    /// one entry and 16 bytes. It blocks. A corrupt archive block is marked for repair and ends the
+    /// export with an error; any other storage failure panics.
+    pub fn read_chunk(&mut self, target_bytes: usize) -> Result<Option<Vec<u8>>> {
         let target_bytes = target_bytes.max(1);
         if self.reused_length > 0 {
             let length = std::mem::take(&mut self.reused_length);
-            return Some(encode(&Chunk::ReusePrefix { length }));
+            return Ok(Some(encode(&Chunk::ReusePrefix { length })));
         }
-        let chunk = self.read_archive(target_bytes).or_else(|| self.read_entries(target_bytes));
+        let chunk = self.read_archive(target_bytes)?.or_else(|| self.read_entries(target_bytes));
         let chunk = chunk.or_else(|| {
             let was_finished = std::mem::replace(&mut self.is_finished, true);
             (!was_finished).then_some(Chunk::End { entry_count: self.entry_count })
         });
-        chunk.map(|chunk| encode(&chunk))
+        Ok(chunk.map(|chunk| encode(&chunk)))
+    }
+
+    pub fn get_snapshot(&self) -> &StoreSnapshot {
+        &self.snapshot
     }
 
     fn read_entries(&mut self, target_bytes: usize) -> Option<Chunk> {
@@ -120,13 +134,21 @@ impl SnapshotExporter {
         (!entries.is_empty()).then_some(Chunk::Entries(entries))
     }
 
-    fn read_archive(&mut self, target_bytes: usize) -> Option<Chunk> {
+    fn read_archive(&mut self, target_bytes: usize) -> Result<Option<Chunk>> {
         let ArchivePrefix { generation, length: archive_length } =
             self.snapshot.get_archive_prefix();
         let length = (archive_length - self.archive_offset).min(target_bytes as u64);
         let bytes = generation.archive.read_bytes(self.archive_offset, length as usize);
+        let bytes = panic_on_failure(bytes);
         self.archive_offset += length;
-        (length > 0).then_some(Chunk::Archive(panic_on_failure(bytes)))
+        let report_corruption = |offset| generation.archive.report_corrupt_block(offset);
+        self.verifier.verify_bytes(&bytes).map_err(report_corruption)?;
+        // A corrupt length can make a block end after the archive.
+        let verified_length = self.verifier.get_verified_length();
+        if self.archive_offset == archive_length && verified_length < archive_length {
+            return Err(report_corruption(verified_length));
+        }
+        Ok((length > 0).then_some(Chunk::Archive(bytes)))
     }
 }
 

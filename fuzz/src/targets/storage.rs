@@ -55,7 +55,8 @@ fn fill_store(store: &mut Store) -> StoreSnapshot {
 
 fn export_chunks(snapshot: &StoreSnapshot, target_bytes: usize) -> Vec<Vec<u8>> {
     let mut exporter = snapshot.begin_export();
-    std::iter::from_fn(|| exporter.read_chunk(target_bytes)).collect()
+    std::iter::from_fn(|| exporter.read_chunk(target_bytes).expect("the archive is valid"))
+        .collect()
 }
 
 fn import_chunks(chunks: &[Vec<u8>]) -> Result<Store, StorageError> {

@@ -27,7 +27,7 @@ use self::index::Index;
 use self::record::{Record, decode_record};
 use self::segment::Location;
 use self::writer::{SealedSegment, SegmentPool, run_writer};
-use crate::types::{Entry, HardState, LogId, get_next_index};
+use crate::types::{Entry, HardState, LogId, Vote, get_next_index};
 
 /// What the writer has yet to take. On a follower, the leader's window of appends in flight
 /// bounds it.
@@ -109,6 +109,10 @@ impl Log {
 
     pub fn get_hard_state(&self) -> HardState {
         self.read_hard_state(HardState::clone)
+    }
+
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.read_hard_state(|state| state.vote)
     }
 
     pub fn read_hard_state<T>(&self, read: impl FnOnce(&HardState) -> T) -> T {

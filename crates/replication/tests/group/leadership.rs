@@ -164,3 +164,33 @@ fn large_and_concurrent_commands_commit_in_order() {
     cluster.assert_converged(&[0, 1, 2]);
     assert!(cluster.read_history(1).is_sorted());
 }
+
+#[test]
+fn restarted_followers_still_wait_for_the_lease_of_a_paused_leader() {
+    for seed in 0..5 {
+        let mut cluster = start_cluster(seed);
+        let term = cluster.get_status(0).term;
+        for machine in [cluster.machines[1], cluster.machines[2]] {
+            cluster.simulation.fail_machine(machine, Failure::ProcessCrash);
+            cluster.simulation.restart_process(machine);
+            cluster.run_for_ms(2000);
+        }
+        cluster.commit_commands(0, 1);
+        cluster.simulation.set_paused(cluster.machines[0], true);
+        cluster.run_for_ms(1200);
+        assert_eq!([1, 2].map(|index| cluster.get_status(index).term), [term; 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_restarted_group_elects_its_former_leader_without_waiting_for_a_lease() {
+    for seed in 0..5 {
+        let mut cluster = start_cluster(seed);
+        cluster.run_for_ms(100);
+        let machines = cluster.machines.clone();
+        machines.iter().for_each(|id| cluster.simulation.fail_machine(*id, Failure::PowerLoss));
+        machines.iter().for_each(|id| cluster.simulation.restart_process(*id));
+        cluster.run_for_ms(500);
+        assert!(cluster.is_leader(0), "seed {seed}");
+    }
+}

@@ -3,9 +3,10 @@
 use std::path::Path;
 
 use buttonwood_replication::ReplicationSettings;
-use buttonwood_runtime::simulation::{Failure, ProcessStatus};
+use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
 
 use crate::cluster::{Cluster, build_small_settings};
+use crate::history::read_ids;
 
 #[test]
 fn a_leader_with_a_corrupt_record_restarts_and_catches_up() {
@@ -60,4 +61,73 @@ fn a_crash_at_any_step_of_a_snapshot_over_a_conflicting_tail_recovers() {
             break;
         }
     }
+}
+
+/// Returns a group in which replica 0 leads, and has purged the start of its log.
+fn start_purged_cluster() -> Cluster {
+    let mut cluster = Cluster::start_initialized(1, build_small_settings());
+    cluster.commit_commands(0, 60);
+    cluster.run_for_ms(1000);
+    assert!(cluster.get_status(0).purged_index > Some(20));
+    cluster
+}
+
+fn corrupt_archive(cluster: &Cluster, machine: usize, offsets: &[u64]) {
+    let disk = cluster.simulation.get_disk(cluster.machines[machine]);
+    let path = Path::new("data/state/generation-0/archive-00000000");
+    offsets.iter().for_each(|offset| disk.corrupt_byte(path, *offset).unwrap());
+}
+
+#[test]
+fn a_leader_with_a_corrupt_archive_repairs_it_and_completes_its_snapshot() {
+    let mut cluster = start_purged_cluster();
+    let role = cluster.get_role(0);
+    corrupt_archive(&cluster, 0, &[1500, 9000]);
+    cluster.simulation.replace_disk(cluster.machines[1], &SimulatedDisk::default());
+    cluster.simulation.restart_process(cluster.machines[1]);
+    cluster.wait_until(|cluster| cluster.read_history(1).len() == 60);
+    assert_eq!(cluster.get_role(0), role);
+    cluster.assert_converged(&[0, 1, 2]);
+}
+
+#[test]
+fn each_replica_repairs_its_corrupt_archive_blocks_after_the_read_that_stops_it() {
+    let mut cluster = start_purged_cluster();
+    // A block has 1,008 bytes. Replicas 0 and 1 both lack the block at offset 2,016.
+    for (index, offsets) in [[1500, 2500], [2500, 3500], [5500, 6048]].iter().enumerate() {
+        corrupt_archive(&cluster, index, offsets);
+    }
+    for (index, machine) in cluster.machines.clone().into_iter().enumerate() {
+        cluster.simulation.allow_panics(machine, Some("checksum mismatch"));
+        cluster.spawn_on_replica(index, async |replica| read_ids(&*replica.lock_state().await));
+        cluster.wait_until(|cluster| {
+            cluster.simulation.get_status(machine) == ProcessStatus::Panicked
+        });
+        cluster.simulation.allow_panics(machine, None);
+        cluster.simulation.restart_process(machine);
+        cluster.run_for_ms(2000);
+    }
+    cluster.assert_converged(&[0, 1, 2]);
+}
+
+#[test]
+fn a_leader_keeps_a_bounded_log_after_the_snapshot_that_it_is_sending() {
+    let mut cluster = start_purged_cluster();
+    cluster.simulation.fail_machine(cluster.machines[1], Failure::ProcessCrash);
+    cluster.commit_commands(0, 60);
+    cluster.run_for_ms(1000);
+    let snapshot_index = cluster.get_status(0).flushed_index;
+    // The transfer waits for the follower's state.
+    cluster.simulation.restart_process(cluster.machines[1]);
+    cluster.wait_until(|cluster| cluster.get_role(1).is_some());
+    let lock = cluster.spawn_on_replica(1, async |replica| replica.lock_state().await);
+    let state = cluster.wait_for_task(lock);
+    cluster.run_for_ms(2000);
+
+    cluster.commit_commands(0, 45);
+    assert!(cluster.get_status(0).purged_index <= snapshot_index);
+    cluster.commit_commands(0, 100);
+    assert!(cluster.get_status(0).purged_index > snapshot_index);
+    drop(state);
+    cluster.assert_converged(&[0, 1, 2]);
 }

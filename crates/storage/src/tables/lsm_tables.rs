@@ -30,6 +30,7 @@ const LATEST: SeqNo = SeqNo::MAX;
 pub(super) struct LsmTables {
     tree: AnyTree,
     path: Arc<PathBuf>,
+    table_target_bytes: u64,
 }
 
 /// Reads one version directly. The tree's own read methods take a lock that a commit holds across
@@ -54,7 +55,15 @@ fn convert_error(path: &Path, error: lsm_tree::Error) -> StorageError {
 fn verify_version_file(file_system: &dyn FileSystem, path: &Path) -> Result<()> {
     let read_file = |path: &Path| file_system.read_file(path).with_path("read", path);
     let current_path = path.join("current");
-    let Some(current) = read_file(&current_path)? else { return Ok(()) };
+    let Some(current) = read_file(&current_path)? else {
+        // `lsm-tree` would create an empty tree. It writes `current` before the first table.
+        let has_tables =
+            file_system.list(&path.join("tables")).is_ok_and(|names| !names.is_empty());
+        return match has_tables {
+            true => Err(StorageError::corrupt(&current_path, "the file is missing")),
+            false => Ok(()),
+        };
+    };
     let (version, checksum, _checksum_type): (u64, u128, u8) = decode(&current)
         .map_err(|error| StorageError::corrupt(&current_path, error.to_string()))?;
     let version_path = path.join(format!("v{version}"));
@@ -90,7 +99,7 @@ impl LsmTables {
             .open()
             .map_err(|error| convert_error(path, error))?;
         sequence.set(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
-        Ok(Self { tree, path: Arc::new(path.to_owned()) })
+        Ok(Self { tree, path: Arc::new(path.to_owned()), table_target_bytes: TABLE_TARGET_BYTES })
     }
 
     fn ingest_batch(&self, batch: Batch) -> lsm_tree::Result<()> {
@@ -111,7 +120,7 @@ impl Tables for LsmTables {
     }
 
     fn compact(&mut self) -> Result<()> {
-        let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_TARGET_BYTES));
+        let strategy = Arc::new(Leveled::default().with_table_target_size(self.table_target_bytes));
         for _ in 0..MAX_COMPACTION_STEPS {
             let version_id = self.tree.current_version().id();
             let result = self.tree.compact(strategy.clone(), LATEST);
@@ -162,5 +171,76 @@ where
 
     fn iterate_range(&self, range: KeyRange, direction: Direction) -> EntryIterator {
         (self.iterate_range)(range, direction)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::ops::Bound;
+
+    use buttonwood_runtime::Host;
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    const KEY_COUNT: u64 = 20_000;
+
+    fn open_small_tables(path: &Path) -> LsmTables {
+        let tables = LsmTables::open(&**Host::real().get_file_system(), path, Default::default());
+        LsmTables { table_target_bytes: 8 << 10, ..tables.unwrap() }
+    }
+
+    fn check_view(view: &dyn TableView, model: &BTreeMap<[u8; 8], Value>) {
+        for key in (0..KEY_COUNT).map(u64::to_be_bytes) {
+            assert_eq!(view.get(&key).unwrap().as_ref(), model.get(&key), "key {key:?}");
+        }
+        let [start, end] = [KEY_COUNT / 9, KEY_COUNT / 9 * 8].map(u64::to_be_bytes);
+        for direction in [Direction::Ascending, Direction::Descending] {
+            let range = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
+            let expected = direction.orient(model.range(start..end));
+            let expected = expected.map(|(key, value)| (Value::new(key), value.clone()));
+            assert!(view.iterate_range(range, direction).map(Result::unwrap).eq(expected));
+        }
+    }
+
+    /// With tables of the default size, only a store of 64 MiB reaches an intermediate level.
+    #[test]
+    fn views_keep_their_contents_through_compactions_of_several_levels_and_restarts() {
+        let root = tempfile::tempdir().unwrap();
+        let mut tables = open_small_tables(root.path());
+        let (mut model, mut max_level_count) = (BTreeMap::new(), 0);
+        let mut earlier = (tables.get_view(), model.clone());
+        let mut numbers = (0u64..).map(|counter| xxh3_64(&counter.to_le_bytes()));
+        let mut draw_below = |limit: u64| numbers.next().unwrap() % limit;
+        for round in 1..=60u8 {
+            // Batches of different widths are disjoint from some tables and overlap others.
+            let width = KEY_COUNT >> draw_below(4);
+            let first_key = draw_below(KEY_COUNT - width + 1);
+            let batch = BTreeMap::from_iter((0..1000).map(|_| {
+                let value = (draw_below(4) > 0).then(|| Value::new(&[round; 40]));
+                ((first_key + draw_below(width)).to_be_bytes(), value)
+            }));
+            let mut entries = batch.iter().map(|(key, value)| (&key[..], value.as_ref()));
+            tables.write_batch(&mut entries).unwrap();
+            tables.compact().unwrap();
+            for (key, value) in batch {
+                match value {
+                    Some(value) => model.insert(key, value),
+                    None => model.remove(&key),
+                };
+            }
+            let version = tables.tree.current_version();
+            let level_count = version.iter_levels().filter(|level| !level.is_empty()).count();
+            max_level_count = max_level_count.max(level_count);
+            if round % 10 == 0 {
+                check_view(&*earlier.0, &earlier.1);
+                drop((version, earlier, tables));
+                tables = open_small_tables(root.path());
+                earlier = (tables.get_view(), model.clone());
+            }
+        }
+        check_view(&*earlier.0, &model);
+        assert!(max_level_count >= 4, "only {max_level_count} levels held tables");
     }
 }

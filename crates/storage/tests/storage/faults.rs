@@ -30,12 +30,56 @@ fn corrupt_record_is_never_returned() {
 
 #[test]
 fn import_refuses_an_archive_with_any_corrupt_byte() {
+    /// A chunk's tag and length.
+    const FRAMING_BYTES: usize = 5;
+    let (store, _) = build_flushed_store(&SimulatedDisk::default());
+    for offset in 0..208 {
+        let mut chunks = export_chunks(&store.get_flushed_snapshot(), 64);
+        chunks[offset / 64][FRAMING_BYTES + offset % 64] ^= 0xff;
+        let result = import_chunks(&store, &chunks);
+        assert!(matches!(result, Err(StorageError::InvalidSnapshot(_))), "offset={offset}");
+    }
+}
+
+#[test]
+fn export_marks_any_corrupt_byte_and_only_the_original_block_repairs_it() {
+    let (peer, _) = build_flushed_store(&SimulatedDisk::default());
+    let original = peer.get_flushed_snapshot().get_archive_repairer().read_block(0).unwrap();
     for offset in 0..208 {
         let disk = SimulatedDisk::default();
-        let (store, _) = build_flushed_store(&disk);
+        let (store, location) = build_flushed_store(&disk);
         corrupt_archive(&disk, offset);
-        let result = import_chunks(&store, &export_chunks(&store.get_flushed_snapshot(), 64));
-        assert!(matches!(result, Err(StorageError::InvalidSnapshot(_))), "offset={offset}");
+        let mut exporter = store.get_flushed_snapshot().begin_export();
+        let error = (0..4).find_map(|_| exporter.read_chunk(64).err());
+        assert!(matches!(error, Some(StorageError::Corrupt { .. })), "offset={offset}");
+
+        let repairer = store.get_flushed_snapshot().get_archive_repairer();
+        assert_eq!((repairer.find_corrupt_block(), repairer.read_block(0)), (Some(0), None));
+        let mut modified = original.clone();
+        modified[offset as usize] ^= 1;
+        assert!(!repairer.replace_block(0, &modified) && !repairer.replace_block(1, &original));
+        assert!(repairer.replace_block(0, &original));
+        assert_eq!(repairer.find_corrupt_block(), None);
+        let store = open_simulated_store(&disk.copy_after_power_loss(offset));
+        assert_eq!(store.get_archive().read_record(location), [7; 200]);
+    }
+}
+
+#[test]
+fn missing_pointer_file_is_corruption_and_deletes_nothing() {
+    for name in ["state/current", "state/generation-1/tables/current"] {
+        let root = tempfile::tempdir().unwrap();
+        let mut store = open_native_store(root.path()).discard().unwrap();
+        let location = store.append_record(b"record");
+        store.freeze().run();
+        drop(store);
+        let (path, moved_path) = (root.path().join(name), root.path().join("moved"));
+        fs::rename(&path, &moved_path).unwrap();
+        let result =
+            Store::open(&DataDirectory::open(&Host::real(), root.path(), IDENTITY).unwrap());
+        assert!(matches!(result, Err(StorageError::Corrupt { path: named, .. }) if named == path));
+        fs::rename(&moved_path, &path).unwrap();
+        assert_eq!(open_native_store(root.path()).get_archive().read_record(location), b"record");
     }
 }
 
@@ -60,7 +104,7 @@ fn import_refuses_a_missing_repeated_or_truncated_chunk() {
 fn import_on_base(source: &Store, target: &Store, base: ArchivePrefix) -> (Store, usize) {
     let mut exporter = source.get_flushed_snapshot().resume_export(base.summarize());
     let (mut importer, mut sent_bytes) = (target.begin_import().with_base(base), 0);
-    while let Some(chunk) = exporter.read_chunk(10_000) {
+    while let Some(chunk) = exporter.read_chunk(10_000).unwrap() {
         importer.write_chunk(&chunk).unwrap();
         sent_bytes += chunk.len();
     }

@@ -29,7 +29,7 @@ fn open_simulated_store(disk: &SimulatedDisk) -> Store {
 
 fn export_chunks(snapshot: &StoreSnapshot, target_bytes: usize) -> Vec<Vec<u8>> {
     let mut exporter = snapshot.begin_export();
-    std::iter::from_fn(|| exporter.read_chunk(target_bytes)).collect()
+    std::iter::from_fn(|| exporter.read_chunk(target_bytes).unwrap()).collect()
 }
 
 fn import_chunks(store: &Store, chunks: &[Vec<u8>]) -> Result<ImportedSnapshot, StorageError> {
