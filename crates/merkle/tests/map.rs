@@ -105,11 +105,15 @@ proptest! {
 
     #[test]
     fn the_node_store_holds_exactly_the_trie(
-        rounds in prop::collection::vec((generate_steps(), any::<bool>()), 1..6),
+        rounds in prop::collection::vec((generate_steps(), any::<[bool; 2]>()), 1..6),
     ) {
         let (mut map, mut model, mut store) = (MerkleMap::default(), Model::new(), NodeStore::default());
-        for (steps, is_evicted) in rounds {
+        for (steps, [is_recorded, is_evicted]) in rounds {
+            if is_recorded {
+                map.start_recording();
+            }
             run_steps(&steps, &mut map, &mut model, &store).unwrap();
+            map.finish_recording();
             map.store_changes(if is_evicted { 0 } else { usize::MAX }, |hash, node| {
                 match node {
                     Some(node) => store.0.insert(*hash, *node),
@@ -123,6 +127,22 @@ proptest! {
             run_steps(&reads, &mut reopened, &mut model, &store).unwrap();
         }
     }
+}
+
+#[test]
+fn eviction_keeps_only_the_nodes_that_were_visited_since_the_last_store() {
+    let mut map = MerkleMap::default();
+    (0..64).for_each(|key| map.put(key, key, &NoSource).unwrap());
+    for (visited_keys, max_loaded_nodes) in [(0..64, usize::MAX), (8..16, 100)] {
+        map.start_recording();
+        visited_keys.for_each(|key| assert_eq!(map.get(key, &NoSource), Ok(Some(key))));
+        map.finish_recording();
+        map.store_changes(max_loaded_nodes, |_, _| {});
+    }
+    // The remaining nodes are within this limit, so they stay although they are idle.
+    map.store_changes(100, |_, _| {});
+    let loaded_keys = (0..64).filter(|key| map.get(*key, &NoSource).is_ok());
+    assert_eq!(Vec::from_iter(loaded_keys), Vec::from_iter(8..16));
 }
 
 #[test]

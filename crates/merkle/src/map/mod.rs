@@ -42,6 +42,8 @@ pub struct MerkleMap {
     root: Option<Node>,
     recorded_root: Option<Hash>,
     tracker: Tracker,
+    /// The last recording before the last [`Self::store_changes`].
+    stored_recording_id: u64,
 }
 
 impl MerkleMap {
@@ -112,8 +114,8 @@ impl MerkleMap {
     }
 
     /// Passes each change since the last call to `write`, in the order in which to apply them: a
-    /// node to store under its hash, or `None` to delete that hash. Afterwards the map drops its
-    /// nodes from memory if it holds more than `max_loaded_nodes`.
+    /// node to store under its hash, or `None` to delete that hash. Afterwards, a map that holds
+    /// more than `max_loaded_nodes` drops those that no recording has visited since the last call.
     pub fn store_changes(
         &mut self,
         max_loaded_nodes: usize,
@@ -135,7 +137,25 @@ impl MerkleMap {
             }
         }
         if self.tracker.loaded_count > max_loaded_nodes {
-            *self = Self::from_root(self.compute_root());
+            self.prune_idle_nodes();
+        }
+        self.stored_recording_id = self.tracker.recording_id;
+    }
+
+    /// Every node must be stored.
+    fn prune_idle_nodes(&mut self) {
+        self.tracker.loaded_count = 0;
+        let mut stack = Vec::from_iter(&mut self.root);
+        while let Some(node) = stack.pop() {
+            if matches!(node, Node::Loaded(node) if node.recording_id <= self.stored_recording_id) {
+                *node = Node::Pruned(node.compute_hash());
+            }
+            if let Node::Loaded(node) = node {
+                self.tracker.loaded_count += 1;
+                if let Content::Branch { children, .. } = &mut node.content {
+                    stack.extend(children);
+                }
+            }
         }
     }
 }
