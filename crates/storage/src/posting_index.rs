@@ -93,27 +93,27 @@ pub struct PostingMatches {
 /// Owns the store's keys that start with `prefix`.
 pub struct PostingIndex {
     prefix: u8,
-    /// The batch that is not full yet, in order of item.
+    /// The batch that is not full yet starts with this many full chunks, which are only in the store.
+    full_chunk_count: usize,
+    /// The rest of that batch, in order of item.
     pending: Vec<Posting>,
-    /// The store's chunks hold this many of `pending`.
+    /// The store's next chunk holds this many of `pending`.
     stored_count: usize,
 }
 
 impl PostingIndex {
     /// Restores the index of the last flush. It is empty in an empty store.
     pub fn load(store: &Store, prefix: u8) -> Self {
-        let mut index = Self { prefix, pending: Vec::new(), stored_count: 0 };
-        let [start, end] = [0, u64::MAX].map(|chunk| index.build_key(RowKind::Chunk, 0, chunk));
-        for (_, row) in store.scan(&start, &end, usize::MAX) {
-            index.pending.extend(decode_postings(&row));
-        }
-        index.stored_count = index.pending.len();
+        let mut index = Self { prefix, full_chunk_count: 0, pending: Vec::new(), stored_count: 0 };
+        index.pending = index.read_chunks(store, usize::MAX);
+        index.drop_full_chunks();
         index
     }
 
     /// Posts `item` under each of a few `keys`. It is below `u64::MAX` and above all earlier items.
     pub fn add_item(&mut self, store: &mut Store, item: u64, keys: &[&[u8]]) {
-        if self.pending.len() + keys.len() > BATCH_POSTINGS {
+        let posting_count = self.full_chunk_count * CHUNK_POSTINGS + self.pending.len();
+        if posting_count + keys.len() > BATCH_POSTINGS {
             self.write_batch(store);
         }
         let first_index = self.pending.len();
@@ -129,18 +129,34 @@ impl PostingIndex {
         if self.stored_count == self.pending.len() {
             return;
         }
-        let chunks = (0..).zip(self.pending.chunks(CHUNK_POSTINGS));
-        for (chunk, postings) in chunks.skip(self.stored_count / CHUNK_POSTINGS) {
-            store.put(&self.build_key(RowKind::Chunk, 0, chunk), &encode_postings(postings));
+        for (chunk, postings) in (self.full_chunk_count..).zip(self.pending.chunks(CHUNK_POSTINGS)) {
+            store.put(&self.build_chunk_key(chunk), &encode_postings(postings));
         }
+        self.drop_full_chunks();
+    }
+
+    /// Keeps only the last, partial chunk in memory. The store must hold all of `pending`.
+    fn drop_full_chunks(&mut self) {
+        let (full_chunks, remainder) = self.pending.as_chunks::<CHUNK_POSTINGS>();
+        self.full_chunk_count += full_chunks.len();
+        self.pending = remainder.to_vec();
         self.stored_count = self.pending.len();
     }
 
+    /// Returns the postings of the first `chunk_count` chunks in the store.
+    fn read_chunks(&self, store: &Store, chunk_count: usize) -> Vec<Posting> {
+        let rows =
+            store.scan(&self.build_chunk_key(0), &self.build_chunk_key(chunk_count), chunk_count);
+        rows.iter().flat_map(|(_, row)| decode_postings(row)).collect()
+    }
+
     fn write_batch(&mut self, store: &mut Store) {
-        for chunk in 0..std::mem::take(&mut self.stored_count).div_ceil(CHUNK_POSTINGS) {
-            store.delete(&self.build_key(RowKind::Chunk, 0, chunk as u64));
+        let mut postings = self.read_chunks(store, self.full_chunk_count);
+        postings.append(&mut self.pending);
+        for chunk in 0..self.full_chunk_count + self.stored_count.div_ceil(CHUNK_POSTINGS) {
+            store.delete(&self.build_chunk_key(chunk));
         }
-        let mut postings = std::mem::take(&mut self.pending);
+        (self.full_chunk_count, self.stored_count) = (0, 0);
         let last_item = postings.last().expect("the batch is full").get_item();
         postings.sort_by_key(|posting| posting.get_tag());
         let mut row = Vec::new();
@@ -166,18 +182,24 @@ impl PostingIndex {
     pub fn search(&self, store: &Store, query: &PostingQuery) -> PostingMatches {
         let mut search =
             Search { query, tag: compute_tag(query.key), matches: PostingMatches::default() };
-        let pending = self.pending.iter().copied();
         match query.direction {
             Direction::Ascending => {
                 self.search_batches(store, &mut search);
-                search.add_postings(pending);
+                self.search_partial_batch(store, &mut search);
             }
             Direction::Descending => {
-                search.add_postings(pending);
+                self.search_partial_batch(store, &mut search);
                 self.search_batches(store, &mut search);
             }
         }
         search.matches
+    }
+
+    fn search_partial_batch(&self, store: &Store, search: &mut Search) {
+        if search.matches.stopped_at.is_none() {
+            let stored = self.read_chunks(store, self.full_chunk_count);
+            search.add_postings(stored.iter().chain(&self.pending).copied());
+        }
     }
 
     fn search_batches(&self, store: &Store, search: &mut Search) {
@@ -216,6 +238,10 @@ impl PostingIndex {
                 previous_last_item = last_item;
             }
         });
+    }
+
+    fn build_chunk_key(&self, chunk: usize) -> [u8; 2 + POSTING_BYTES] {
+        self.build_key(RowKind::Chunk, 0, chunk as u64)
     }
 
     fn build_key(&self, kind: RowKind, group: u32, number: u64) -> [u8; 2 + POSTING_BYTES] {

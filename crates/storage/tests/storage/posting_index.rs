@@ -51,7 +51,11 @@ fn searches_find_each_posting_once_in_order() {
         store = open_native_store(directory.path());
         index = PostingIndex::load(&store, PREFIX);
     }
-    add_items(&mut index, &mut store, 100_000..ITEM_COUNT);
+    // These flushes leave the batch that is not full partly in the store and partly in memory.
+    for start in (100_000..ITEM_COUNT).step_by(1_000) {
+        index.prepare_flush(&mut store);
+        add_items(&mut index, &mut store, start..start + 1_000);
+    }
 
     let ranges = [0..u64::MAX, 0..0, 16_383..16_386, 16_384..32_768, 50_007..115_001];
     let directions = [Direction::Ascending, Direction::Descending];
