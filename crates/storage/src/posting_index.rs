@@ -129,7 +129,8 @@ impl PostingIndex {
         if self.stored_count == self.pending.len() {
             return;
         }
-        for (chunk, postings) in (self.full_chunk_count..).zip(self.pending.chunks(CHUNK_POSTINGS)) {
+        for (chunk, postings) in (self.full_chunk_count..).zip(self.pending.chunks(CHUNK_POSTINGS))
+        {
             store.put(&self.build_chunk_key(chunk), &encode_postings(postings));
         }
         self.drop_full_chunks();
