@@ -71,6 +71,4 @@ After the first two fixes, 405 random fault schedules passed.
 
 ## Known limits
 
-- A snapshot carries the whole archive and cannot resume. If it takes longer than the log is
-  retained, the follower needs another one.
-- openraft reads each batch of committed entries into memory before applying it.
+They are listed with [the assumptions](raft-and-storage-assumptions.md#limits-that-remain).

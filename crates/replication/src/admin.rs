@@ -11,7 +11,7 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::member::Member;
+use crate::context::ReplicaContext;
 use crate::raft_types::build_membership;
 use crate::startup::probe_peer;
 use crate::types::{HardState, has_data, list_peers};
@@ -130,30 +130,30 @@ fn report_unexpected_response(node: NodeId) -> AdminError {
 type InitializationCheck = Box<dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
 
 struct AdminServer {
-    member: Arc<Member>,
+    context: Arc<ReplicaContext>,
     check_initialization: InitializationCheck,
     /// The request that initialized the group. Locked while one is handled.
     initialized_by: Mutex<Option<u64>>,
 }
 
 pub(crate) async fn serve_admin(
-    member: &Arc<Member>,
+    context: &Arc<ReplicaContext>,
     check_initialization: InitializationCheck,
     is_run_by_member: bool,
 ) {
     let initialized_by = Mutex::new(None);
     let server =
-        Arc::new(AdminServer { member: member.clone(), check_initialization, initialized_by });
+        Arc::new(AdminServer { context: context.clone(), check_initialization, initialized_by });
     let handle_request = move |_caller, request| {
         let server = server.clone();
         async move {
             match request {
                 AdminRequest::Initialize { request_id } => server.initialize(request_id).await,
-                AdminRequest::GetStatus => AdminResponse::Status(get_status(&server.member)),
+                AdminRequest::GetStatus => AdminResponse::Status(get_status(&server.context)),
             }
         }
     };
-    let endpoint = &member.peers.endpoint;
+    let endpoint = &context.peers.endpoint;
     if is_run_by_member {
         tokio::spawn(serve_rpc::<AdminService<true>>(endpoint, handle_request.clone()));
     }
@@ -166,7 +166,7 @@ impl AdminServer {
         if *initialized_by == Some(request_id) {
             return AdminResponse::Initialized;
         }
-        let peers = &self.member.peers;
+        let peers = &self.context.peers;
         if has_data(&peers.log.get_hard_state(), peers.log.get_last_id()) {
             return AdminResponse::HasData { index: peers.own_index };
         }
@@ -184,8 +184,8 @@ impl AdminServer {
         if let Some(cause) = unready_cause {
             return AdminResponse::NotReady(cause);
         }
-        let (Ok(raft), true) = (self.member.get_raft(), self.member.may_campaign()) else {
-            return AdminResponse::NotReady(self.member.role.borrow().to_string());
+        let (Ok(raft), true) = (self.context.get_raft(), self.context.may_campaign()) else {
+            return AdminResponse::NotReady(self.context.role.borrow().to_string());
         };
         if let Err(cause) = (self.check_initialization)().await {
             return AdminResponse::Refused(cause);
@@ -198,14 +198,14 @@ impl AdminServer {
     }
 }
 
-pub(crate) fn get_status(member: &Member) -> ReplicaStatus {
-    let log = &member.peers.log;
-    let flushed_index = member.flushed.borrow().id.map(|id| id.index);
+pub(crate) fn get_status(context: &ReplicaContext) -> ReplicaStatus {
+    let log = &context.peers.log;
+    let flushed_index = context.flushed.borrow().id.map(|id| id.index);
     let applied_id =
-        member.raft.get().and_then(|raft| raft.metrics().borrow_watched().last_applied);
+        context.raft.get().and_then(|raft| raft.metrics().borrow_watched().last_applied);
     ReplicaStatus {
-        role: member.role.borrow().clone(),
-        incarnation: member.peers.own_record.record.incarnation,
+        role: context.role.borrow().clone(),
+        incarnation: context.peers.own_record.record.incarnation,
         term: log.read_hard_state(HardState::get_term),
         last_log_index: log.get_last_id().map(|id| id.index),
         applied_index: applied_id.map(|id| id.index).max(flushed_index),

@@ -4,7 +4,7 @@
 
 use buttonwood_storage::ArchiveRepairer;
 
-use crate::member::Member;
+use crate::context::ReplicaContext;
 use crate::messages::{ControlRequest, Response};
 use crate::peers::Peers;
 use crate::types::list_peers;
@@ -40,8 +40,8 @@ async fn replace_block(peers: &Peers, repairer: &ArchiveRepairer, offset: u64) -
 }
 
 /// Answers [`ControlRequest::ReadArchiveBlock`].
-pub(crate) async fn read_archive_block(member: &Member, offset: u64) -> Response {
-    let repairer = member.get_archive_repairer();
+pub(crate) async fn read_archive_block(context: &ReplicaContext, offset: u64) -> Response {
+    let repairer = context.get_archive_repairer();
     let read = move || repairer.read_block(offset);
-    Response::ArchiveBlock(member.peers.endpoint.get_host().run_blocking(read).await)
+    Response::ArchiveBlock(context.peers.endpoint.get_host().run_blocking(read).await)
 }

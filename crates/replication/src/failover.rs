@@ -8,7 +8,7 @@ use std::time::Duration;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 
-use crate::member::Member;
+use crate::context::ReplicaContext;
 use crate::messages::AppendService;
 use crate::raft_types::Raft;
 use crate::types::{Vote, list_peers};
@@ -32,8 +32,12 @@ async fn drop_lease(raft: &Raft, vote: Vote) {
 
 /// Drops the lease if `pre_vote` is from this replica's own leader, which therefore no longer leads.
 /// openraft makes that exception for a vote, but not for a pre-vote.
-pub(crate) async fn drop_lease_if_leader_campaigns(member: &Member, raft: &Raft, pre_vote: Vote) {
-    if let Some(vote) = member.peers.log.get_vote()
+pub(crate) async fn drop_lease_if_leader_campaigns(
+    context: &ReplicaContext,
+    raft: &Raft,
+    pre_vote: Vote,
+) {
+    if let Some(vote) = context.peers.log.get_vote()
         && vote.is_committed
         && vote.voted_for == pre_vote.voted_for
         && vote.term < pre_vote.term
@@ -44,13 +48,17 @@ pub(crate) async fn drop_lease_if_leader_campaigns(member: &Member, raft: &Raft,
 
 /// Shortens the restart of a whole group: the former leader campaigns at once. `vote` is the one
 /// with which Raft has started.
-pub(crate) async fn campaign_if_former_leader(member: &Member, raft: &Raft, vote: Option<Vote>) {
+pub(crate) async fn campaign_if_former_leader(
+    context: &ReplicaContext,
+    raft: &Raft,
+    vote: Option<Vote>,
+) {
     let is_own_leadership =
-        |vote: &Vote| vote.is_committed && vote.voted_for == member.peers.own_index;
+        |vote: &Vote| vote.is_committed && vote.voted_for == context.peers.own_index;
     let Some(vote) = vote.filter(is_own_leadership) else { return };
-    let get_term = || member.peers.log.get_vote().map(|vote| vote.term);
+    let get_term = || context.peers.log.get_vote().map(|vote| vote.term);
     for _ in 0..RESTARTED_LEADER_ATTEMPTS {
-        if get_term() == Some(vote.term) && member.may_campaign() {
+        if get_term() == Some(vote.term) && context.may_campaign() {
             _ = raft.trigger().elect(true).await;
         }
         sleep(RESTARTED_LEADER_INTERVAL).await;
@@ -58,9 +66,9 @@ pub(crate) async fn campaign_if_former_leader(member: &Member, raft: &Raft, vote
 }
 
 /// Called when the append connection from replica `peer` has closed.
-pub(crate) async fn replace_leader_if_stopped(member: &Member, peer: u8) {
-    let Ok(raft) = member.get_raft() else { return };
-    let peers = &member.peers;
+pub(crate) async fn replace_leader_if_stopped(context: &ReplicaContext, peer: u8) {
+    let Ok(raft) = context.get_raft() else { return };
+    let peers = &context.peers;
     let Some(vote) =
         peers.log.get_vote().filter(|vote| vote.is_committed && vote.voted_for == peer)
     else {
@@ -68,7 +76,7 @@ pub(crate) async fn replace_leader_if_stopped(member: &Member, peer: u8) {
     };
     // A live leader also closes connections. A slow one is left to the election timeout.
     let opening = peers.endpoint.open::<AppendService>(peers.get_node_id(peer));
-    let Ok(Err(error)) = timeout(member.settings.get_election_timeout(), opening).await else {
+    let Ok(Err(error)) = timeout(context.settings.get_election_timeout(), opening).await else {
         return;
     };
     tracing::info!(leader = peer, %error, "the leader has stopped");
@@ -76,7 +84,7 @@ pub(crate) async fn replace_leader_if_stopped(member: &Member, peer: u8) {
     drop_lease(raft, vote).await;
     let is_first = list_peers(peer).next() == Some(peers.own_index);
     sleep(if is_first { FIRST_CANDIDATE_DELAY } else { SECOND_CANDIDATE_DELAY }).await;
-    if peers.log.get_vote() == Some(vote) && member.may_campaign() {
+    if peers.log.get_vote() == Some(vote) && context.may_campaign() {
         _ = raft.trigger().elect(true).await;
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Role;
 use crate::admin::get_status;
-use crate::member::Member;
+use crate::context::ReplicaContext;
 use crate::messages::{ControlRequest, Refusal, Response};
 use crate::types::list_peers;
 
@@ -29,14 +29,14 @@ const MAX_BACKOFF_FACTOR: u32 = 64;
 const MAX_SUCCESSOR_LAG: u64 = 2;
 
 /// Returns the replica indexes, the best leader first. It is empty without a preference.
-fn list_by_preference(member: &Member) -> impl Iterator<Item = u8> + use<> {
-    let preferred = member.settings.preferred_leader.into_iter();
+fn list_by_preference(context: &ReplicaContext) -> impl Iterator<Item = u8> + use<> {
+    let preferred = context.settings.preferred_leader.into_iter();
     preferred.flat_map(|index| [index].into_iter().chain(list_peers(index)))
 }
 
 /// Answers [`ControlRequest::GetAppliedIndex`].
-pub(crate) fn report_applied_index(member: &Member) -> Result<Response, Refusal> {
-    let status = get_status(member);
+pub(crate) fn report_applied_index(context: &ReplicaContext) -> Result<Response, Refusal> {
+    let status = get_status(context);
     match status.role {
         Role::Follower { .. } => Ok(Response::AppliedIndex(status.applied_index)),
         _ => Err(Refusal::Gated),
@@ -44,16 +44,16 @@ pub(crate) fn report_applied_index(member: &Member) -> Result<Response, Refusal>
 }
 
 /// Whenever this replica leads, hands over to a better one that has been stable for long enough.
-pub(crate) async fn follow_leader_preference(member: &Member) {
-    let own_index = member.peers.own_index;
-    let better_replicas = list_by_preference(member).take_while(|index| *index != own_index);
+pub(crate) async fn follow_leader_preference(context: &ReplicaContext) {
+    let own_index = context.peers.own_index;
+    let better_replicas = list_by_preference(context).take_while(|index| *index != own_index);
     let better_replicas = Vec::from_iter(better_replicas);
     if better_replicas.is_empty() {
         return;
     }
-    let lasting_time = member.settings.get_heartbeat_interval() * HEARTBEATS_PER_POLL;
+    let lasting_time = context.settings.get_heartbeat_interval() * HEARTBEATS_PER_POLL;
     let lasting_time = lasting_time * LASTING_POLL_COUNT;
-    let mut role = member.role.subscribe();
+    let mut role = context.role.subscribe();
     let (mut backoff_factor, mut last_handover) = (1, None::<Instant>);
     while role.wait_for(|role| matches!(role, Role::Leader { .. })).await.is_ok() {
         if let Some(handover) = last_handover.take() {
@@ -61,27 +61,32 @@ pub(crate) async fn follow_leader_preference(member: &Member) {
             backoff_factor =
                 if has_lasted { 1 } else { MAX_BACKOFF_FACTOR.min(2 * backoff_factor) };
         }
-        let jitter = member.peers.endpoint.get_host().get_random_u64() as u32 % STABLE_POLL_COUNT;
+        let jitter = context.peers.endpoint.get_host().get_random_u64() as u32 % STABLE_POLL_COUNT;
         let poll_count = STABLE_POLL_COUNT * backoff_factor + jitter;
         let successor = tokio::select! {
             biased;
             _ = role.changed() => continue,
-            successor = wait_for_stable_replica(member, &better_replicas, poll_count) => successor,
+            successor = wait_for_stable_replica(context, &better_replicas, poll_count) => successor,
         };
         tracing::info!(successor, "handing over to a preferred replica");
         last_handover = Some(Instant::now());
-        hand_over(member, successor).await;
+        hand_over(context, successor).await;
     }
 }
 
 /// Returns the best of `candidates` that is caught up, once it has been for `poll_count` polls.
-async fn wait_for_stable_replica(member: &Member, candidates: &[u8], poll_count: u32) -> u8 {
-    let poll_interval = member.settings.get_heartbeat_interval() * HEARTBEATS_PER_POLL;
+async fn wait_for_stable_replica(
+    context: &ReplicaContext,
+    candidates: &[u8],
+    poll_count: u32,
+) -> u8 {
+    let poll_interval = context.settings.get_heartbeat_interval() * HEARTBEATS_PER_POLL;
     let request = &ControlRequest::GetAppliedIndex;
-    let poll_replica = |index: &u8| timeout(poll_interval, member.peers.call_peer(*index, request));
+    let poll_replica =
+        |index: &u8| timeout(poll_interval, context.peers.call_peer(*index, request));
     let mut stable_counts = [0; REPLICA_COUNT as usize];
     loop {
-        let applied_index = get_status(member).applied_index;
+        let applied_index = get_status(context).applied_index;
         sleep(poll_interval).await;
         let responses = join_all(candidates.iter().map(poll_replica)).await;
         let mut best_candidate = None;
@@ -102,39 +107,39 @@ async fn wait_for_stable_replica(member: &Member, candidates: &[u8], poll_count:
 }
 
 /// Chooses the most preferred follower that keeps up, or else the one with the longest log.
-pub(crate) async fn hand_over_before_stop(member: &Member) {
-    let Ok(raft) = member.get_raft() else { return };
+pub(crate) async fn hand_over_before_stop(context: &ReplicaContext) {
+    let Ok(raft) = context.get_raft() else { return };
     let metrics = raft.metrics().borrow_watched().clone();
     // A follower that died in an idle group still has the whole log, but an older reply.
     let get_progress = |index: &u8| {
         let matched_id = metrics.replication.as_ref().and_then(|ids| *ids.get(index)?);
         (matched_id, metrics.heartbeat.as_ref().and_then(|times| *times.get(index)?))
     };
-    let own_index = member.peers.own_index;
+    let own_index = context.peers.own_index;
     let most_recent = list_peers(own_index).max_by_key(get_progress).expect("a replica has peers");
     let keeps_up = |index: &u8| match (get_progress(index), get_progress(&most_recent)) {
         ((Some(id), Some(time)), (Some(best_id), Some(best_time))) => {
             id.index + MAX_SUCCESSOR_LAG >= best_id.index
-                && *time + member.settings.get_heartbeat_interval() >= *best_time
+                && *time + context.settings.get_heartbeat_interval() >= *best_time
         }
         _ => false,
     };
-    let preferred = list_by_preference(member).filter(|index| *index != own_index).find(keeps_up);
-    hand_over(member, preferred.unwrap_or(most_recent)).await;
+    let preferred = list_by_preference(context).filter(|index| *index != own_index).find(keeps_up);
+    hand_over(context, preferred.unwrap_or(most_recent)).await;
 }
 
 /// If this replica leads, resigns in favour of `successor`, and waits for at most the election
 /// timeout until another replica leads.
-async fn hand_over(member: &Member, successor: u8) {
-    let mut role = member.role.subscribe();
-    let (Role::Leader { term }, Ok(raft)) = (role.borrow().clone(), member.get_raft()) else {
+async fn hand_over(context: &ReplicaContext, successor: u8) {
+    let mut role = context.role.subscribe();
+    let (Role::Leader { term }, Ok(raft)) = (role.borrow().clone(), context.get_raft()) else {
         return;
     };
-    member.resigned_term.store(term, Ordering::Relaxed);
-    member.set_role(Role::Follower { leader: None });
+    context.resigned_term.store(term, Ordering::Relaxed);
+    context.set_role(Role::Follower { leader: None });
     if raft.trigger().transfer_leader(successor).await.is_ok() {
         let following = role.wait_for(|role| matches!(role, Role::Follower { leader: Some(_) }));
         // After a timeout the group holds an ordinary election.
-        _ = timeout(member.settings.get_election_timeout(), following).await;
+        _ = timeout(context.settings.get_election_timeout(), following).await;
     }
 }

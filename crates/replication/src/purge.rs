@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::member::Member;
+use crate::context::ReplicaContext;
 use crate::raft_types::Raft;
 use crate::types::PerReplica;
 
@@ -36,15 +36,15 @@ impl LogPins {
 }
 
 /// After each flush, tells openraft about the new snapshot and purges the log. Ends with Raft.
-pub(crate) async fn purge_after_flushes(member: &Member, raft: &Raft) {
-    let mut flushed = member.flushed.subscribe();
+pub(crate) async fn purge_after_flushes(context: &ReplicaContext, raft: &Raft) {
+    let mut flushed = context.flushed.subscribe();
     // The time and the last index of each flush within `LOG_RETENTION`.
     let mut recent_flushes = VecDeque::<(Instant, u64)>::new();
     while flushed.changed().await.is_ok() {
         let Some(flushed_id) = flushed.borrow_and_update().id else { continue };
         recent_flushes.push_back((Instant::now(), flushed_id.index));
-        let retained_bytes = member.settings.retained_log_bytes;
-        let find_purge_index = |bytes| member.peers.log.find_purge_index(flushed_id.index, bytes);
+        let retained_bytes = context.settings.retained_log_bytes;
+        let find_purge_index = |bytes| context.peers.log.find_purge_index(flushed_id.index, bytes);
         let mut purge_index = find_purge_index(retained_bytes);
         while let Some(&(time, index)) = recent_flushes.front()
             && time.elapsed() >= LOG_RETENTION
@@ -52,7 +52,7 @@ pub(crate) async fn purge_after_flushes(member: &Member, raft: &Raft) {
             recent_flushes.pop_front();
             purge_index = purge_index.max(Some(index));
         }
-        if let Some(pinned_index) = member.peers.log_pins.get_lowest_index() {
+        if let Some(pinned_index) = context.peers.log_pins.get_lowest_index() {
             let limit = find_purge_index(retained_bytes.saturating_mul(PINNED_RETENTION_FACTOR));
             purge_index = purge_index.min(limit.max(Some(pinned_index)));
         }

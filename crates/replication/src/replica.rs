@@ -13,8 +13,8 @@ use tokio::task::JoinSet;
 
 use crate::admin::{get_status, serve_admin};
 use crate::applier::FlushedState;
+use crate::context::ReplicaContext;
 use crate::leader_placement::hand_over_before_stop;
-use crate::member::Member;
 use crate::raft_types::{Command, Output, Raft};
 use crate::state::{Loader, TypedState};
 use crate::{
@@ -30,7 +30,7 @@ pub struct Replica<M> {
 
 /// The part of `Replica` that is independent of the state machine's type.
 struct Handle {
-    member: Arc<Member>,
+    context: Arc<ReplicaContext>,
     /// The number of leadership confirmations that have started.
     started_round: AtomicU64,
     /// The number of the last one that succeeded. Locked while one is running.
@@ -70,9 +70,10 @@ impl<M: StateMachine> Replica<M> {
         let (state, flushed) = endpoint.get_host().run_blocking(open).await?;
         let state = Arc::new(Mutex::new(state));
         let shared = Arc::new(TypedState { state: state.clone(), load });
-        let (member, tasks) = Member::start(endpoint, directory, settings, shared, flushed).await?;
+        let (context, tasks) =
+            ReplicaContext::start(endpoint, directory, settings, shared, flushed).await?;
         let (started_round, confirmed_round) = Default::default();
-        let handle = Handle { member, started_round, confirmed_round, _tasks: tasks };
+        let handle = Handle { context, started_round, confirmed_round, _tasks: tasks };
         Ok(Self { state, handle: Arc::new(handle) })
     }
 
@@ -100,11 +101,11 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub fn watch_role(&self) -> watch::Receiver<Role> {
-        self.handle.member.role.subscribe()
+        self.handle.context.role.subscribe()
     }
 
     pub fn get_status(&self) -> ReplicaStatus {
-        get_status(&self.handle.member)
+        get_status(&self.handle.context)
     }
 
     /// Serves the operator's calls forever. The group is initialized only if all three replicas
@@ -118,7 +119,7 @@ impl<M: StateMachine> Replica<M> {
         F: Future<Output = Result<(), String>> + Send + 'static,
     {
         serve_admin(
-            &self.handle.member,
+            &self.handle.context,
             Box::new(move || check_initialization().boxed()),
             is_run_by_member,
         )
@@ -128,7 +129,7 @@ impl<M: StateMachine> Replica<M> {
     /// Before a planned stop: if this replica leads, hands over to a follower that is up to
     /// date, and waits for that for at most the election timeout.
     pub async fn transfer_leadership(&self) {
-        hand_over_before_stop(&self.handle.member).await;
+        hand_over_before_stop(&self.handle.context).await;
     }
 }
 
@@ -138,16 +139,16 @@ impl Handle {
         &'a self,
         operation: impl FnOnce(&'a Raft) -> F,
     ) -> Result<T, NotLeader> {
-        let mut role = self.member.role.subscribe();
+        let mut role = self.context.role.subscribe();
         let is_leader = matches!(*role.borrow_and_update(), Role::Leader { .. });
-        if is_leader && let Ok(raft) = self.member.get_raft() {
+        if is_leader && let Ok(raft) = self.context.get_raft() {
             tokio::select! {
                 biased;
                 result = operation(raft) => match result {
                     Some(value) => return Ok(value),
                     // Raft may have regained its quorum before the role was derived again.
                     None if role.has_changed().is_ok_and(|has_changed| !has_changed) => {
-                        self.member.set_role(Role::Follower { leader: None });
+                        self.context.set_role(Role::Follower { leader: None });
                     }
                     None => {}
                 },

@@ -10,7 +10,7 @@ use openraft::type_config::TypeConfigExt;
 use openraft::type_config::alias::InstantOf;
 use openraft::{RaftMetrics, ServerState};
 
-use crate::member::Member;
+use crate::context::ReplicaContext;
 use crate::raft_types::{Raft, Types};
 use crate::types::has_data;
 
@@ -67,19 +67,19 @@ impl fmt::Display for Role {
     }
 }
 
-/// Keeps `member.role` current until Raft stops. Panics if Raft fails.
-pub(crate) async fn publish_roles(member: &Member, raft: &Raft) {
+/// Keeps `context.role` current until Raft stops. Panics if Raft fails.
+pub(crate) async fn publish_roles(context: &ReplicaContext, raft: &Raft) {
     let mut metrics = raft.metrics();
     loop {
         let (role, expiry) = {
             let metrics = metrics.borrow_watched();
             match &metrics.running_state {
-                Ok(()) => derive_role(member, &metrics),
+                Ok(()) => derive_role(context, &metrics),
                 Err(Fatal::Stopped) => return,
                 Err(error) => panic!("Raft failed: {error}"),
             }
         };
-        member.set_role(role);
+        context.set_role(role);
         let changed = match expiry {
             Some(expiry) => Types::timeout_at(expiry, metrics.changed()).await.unwrap_or(Ok(())),
             None => metrics.changed().await,
@@ -91,13 +91,16 @@ pub(crate) async fn publish_roles(member: &Member, raft: &Raft) {
 }
 
 /// Returns the role, and for a leader when it ends unless a follower acknowledges it again.
-fn derive_role(member: &Member, metrics: &RaftMetrics<Types>) -> (Role, Option<InstantOf<Types>>) {
-    if !member.may_campaign() {
+fn derive_role(
+    context: &ReplicaContext,
+    metrics: &RaftMetrics<Types>,
+) -> (Role, Option<InstantOf<Types>>) {
+    if !context.may_campaign() {
         return (Role::CatchingUp, None);
     }
     let term = metrics.current_term;
     // Asks the log, because the metrics are empty until openraft first publishes them.
-    let log = &member.peers.log;
+    let log = &context.peers.log;
     let last_log_id = log.get_last_id();
     if !log.read_hard_state(|state| has_data(state, last_log_id)) {
         return (Role::Uninitialized, None);
@@ -107,15 +110,15 @@ fn derive_role(member: &Member, metrics: &RaftMetrics<Types>) -> (Role, Option<I
         applied.leader_id.term == term && Some(applied.index) == metrics.last_log_index
     });
     // openraft refuses proposals from the same moment on.
-    let election_timeout = member.settings.get_election_timeout();
+    let election_timeout = context.settings.get_election_timeout();
     let expiry = metrics.last_quorum_acked.map(|time| *time + election_timeout);
     if metrics.state == ServerState::Leader
         && expiry.is_some_and(|expiry| Types::now() < expiry)
-        && member.resigned_term.load(Ordering::Relaxed) < term
-        && (has_applied_log || *member.role.borrow() == leader)
+        && context.resigned_term.load(Ordering::Relaxed) < term
+        && (has_applied_log || *context.role.borrow() == leader)
     {
         return (leader, expiry);
     }
-    let leader = metrics.current_leader.filter(|index| *index != member.peers.own_index);
+    let leader = metrics.current_leader.filter(|index| *index != context.peers.own_index);
     (Role::Follower { leader }, None)
 }

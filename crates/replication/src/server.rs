@@ -9,9 +9,9 @@ use openraft::raft::TransferLeaderRequest;
 use tokio::task::JoinSet;
 
 use crate::archive_repair::read_archive_block;
+use crate::context::ReplicaContext;
 use crate::failover::{drop_lease_if_leader_campaigns, replace_leader_if_stopped};
 use crate::leader_placement::report_applied_index;
-use crate::member::Member;
 use crate::messages::{
     AppendRequest, AppendService, ControlRequest, ControlService, MAX_APPENDS_IN_FLIGHT,
     ProbeResponse, Refusal, Reply, Response, SnapshotService, VoteRequest,
@@ -22,23 +22,23 @@ use crate::snapshot_transfer::receive_snapshot;
 use crate::types::{PerReplica, Vote};
 
 /// Serves the replica's peers forever.
-pub(crate) async fn serve_peers(member: Arc<Member>) {
-    let endpoint = member.peers.endpoint.clone();
-    let appends = accept_newest(&member, endpoint.accept::<AppendService>(), serve_appends);
+pub(crate) async fn serve_peers(context: Arc<ReplicaContext>) {
+    let endpoint = context.peers.endpoint.clone();
+    let appends = accept_newest(&context, endpoint.accept::<AppendService>(), serve_appends);
     let snapshots = accept_newest(
-        &member,
+        &context,
         endpoint.accept::<SnapshotService>(),
-        |member, peer, sender, receiver| async move {
-            let receive = receive_snapshot(&member, &peer, &sender, receiver);
-            let reply = member.peers.serve_request(&peer, receive);
+        |context, peer, sender, receiver| async move {
+            let receive = receive_snapshot(&context, &peer, &sender, receiver);
+            let reply = context.peers.serve_request(&peer, receive);
             // The leader retries if the connection has closed.
             _ = sender.send(&reply.await).await;
         },
     );
-    let server = member.clone();
+    let server = context.clone();
     let control = serve_rpc::<ControlService>(&endpoint, move |peer: Arc<NodeRecord>, request| {
-        let member = server.clone();
-        async move { member.peers.serve_request(&peer, handle_control(&member, &peer, request)).await }
+        let context = server.clone();
+        async move { context.peers.serve_request(&peer, handle_control(&context, &peer, request)).await }
     });
     tokio::join!(control, appends, snapshots);
 }
@@ -46,25 +46,25 @@ pub(crate) async fn serve_peers(member: Arc<Member>) {
 /// Runs `serve` for each connection. A peer's new connection ends its previous one, whose other
 /// end may be gone without having closed it.
 async fn accept_newest<S: Service, F>(
-    member: &Arc<Member>,
+    context: &Arc<ReplicaContext>,
     mut incoming: Incoming<S>,
-    serve: impl Fn(Arc<Member>, NodeRecord, Sender<S::Response>, Receiver<S::Request>) -> F,
+    serve: impl Fn(Arc<ReplicaContext>, NodeRecord, Sender<S::Response>, Receiver<S::Request>) -> F,
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
     let mut tasks = PerReplica::<JoinSet<()>>::default();
     loop {
         let (peer, sender, receiver) = incoming.next().await;
-        if member.peers.check_incarnation(&peer).is_ok() {
+        if context.peers.check_incarnation(&peer).is_ok() {
             let task = &mut tasks[usize::from(get_peer_index(&peer))];
             *task = JoinSet::new();
-            task.spawn(serve(member.clone(), peer, sender, receiver));
+            task.spawn(serve(context.clone(), peer, sender, receiver));
         }
     }
 }
 
 async fn serve_appends(
-    member: Arc<Member>,
+    context: Arc<ReplicaContext>,
     peer: NodeRecord,
     sender: Sender<Reply>,
     receiver: Receiver<AppendRequest>,
@@ -73,46 +73,48 @@ async fn serve_appends(
         Some((receiver.receive().await.ok()?, receiver))
     });
     let mut replies = requests
-        .map(|request| member.peers.serve_request(&peer, handle_append(&member, &peer, request)))
+        .map(|request| context.peers.serve_request(&peer, handle_append(&context, &peer, request)))
         .buffered(MAX_APPENDS_IN_FLIGHT)
         .boxed();
     while let Some(reply) = replies.next().await
         && sender.send(&reply).await.is_ok()
     {}
-    replace_leader_if_stopped(&member, get_peer_index(&peer)).await;
+    replace_leader_if_stopped(&context, get_peer_index(&peer)).await;
 }
 
 /// Raft itself rejects a term below the gate's floor: it starts in at least that term.
 async fn handle_append(
-    member: &Member,
+    context: &ReplicaContext,
     peer: &NodeRecord,
     request: AppendRequest,
 ) -> Result<Response, Refusal> {
     check_append(&request, get_peer_index(peer))?;
-    let result = member.get_raft()?.append_entries(request.into()).await;
+    let result = context.get_raft()?.append_entries(request.into()).await;
     Ok(Response::Append(result.map_err(Refusal::from_error)?.into()))
 }
 
 async fn handle_control(
-    member: &Member,
+    context: &ReplicaContext,
     peer: &NodeRecord,
     request: ControlRequest,
 ) -> Result<Response, Refusal> {
     match request {
         ControlRequest::Probe { nonce, record } if record.record == *peer => {
-            handle_probe(member, nonce, record).await
+            handle_probe(context, nonce, record).await
         }
         ControlRequest::Probe { .. } => {
             Err(Refusal::from_error("the probe's record differs from the connection's"))
         }
-        ControlRequest::Heartbeat(request) => handle_append(member, peer, request).await,
-        ControlRequest::PreVote(request) => handle_vote(member, peer, request, true).await,
-        ControlRequest::Vote(request) => handle_vote(member, peer, request, false).await,
-        ControlRequest::GetAppliedIndex => report_applied_index(member),
-        ControlRequest::ReadArchiveBlock { offset } => Ok(read_archive_block(member, offset).await),
+        ControlRequest::Heartbeat(request) => handle_append(context, peer, request).await,
+        ControlRequest::PreVote(request) => handle_vote(context, peer, request, true).await,
+        ControlRequest::Vote(request) => handle_vote(context, peer, request, false).await,
+        ControlRequest::GetAppliedIndex => report_applied_index(context),
+        ControlRequest::ReadArchiveBlock { offset } => {
+            Ok(read_archive_block(context, offset).await)
+        }
         ControlRequest::TransferLeadership { vote, successor, last_log_id } => {
-            let raft = member.get_raft()?;
-            if successor == member.peers.own_index && !member.may_campaign() {
+            let raft = context.get_raft()?;
+            if successor == context.peers.own_index && !context.may_campaign() {
                 return Err(Refusal::Gated);
             }
             let request =
@@ -125,36 +127,36 @@ async fn handle_control(
 
 /// Answers even while this replica is behind its own gate, or no group could restart.
 async fn handle_probe(
-    member: &Member,
+    context: &ReplicaContext,
     nonce: u64,
     record: SignedNodeRecord,
 ) -> Result<Response, Refusal> {
-    let log = &member.peers.log;
-    member.peers.register_record(record);
+    let log = &context.peers.log;
+    context.peers.register_record(record);
     log.wait_until_synced().await.map_err(Refusal::from_error)?;
     Ok(Response::Probe(Box::new(ProbeResponse {
         nonce,
         last_log_id: log.get_last_id(),
         hard_state: log.get_hard_state(),
-        has_passed_gate: member.get_raft().is_ok(),
+        has_passed_gate: context.get_raft().is_ok(),
     })))
 }
 
 async fn handle_vote(
-    member: &Member,
+    context: &ReplicaContext,
     peer: &NodeRecord,
     request: VoteRequest,
     is_pre_vote: bool,
 ) -> Result<Response, Refusal> {
-    let raft = member.get_raft()?;
+    let raft = context.get_raft()?;
     check_vote(request.vote, get_peer_index(peer), false)?;
     if is_pre_vote {
-        drop_lease_if_leader_campaigns(member, raft, request.vote).await;
+        drop_lease_if_leader_campaigns(context, raft, request.vote).await;
     }
-    if !member.lock_gate().may_grant_vote(request.vote.term, request.last_log_id) {
+    if !context.lock_gate().may_grant_vote(request.vote.term, request.last_log_id) {
         // A rejection, unlike a refusal, tells a candidate with an old term about the newer one.
-        let log = &member.peers.log;
-        let no_vote = Vote { term: 0, voted_for: member.peers.own_index, is_committed: false };
+        let log = &context.peers.log;
+        let no_vote = Vote { term: 0, voted_for: context.peers.own_index, is_committed: false };
         let vote = log.get_vote().unwrap_or(no_vote);
         return Ok(Response::Vote { vote, is_granted: false, last_log_id: log.get_last_id() });
     }

@@ -12,7 +12,7 @@ use crate::applier::{
     APPLIED_ID_KEY, FlushedState, SnapshotData, build_snapshot, decode_applied_id,
 };
 use crate::archive_repair::repair_archive;
-use crate::member::Member;
+use crate::context::ReplicaContext;
 use crate::messages::{
     Refusal, Reply, Response, SNAPSHOT_CHUNK_BYTES, SnapshotRequest, SnapshotService,
 };
@@ -71,29 +71,29 @@ pub(crate) async fn send_snapshot(
 
 /// Imports one snapshot beside the current state, and hands it to Raft to install.
 pub(crate) async fn receive_snapshot(
-    member: &Member,
+    context: &ReplicaContext,
     peer: &NodeRecord,
     sender: &Sender<Reply>,
     mut receiver: Receiver<SnapshotRequest>,
 ) -> Result<Response, Refusal> {
-    let raft = member.get_raft()?;
-    let host = member.peers.endpoint.get_host();
+    let raft = context.get_raft()?;
+    let host = context.peers.endpoint.get_host();
     let (importer, flushed) = {
-        let mut state = member.state.lock_state().await;
+        let mut state = context.state.lock_state().await;
         (state.get_store().begin_import(), state.get_store().get_flushed_snapshot())
     };
-    let partial = member.partial_import.borrow().clone();
+    let partial = context.partial_import.borrow().clone();
     let select_base = move || {
         let own = flushed.get_archive_prefix();
         let base = partial.filter(|partial| partial.get_length() > own.get_length()).unwrap_or(own);
         (base.summarize(), importer.with_base(base))
     };
     let (summary, mut importer) = host.run_blocking(select_base).await;
-    let offer = member.peers.serve_request(peer, async { Ok(Response::SnapshotBase(summary)) });
+    let offer = context.peers.serve_request(peer, async { Ok(Response::SnapshotBase(summary)) });
     sender.send(&offer.await).await.map_err(Refusal::from_error)?;
     // After a failed write, as on a full disk, the next import starts afresh.
     let discard_partial_import = |error| {
-        member.partial_import.send_replace(None);
+        context.partial_import.send_replace(None);
         Refusal::from_error(error)
     };
     let vote = loop {
@@ -104,7 +104,7 @@ pub(crate) async fn receive_snapshot(
         };
         let write = move || importer.write_chunk(&chunk).map(|()| importer);
         importer = host.run_blocking(write).await.map_err(discard_partial_import)?;
-        member.partial_import.send_replace(importer.get_archive_prefix());
+        context.partial_import.send_replace(importer.get_archive_prefix());
     };
     check_vote(vote, get_peer_index(peer), true)?;
     let imported = host.run_blocking(|| importer.finish()).await.map_err(discard_partial_import)?;
@@ -115,6 +115,6 @@ pub(crate) async fn receive_snapshot(
     }
     let snapshot = build_snapshot(id, SnapshotData::Imported(imported));
     let response = raft.install_full_snapshot(vote.into(), snapshot).await;
-    member.partial_import.send_replace(None);
+    context.partial_import.send_replace(None);
     Ok(Response::SnapshotInstalled { vote: response.map_err(Refusal::from_error)?.vote.into() })
 }

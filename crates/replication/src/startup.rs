@@ -9,10 +9,10 @@ use tokio::time::sleep;
 use crate::Role;
 use crate::applier::Applier;
 use crate::archive_repair::repair_archive;
+use crate::context::ReplicaContext;
 use crate::failover::campaign_if_former_leader;
 use crate::gate::Report;
 use crate::leader_placement::follow_leader_preference;
-use crate::member::Member;
 use crate::messages::{ControlRequest, ProbeResponse, Response};
 use crate::network::Network;
 use crate::peers::{PeerError, Peers};
@@ -25,20 +25,20 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Passes the gate and then runs the tasks that accompany Raft.
-pub(crate) async fn run_member(member: Arc<Member>) {
-    let term_floor = pass_gate(&member).await;
+pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
+    let term_floor = pass_gate(&context).await;
     // Both peers have just answered, and nothing reads the archive until Raft runs.
-    repair_archive(&member.peers, member.get_archive_repairer()).await;
-    let stored_vote = member.peers.log.get_vote();
-    let raft = start_raft(&member, term_floor).await;
-    let raft = member.raft.get_or_init(|| raft);
+    repair_archive(&context.peers, context.get_archive_repairer()).await;
+    let stored_vote = context.peers.log.get_vote();
+    let raft = start_raft(&context, term_floor).await;
+    let raft = context.raft.get_or_init(|| raft);
     tokio::join!(
         biased;
-        enable_elections_after_catch_up(&member, raft),
-        campaign_if_former_leader(&member, raft, stored_vote.filter(|vote| vote.term >= term_floor)),
-        publish_roles(&member, raft),
-        purge_after_flushes(&member, raft),
-        follow_leader_preference(&member),
+        enable_elections_after_catch_up(&context, raft),
+        campaign_if_former_leader(&context, raft, stored_vote.filter(|vote| vote.term >= term_floor)),
+        publish_roles(&context, raft),
+        purge_after_flushes(&context, raft),
+        follow_leader_preference(&context),
     );
 }
 
@@ -59,11 +59,11 @@ pub(crate) async fn probe_peer(
 }
 
 /// Probes, once, each peer whose report the gate's current round lacks.
-async fn probe_missing_peers(member: &Member) {
-    let nonce = member.lock_gate().get_nonce();
-    let missing_peers = member.lock_gate().list_missing_peers();
+async fn probe_missing_peers(context: &ReplicaContext) {
+    let nonce = context.lock_gate().get_nonce();
+    let missing_peers = context.lock_gate().list_missing_peers();
     let probe = |index| async move {
-        let response = match probe_peer(&member.peers, index, nonce).await {
+        let response = match probe_peer(&context.peers, index, nonce).await {
             Ok(response) => response,
             Err(PeerError::Transport(error)) if !error.is_retriable() => {
                 return tracing::error!(peer = index, %error, "the restart gate cannot be passed");
@@ -76,21 +76,21 @@ async fn probe_missing_peers(member: &Member) {
             last_log_id: response.last_log_id,
             incarnations: std::array::from_fn(|index| hard_state.get_incarnation(index as u8)),
         };
-        let mut gate = member.lock_gate();
+        let mut gate = context.lock_gate();
         gate.receive_report(index, response.nonce, report);
         if gate.get_term_floor().is_none() {
-            member.set_role(Role::Gated { waiting_for: gate.list_missing_peers() });
+            context.set_role(Role::Gated { waiting_for: gate.list_missing_peers() });
         }
     };
     join_all(missing_peers.into_iter().map(probe)).await;
 }
 
 /// Returns the gate's term floor once all peers have reported.
-async fn pass_gate(member: &Member) -> u64 {
+async fn pass_gate(context: &ReplicaContext) -> u64 {
     let mut interval = MIN_PROBE_INTERVAL;
     loop {
-        probe_missing_peers(member).await;
-        if let Some(term_floor) = member.lock_gate().get_term_floor() {
+        probe_missing_peers(context).await;
+        if let Some(term_floor) = context.lock_gate().get_term_floor() {
             return term_floor;
         }
         sleep(interval).await;
@@ -98,8 +98,8 @@ async fn pass_gate(member: &Member) -> u64 {
     }
 }
 
-async fn start_raft(member: &Member, term_floor: u64) -> Raft {
-    let Peers { endpoint, log, own_index, .. } = &*member.peers;
+async fn start_raft(context: &ReplicaContext, term_floor: u64) -> Raft {
+    let Peers { endpoint, log, own_index, .. } = &*context.peers;
     // With a vote for itself in the floor's term, Raft follows that term's leader, rejects
     // earlier leaders with a term that deposes them, and campaigns only in later terms.
     let term = term_floor.max(log.get_last_id().map_or(0, |id| id.term));
@@ -114,25 +114,25 @@ async fn start_raft(member: &Member, term_floor: u64) -> Raft {
     let applier = Applier::new(
         host.clone(),
         log.clone(),
-        member.state.clone(),
-        member.flushed.clone(),
-        member.settings.clone(),
+        context.state.clone(),
+        context.flushed.clone(),
+        context.settings.clone(),
     );
-    let config = Arc::new(member.settings.build_raft_config());
-    let network = Network(member.peers.clone());
+    let config = Arc::new(context.settings.build_raft_config());
+    let network = Network(context.peers.clone());
     let starting = Raft::new(*own_index, config, network, log.clone(), applier);
     let result = Runtime::scope(host.get_random_u64(), starting).await;
     result.unwrap_or_else(|error| panic!("cannot start Raft from the recovered log: {error}"))
 }
 
-async fn enable_elections_after_catch_up(member: &Member, raft: &Raft) {
-    while !member.may_campaign() {
-        let last_id = member.peers.log.get_last_id();
-        sleep(member.settings.get_election_timeout() / 4).await;
+async fn enable_elections_after_catch_up(context: &ReplicaContext, raft: &Raft) {
+    while !context.may_campaign() {
+        let last_id = context.peers.log.get_last_id();
+        sleep(context.settings.get_election_timeout() / 4).await;
         // No leader is filling the log. The entries of the floor may no longer exist anywhere.
-        if member.peers.log.get_last_id() == last_id {
-            member.lock_gate().start_round();
-            probe_missing_peers(member).await;
+        if context.peers.log.get_last_id() == last_id {
+            context.lock_gate().start_round();
+            probe_missing_peers(context).await;
         }
     }
     raft.runtime_config().elect(true);

@@ -182,7 +182,7 @@ impl Log {
 
     /// Returns the entries in `range` that the log holds, up to `max_bytes` but at least one.
     ///
-    /// Panics if a record has been damaged since the start. The next start recovers from that.
+    /// Panics if a record has become corrupt since the start. The next start recovers from that.
     pub async fn read_entries(&self, range: Range<u64>, max_bytes: usize) -> Vec<Entry> {
         let (locations, cached) = self.lock_state().index.select_entries(range, max_bytes);
         if locations.is_empty() {
@@ -209,7 +209,7 @@ fn read_locations(locations: &[Location]) -> io::Result<Vec<Entry>> {
             match decode_record(sequence, &bytes[(offset - start) as usize..]) {
                 Some((Record::Entry { entry, .. }, _)) => entries.push(entry),
                 _ => {
-                    let cause = format!("segment {sequence} is damaged at offset {offset}");
+                    let cause = format!("segment {sequence} is corrupt at offset {offset}");
                     return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
                 }
             }

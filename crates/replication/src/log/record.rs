@@ -19,7 +19,7 @@ pub(super) enum Record {
 
 impl Record {
     /// Returns whether an entry's index follows `previous_id` and has a successor. A 32-bit checksum
-    /// alone lets one damaged record in 2^32 through.
+    /// alone lets one corrupt record in 2^32 through.
     fn is_well_formed(&self) -> bool {
         let Self::Entry { previous_id, entry } = self else { return true };
         let index = entry.id.index;

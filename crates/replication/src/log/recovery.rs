@@ -1,6 +1,6 @@
 //! Rebuilds the log from its segment files at start.
 //!
-//! Whatever is damaged or missing, the result is a chain of entries that contains the last
+//! Whatever is corrupt or missing, the result is a chain of entries that contains the last
 //! entry of the flushed state, or an empty log that continues after that entry. Entries lost on
 //! the way are a rollback, which the restart gate makes safe.
 
@@ -40,7 +40,7 @@ pub(super) fn recover_log(
     }
     if log.disconnected_entry_count > 0 {
         let entry_count = log.disconnected_entry_count;
-        tracing::warn!(entry_count, "ignored log entries that follow a damaged or missing one");
+        tracing::warn!(entry_count, "ignored log entries that follow a corrupt or missing one");
     }
     if !log.index.contains(flushed_id) {
         let last_id = log.index.get_last_id();
@@ -86,7 +86,7 @@ impl RecoveredLog {
             }
         }
         if is_followed_by_valid_record(sequence, &bytes[offset..]) {
-            tracing::warn!(sequence, offset, "ignored a log segment from a damaged record on");
+            tracing::warn!(sequence, offset, "ignored a log segment from a corrupt record on");
         }
         self.segments.push(sealed);
         Ok(())

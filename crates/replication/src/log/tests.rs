@@ -1,4 +1,4 @@
-//! The log against a plain model, and its recovery from damaged files.
+//! The log against a plain model, and its recovery from corrupt files.
 
 use std::path::Path;
 

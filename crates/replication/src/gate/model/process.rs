@@ -121,7 +121,7 @@ impl Process {
         }
     }
 
-    /// Mirrors `Member::may_campaign`, at the earliest moment at which it can hold.
+    /// Mirrors `ReplicaContext::may_campaign`, at the earliest moment at which it can hold.
     pub fn observe_log(&mut self) {
         if !self.may_campaign && self.gate.observe_log(self.log.get_last_id()) {
             self.may_campaign = true;

@@ -18,13 +18,13 @@ use crate::messages::Refusal;
 use crate::peers::Peers;
 use crate::raft_types::Raft;
 use crate::server::serve_peers;
-use crate::startup::run_member;
+use crate::startup::run_replica;
 use crate::state::SharedState;
 use crate::{ReplicationError, ReplicationSettings, Role};
 
 pub(crate) const LOG_DIRECTORY: &str = "log";
 
-pub(crate) struct Member {
+pub(crate) struct ReplicaContext {
     pub peers: Arc<Peers>,
     pub settings: ReplicationSettings,
     pub state: Arc<dyn SharedState>,
@@ -39,8 +39,8 @@ pub(crate) struct Member {
     gate: Mutex<Gate>,
 }
 
-impl Member {
-    /// Opens the log, and returns the member with its tasks, which end when they are dropped.
+impl ReplicaContext {
+    /// Opens the log, and returns the context with its tasks, which end when they are dropped.
     pub async fn start(
         endpoint: &Endpoint,
         directory: DataDirectory,
@@ -68,7 +68,7 @@ impl Member {
         records.chain([peers.own_record.clone()]).for_each(|record| peers.register_record(record));
 
         let gate = Gate::new(index, host.get_random_u64());
-        let member = Arc::new(Self {
+        let context = Arc::new(Self {
             peers: Arc::new(peers),
             settings,
             state,
@@ -81,10 +81,10 @@ impl Member {
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(writer);
-        tasks.spawn(serve_peers(member.clone()));
-        tasks.spawn(run_member(member.clone()));
-        tasks.spawn(serve_backups(member.clone()));
-        Ok((member, tasks))
+        tasks.spawn(serve_peers(context.clone()));
+        tasks.spawn(run_replica(context.clone()));
+        tasks.spawn(serve_backups(context.clone()));
+        Ok((context, tasks))
     }
 
     pub fn get_raft(&self) -> Result<&Raft, Refusal> {

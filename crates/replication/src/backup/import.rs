@@ -1,0 +1,58 @@
+//! Builds a data directory from the chunks of a backup.
+
+use buttonwood_storage::{DataDirectory, Store};
+use tokio::task::JoinSet;
+
+use super::{BackupChunk, Content};
+use crate::applier::{APPLIED_ID_KEY, decode_applied_id};
+use crate::context::LOG_DIRECTORY;
+use crate::log::Log;
+use crate::types::get_next_index;
+
+/// Fills the empty `directory` with the chunks of `read_chunk`, checking their order and the
+/// store's checksums. Returns the index of the last log entry. It blocks its runtime.
+pub async fn import_backup(
+    directory: &DataDirectory,
+    mut read_chunk: impl FnMut() -> Result<BackupChunk, String>,
+) -> Result<u64, String> {
+    fn describe_error(error: impl ToString) -> String {
+        error.to_string()
+    }
+    let Content::Start { flushed_id } = read_chunk()?.0 else {
+        return Err("the first chunk does not start a backup".to_owned());
+    };
+    let store = Store::open(directory).map_err(describe_error)?;
+    let mut importer = store.begin_import();
+    let log_path = directory.create_subdirectory(LOG_DIRECTORY).map_err(describe_error)?;
+    let opened = Log::open(directory.get_host().clone(), log_path, flushed_id).await;
+    let (log, writer) = opened.map_err(describe_error)?;
+    let mut tasks = JoinSet::new();
+    tasks.spawn(writer);
+    let mut next_index = get_next_index(flushed_id);
+    let last_index = loop {
+        match read_chunk()?.0 {
+            Content::Entries(entries)
+                if entries
+                    .iter()
+                    .zip(next_index..)
+                    .all(|(entry, index)| entry.id.index == index) =>
+            {
+                next_index += entries.len() as u64;
+                log.append_entries(entries, || {});
+                log.wait_until_synced().await.map_err(describe_error)?;
+            }
+            Content::State(chunk) => importer.write_chunk(&chunk).map_err(describe_error)?,
+            Content::End { last_index } if next_index.checked_sub(1) == Some(last_index) => {
+                break last_index;
+            }
+            _ => return Err(format!("the chunk at log index {next_index} is out of order")),
+        }
+    };
+    let imported = importer.finish().map_err(describe_error)?;
+    if decode_applied_id(imported.get(APPLIED_ID_KEY)) != flushed_id {
+        return Err("the state does not end where the log starts".to_owned());
+    }
+    drop(imported.commit());
+    tasks.shutdown().await;
+    Ok(last_index)
+}

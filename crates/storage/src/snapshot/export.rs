@@ -1,0 +1,109 @@
+//! Reads a snapshot as chunks, and verifies the archive's checksums on the way.
+
+use std::ops::Bound;
+
+use buttonwood_protocol::encode;
+
+use super::{Chunk, StoreSnapshot};
+use crate::error::{Result, panic_on_failure};
+use crate::record::RecordVerifier;
+use crate::tables::EntryIterator;
+use crate::{ArchivePrefix, Direction, PrefixSummary};
+
+/// The two length prefixes of an encoded entry.
+const ENTRY_FRAMING_BYTES: usize = 8;
+
+impl StoreSnapshot {
+    /// Starts an export for an importer with `base`, which it leaves out if this archive agrees.
+    pub fn resume_export(&self, base: PrefixSummary) -> SnapshotExporter {
+        let own = self.get_archive_prefix();
+        // The base may come from a later flush of another replica.
+        let is_shared = base.length <= own.generation.archive.get_length()
+            && ArchivePrefix { length: base.length, ..own.clone() }.summarize() == base;
+        let reused_length = if is_shared { base.length.min(own.length) } else { 0 };
+        let (archive_offset, verifier) = (reused_length, RecordVerifier::new(reused_length));
+        SnapshotExporter { reused_length, archive_offset, verifier, ..self.begin_export() }
+    }
+
+    /// Starts an export from the beginning.
+    pub fn begin_export(&self) -> SnapshotExporter {
+        SnapshotExporter {
+            entries: Some(
+                self.tables
+                    .iterate_range((Bound::Unbounded, Bound::Unbounded), Direction::Ascending),
+            ),
+            entry_count: 0,
+            reused_length: 0,
+            archive_offset: 0,
+            verifier: RecordVerifier::default(),
+            is_finished: false,
+            snapshot: self.clone(),
+        }
+    }
+}
+
+pub struct SnapshotExporter {
+    /// `None` after the last entry.
+    entries: Option<EntryIterator>,
+    entry_count: u64,
+    /// 0 once it has been announced.
+    reused_length: u64,
+    archive_offset: u64,
+    verifier: RecordVerifier,
+    is_finished: bool,
+    snapshot: StoreSnapshot,
+}
+
+impl SnapshotExporter {
+    /// Returns the next chunk, or `None` after the last. A chunk exceeds `target_bytes` by at most
+    /// one entry and 16 bytes. It blocks. A corrupt archive block is marked for repair and ends the
+    /// export with an error; any other storage failure panics.
+    pub fn read_chunk(&mut self, target_bytes: usize) -> Result<Option<Vec<u8>>> {
+        let target_bytes = target_bytes.max(1);
+        if self.reused_length > 0 {
+            let length = std::mem::take(&mut self.reused_length);
+            return Ok(Some(encode(&Chunk::ReusePrefix { length })));
+        }
+        let chunk = self.read_archive(target_bytes)?.or_else(|| self.read_entries(target_bytes));
+        let chunk = chunk.or_else(|| {
+            let was_finished = std::mem::replace(&mut self.is_finished, true);
+            (!was_finished).then_some(Chunk::End { entry_count: self.entry_count })
+        });
+        Ok(chunk.map(|chunk| encode(&chunk)))
+    }
+
+    pub fn get_snapshot(&self) -> &StoreSnapshot {
+        &self.snapshot
+    }
+
+    fn read_entries(&mut self, target_bytes: usize) -> Option<Chunk> {
+        let (mut entries, mut chunk_bytes) = (Vec::new(), 0);
+        while chunk_bytes < target_bytes {
+            let Some((key, value)) = self.entries.as_mut()?.next().map(panic_on_failure) else {
+                self.entries = None;
+                break;
+            };
+            chunk_bytes += ENTRY_FRAMING_BYTES + key.len() + value.len();
+            entries.push((key.to_vec(), value.to_vec()));
+        }
+        self.entry_count += entries.len() as u64;
+        (!entries.is_empty()).then_some(Chunk::Entries(entries))
+    }
+
+    fn read_archive(&mut self, target_bytes: usize) -> Result<Option<Chunk>> {
+        let ArchivePrefix { generation, length: archive_length } =
+            self.snapshot.get_archive_prefix();
+        let length = (archive_length - self.archive_offset).min(target_bytes as u64);
+        let bytes = generation.archive.read_bytes(self.archive_offset, length as usize);
+        let bytes = panic_on_failure(bytes);
+        self.archive_offset += length;
+        let report_corruption = |offset| generation.archive.report_corrupt_block(offset);
+        self.verifier.verify_bytes(&bytes).map_err(report_corruption)?;
+        // A corrupt length can make a block end after the archive.
+        let verified_length = self.verifier.get_verified_length();
+        if self.archive_offset == archive_length && verified_length < archive_length {
+            return Err(report_corruption(verified_length));
+        }
+        Ok((length > 0).then_some(Chunk::Archive(bytes)))
+    }
+}
