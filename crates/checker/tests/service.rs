@@ -6,7 +6,9 @@ use std::time::Duration;
 use buttonwood_checker::CheckerSettings;
 use buttonwood_merkle::map::NoSource;
 use buttonwood_messages::aggregator::{AggregatorReply, AggregatorRequest, AggregatorService};
-use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
+use buttonwood_messages::checker::{
+    CheckError, CheckWitness, CheckerService, ForwardedCheckerService,
+};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::*;
 use buttonwood_transport::testing::{TestNetwork, list_replicas};
@@ -19,6 +21,7 @@ const CHAIN_BALANCE: Amount = Amount(10_000);
 const OPERATOR_SEED: u8 = 1;
 const GENESIS_CHECKER_SEED: u8 = 2;
 const ADDED_CHECKER_SEED: u8 = 3;
+const CHAIN_SEED: u8 = 10;
 
 fn build_key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
@@ -58,13 +61,14 @@ struct Fixture {
     network: NetworkId,
     /// By chain id.
     clients: Vec<RpcClient<CheckerService>>,
+    gateway: RpcClient<ForwardedCheckerService>,
 }
 
 impl Fixture {
     /// The aggregator's registry is the genesis plus `changes`. The checker knows only the genesis.
     async fn start(checker_seed: u8, changes: Vec<RegistryChange>) -> Self {
         let build_chain = |chain| GenesisChain {
-            key: build_key(10).get_public_key(),
+            key: build_key(CHAIN_SEED).get_public_key(),
             quota: Quota::default(),
             first_header: build_chain_state(chain).get_header().clone(),
         };
@@ -86,7 +90,13 @@ impl Fixture {
         let entries: Vec<_> = (1..).zip(changes).map(build_entry).collect();
 
         let [first, second] = [0, 1].map(|chain| list_replicas(GroupId::Chain(ChainId(chain)))[0]);
-        let nodes = [first, second, NodeId::Checker(0), list_replicas(GroupId::Aggregator)[0]];
+        let nodes = [
+            first,
+            second,
+            NodeId::Checker(0),
+            list_replicas(GroupId::Aggregator)[0],
+            NodeId::Gateway(0),
+        ];
         let endpoints = TestNetwork::new(network, operator_key).start_endpoints(&nodes).await;
         tokio::spawn(serve_rpc::<AggregatorService>(&endpoints[3], move |_, request| {
             let AggregatorRequest::GetRegistry(call) = request else { panic!("{request:?}") };
@@ -96,7 +106,8 @@ impl Fixture {
         let context = NodeContext::new(endpoints[2].clone(), genesis).unwrap();
         buttonwood_checker::start(context, build_key(checker_seed), CheckerSettings::default());
         let clients = endpoints[..2].iter().map(|chain| RpcClient::new(chain, NodeId::Checker(0)));
-        Self { network, clients: clients.collect() }
+        let gateway = RpcClient::new(&endpoints[4], NodeId::Checker(0));
+        Self { network, clients: clients.collect(), gateway }
     }
 
     async fn check_bytes(
@@ -143,6 +154,32 @@ async fn refuses_an_invalid_witness_with_its_cause() {
         (1, encode(&valid), "the caller is chain 1"),
     ] {
         let result = fixture.check_bytes(chain, witness, 0).await;
+        let Err(CheckError::InvalidWitness { cause, .. }) = result else { panic!("{result:?}") };
+        assert!(cause.contains(expected_cause), "cause={cause}");
+    }
+}
+
+#[tokio::test]
+async fn forwarded_call_needs_a_signature_by_the_chain_of_the_witness() {
+    let fixture = Fixture::start(GENESIS_CHECKER_SEED, Vec::new()).await;
+    let (witness, header) = build_witness(1, 0);
+    let forward_call = async |chain, key_seed| {
+        let (witness, nonce) = (encode(&witness), HubNonce { time_ms: 0, random: 0 });
+        let (hash, key) =
+            (HubMethod::CheckWitness.compute_request_hash(&witness), build_key(key_seed));
+        let authorization =
+            HubAuthorization::sign(ChainId(chain), nonce, hash, fixture.network, &key);
+        let request =
+            CheckWitness { minimum_registry_version: RegistryVersion(0), witness: witness.into() };
+        fixture.gateway.call(&(authorization, request), CALL_TIMEOUT).await.unwrap()
+    };
+    let attestation = forward_call(0, CHAIN_SEED).await.unwrap();
+    assert!(fixture.is_signed(attestation, &header, GENESIS_CHECKER_SEED));
+    for (chain, key_seed, expected_cause) in [
+        (0, OPERATOR_SEED, "not signed by the key of chain 0"),
+        (1, CHAIN_SEED, "the caller is chain 1"),
+    ] {
+        let result = forward_call(chain, key_seed).await;
         let Err(CheckError::InvalidWitness { cause, .. }) = result else { panic!("{result:?}") };
         assert!(cause.contains(expected_cause), "cause={cause}");
     }

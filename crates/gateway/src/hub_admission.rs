@@ -67,6 +67,10 @@ impl HubAdmission {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use tokio::time::advance;
+
     use super::*;
 
     fn admit_call(admission: &HubAdmission, chain: u32, time_ms: u64) -> Option<ErrorCode> {
@@ -86,5 +90,47 @@ mod tests {
         assert_eq!(admitted.count() as u64, CALLS_PER_SECOND - 1);
         assert_eq!(admit_call(&admission, 0, 0), Some(ErrorCode::PermissionDenied));
         assert_eq!(admit_call(&admission, 1, 0), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn flooding_chain_is_admitted_at_its_rate() {
+        let (admission, mut times_ms) = (HubAdmission::default(), 0..);
+        let mut count_admitted = || {
+            let codes =
+                times_ms.by_ref().take(300).map(|time_ms| admit_call(&admission, 0, time_ms));
+            let refusals = Vec::from_iter(codes.flatten());
+            assert!(refusals.iter().all(|code| *code == ErrorCode::Overloaded), "{refusals:?}");
+            300 - refusals.len()
+        };
+        assert_eq!(count_admitted(), 100);
+        for (delay_ms, expected_count) in [(0, 0), (250, 25), (60_000, 100)] {
+            advance(Duration::from_millis(delay_ms)).await;
+            assert_eq!(count_admitted(), expected_count, "delay_ms={delay_ms}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fifth_concurrent_call_is_refused_until_one_ends() {
+        let admission = HubAdmission::default();
+        let start_call = |time_ms| {
+            admission.admit_call(ChainId(0), PublicKey([1; 32]), HubNonce { time_ms, random: 0 })
+        };
+        let mut permits = Vec::from_iter((0..4).map(|time_ms| start_call(time_ms).unwrap()));
+        assert_eq!(admit_call(&admission, 0, 4), Some(ErrorCode::Overloaded));
+        assert_eq!(admit_call(&admission, 1, 4), None);
+        permits.pop();
+        assert_eq!(admit_call(&admission, 0, 5), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_key_is_admitted_after_the_old_one_signed_the_highest_nonces() {
+        let admission = HubAdmission::default();
+        for offset in 0..MAX_NONCES as u64 {
+            admit_call(&admission, 0, u64::MAX - offset);
+        }
+        advance(Duration::from_secs(1)).await;
+        assert_eq!(admit_call(&admission, 0, 7), Some(ErrorCode::PermissionDenied));
+        let nonce = HubNonce { time_ms: 7, random: 0 };
+        assert!(admission.admit_call(ChainId(0), PublicKey([2; 32]), nonce).is_ok());
     }
 }

@@ -40,13 +40,13 @@ pub fn post_json(url: &str, method: &str, request: &Value) -> (u16, Value) {
 }
 
 #[track_caller]
-fn expect_success((status, body): (u16, Value)) -> Value {
+pub fn expect_success((status, body): (u16, Value)) -> Value {
     assert_eq!(status, 200, "{body}");
     body
 }
 
 #[track_caller]
-fn expect_refusal((status, body): (u16, Value), code: &str, cause: &str) {
+pub fn expect_refusal((status, body): (u16, Value), code: &str, cause: &str) {
     assert!((400..500).contains(&status), "{status} {body}");
     check_error(&body["details"][0]["debug"], code, cause, false);
 }

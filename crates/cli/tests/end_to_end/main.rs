@@ -10,6 +10,7 @@ mod guards;
 mod harness;
 #[cfg(target_os = "linux")]
 mod hosts;
+mod hub_calls;
 mod input_cases;
 mod listings;
 mod monitoring;
