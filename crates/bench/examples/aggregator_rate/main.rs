@@ -7,7 +7,7 @@ mod network;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use buttonwood_bench::run::ProcessCounters;
+use buttonwood_bench::usage::ProcessCounters;
 use clap::Parser;
 use futures::future::try_join_all;
 use rayon::prelude::*;

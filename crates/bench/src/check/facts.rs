@@ -158,8 +158,8 @@ impl Facts {
             self.get_credit(progress).filter(|credit| credit.seen_us <= self.load_ended_us);
         let execution = progress.execution.filter(|exit| exit.seen_us <= self.load_ended_us);
         match (credit, row.get_due_time_ms()) {
-            (Some(credit), due_ms) => {
-                let due_us = self.load_started_us + due_ms.unwrap_or(row.time_ms.into()) * 1000;
+            (Some(credit), _) => {
+                let due_us = self.load_started_us + row.get_scheduled_time_ms() * 1000;
                 Outcome::Settled { latency_us: credit.seen_us.saturating_sub(due_us) }
             }
             (None, None) if execution.is_some() => Outcome::Unclaimed,

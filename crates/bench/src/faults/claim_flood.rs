@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use buttonwood_client::{ApiError, ClaimResults, Client, RetryPolicy};
+use buttonwood_client::{ApiError, ClaimResults, RetryPolicy};
 use buttonwood_protocol::{ChainId, ClaimBundle, Position, encode};
 use buttonwood_rogue::{Forgery, forge_claim};
 use rand::seq::IndexedRandom;
@@ -14,7 +14,6 @@ use strum::VariantArray;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, timeout};
 
-use super::FaultContext;
 use super::injection::Injection;
 use super::rogue::{compute_duration, get_target_chain, record_violation};
 use crate::trace::ClaimType;
@@ -64,16 +63,6 @@ impl Answers {
     }
 }
 
-fn open_clients(context: &FaultContext, target: ChainId) -> Result<Vec<Client>, ApiError> {
-    let client = context.load.get_client().get_unrecorded_client(target);
-    let mut urls = context.cluster.get_deployment().list_gateway_urls();
-    let open_client = |_| {
-        urls.rotate_left(1);
-        Ok(client.with_urls(&urls)?.with_retry_policy(RetryPolicy::none()))
-    };
-    (0..CLIENT_COUNT).map(open_client).collect()
-}
-
 pub(super) async fn flood_claims(
     injection: &Injection<'_>,
     source: ChainId,
@@ -92,7 +81,8 @@ pub(super) async fn flood_claims(
         forge_claim(forgery, &certificate, target, Position(rand::random::<u64>() / 2), token)
     };
 
-    let clients = open_clients(context, target)?;
+    let open_client = |index| client.open_connection(index).with_retry_policy(RetryPolicy::none());
+    let clients = Vec::from_iter((1..=CLIENT_COUNT).map(open_client));
     let (mut calls, mut answers) = (JoinSet::new(), Answers::default());
     let (started_at, mut ticks) = (Instant::now(), interval(BATCH_INTERVAL));
     let (mut due_count, mut sent_count) = (0, 0);

@@ -30,10 +30,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 const STOP_DELAY: Duration = Duration::from_millis(200);
 
 /// A replacement has another directory than the generated one.
-pub(super) fn find_data_directory(
-    cluster: &LocalCluster,
-    replica: NodeId,
-) -> anyhow::Result<PathBuf> {
+fn find_data_directory(cluster: &LocalCluster, replica: NodeId) -> anyhow::Result<PathBuf> {
     let config_path = cluster.get_deployment().get_config_path(replica);
     let directory = NodeConfig::read(&config_path)?.data_directory.context("it has no disk")?;
     Ok(config_path.with_file_name(directory))

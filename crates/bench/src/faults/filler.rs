@@ -19,7 +19,7 @@ pub(super) fn find_reserved_account(trace: &Trace, chain: ChainId) -> Option<Acc
 
 /// Returns the funded reserved wallets of the honest chains other than `destination`.
 fn list_filler_senders(trace: &Trace, destination: ChainId) -> Vec<(ChainId, AccountIndex)> {
-    let dishonest_chains = super::list_dishonest_chains(trace);
+    let dishonest_chains = trace.list_dishonest_chains();
     let funded =
         trace.allocations.iter().filter(|row| row.token == trace.filler_token && row.amount > 0);
     let senders = funded.map(|row| (trace.accounts[row.account as usize].chain, row.account));

@@ -43,16 +43,16 @@ pub(super) struct Injection<'a> {
 impl<'a> Injection<'a> {
     pub fn new(context: &'a FaultContext, fault_index: usize) -> Self {
         let FaultContext { cluster, load, harness, .. } = context;
-        let fault = &load.get_client().get_table().get_trace().faults[fault_index];
+        let fault = &load.get_trace().faults[fault_index];
         Self { context, cluster, load, harness, fault, state: &harness.states[fault_index] }
     }
 
     pub fn get_trace(&self) -> &'a Trace {
-        self.load.get_client().get_table().get_trace()
+        self.load.get_trace()
     }
 
     pub fn get_time_us(&self) -> u64 {
-        self.load.get_client().get_recorder().get_time_us()
+        self.load.get_recorder().get_time_us()
     }
 
     pub fn edit_record(&self, edit: impl FnOnce(&mut FaultRecord)) {
@@ -101,7 +101,7 @@ impl<'a> Injection<'a> {
             return self.harness.load_ended.cancelled().await;
         }
         let injected_us = self.state.record.lock().injected_us;
-        let injected_at = self.load.get_client().get_recorder().convert_to_instant(injected_us);
+        let injected_at = self.load.get_recorder().convert_to_instant(injected_us);
         sleep_until(
             Instant::from(injected_at) + Duration::from_millis(self.fault.duration_ms.into()),
         )

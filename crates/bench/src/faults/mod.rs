@@ -24,7 +24,7 @@ mod window;
 use std::sync::Arc;
 
 use buttonwood_deployment::{ClusterOptions, Deployment, LocalCluster};
-use buttonwood_protocol::{ChainId, NodeId};
+use buttonwood_protocol::NodeId;
 use futures::future::join_all;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -66,7 +66,7 @@ impl Harness {
     ) -> anyhow::Result<Self> {
         commands::override_commands(options, &deployment.list_nodes(), &trace.faults)?;
         Ok(Self {
-            nodes: NodeControl::new(recorder, list_dishonest_chains(trace)),
+            nodes: NodeControl::new(recorder, trace.list_dishonest_chains()),
             proxies: partition::start_proxies(deployment, &trace.faults)?,
             replaced_processes: Default::default(),
             disk,
@@ -192,18 +192,8 @@ impl Injection<'_> {
         }
         let mut record = self.state.record.lock().clone();
         record.ended_us = self.get_time_us();
-        self.load.get_client().get_recorder().record_event(&Event::Fault(record));
+        self.load.get_recorder().record_event(&Event::Fault(record));
     }
-}
-
-/// Returns the targets of `start_lying` and `start_spam`, in ascending order.
-pub fn list_dishonest_chains(trace: &Trace) -> Vec<ChainId> {
-    let is_dishonest = |chain: &ChainId| {
-        let mut faults = trace.faults.iter();
-        faults
-            .any(|fault| fault.action.is_dishonest() && fault.target == FaultTarget::Chain(*chain))
-    };
-    (0..trace.chain_count).map(ChainId).filter(is_dishonest).collect()
 }
 
 fn get_impact(fault: &Fault) -> FaultImpact {

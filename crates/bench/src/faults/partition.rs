@@ -76,7 +76,7 @@ fn list_proxied_peers(action: FaultAction) -> &'static [Peers] {
 }
 
 /// Returns whether `client` ever opens a connection to `server`.
-fn is_dialled(client: NodeId, server: NodeId) -> bool {
+fn connects_to(client: NodeId, server: NodeId) -> bool {
     let is_peer = client.get_group().is_some() && client.get_group() == server.get_group();
     match server {
         _ if client == server => false,
@@ -136,7 +136,7 @@ pub(super) fn start_proxies(
     let (proxies, nodes) = (Proxies::new()?, deployment.list_nodes());
     nodes.par_iter().try_for_each(|&client| {
         let servers = nodes.iter().copied().filter(|&server| {
-            is_dialled(client, server) && (is_cut(client, server) || is_cut(server, client))
+            connects_to(client, server) && (is_cut(client, server) || is_cut(server, client))
         });
         route_through_proxies(&proxies, deployment, client, servers)
     })?;

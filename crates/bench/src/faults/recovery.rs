@@ -39,14 +39,15 @@ async fn compare_chain_replicas(clients: &[RpcClient<ChainService>]) -> Result<(
     }))
     .await?;
     let first = &statuses[0];
-    let is_level = statuses.iter().all(|status| status.committed_height == first.committed_height);
-    if is_level && statuses.iter().any(|status| status.header_hash != first.header_hash) {
+    let has_one_height =
+        statuses.iter().all(|status| status.committed_height == first.committed_height);
+    if has_one_height && statuses.iter().any(|status| status.header_hash != first.header_hash) {
         return Err(Mismatch::Diverged(format!(
             "the headers at height {} differ",
             first.committed_height
         )));
     }
-    if is_level && statuses.iter().any(|status| status.is_sequencer) {
+    if has_one_height && statuses.iter().any(|status| status.is_sequencer) {
         return Ok(());
     }
     let descriptions = statuses.iter().map(|status| {
@@ -69,17 +70,17 @@ async fn compare_aggregator_replicas(endpoint: &Endpoint) -> Result<(), Mismatch
     };
     let highest_index = read_statuses().await?.iter().map(|status| status.applied_index).max();
     let statuses = read_statuses().await?;
-    let is_level = statuses.iter().all(|status| {
+    let is_caught_up = statuses.iter().all(|status| {
         status.term == statuses[0].term
             && Some(status.applied_index) >= highest_index
             && matches!(status.role, Role::Leader { .. } | Role::Follower { leader: Some(_) })
     });
-    if is_level { Ok(()) } else { Err(Mismatch::Lagging(format!("{statuses:?}"))) }
+    if is_caught_up { Ok(()) } else { Err(Mismatch::Lagging(format!("{statuses:?}"))) }
 }
 
 impl FaultContext {
     pub(super) fn record_recovery_failure(&self, description: String) {
-        self.load.get_client().get_recorder().record_event(&Event::RecoveryFailed { description });
+        self.load.get_recorder().record_event(&Event::RecoveryFailed { description });
     }
 
     async fn wait_until_identical<F>(

@@ -75,11 +75,7 @@ pub(super) fn compute_duration(trace: &Trace, fault: &Fault) -> Duration {
 }
 
 pub(super) fn record_violation(context: &FaultContext, description: String) {
-    context
-        .load
-        .get_client()
-        .get_recorder()
-        .record_event(&Event::IsolationViolation { description });
+    context.load.get_recorder().record_event(&Event::IsolationViolation { description });
 }
 
 async fn take_over_chain(context: &FaultContext, chain: ChainId) -> anyhow::Result<RogueChain> {
@@ -212,8 +208,7 @@ pub(super) async fn start_lying(
     fault: &Fault,
     mode: LyingMode,
 ) -> anyhow::Result<()> {
-    let (chain, trace) =
-        (get_target_chain(fault)?, context.load.get_client().get_table().get_trace());
+    let (chain, trace) = (get_target_chain(fault)?, context.load.get_trace());
     let duration = compute_duration(trace, fault);
     let end = Instant::now() + duration;
     if mode == LyingMode::WithholdExitData {
@@ -262,7 +257,7 @@ pub(super) async fn start_lying_relayer(
     fault: &Fault,
     mode: Distortion,
 ) -> anyhow::Result<()> {
-    let duration = compute_duration(context.load.get_client().get_table().get_trace(), fault);
+    let duration = compute_duration(context.load.get_trace(), fault);
     let relayer = LyingRelayer::start(&context.cluster, 0, build_rogue_command()?, mode).await?;
     sleep(duration).await;
     let distorted_count = relayer.stop(&context.cluster).await?;

@@ -6,12 +6,12 @@ use buttonwood_deployment::list_replicas;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
 use buttonwood_replication::{ReplicaStatus, get_replica_status};
 use futures::future::join_all;
-use procfs_core::FromRead;
-use procfs_core::process::Stat;
+
 use tokio::time::timeout;
 
 use super::{FaultContext, Injection};
 use crate::trace::{FaultTarget, ReplicaRole};
+use crate::usage::read_cpu_ticks;
 
 /// Covers an election.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -101,9 +101,8 @@ impl Injection<'_> {
     pub(super) fn select_busiest(&self, is_member: fn(&NodeId) -> bool) -> (NodeId, bool) {
         let members = self.cluster.get_deployment().list_nodes().into_iter().filter(is_member);
         let members = Vec::from_iter(members.map(|node| {
-            let path = self.cluster.get_process_id(node).map(|id| format!("/proc/{id}/stat"));
-            let stat = path.and_then(|path| Stat::from_file(path).ok());
-            (self.harness.nodes.is_running(node), stat.map(|stat| stat.utime + stat.stime), node)
+            let cpu_ticks = self.cluster.get_process_id(node).and_then(read_cpu_ticks);
+            (self.harness.nodes.is_running(node), cpu_ticks, node)
         }));
         let (_, _, busiest) = *members.iter().max().expect("a pool has members");
         self.add_note(format!("acted on {busiest}"));

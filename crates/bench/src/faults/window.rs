@@ -9,7 +9,7 @@ use tokio::task::block_in_place;
 
 use super::Injection;
 use crate::history::{ProcessUsage, WindowUsage};
-use crate::run::{ProcessCounters, read_pss_bytes};
+use crate::usage::{ProcessCounters, read_pss_bytes};
 
 /// A TCP connection's process id, local address and peer address.
 type Connection = (u32, String, String);

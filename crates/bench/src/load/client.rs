@@ -18,6 +18,7 @@ use buttonwood_protocol::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
+use super::pending_call::PendingCall;
 use super::{TransferTable, build_transfer_id};
 use crate::history::{Call, Event, Failure, Receipt, Recorder, Reply, Request, Route};
 use crate::trace::{AccountIndex, TransferIndex};
@@ -37,19 +38,10 @@ pub struct RecordingClient {
     replica_clients: Mutex<HashMap<NodeId, Client>>,
 }
 
-/// Records its call when it is dropped, so a cancelled call is in the history too.
-struct PendingCall<'a> {
-    recorder: &'a Recorder,
-    call: Option<Call>,
-}
-
-impl Drop for PendingCall<'_> {
-    fn drop(&mut self) {
-        if let Some(call) = self.call.take() {
-            let received_us = self.recorder.get_time_us();
-            self.recorder.record_event(&Event::Call(Call { received_us, ..call }));
-        }
-    }
+fn open_connection(client: &Client, gateway_urls: &[String], index: usize) -> Client {
+    let mut urls = gateway_urls.to_vec();
+    urls.rotate_left(index % gateway_urls.len());
+    client.with_urls(&urls).expect("the client has connected with these URLs")
 }
 
 impl RecordingClient {
@@ -66,20 +58,15 @@ impl RecordingClient {
         let replica_addresses = client.get_network_info().await?.nodes.into_iter().collect();
         let client = client.with_retry_policy(RetryPolicy::from_deadline(RETRY_DEADLINE));
         let open_connections = |count: usize| {
-            let clients = (0..count).map(|index| {
-                let mut urls = gateway_urls.to_vec();
-                urls.rotate_left(index % gateway_urls.len());
-                client.with_urls(&urls)
-            });
-            clients.collect::<Result<Vec<_>, _>>()
+            (0..count).map(|index| open_connection(&client, gateway_urls, index)).collect()
         };
         let stream_connection_count =
             table.get_trace().chain_count.div_ceil(CREDIT_STREAMS_PER_CONNECTION) as usize;
         Ok(Self {
-            gateway_clients: open_connections(gateway_urls.len())?,
+            gateway_clients: open_connections(gateway_urls.len()),
             stream_clients: open_connections(
                 stream_connection_count.next_multiple_of(gateway_urls.len()),
-            )?,
+            ),
             gateway_urls: gateway_urls.to_vec(),
             replica_addresses,
             replica_clients: Mutex::default(),
@@ -151,13 +138,9 @@ impl RecordingClient {
             }
             Route::Replica(index) => self.get_replica_client(chain, index)?,
         };
-        let sent_us = self.recorder.get_time_us();
-        let result = Err(Failure::Cancelled);
-        let mut pending = PendingCall { recorder: &self.recorder, call: None };
-        let call =
-            pending.call.insert(Call { sent_us, received_us: 0, route, chain, request, result });
+        let call = PendingCall::start(&self.recorder, route, chain, request);
         let result = send(client).await;
-        call.result = result.as_ref().map(build_reply).map_err(|error| Failure::Error(error.code));
+        call.record_result(&result, build_reply);
         result
     }
 
@@ -165,9 +148,9 @@ impl RecordingClient {
         Receipt { header: (&certificate.header).into(), exit: self.table.match_exit(exit) }
     }
 
-    pub(super) fn build_exit_receipt(&self, receipt: &OperationReceipt) -> Receipt {
+    pub(super) fn build_withdrawal_reply(&self, receipt: &OperationReceipt) -> Reply {
         let exit = receipt.get_exits().first().expect("the SDK matches a receipt with its request");
-        self.build_receipt(&receipt.certificate, exit)
+        Reply::Withdrawn(self.build_receipt(&receipt.certificate, exit))
     }
 
     fn build_credit_receipt(&self, receipt: &ClaimReceipt) -> Receipt {
@@ -184,7 +167,7 @@ impl RecordingClient {
         let send = |client: Client| async move {
             client.submit_raw(self.table.build_signed_operation(index)).await
         };
-        let build_reply = |receipt: &_| Reply::Withdrawn(self.build_exit_receipt(receipt));
+        let build_reply = |receipt: &_| self.build_withdrawal_reply(receipt);
         let result = self
             .record_call(route, transfer.source, Request::Withdraw(index), send, build_reply)
             .await;
@@ -204,10 +187,8 @@ impl RecordingClient {
     }
 
     /// Returns a client with a connection of its own, which prefers gateway `index` modulo their count.
-    pub(super) fn open_connection(&self, index: usize) -> Client {
-        let mut urls = self.gateway_urls.clone();
-        urls.rotate_left(index % self.gateway_urls.len());
-        self.gateway_clients[0].with_urls(&urls).expect("the URLs have been accepted before")
+    pub fn open_connection(&self, index: usize) -> Client {
+        open_connection(&self.gateway_clients[0], &self.gateway_urls, index)
     }
 
     pub(super) fn get_gateway_count(&self) -> usize {

@@ -4,7 +4,8 @@ use buttonwood_client::{Answer, ApiError, Submitter};
 use buttonwood_protocol::OperationReceipt;
 
 use super::RecordingClient;
-use crate::history::{Call, Event, Failure, Reply, Request, Route};
+use super::pending_call::PendingCall;
+use crate::history::{Request, Route};
 use crate::trace::TransferIndex;
 
 /// Enough that no single core has to send and verify all rows.
@@ -28,43 +29,11 @@ pub(super) fn assign_rows(client: &RecordingClient) -> Vec<Vec<TransferIndex>> {
     lanes
 }
 
+type RowCall<'a> = (TransferIndex, PendingCall<'a>);
+
 pub(super) struct Lane<'a> {
     client: &'a RecordingClient,
-    submitter: Submitter<FirstAttempt<'a>>,
-}
-
-/// Is recorded as cancelled if it is dropped without a result.
-pub(super) struct FirstAttempt<'a> {
-    client: &'a RecordingClient,
-    index: TransferIndex,
-    sent_us: u64,
-    is_recorded: bool,
-}
-
-impl FirstAttempt<'_> {
-    fn record_result(&mut self, result: Result<Reply, Failure>) {
-        let Self { client, index, sent_us, .. } = *self;
-        let (table, recorder) = (client.get_table(), client.get_recorder());
-        let (chain, request) = (table.get_transfer(index).source, Request::Withdraw(index));
-        let (received_us, route) = (recorder.get_time_us(), Route::Gateways);
-        recorder.record_event(&Event::Call(Call {
-            sent_us,
-            received_us,
-            route,
-            chain,
-            request,
-            result,
-        }));
-        self.is_recorded = true;
-    }
-}
-
-impl Drop for FirstAttempt<'_> {
-    fn drop(&mut self) {
-        if !self.is_recorded {
-            self.record_result(Err(Failure::Cancelled));
-        }
-    }
+    submitter: Submitter<RowCall<'a>>,
 }
 
 impl<'a> Lane<'a> {
@@ -73,12 +42,10 @@ impl<'a> Lane<'a> {
     }
 
     pub async fn send_row(&mut self, index: TransferIndex) {
-        let client = self.client;
-        let sent_us = client.get_recorder().get_time_us();
-        let attempt = FirstAttempt { client, index, sent_us, is_recorded: false };
-        self.submitter
-            .send_operation(attempt, client.get_table().build_signed_operation(index))
-            .await;
+        let (table, recorder) = (self.client.get_table(), self.client.get_recorder());
+        let (chain, request) = (table.get_transfer(index).source, Request::Withdraw(index));
+        let call = PendingCall::start(recorder, Route::Gateways, chain, request);
+        self.submitter.send_operation((index, call), table.build_signed_operation(index)).await;
     }
 
     pub fn is_idle(&self) -> bool {
@@ -86,20 +53,17 @@ impl<'a> Lane<'a> {
     }
 
     /// Cancel-safe.
-    pub async fn receive_answer(&mut self) -> Answer<FirstAttempt<'a>> {
+    pub async fn receive_answer(&mut self) -> Answer<RowCall<'a>> {
         self.submitter.receive_answer().await
     }
 
     pub async fn record_answer(
         &self,
-        answer: Answer<FirstAttempt<'a>>,
+        answer: Answer<RowCall<'a>>,
     ) -> (TransferIndex, Result<OperationReceipt, ApiError>) {
-        let (mut attempt, _, result) = self.submitter.verify_answer(answer).await;
-        attempt.record_result(match &result {
-            Ok(receipt) => Ok(Reply::Withdrawn(self.client.build_exit_receipt(receipt))),
-            Err(error) => Err(Failure::Error(error.code)),
-        });
-        self.client.mark_answered(attempt.index, &result);
-        (attempt.index, result)
+        let ((index, call), _, result) = self.submitter.verify_answer(answer).await;
+        call.record_result(&result, |receipt| self.client.build_withdrawal_reply(receipt));
+        self.client.mark_answered(index, &result);
+        (index, result)
     }
 }

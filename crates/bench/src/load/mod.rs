@@ -4,6 +4,7 @@ mod batch;
 mod client;
 mod final_state;
 mod lane;
+mod pending_call;
 mod prober;
 mod replay;
 mod shard;

@@ -18,8 +18,8 @@ use tokio_util::task::TaskTracker;
 use super::RecordingClient;
 use super::lane::{Lane, assign_rows};
 use super::prober::{ProbeTargets, run_prober};
-use crate::history::{Call, Epoch, Event, Failure, Request, Route};
-use crate::trace::TransferIndex;
+use crate::history::{Call, Epoch, Event, Failure, Recorder, Request, Route};
+use crate::trace::{Trace, TransferIndex};
 
 const STREAM_START_TIMEOUT: Duration = Duration::from_secs(60);
 /// The pause after a credit stream's final error.
@@ -93,6 +93,14 @@ impl Load {
 
     pub fn get_client(&self) -> &RecordingClient {
         &self.client
+    }
+
+    pub fn get_trace(&self) -> &Trace {
+        self.client.get_table().get_trace()
+    }
+
+    pub fn get_recorder(&self) -> &Recorder {
+        self.client.get_recorder()
     }
 
     /// Spawns a task that is cancelled when the load ends.

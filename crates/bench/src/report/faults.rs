@@ -47,9 +47,10 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
     if facts.faults.is_empty() {
         return Vec::new();
     }
-    let mut rows = Vec::from_iter(iterate_latencies(facts).map(|(row, latency)| {
-        (row.get_due_time_ms().unwrap_or(row.time_ms.into()) as i64, row, latency)
-    }));
+    let mut rows = Vec::from_iter(
+        iterate_latencies(facts)
+            .map(|(row, latency)| (row.get_scheduled_time_ms() as i64, row, latency)),
+    );
     rows.par_sort_unstable_by_key(|(due_ms, ..)| *due_ms);
     let summarize_fault = |fault: &FaultRecord| {
         let injected_ms = facts.convert_to_trace_ms(fault.injected_us);

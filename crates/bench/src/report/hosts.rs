@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::run::RunMeasurements;
+use super::RunMeasurements;
 
 const LISTED_COUNT: usize = 6;
 

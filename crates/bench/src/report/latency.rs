@@ -12,7 +12,7 @@ use crate::check::Outcome;
 pub struct Latency(u64);
 
 impl Latency {
-    pub const INFINITE: Self = Self(u64::MAX);
+    const INFINITE: Self = Self(u64::MAX);
 
     /// Returns `None` for a row that expects no credit.
     pub fn from_outcome(outcome: Outcome) -> Option<Self> {

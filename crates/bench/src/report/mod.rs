@@ -18,11 +18,26 @@ use serde::Serialize;
 
 use crate::check::{Facts, Verdict};
 use crate::faults::UNSYNCED_WRITES_DROPPED;
-use crate::run::{LOAD_GENERATOR_ROLE, RunMeasurements};
+use crate::usage::{HostUsage, LOAD_GENERATOR_ROLE, ResourceUsage};
 use faults::{FaultSummary, summarize_faults};
 use latency::{Latency, Percentiles};
 use timeline::{Interval, compute_intervals};
 use windows::Windows;
+
+/// What a run measures outside its history.
+#[derive(Debug, Serialize)]
+pub struct RunMeasurements {
+    pub changed_settings: Vec<String>,
+    /// From the first process's start until every chain has a certified epoch.
+    pub cluster_start_seconds: f64,
+    /// The Raft terms that began in the aggregator and the honest chains. `None` in a local run.
+    pub election_count: Option<u64>,
+    /// The sums over `hosts`.
+    #[serde(flatten)]
+    pub resources: ResourceUsage,
+    /// The load machines and the monitored hosts.
+    pub hosts: Vec<HostUsage>,
+}
 
 /// `report.json`. `docs/benchmark.md` describes each field.
 #[derive(Serialize)]

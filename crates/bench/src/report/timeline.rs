@@ -27,7 +27,7 @@ pub(super) fn compute_intervals(facts: &Facts) -> Vec<Interval> {
     let get_index = |time_ms: u64| ((time_ms / (duration_s * 1000)) as usize).min(count - 1);
     let (mut latencies, mut settled_counts) = (vec![Vec::new(); count], vec![0u64; count]);
     for (row, latency) in iterate_latencies(facts) {
-        let due_ms = row.get_due_time_ms().unwrap_or(row.time_ms.into());
+        let due_ms = row.get_scheduled_time_ms();
         latencies[get_index(due_ms)].push(latency);
         if let Some(latency_ms) = latency.get_milliseconds() {
             settled_counts[get_index(due_ms + latency_ms as u64)] += 1;

@@ -1,4 +1,4 @@
-//! The figures of each `measure_window`, and their change since the first window.
+//! The measurements of each `measure_window`, and their change since the first window.
 
 use std::fmt;
 use std::ops::Range;
@@ -115,7 +115,7 @@ impl Window {
         }
         let (mut latencies, mut target_latencies, mut settled_count) = (Vec::new(), Vec::new(), 0);
         for (row, latency) in iterate_latencies(facts) {
-            let due_ms = row.get_due_time_ms().unwrap_or(row.time_ms.into()) as i64;
+            let due_ms = row.get_scheduled_time_ms() as i64;
             if (start_ms..end_ms).contains(&due_ms) {
                 latencies.push(latency);
                 if [Some(row.source), Some(row.destination)].contains(&record.target_chain) {

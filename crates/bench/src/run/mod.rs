@@ -2,7 +2,6 @@
 
 mod network;
 mod remote;
-mod resources;
 
 use std::fs;
 use std::path::PathBuf;
@@ -19,17 +18,17 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{block_in_place, spawn_blocking};
 
 use crate::check::check_history;
-use crate::faults::{ClusterDisk, FaultContext, Harness, list_dishonest_chains};
+use crate::faults::{ClusterDisk, FaultContext, Harness};
 use crate::history::{Cadence, Event, Recorder, Setup, get_history_file_name};
 use crate::load::{Load, RecordingClient, Shard, TransferTable, Wallets, read_final_state};
-use crate::report::{Report, write_outputs};
+use crate::report::{Report, RunMeasurements, write_outputs};
 use crate::trace::Trace;
-use remote::{Coordinator, HostMonitor, RunPlan};
+use crate::usage::{HostMonitor, ResourceUsage};
+use remote::{Coordinator, RunPlan};
 pub use remote::{
-    HostUsage, JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, join_run, mark_fault,
+    JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, join_run, mark_fault,
     monitor_host, prepare_deployment,
 };
-pub use resources::{LOAD_GENERATOR_ROLE, ProcessCounters, ResourceUsage, read_pss_bytes};
 
 const ADAPTIVE_CADENCE_WAIT: Duration = Duration::from_secs(20);
 const FIXED_CADENCE_WAIT: Duration = Duration::from_secs(40);
@@ -89,21 +88,6 @@ impl LoadOptions {
 /// Returns how long a run waits for its rows after the trace's end.
 fn get_finish_timeout(cadence: Cadence) -> Duration {
     if cadence == Cadence::Fixed { FIXED_CADENCE_WAIT } else { ADAPTIVE_CADENCE_WAIT }
-}
-
-/// What a run measures outside its history.
-#[derive(Debug, serde::Serialize)]
-pub struct RunMeasurements {
-    pub changed_settings: Vec<String>,
-    /// From the first process's start until every chain has a certified epoch.
-    pub cluster_start_seconds: f64,
-    /// The Raft terms that began in the aggregator and the honest chains. `None` in a local run.
-    pub election_count: Option<u64>,
-    /// The sums over `hosts`.
-    #[serde(flatten)]
-    pub resources: ResourceUsage,
-    /// The load machines and the monitored hosts.
-    pub hosts: Vec<HostUsage>,
 }
 
 /// Prints each step to standard error, with the time since the run began.
@@ -245,7 +229,7 @@ impl Run<'_> {
         let Self { options, ref trace, ref recorder, progress, .. } = self;
         let (cadence, row_count) = (options.epoch_cadence, trace.transfers.len());
         let (shard_count, is_remote) = (u32::from(options.load_machines), remote_network.is_some());
-        let dishonest_chains = list_dishonest_chains(trace);
+        let dishonest_chains = trace.list_dishonest_chains();
         let chains = (0..trace.chain_count).map(ChainId);
         let honest_chains =
             Vec::from_iter(chains.filter(|chain| !dishonest_chains.contains(chain)));

@@ -91,6 +91,11 @@ impl Transfer {
         let delay_ms = self.claim_delay_ms.unwrap_or(0);
         (delay_ms < NEVER_MS).then(|| u64::from(self.time_ms) + u64::from(delay_ms))
     }
+
+    /// Returns the due time, or the send time of an exit that is never claimed.
+    pub fn get_scheduled_time_ms(&self) -> u64 {
+        self.get_due_time_ms().unwrap_or(self.time_ms.into())
+    }
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -125,10 +130,21 @@ impl Trace {
         tokens
     }
 
+    /// Returns the targets of `start_lying` and `start_spam`, in ascending order.
+    pub fn list_dishonest_chains(&self) -> Vec<ChainId> {
+        let is_dishonest = |chain: &ChainId| {
+            let mut faults = self.faults.iter();
+            faults.any(|fault| {
+                fault.action.is_dishonest() && fault.target == FaultTarget::Chain(*chain)
+            })
+        };
+        (0..self.chain_count).map(ChainId).filter(is_dishonest).collect()
+    }
+
     /// Returns the time of the last row, due claim or end of a fault.
     pub fn get_end_time_ms(&self) -> u64 {
         let rows = self.transfers.iter();
-        let row_times = rows.map(|row| row.get_due_time_ms().unwrap_or(row.time_ms.into()));
+        let row_times = rows.map(Transfer::get_scheduled_time_ms);
         let fault_times =
             self.faults.iter().map(|fault| fault.get_end_time_ms().unwrap_or(fault.time_ms.into()));
         row_times.chain(fault_times).max().unwrap_or(0)

@@ -1,4 +1,4 @@
-//! Each test doctors a correct history, and expects the check of that promise to fail.
+//! Each test alters a correct history, and expects the check of that promise to fail.
 
 use buttonwood_client::{ErrorCode, Stage};
 use buttonwood_protocol::{
@@ -224,9 +224,9 @@ impl History {
 
 /// Expects violations of exactly the `expected` checks.
 #[track_caller]
-fn assert_violations(expected: &[Check], doctor: impl FnOnce(&mut History)) -> Verdict {
+fn assert_violations(expected: &[Check], alter_history: impl FnOnce(&mut History)) -> Verdict {
     let mut history = History::new();
-    doctor(&mut history);
+    alter_history(&mut history);
     let verdict = check_history(history.write_file().path()).unwrap();
     let found = Vec::from_iter(verdict.violations.by_check.keys().copied());
     assert_eq!(found, expected, "{:#?}", verdict.violations.list_descriptions());

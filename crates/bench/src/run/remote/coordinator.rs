@@ -18,9 +18,10 @@ use super::clock::answer_clock_requests;
 use super::connection::{Connection, Greeting, JOIN_TIMEOUT};
 use super::external_faults::ExternalFaults;
 use super::load_machine::{RunPlan, compute_trace_checksum};
-use super::monitor::{HostUsage, MonitorTask};
+use super::monitor::MonitorTask;
 use crate::history::{Event, Recorder, get_history_file_name};
 use crate::trace::Trace;
+use crate::usage::HostUsage;
 
 /// Lets the start time reach every load machine before it is due.
 const START_DELAY: Duration = Duration::from_millis(250);

@@ -12,7 +12,6 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
-use crate::faults::list_dishonest_chains;
 use crate::trace::{FaultAction, LyingMode, Trace};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,7 +47,7 @@ pub(in crate::run) fn open_deployment(root: &Path, trace: &Trace) -> anyhow::Res
 
 /// Returns the nodes that the coordinator runs itself, so that it can take their chains over.
 pub(in crate::run) fn list_local_nodes(trace: &Trace) -> Vec<NodeId> {
-    list_dishonest_chains(trace).into_iter().map(GroupId::Chain).flat_map(list_replicas).collect()
+    trace.list_dishonest_chains().into_iter().map(GroupId::Chain).flat_map(list_replicas).collect()
 }
 
 /// The checks account for every exit since the genesis.

@@ -11,11 +11,11 @@ use tokio::task::{block_in_place, spawn_blocking};
 
 use super::clock::ClockReading;
 use super::connection::{Connection, Greeting, JOIN_TIMEOUT};
-use super::monitor::HostMonitor;
 use crate::history::{Cadence, Event, Recorder};
 use crate::load::{Load, RecordingClient, Shard, TransferTable, Wallets, read_final_state};
 use crate::run::{LoadOptions, Progress, get_finish_timeout, listen_for_signals};
 use crate::trace::Trace;
+use crate::usage::HostMonitor;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct JoinOptions {

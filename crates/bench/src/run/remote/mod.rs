@@ -21,6 +21,5 @@ pub(super) use deployment::{count_terms, list_local_nodes, open_deployment, relo
 pub use external_faults::{MarkFaultOptions, mark_fault};
 pub(super) use load_machine::RunPlan;
 pub use load_machine::{JoinOptions, join_run};
-pub(super) use monitor::HostMonitor;
-pub use monitor::{HostUsage, MonitorOptions, monitor_host};
+pub use monitor::{MonitorOptions, monitor_host};
 pub use prepare::{PrepareOptions, prepare_deployment};

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
-use procfs_core::FromRead;
-use procfs_core::process::{Io, SmapsRollup, Stat};
 use serde::Serialize;
+
+use super::{ProcessCounters, read_pss_bytes};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Reading PSS walks a process's page tables, so only one sample in this many does.
@@ -38,43 +38,17 @@ fn add_values<T: Copy + Default + AddAssign>(sums: &mut ByRole<T>, values: &ByRo
 
 impl ResourceUsage {
     /// Adds the usage of another machine.
-    pub(super) fn add_usage(&mut self, other: &Self) {
+    pub fn add_usage(&mut self, other: &Self) {
         add_values(&mut self.cpu_seconds, &other.cpu_seconds);
         add_values(&mut self.peak_rss_bytes, &other.peak_rss_bytes);
         add_values(&mut self.peak_pss_bytes, &other.peak_pss_bytes);
         self.disk_bytes_written += other.disk_bytes_written;
     }
 
-    pub(super) fn remove_role(&mut self, role: &str) {
+    pub fn remove_role(&mut self, role: &str) {
         self.cpu_seconds.remove(role);
         self.peak_rss_bytes.remove(role);
         self.peak_pss_bytes.remove(role);
-    }
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct ProcessCounters {
-    start_time: u64,
-    cpu_ticks: u64,
-    pub written_bytes: u64,
-    rss_bytes: u64,
-}
-
-impl ProcessCounters {
-    pub fn read(process_id: u32) -> Option<Self> {
-        let stat = Stat::from_file(format!("/proc/{process_id}/stat")).ok()?;
-        let io = Io::from_file(format!("/proc/{process_id}/io"));
-        Some(Self {
-            start_time: stat.starttime,
-            cpu_ticks: stat.utime + stat.stime,
-            written_bytes: io.map_or(0, |io| io.write_bytes),
-            rss_bytes: stat.rss * rustix::param::page_size() as u64,
-        })
-    }
-
-    pub fn compute_cpu_seconds(&self, earlier: &Self) -> f64 {
-        self.cpu_ticks.saturating_sub(earlier.cpu_ticks) as f64
-            / rustix::param::clock_ticks_per_second() as f64
     }
 }
 
@@ -99,11 +73,6 @@ fn get_role(node: NodeId, honest_chains: &[ChainId]) -> &'static str {
         NodeId::Gateway(_) => "gateway",
         NodeId::Operator => "operator",
     }
-}
-
-pub fn read_pss_bytes(process_id: u32) -> Option<u64> {
-    let rollup = SmapsRollup::from_file(format!("/proc/{process_id}/smaps_rollup")).ok()?;
-    rollup.memory_map_rollup.0.first()?.extension.map.get("Pss").copied()
 }
 
 fn raise_peaks(peaks: &mut ByRole<u64>, sums: ByRole<u64>) {
