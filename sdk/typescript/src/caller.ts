@@ -33,12 +33,22 @@ export interface CallOptions {
 /** `signal` aborts when the attempt is given up, but never after it has succeeded. */
 export type Attempt<T> = (service: Service, signal: AbortSignal) => Promise<T>;
 
+/**
+ * Connect asks for `redirect: "error"`, with which Node.js ignores the abort signal after a garbage
+ * collection, and leaks the connection. With "manual", a redirect fails by its status instead.
+ */
+const fetchWithoutRedirects: typeof fetch = (input, options) =>
+  fetch(input, { ...options, redirect: "manual" });
+
 function createService(url: string): Service {
   if (!/^https?:\/\//i.test(url) || !URL.canParse(url)) {
     const reason = `url ${JSON.stringify(url)} is not an absolute http or https URL`;
     throw new ButtonwoodError("INVALID_ARGUMENT", reason);
   }
-  return createClient(Buttonwood, createConnectTransport({ baseUrl: url, useBinaryFormat: true }));
+  return createClient(
+    Buttonwood,
+    createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: fetchWithoutRedirects }),
+  );
 }
 
 export class Caller {
