@@ -191,7 +191,7 @@ impl<'a> Retry<'a> {
         } else if !error.is_retriable() {
             return Err(error);
         }
-        if error.code == ErrorCode::Unavailable {
+        if routes.needs_probe(error.code) {
             // Boxed, so that the calls that never fail do not reserve memory for it.
             let probe = Box::pin(routes.leave_silent_servers());
             let _ = timeout(self.get_remaining_time(), probe).await;

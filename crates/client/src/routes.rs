@@ -9,12 +9,13 @@ use buttonwood_protocol::ChainId;
 use buttonwood_protocol::limits::MAX_CHAINS;
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::TrustRoots;
 use crate::failure::Failure;
-use crate::reachability::list_silent_servers;
+use crate::reachability::Prober;
 use crate::server::Server;
 
 /// Further calls to an overloaded chain wait their turn in the client. Otherwise the rate of retries
@@ -28,6 +29,7 @@ pub(crate) struct Routes {
     servers: Vec<Arc<Server>>,
     pub trust_roots: TrustRoots,
     state: Mutex<State>,
+    prober: Prober,
     /// Held during a probe.
     probed_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -51,6 +53,16 @@ struct Route {
     redirect: Option<Arc<Server>>,
 }
 
+/// Returns whether another server may answer differently.
+fn is_server_specific(code: ErrorCode) -> bool {
+    use ErrorCode::*;
+    matches!(code, Unavailable | NotSequencer | WrongChain | ChainStopped | InvalidResponse)
+}
+
+async fn try_connection(address: String) -> bool {
+    TcpStream::connect(address).await.is_ok()
+}
+
 impl State {
     fn get_route(&self, chain: Option<ChainId>) -> Route {
         let route = self.by_chain.get(&chain).cloned();
@@ -67,7 +79,8 @@ impl Routes {
             .iter()
             .map(|url| Server::new(url.as_ref(), &trust_roots))
             .collect::<Result<_, _>>()?;
-        Ok(Self { servers, trust_roots, state: Mutex::default(), probed_at: None.into() })
+        let (state, prober) = Default::default();
+        Ok(Self { servers, trust_roots, state, prober, probed_at: None.into() })
     }
 
     pub fn get_servers(&self) -> &[Arc<Server>] {
@@ -87,6 +100,13 @@ impl Routes {
         self.state.lock().retry_windows.entry(chain).or_insert_with(build_window).clone()
     }
 
+    /// Returns whether a failure with `code` calls for [`Self::leave_silent_servers`]. A server that
+    /// was silent may have returned, and may be the only one that can answer.
+    pub fn needs_probe(&self, code: ErrorCode) -> bool {
+        code == ErrorCode::Unavailable
+            || is_server_specific(code) && !self.state.lock().silent_indexes.is_empty()
+    }
+
     /// Moves every route off the servers whose hosts are silent. Hosts often fail together, and a
     /// call would wait for each one's connect timeout.
     pub async fn leave_silent_servers(&self) {
@@ -96,7 +116,10 @@ impl Routes {
         {
             return;
         }
-        let silent_indexes = list_silent_servers(&self.servers).await;
+        // Also before the probe, which its caller may cancel.
+        *probed_at = Some(Instant::now());
+        let attempts = self.servers.iter().map(|server| server.address.clone()).map(try_connection);
+        let silent_indexes = self.prober.list_silent_servers(Vec::from_iter(attempts)).await;
         self.state.lock().silent_indexes.clone_from(&silent_indexes);
         for index in silent_indexes {
             self.record_failure(
@@ -110,12 +133,9 @@ impl Routes {
 
     /// Moves the route only if it still leads to `server`, so that concurrent failures move it once.
     pub fn record_failure(&self, chain: Option<ChainId>, server: &Arc<Server>, failure: &Failure) {
-        use ErrorCode::*;
-        let is_server_specific = matches!(
-            failure.error.code,
-            Unavailable | NotSequencer | WrongChain | ChainStopped | InvalidResponse
-        );
-        if !is_server_specific || chain.is_some_and(|chain| chain.0 as usize >= MAX_CHAINS) {
+        if !is_server_specific(failure.error.code)
+            || chain.is_some_and(|chain| chain.0 as usize >= MAX_CHAINS)
+        {
             return;
         }
         let mut state = self.state.lock();

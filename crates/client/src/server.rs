@@ -12,6 +12,7 @@ use connectrpc::http::Uri;
 use connectrpc::http::uri::{Authority, Scheme};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::GaiResolver;
 
 use crate::TrustRoots;
 use crate::submit_stream::SubmitStream;
@@ -58,10 +59,17 @@ fn parse_url(url: &str) -> Result<Uri, ApiError> {
     })
 }
 
-fn build_tls_connector(trust_roots: &TrustRoots) -> HttpsConnector<HttpConnector> {
-    let mut connector = HttpConnector::new();
+/// The connector divides its timeout among the addresses of a name. Without one, a silent first
+/// address would use up every attempt.
+fn build_tcp_connector<R>(resolver: R) -> HttpConnector<R> {
+    let mut connector = HttpConnector::new_with_resolver(resolver);
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
     connector.set_nodelay(true);
     connector.enforce_http(false);
+    connector
+}
+
+fn add_tls(connector: HttpConnector, trust_roots: &TrustRoots) -> HttpsConnector<HttpConnector> {
     let builder = HttpsConnectorBuilder::new().with_tls_config(trust_roots.get_config().clone());
     builder.https_only().enable_http2().wrap_connector(connector)
 }
@@ -80,9 +88,10 @@ impl Server {
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         let is_tls = uri.scheme() == Some(&Scheme::HTTPS);
+        let connector = build_tcp_connector(GaiResolver::new());
         let connection = match is_tls {
-            true => builder.lazy_with_connector(build_tls_connector(trust_roots), uri.clone()),
-            false => builder.lazy_plaintext(uri.clone()),
+            true => builder.lazy_with_connector(add_tls(connector, trust_roots), uri.clone()),
+            false => builder.lazy_with_connector(connector, uri.clone()),
         };
         let config = ClientConfig::new(uri).with_default_max_message_size(MAX_RESPONSE_BYTES);
         let stub = Stub::new(connection.shared(MAX_QUEUED_CALLS), config);
@@ -93,7 +102,30 @@ impl Server {
 
 #[cfg(test)]
 mod tests {
+    use std::io;
+    use std::net::SocketAddr;
+
+    use tokio::net::{TcpListener, TcpSocket, TcpStream};
+    use tower::{ServiceExt, service_fn};
+
     use super::*;
+
+    #[tokio::test]
+    async fn silent_address_of_a_name_leaves_time_for_the_next() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let listeners =
+            [socket.listen(0), TcpListener::bind("127.0.0.1:0").await].map(Result::unwrap);
+        let addresses: [SocketAddr; 2] =
+            listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        // With a full listen queue, the kernel drops further connection attempts.
+        let _queued_connection = TcpStream::connect(addresses[0]).await.unwrap();
+        let resolver = service_fn(move |_| async move { io::Result::Ok(addresses.into_iter()) });
+        let attempt =
+            build_tcp_connector(resolver).oneshot(parse_url("https://gateway.test").unwrap());
+        let stream = tokio::time::timeout(10 * CONNECT_TIMEOUT, attempt).await.unwrap().unwrap();
+        assert_eq!(stream.inner().peer_addr().unwrap(), addresses[1]);
+    }
 
     #[test]
     fn url_needs_a_host_and_port_and_no_other_scheme() {

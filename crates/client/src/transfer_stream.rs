@@ -7,8 +7,8 @@ use buttonwood_api::field::decode_field;
 use buttonwood_api::proto;
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{ChainId, EpochTransfers, Hash, Height, TransferKind};
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 
 use crate::Client;
 use crate::failure::{Failure, accept_field, check_match};
@@ -79,7 +79,7 @@ impl Client {
 impl Subscription {
     fn new(client: Client, server: Arc<Server>, cursor: Cursor) -> Self {
         let state = (client, server.clone(), cursor, None);
-        let responses = futures::stream::try_unfold(state, |state| async move {
+        let receive_response = |state: (Client, Arc<Server>, Cursor, _)| async move {
             let (client, server, cursor, stream) = state;
             let request = proto::SubscribeRequest {
                 chain: Some(cursor.chain.0),
@@ -95,6 +95,13 @@ impl Subscription {
             let (epochs, cursor) =
                 client.verify_epochs(&server, cursor, response.to_owned_message()).await?;
             Ok(Some(((epochs, cursor), (client, server, cursor, Some(stream)))))
+        };
+        // A task receives each response. It waits for locks that all calls share, the connection's
+        // and the verifier's, and a future that a cancelled caller no longer polls would keep them.
+        let responses = futures::stream::try_unfold(state, move |state| {
+            let (task, response) = receive_response(state).remote_handle();
+            tokio::spawn(task);
+            response
         });
         Self { server, responses: responses.boxed() }
     }

@@ -17,6 +17,8 @@ impl TrustRoots {
     pub fn from_pem(pem: &str) -> Result<Self, ApiError> {
         let refuse = |cause: String| refuse_field("trust_roots", cause);
         let mut store = RootCertStore::empty();
+        // The parser would skip the section whose first line starts with a byte order mark.
+        let pem = pem.replace('\u{feff}', "");
         for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
             let certificate = certificate.map_err(|error| refuse(error.to_string()))?;
             store.add(certificate).map_err(|error| refuse(error.to_string()))?;
@@ -46,4 +48,15 @@ fn build_config(store: RootCertStore) -> ClientConfig {
         .expect("ring supports the default versions")
         .with_root_certificates(store)
         .with_no_client_auth()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn byte_order_mark_and_crlf_are_accepted() {
+        let pem = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap().cert.pem();
+        TrustRoots::from_pem(&format!("\u{feff}{}", pem.replace('\n', "\r\n"))).unwrap();
+    }
 }

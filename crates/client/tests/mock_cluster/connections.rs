@@ -1,0 +1,95 @@
+//! Hosts that do not answer, and calls that share a connection with a cancelled one.
+
+use std::time::Duration;
+
+use buttonwood_client::ErrorCode::*;
+use buttonwood_client::protocol::*;
+use buttonwood_client::*;
+use buttonwood_gateway::GatewaySettings;
+use futures::FutureExt;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::mock_server::*;
+
+fn refuse_call(code: ErrorCode) -> Reply {
+    Err(ApiError::new(code, "injected"))
+}
+
+async fn withdraw_once(client: &Client, source: u32) -> Result<OperationReceipt, ApiError> {
+    client.withdraw(&get_wallet(), ChainId(source), vec![build_output(2, 5)]).await
+}
+
+/// Returns a socket whose port refuses connections, and its address.
+fn reserve_port() -> (TcpSocket, String) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    (socket, address)
+}
+
+/// Its listen queue is full, so the kernel drops connection attempts as a partition would.
+struct SilentHost {
+    address: String,
+    listener: TcpListener,
+    _queued_connection: TcpStream,
+}
+
+impl SilentHost {
+    async fn start() -> Self {
+        let (socket, address) = reserve_port();
+        let listener = socket.listen(0).unwrap();
+        let _queued_connection = TcpStream::connect(&address).await.unwrap();
+        Self { address, listener, _queued_connection }
+    }
+
+    /// Ends the silence, and forwards every connection to `server_address`.
+    async fn forward_connections(self, server_address: String) {
+        while let Ok((mut client, _)) = self.listener.accept().await {
+            let mut server = TcpStream::connect(&server_address).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await });
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_failure_skips_every_silent_host() {
+    let server = MockServer::start().await;
+    let (_socket, refusing_address) = reserve_port();
+    let silent = [SilentHost::start().await, SilentHost::start().await];
+    let urls = [&refusing_address, &silent[0].address, &silent[1].address, &server.address];
+    let (client, codes) = observe_codes(&server.connect().await.with_urls(&urls).unwrap());
+    withdraw_once(&client, 0).await.unwrap();
+    assert_eq!(*codes.lock().unwrap(), [Unavailable]);
+}
+
+#[tokio::test]
+async fn host_that_was_silent_is_used_again_when_the_others_refuse() {
+    let gateway = MockServer::start().await;
+    let first = gateway.start_peer(GatewaySettings::default()).await;
+    let second = gateway.start_peer(GatewaySettings::default()).await;
+    let silent = SilentHost::start().await;
+    let urls = [&first.address, &second.address, &silent.address];
+    let client = gateway.connect().await.with_urls(&urls).unwrap();
+    first.rewrite_next_reply(|_| refuse_call(Unavailable));
+    withdraw_once(&client, 0).await.unwrap();
+
+    tokio::spawn(silent.forward_connections(gateway.address.clone()));
+    for server in [&first, &second] {
+        server.rewrite_replies(|_, _| refuse_call(WrongChain));
+    }
+    withdraw_once(&client, 1).await.unwrap();
+}
+
+#[tokio::test]
+async fn streams_that_are_cancelled_while_they_connect_do_not_block_other_calls() {
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_urls(&[&server.address]).unwrap();
+    let mut streams = [TransferKind::Exits, TransferKind::Credits]
+        .map(|kind| client.subscribe_transfers(ChainId(0), kind, Height(1)));
+    for stream in &mut streams {
+        assert!(stream.receive_epoch().now_or_never().is_none());
+    }
+    let policy = RetryPolicy { attempt_timeout: Duration::from_secs(60), ..RetryPolicy::none() };
+    withdraw_once(&client.with_retry_policy(policy), 0).await.unwrap();
+}
