@@ -128,17 +128,8 @@ impl<T: Message> Sender<T> {
         self.get_queue().push(self.encode_message(message)?).await
     }
 
-    pub fn is_full(&self) -> bool {
-        self.get_queue().is_full()
-    }
-
     pub fn is_closed(&self) -> bool {
         self.get_queue().is_closed()
-    }
-
-    /// Closes both directions once the queued messages are sent.
-    pub fn close(&self) {
-        self.get_queue().finish();
     }
 
     pub async fn wait_until_closed(&self) -> TransportError {
@@ -164,22 +155,10 @@ impl<T> Receiver<T> {
     /// Waits for the next message. Cancelling the call loses none. Every error is final.
     pub async fn receive(&mut self) -> Result<T, TransportError> {
         let message = self.messages.recv().await;
-        self.deliver_message(message.map(|(message, _)| message))
-    }
-
-    /// Returns the next message if it has already arrived.
-    pub fn try_receive(&mut self) -> Result<Option<T>, TransportError> {
-        match self.messages.try_recv() {
-            Err(mpsc::error::TryRecvError::Empty) => Ok(None),
-            result => self.deliver_message(result.ok().map(|(message, _)| message)).map(Some),
-        }
-    }
-
-    fn deliver_message(&self, message: Option<T>) -> Result<T, TransportError> {
         let queue = &self.channel.queue;
         match (message, queue.get_error()) {
             (_, Some(error @ TransportError::Replaced { .. })) | (None, Some(error)) => Err(error),
-            (Some(message), _) => Ok(message),
+            (Some((message, _permit)), _) => Ok(message),
             (None, None) => Err(TransportError::closed_by_peer(queue.peer)),
         }
     }

@@ -7,15 +7,16 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use buttonwood_protocol::NodeRecord;
+use buttonwood_protocol::{NodeRecord, PublicKey};
 use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::sync::watch;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
-use crate::TransportError;
 use crate::frame::{Frame, FrameBuffer, FrameKind, encode_control_frame};
 use crate::liveness::{Action, Liveness, Observation};
 use crate::send_queue::SendQueue;
 use crate::tls::TlsStream;
+use crate::{Refusal, TransportError};
 
 /// After this many bytes in one direction, the task lets other tasks run.
 const MAX_BYTES_PER_POLL: usize = 256 << 10;
@@ -44,11 +45,13 @@ pub(crate) struct Connection {
     pub stream: TlsStream,
     pub peer: NodeRecord,
     pub queue: Arc<SendQueue>,
+    /// Only if the client is the operator, whose authority ends when this key changes.
+    pub operator_key: Option<watch::Receiver<PublicKey>>,
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.queue.close(TransportError::closed(self.peer.node, "this node closed it"));
+        self.queue.close(TransportError::closed_locally(self.peer.node));
     }
 }
 
@@ -59,6 +62,10 @@ pub(crate) struct ConnectionSettings {
 }
 
 impl Connection {
+    fn is_revoked(&self) -> bool {
+        self.operator_key.as_ref().is_some_and(|key| key.has_changed().unwrap_or(true))
+    }
+
     /// Runs until the connection closes. The cause is in the queue before `handler` is dropped.
     pub async fn run(self, handler: impl FrameHandler, settings: ConnectionSettings) {
         let mut driver = Driver {
@@ -124,7 +131,7 @@ impl<H: FrameHandler> Driver<H> {
             // Closing a socket with unread bytes resets it, which can discard our last frames.
             let timer = self.linger_timer.get_or_insert_with(|| Box::pin(sleep(LINGER_TIMEOUT)));
             if timer.as_mut().poll(context).is_ready() {
-                return Err(TransportError::closed(node, "this node closed it"));
+                return Err(TransportError::closed_locally(node));
             }
         }
         Ok(())
@@ -136,9 +143,7 @@ impl<H: FrameHandler> Driver<H> {
         let is_backpressured = loop {
             match self.poll_dispatch(context) {
                 Poll::Pending => break true,
-                Poll::Ready(result) => {
-                    result.map_err(|cause| TransportError::malformed(node, cause))?;
-                }
+                Poll::Ready(result) => result?,
             }
             if read_bytes >= MAX_BYTES_PER_POLL {
                 context.waker().wake_by_ref();
@@ -167,12 +172,18 @@ impl<H: FrameHandler> Driver<H> {
     }
 
     /// Dispatches every complete frame.
-    fn poll_dispatch(&mut self, context: &mut Context) -> Poll<Result<(), String>> {
-        while let Some(frame) = self.received.peek_frame()? {
+    fn poll_dispatch(&mut self, context: &mut Context) -> Poll<Result<(), TransportError>> {
+        let node = self.connection.peer.node;
+        let refuse_frame = |cause| TransportError::malformed(node, cause);
+        while let Some(frame) = self.received.peek_frame().map_err(refuse_frame)? {
             match frame.kind {
                 FrameKind::Ping => _ = self.control_frame.get_or_insert(FrameKind::Pong),
                 FrameKind::Pong => {}
-                _ => ready!(self.handler.poll_frame(context, &frame))?,
+                _ if self.connection.is_revoked() => {
+                    let refusal = Refusal::InvalidSignature { node };
+                    return Poll::Ready(Err(TransportError::Unauthenticated { node, refusal }));
+                }
+                _ => ready!(self.handler.poll_frame(context, &frame)).map_err(refuse_frame)?,
             }
             self.received.consume_frame(frame.payload.len());
         }

@@ -76,6 +76,10 @@ impl TransportError {
         Self::Closed { node, cause: cause.to_owned() }
     }
 
+    pub(crate) fn closed_locally(node: NodeId) -> Self {
+        Self::closed(node, "this node closed it")
+    }
+
     pub(crate) fn closed_by_peer(node: NodeId) -> Self {
         Self::closed(node, "the peer closed it")
     }

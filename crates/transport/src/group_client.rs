@@ -78,17 +78,9 @@ impl<S: LeaderService> GroupClient<S> {
         }))
     }
 
-    pub fn get_group_id(&self) -> GroupId {
-        self.0.group
-    }
-
     /// Returns the index of the replica believed to lead. Only calls update it.
     pub fn find_leader_hint(&self) -> Option<u8> {
         *self.0.leader.borrow()
-    }
-
-    pub fn watch_leader_hint(&self) -> watch::Receiver<Option<u8>> {
-        self.0.leader.subscribe()
     }
 
     /// Retries on other replicas until `timeout`, so `request` must be idempotent. At the timeout
@@ -165,7 +157,7 @@ impl<S: LeaderService> GroupClient<S> {
             let (index, probe_guard) = match self.find_leader_hint() {
                 Some(index) => (index, None),
                 None => {
-                    let mut leader = self.watch_leader_hint();
+                    let mut leader = self.0.leader.subscribe();
                     let probe_guard = tokio::select! {
                         biased;
                         _ = leader.wait_for(Option::is_some) => continue,

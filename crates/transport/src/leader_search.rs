@@ -8,7 +8,7 @@ use std::time::Duration;
 use buttonwood_protocol::REPLICA_COUNT;
 use tokio::time::Instant;
 
-use crate::rpc_client::add_jitter;
+use crate::jitter::add_jitter;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(70);
 /// An outage of more rounds than this is longer than an election, and is probed less often.

@@ -15,6 +15,7 @@ mod frame;
 pub mod fuzzing;
 mod group_client;
 mod handshake;
+mod jitter;
 mod leader_search;
 mod liveness;
 mod read_ahead;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::connection::{ConnectionSettings, FrameHandler};
 use crate::frame::{Frame, FrameKind, encode_frame};
+use crate::jitter::add_jitter;
 use crate::send_queue::SendQueue;
 use crate::{Endpoint, Service, TransportError};
 
@@ -147,11 +148,6 @@ impl<S: Service> RpcClient<S> {
         tokio::spawn(SessionTask(session.clone()).run(self.0.endpoint.clone()));
         session
     }
-}
-
-/// Returns between 0.75 and 1.25 times `delay`, so that clients do not retry in lockstep.
-pub(crate) fn add_jitter(delay: Duration, random: u64) -> Duration {
-    delay * (75 + (random % 51) as u32) / 100
 }
 
 impl<S: Service> Session<S> {

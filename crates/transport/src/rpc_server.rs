@@ -1,6 +1,7 @@
 //! The server side of RPC: one task a request, under a memory budget for each peer.
 
 use std::collections::BTreeMap;
+use std::marker::PhantomData;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
@@ -54,7 +55,7 @@ pub fn serve_rpc<S: Service>(
                 peer: Arc::new(connection.peer.clone()),
                 queue: connection.queue.clone(),
                 budget: PollSemaphore::new(budget.clone()),
-                service: std::marker::PhantomData,
+                service: PhantomData,
             };
             let settings = ConnectionSettings {
                 max_received_message_bytes: S::MAX_REQUEST_BYTES,
@@ -72,7 +73,7 @@ struct Dispatcher<S, H> {
     peer: Arc<NodeRecord>,
     queue: Arc<SendQueue>,
     budget: PollSemaphore,
-    service: std::marker::PhantomData<fn() -> S>,
+    service: PhantomData<fn() -> S>,
 }
 
 impl<S: Service, H: RpcHandler<S>> FrameHandler for Dispatcher<S, H> {

@@ -47,7 +47,7 @@ impl State {
     fn check_writable(&self, peer: NodeId) -> Result<(), TransportError> {
         match &self.error {
             Some(error) => Err(error.clone()),
-            None if self.is_finished => Err(TransportError::closed(peer, "this node closed it")),
+            None if self.is_finished => Err(TransportError::closed_locally(peer)),
             None => Ok(()),
         }
     }

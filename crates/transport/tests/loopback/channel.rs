@@ -1,6 +1,7 @@
 //! Duplex channels: order, closing, limits, backpressure and keepalive.
 
 use buttonwood_transport::{Receiver, Sender};
+use futures::FutureExt;
 
 use super::*;
 
@@ -40,7 +41,7 @@ async fn dropped_sender_ends_only_its_direction() {
     assert!(requests.receive().await.is_err());
     responder.try_send(&vec![2]).unwrap();
     assert_eq!(responses.receive().await, Ok(vec![2]));
-    assert_eq!(responses.try_receive(), Ok(None));
+    assert_eq!(responses.receive().now_or_never(), None);
     drop(responses);
     assert!(matches!(responder.wait_until_closed().await, TransportError::Closed { .. }));
 }

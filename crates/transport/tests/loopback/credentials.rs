@@ -67,6 +67,27 @@ async fn known_record_of_the_operator_does_not_outlive_its_key() {
 }
 
 #[tokio::test]
+async fn open_connection_of_the_operator_does_not_outlive_its_key() {
+    let mut network = TestNetwork::default();
+    let endpoints = network.start_endpoints(&[NodeId::Operator, SERVER]).await;
+    let server = endpoints[1].clone();
+    // Each request sets the operator's key to the one of that seed.
+    tokio::spawn(serve_rpc::<Bytes>(&endpoints[1], move |_, seed: Vec<u8>| {
+        server
+            .set_operator_key(SecretKey::from_seed(seed[..].try_into().unwrap()).get_public_key());
+        async { Vec::new() }
+    }));
+    let client = RpcClient::<Bytes>::new(&endpoints[0], SERVER);
+    let old_seed = network.operator_key.get_seed().to_vec();
+    for seed in [&old_seed, &vec![1; 32]] {
+        assert_eq!(client.call(seed, LONG_TIMEOUT).await, Ok(vec![]));
+    }
+    let result = client.call(&old_seed, LONG_TIMEOUT).await;
+    assert!(matches!(result, Err(TransportError::Closed { .. })), "{result:?}");
+    assert_refused(&endpoints[0], Refusal::InvalidSignature { node: NodeId::Operator }).await;
+}
+
+#[tokio::test]
 async fn other_network_is_refused() {
     let (mut network, _, server) = start_pair().await;
     serve_echo(&server);

@@ -104,6 +104,27 @@ async fn call_survives_a_leader_that_disconnects_or_becomes_silent() {
 }
 
 #[tokio::test]
+async fn call_after_an_idle_time_reconnects_unless_another_call_waits() {
+    let group = Group::start(Some(0)).await;
+    let proxy = Proxy::start(&group.client_endpoint, group.replicas[0].get_node_id()).await;
+    let count_connections_after = async |idle_seconds| {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(idle_seconds)).await;
+        tokio::time::resume();
+        group.assert_leader(0).await;
+        *proxy.connection_count.borrow()
+    };
+    assert_eq!(count_connections_after(0).await, 1);
+    assert_eq!(count_connections_after(1).await, 1);
+    assert_eq!(count_connections_after(20).await, 2);
+    tokio::select! {
+        biased;
+        result = group.client.call(&true, LONG_TIMEOUT) => panic!("the poll returned {result:?}"),
+        connection_count = count_connections_after(20) => assert_eq!(connection_count, 2),
+    }
+}
+
+#[tokio::test]
 async fn concurrent_calls_share_one_search() {
     const CALL_COUNT: usize = 1000;
     let group = Group::start(Some(2)).await;

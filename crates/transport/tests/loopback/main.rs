@@ -18,7 +18,7 @@ const CLIENT: NodeId = NodeId::Gateway(0);
 const SERVER: NodeId = NodeId::Checker(0);
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Byte strings between a gateway and any node. Services with different limits share one id.
+/// Byte strings between a gateway or the operator and any node. Services with different limits share one id.
 struct Bytes<const MAX_BYTES: usize = { 8 << 20 }>;
 
 impl<const MAX_BYTES: usize> Service for Bytes<MAX_BYTES> {
@@ -33,7 +33,7 @@ impl<const MAX_BYTES: usize> Service for Bytes<MAX_BYTES> {
     const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_millis(100));
 
     fn is_allowed(client: NodeId, _: NodeId) -> bool {
-        matches!(client, NodeId::Gateway(_))
+        matches!(client, NodeId::Gateway(_) | NodeId::Operator)
     }
 }
 
@@ -60,6 +60,7 @@ async fn outlast_ping_timeout() {
 struct Proxy {
     blocks_requests: watch::Sender<bool>,
     blocks_responses: watch::Sender<bool>,
+    connection_count: watch::Receiver<usize>,
 }
 
 impl Proxy {
@@ -69,9 +70,11 @@ impl Proxy {
         client.get_directory().set_address_override(server, listener.get_local_address());
         let (blocks_requests, requests) = watch::channel(false);
         let (blocks_responses, responses) = watch::channel(false);
+        let (counter, connection_count) = watch::channel(0);
         tokio::spawn(async move {
             loop {
                 let (client_socket, _) = listener.accept().await;
+                counter.send_modify(|count| *count += 1);
                 let server_socket = Host::real().connect(&server_address).await.unwrap();
                 let (client_reader, client_writer) = tokio::io::split(client_socket);
                 let (server_reader, server_writer) = tokio::io::split(server_socket);
@@ -79,7 +82,7 @@ impl Proxy {
                 tokio::spawn(forward_bytes(server_reader, client_writer, responses.clone()));
             }
         });
-        Self { blocks_requests, blocks_responses }
+        Self { blocks_requests, blocks_responses, connection_count }
     }
 }
 

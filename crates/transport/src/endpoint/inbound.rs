@@ -1,0 +1,121 @@
+//! Accepts connections, and hands each admitted one to its service.
+
+use std::io;
+use std::sync::Arc;
+
+use buttonwood_protocol::{NodeId, NodeRecord, PublicKey};
+use buttonwood_runtime::{Listener, Socket};
+use tokio::sync::{Semaphore, mpsc};
+
+use super::{Endpoint, limit_handshake_time};
+use crate::connection::Connection;
+use crate::connection_table::Direction;
+use crate::handshake::{ClientHello, ServerHello, read_hello, write_hello};
+use crate::send_queue::SendQueue;
+use crate::{Refusal, Service, TransportError};
+
+/// Further inbound connections wait in the listen backlog.
+const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
+/// Authenticated connections that a service has not taken yet.
+const MAX_PENDING_CONNECTIONS: usize = 1024;
+
+#[derive(Clone)]
+pub(super) struct Registration {
+    is_allowed: fn(NodeId, NodeId) -> bool,
+    max_connections: usize,
+    send_queue_bytes: usize,
+    connections: mpsc::Sender<Connection>,
+}
+
+/// An inbound connection that has passed every check.
+struct Admission {
+    peer: NodeRecord,
+    queue: Arc<SendQueue>,
+    slot: mpsc::OwnedPermit<Connection>,
+}
+
+impl Endpoint {
+    /// Binds `address`, accepts connections in the background and returns the bound address.
+    pub async fn listen(&self, address: &str) -> Result<String, TransportError> {
+        let listener = self.0.host.listen(address).await.map_err(|error| {
+            TransportError::Listen { address: address.to_owned(), cause: error.to_string() }
+        })?;
+        let local_address = listener.get_local_address().to_owned();
+        self.attach_listener(listener);
+        Ok(local_address)
+    }
+
+    /// Accepts connections from `listener` in the background, until [`Self::close`].
+    pub fn attach_listener(&self, listener: Listener) {
+        self.0.listeners.lock().spawn(self.clone().run_listener(listener));
+    }
+
+    /// Returns the inbound connections of `S`. It replaces an earlier registration.
+    pub(crate) fn register_service<S: Service>(
+        &self,
+        send_queue_bytes: usize,
+    ) -> mpsc::Receiver<Connection> {
+        let (connections, receiver) = mpsc::channel(MAX_PENDING_CONNECTIONS);
+        let registration = Registration {
+            is_allowed: S::is_allowed,
+            max_connections: S::MAX_CONNECTIONS_PER_PEER,
+            send_queue_bytes,
+            connections,
+        };
+        self.0.services.lock().insert(S::ID, registration);
+        receiver
+    }
+
+    async fn run_listener(self, listener: Listener) {
+        let handshake_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+        while let Ok(slot) = handshake_slots.clone().acquire_owned().await {
+            let (socket, _) = listener.accept().await;
+            let endpoint = self.clone();
+            tokio::spawn(async move {
+                let handshake = endpoint.answer_handshake(socket);
+                if let Err(error) = limit_handshake_time(handshake).await {
+                    tracing::debug!(%error, "inbound handshake failed");
+                }
+                drop(slot);
+            });
+        }
+    }
+
+    async fn answer_handshake(&self, socket: Socket) -> io::Result<()> {
+        let (mut stream, tls_key) = self.0.tls.accept(socket).await?;
+        let hello = read_hello(&mut stream).await?;
+        // Before the admission, so that no rotation falls between the two.
+        let operator_key = self.0.operator_key.subscribe();
+        match hello.and_then(|hello| self.admit_client(hello, tls_key)) {
+            Ok(Admission { peer, queue, slot }) => {
+                write_hello(&mut stream, &ServerHello::Ok(self.get_identity())).await?;
+                let operator_key = (peer.node == NodeId::Operator).then_some(operator_key);
+                slot.send(Connection { stream, peer, queue, operator_key });
+                Ok(())
+            }
+            Err(refusal) => {
+                write_hello(&mut stream, &ServerHello::Err(refusal.clone())).await?;
+                Err(io::Error::other(refusal))
+            }
+        }
+    }
+
+    fn admit_client(&self, hello: ClientHello, tls_key: PublicKey) -> Result<Admission, Refusal> {
+        let ClientHello { identity, server, service_id } = hello;
+        let peer = self.authenticate_peer(identity, tls_key)?;
+        if server != self.0.node {
+            return Err(Refusal::WrongNode { expected: server, actual: self.0.node });
+        }
+        let unavailable = Refusal::ServiceUnavailable { service_id };
+        let service = self.0.services.lock().get(&service_id).cloned();
+        let service = service.ok_or(unavailable.clone())?;
+        if !(service.is_allowed)(peer.node, server) {
+            return Err(Refusal::NotAllowed { service_id, client: peer.node, server });
+        }
+        let slot = service.connections.try_reserve_owned().map_err(|_| unavailable)?;
+        let queue = Arc::new(SendQueue::new(peer.node, service.send_queue_bytes));
+        let direction = Direction::Inbound { service_id, max_connections: service.max_connections };
+        self.track_connection(&peer, direction, &queue)?;
+        Ok(Admission { peer, queue, slot })
+    }
+}

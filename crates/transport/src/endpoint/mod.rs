@@ -1,0 +1,139 @@
+//! A node's identity on the network, and the authentication of its peers in either direction.
+
+mod inbound;
+mod outbound;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_protocol::{NetworkId, NodeId, NodeRecord, PublicKey, SecretKey, SignedNodeRecord};
+use buttonwood_runtime::Host;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use self::inbound::Registration;
+use crate::connection_table::{ConnectionTable, Direction};
+use crate::handshake::Identity;
+use crate::send_queue::SendQueue;
+use crate::tls::Tls;
+use crate::{Directory, Refusal};
+
+/// Covers TCP, TLS and the first frames.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub struct Endpoint(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    network: NetworkId,
+    node: NodeId,
+    tls: Tls,
+    directory: Directory,
+    record: SignedNodeRecord,
+    operator_key: watch::Sender<PublicKey>,
+    services: Mutex<BTreeMap<u8, Registration>>,
+    connections: Arc<ConnectionTable>,
+    listeners: Mutex<JoinSet<()>>,
+}
+
+impl Endpoint {
+    pub fn new(
+        host: Host,
+        network: NetworkId,
+        operator_key: PublicKey,
+        record: SignedNodeRecord,
+        credential: SecretKey,
+        directory: Directory,
+    ) -> Self {
+        let connections = Arc::default();
+        directory.attach_connection_table(&connections);
+        directory.insert_record(record.clone());
+        Self(Arc::new(Shared {
+            host,
+            network,
+            node: record.record.node,
+            tls: Tls::new(&credential),
+            directory,
+            record,
+            operator_key: watch::Sender::new(operator_key),
+            services: Mutex::default(),
+            connections,
+            listeners: Mutex::default(),
+        }))
+    }
+
+    pub fn get_node_id(&self) -> NodeId {
+        self.0.node
+    }
+
+    pub fn get_network_id(&self) -> NetworkId {
+        self.0.network
+    }
+
+    pub fn get_host(&self) -> &Host {
+        &self.0.host
+    }
+
+    pub fn get_directory(&self) -> &Directory {
+        &self.0.directory
+    }
+
+    pub fn get_record(&self) -> SignedNodeRecord {
+        self.0.record.clone()
+    }
+
+    /// Replaces the key under which later handshakes verify a record that the directory lacks, and
+    /// any record of the operator. An open connection of the previous operator still gets its
+    /// responses, and is closed at its next request or message.
+    pub fn set_operator_key(&self, operator_key: PublicKey) {
+        self.0
+            .operator_key
+            .send_if_modified(|key| std::mem::replace(key, operator_key) != operator_key);
+    }
+
+    /// Unbinds the listeners and closes every present and future connection.
+    pub async fn close(&self) {
+        self.0.connections.close_all();
+        let mut listeners = std::mem::take(&mut *self.0.listeners.lock());
+        listeners.shutdown().await;
+    }
+
+    fn authenticate_peer(
+        &self,
+        identity: Identity,
+        tls_key: PublicKey,
+    ) -> Result<NodeRecord, Refusal> {
+        let (operator_key, directory) = (*self.0.operator_key.borrow(), &self.0.directory);
+        let known = directory.get_record(identity.record.record.node);
+        identity.verify(self.0.network, &operator_key, known.as_ref(), tls_key)?;
+        self.0.directory.check_incarnation(&identity.record.record)?;
+        self.0.directory.insert_record(identity.record.clone());
+        Ok(identity.record.record)
+    }
+
+    fn track_connection(
+        &self,
+        peer: &NodeRecord,
+        direction: Direction,
+        queue: &Arc<SendQueue>,
+    ) -> Result<(), Refusal> {
+        self.0.connections.insert(peer, direction, queue);
+        // A replacement that another thread stored before the insert has not closed this one.
+        self.0.directory.check_incarnation(peer)
+    }
+
+    fn get_identity(&self) -> Identity {
+        Identity { network: self.0.network, record: self.get_record() }
+    }
+}
+
+async fn limit_handshake_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|_| {
+        Err(io::Error::other(format!("the handshake took longer than {HANDSHAKE_TIMEOUT:?}")))
+    })
+}

@@ -1,0 +1,47 @@
+//! Dials a node, and checks that it is the one that answers.
+
+use std::sync::Arc;
+
+use super::{Endpoint, limit_handshake_time};
+use crate::connection::Connection;
+use crate::connection_table::Direction;
+use crate::handshake::{ClientHello, ServerHello, read_hello, write_hello};
+use crate::send_queue::SendQueue;
+use crate::{Refusal, TransportError};
+
+impl Endpoint {
+    /// Opens a connection to the peer of `queue`.
+    pub(crate) async fn connect(
+        &self,
+        service_id: u8,
+        queue: Arc<SendQueue>,
+    ) -> Result<Connection, TransportError> {
+        let node = queue.peer;
+        let address =
+            self.0.directory.get_address(node).ok_or(TransportError::UnknownNode { node })?;
+        // Boxed, so that the handshake's state does not stay in the connection's task.
+        let exchange = Box::pin(async {
+            let socket = self.0.host.connect(&address).await?;
+            let (mut stream, tls_key) = self.0.tls.connect(socket).await?;
+            let hello = ClientHello { identity: self.get_identity(), server: node, service_id };
+            write_hello(&mut stream, &hello).await?;
+            Ok((read_hello::<ServerHello>(&mut stream).await?, stream, tls_key))
+        });
+        let (hello, stream, tls_key) = limit_handshake_time(exchange)
+            .await
+            .map_err(|error| TransportError::Connect { node, address, cause: error.to_string() })?;
+
+        let reject = |refusal| TransportError::Unauthenticated { node, refusal };
+        let identity =
+            hello.map_err(reject)?.map_err(|refusal| TransportError::Refused { node, refusal })?;
+        let peer = self.authenticate_peer(identity, tls_key).map_err(reject)?;
+        if peer.node != node {
+            return Err(reject(Refusal::WrongNode { expected: node, actual: peer.node }));
+        }
+        self.track_connection(&peer, Direction::Outbound, &queue).map_err(reject)?;
+        match queue.get_error() {
+            Some(error) => Err(error),
+            None => Ok(Connection { stream, peer, queue, operator_key: None }),
+        }
+    }
+}
