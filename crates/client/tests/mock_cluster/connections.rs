@@ -12,14 +12,6 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::mock_server::*;
 
-fn refuse_call(code: ErrorCode) -> Reply {
-    Err(ApiError::new(code, "injected"))
-}
-
-async fn withdraw_once(client: &Client, source: u32) -> Result<OperationReceipt, ApiError> {
-    client.withdraw(&get_wallet(), ChainId(source), vec![build_output(2, 5)]).await
-}
-
 /// Returns a socket whose port refuses connections, and its address.
 fn reserve_port() -> (TcpSocket, String) {
     let socket = TcpSocket::new_v4().unwrap();

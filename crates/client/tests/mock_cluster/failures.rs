@@ -12,16 +12,6 @@ use futures::FutureExt;
 
 use crate::mock_server::*;
 
-fn refuse_call(code: ErrorCode) -> Reply {
-    Err(ApiError::new(code, "injected"))
-}
-
-async fn withdraw_once(client: &Client, source: u32) -> Result<OperationReceipt, ApiError> {
-    client
-        .withdraw(&get_wallet(), ChainId(source), generate_transfer_id(), vec![build_output(2, 5)])
-        .await
-}
-
 /// Makes `follower` answer as a replica of chain 0 whose sequencer is `sequencer`.
 fn redirect_calls(follower: &MockServer, sequencer: &MockServer) {
     let node = NodeId::Replica { group: GroupId::Chain(ChainId(0)), index: 1 };

@@ -206,3 +206,13 @@ pub fn observe_codes(client: &Client) -> (Client, Arc<Mutex<Vec<ErrorCode>>>) {
     let observed = codes.clone();
     (client.with_observer(move |attempt| observed.lock().unwrap().push(attempt.error.code)), codes)
 }
+
+pub fn refuse_call(code: ErrorCode) -> Reply {
+    Err(ApiError::new(code, "injected"))
+}
+
+pub async fn withdraw_once(client: &Client, source: u32) -> Result<OperationReceipt, ApiError> {
+    client
+        .withdraw(&get_wallet(), ChainId(source), generate_transfer_id(), vec![build_output(2, 5)])
+        .await
+}
