@@ -197,11 +197,8 @@ impl Checker {
     }
 
     fn find_signer(&self, registry: &Registry) -> Result<(SecretKey, CheckerId), CheckError> {
-        let find_id = |key| {
-            let mut checkers = registry.get_checkers().iter();
-            let index = checkers.position(|record| record.is_active && record.key == key)?;
-            Some(CheckerId(index as u16))
-        };
+        let find_id =
+            |key| Some(registry.iterate_active_checkers().find(|entry| entry.1 == key)?.0);
         self.keys.find_key(find_id).ok_or(CheckError::InactiveChecker)
     }
 }

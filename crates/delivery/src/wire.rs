@@ -93,11 +93,11 @@ pub struct ExitFilter {
 }
 
 impl ExitFilter {
-    /// Beyond [`MAX_FILTER_TOKENS`] the result accepts more than `filter`, and the destination's
-    /// policy refuses the rest on arrival.
-    pub fn new(filter: &ClaimPolicy, listed_tokens: &BTreeSet<TokenId>) -> Self {
-        let tokens = filter.accepted_tokens.as_ref().unwrap_or(listed_tokens);
-        let minimums = filter.minimum_amounts.iter().take(MAX_FILTER_TOKENS);
+    /// Beyond [`MAX_FILTER_TOKENS`] the result accepts more than `policy`, and the destination
+    /// refuses the rest on arrival.
+    pub fn new(policy: &ClaimPolicy, listed_tokens: &BTreeSet<TokenId>) -> Self {
+        let tokens = policy.accepted_tokens.as_ref().unwrap_or(listed_tokens);
+        let minimums = policy.minimum_amounts.iter().take(MAX_FILTER_TOKENS);
         Self {
             accepted_tokens: (tokens.len() <= MAX_FILTER_TOKENS).then(|| tokens.clone()),
             minimum_amounts: minimums.map(|(token, amount)| (*token, *amount)).collect(),

@@ -166,9 +166,7 @@ impl Gateway {
         witness: Bytes,
     ) -> Result<Vec<Attestation>, ApiError> {
         let registry = self.backend.get_registry();
-        let records = (0..=u16::MAX).zip(registry.get_checkers());
-        let mut ids =
-            Vec::from_iter(records.filter(|entry| entry.1.is_active).map(|entry| entry.0));
+        let mut ids = Vec::from_iter(registry.iterate_active_checkers().map(|(id, _)| id.0));
         // A random first checker, so that a retry does not wait for the same silent one.
         let first_index = call.context.get_host().get_random_u64() as usize % ids.len();
         ids.rotate_left(first_index);

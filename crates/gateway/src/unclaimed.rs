@@ -10,8 +10,8 @@ use buttonwood_api::listing::{format_page_token, parse_page_size, parse_page_tok
 use buttonwood_api::{ClaimWait, proto};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::listing::{
-    CertifiedExit, CursorPage, EntryId, EntryKind, FilterUnclaimed, GetPolicyHolds, ListHistory,
-    ListIncomingExits, MAX_PAGE_ITEMS, MAX_PAGE_POSITIONS, Order, ReadExits,
+    CertifiedExit, CursorPage, EntryId, EntryKind, FilterUnclaimed, GetPolicyHolds,
+    ListExitPositions, ListHistory, MAX_PAGE_ITEMS, MAX_PAGE_POSITIONS, Order, ReadExits,
 };
 use buttonwood_protocol::{Address, ChainId, Position};
 use futures::future::join_all;
@@ -161,7 +161,7 @@ impl Listing<'_> {
         let deadline = Instant::now() + SOURCE_ROUNDS_TIMEOUT;
         let mut unclaimed = CursorPage { items: Vec::new(), next: after };
         for _ in 0..MAX_SOURCE_ROUNDS {
-            let call = ListIncomingExits { destination, recipient, after: unclaimed.next };
+            let call = ListExitPositions { destination, recipient, after: unclaimed.next };
             let exits = gateway.call_chain(client, source, MAX_PAGE_ITEMS, call).await?;
             if exits.items.len() > MAX_PAGE_POSITIONS {
                 return Err(refuse_reply(source));

@@ -2,37 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Attestation, ChainId, CheckpointInclusion, EpochHeader, GroupId, Hash, Height,
-    HubAuthorization, NodeId, Quota, RegistryEntry, RegistryUpdate, RegistryVersion,
-    SignedCheckpoint, SignedHeader,
+    Attestation, ChainId, CheckpointInclusion, EpochHeader, Hash, Height, HubAuthorization, Quota,
+    RegistryEntry, RegistryUpdate, RegistryVersion, SignedCheckpoint, SignedHeader,
 };
-use buttonwood_transport::{LeaderService, Redirect, Service};
 
 use crate::call::define_calls;
 
 pub struct AggregatorService;
-
-impl Service for AggregatorService {
-    const ID: u8 = 17;
-    const NAME: &str = "aggregator";
-    type Request = AggregatorRequest;
-    type Response = Result<AggregatorReply, AggregatorError>;
-    const MAX_REQUEST_BYTES: usize = 128 << 10;
-    const MAX_RESPONSE_BYTES: usize = 64 << 20;
-
-    fn is_allowed(_: NodeId, server: NodeId) -> bool {
-        matches!(server, NodeId::Replica { group: GroupId::Aggregator, .. })
-    }
-}
-
-impl LeaderService for AggregatorService {
-    fn get_redirect(response: &Self::Response) -> Option<Redirect> {
-        match response {
-            Err(AggregatorError::NotLeader { leader }) => Some(Redirect { leader: *leader }),
-            _ => None,
-        }
-    }
-}
 
 define_calls! {
     AggregatorRequest, AggregatorReply:

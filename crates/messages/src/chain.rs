@@ -12,13 +12,12 @@ use buttonwood_protocol::{
     EpochTransfers, Exit, ExitTreeProof, Height, MAX_POLICY_ENTRIES, NodeId, OperationReceipt,
     PolicyUpdate, Position, SignedOperation, TokenId, TransferId, TransferKind, VersionedPolicy,
 };
-use buttonwood_transport::{LeaderService, Redirect, Service};
 use bytes::Bytes;
 
 use crate::call::define_calls;
 use crate::listing::{
     BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, FilterUnclaimed, GetBalanceTree,
-    GetPolicyHolds, HistoryPage, ListCertificates, ListHistory, ListIncomingExits, ListSenders,
+    GetPolicyHolds, HistoryPage, ListCertificates, ListExitPositions, ListHistory, ListSenders,
     ReadExits,
 };
 use crate::{ApiError, ErrorCode};
@@ -32,26 +31,6 @@ pub const MAX_BATCH_OUTPUTS: usize = 10_000;
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct ChainService;
-
-impl Service for ChainService {
-    const ID: u8 = 18;
-    const NAME: &str = "chain";
-    type Request = ClientRequest;
-    type Response = Result<ChainReply, ApiError>;
-    const MAX_REQUEST_BYTES: usize = 2 << 20;
-    const MAX_RESPONSE_BYTES: usize = 64 << 20;
-
-    fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        matches!(client, NodeId::Gateway(_) | NodeId::Operator) && server.get_chain().is_some()
-    }
-}
-
-impl LeaderService for ChainService {
-    fn get_redirect(response: &Self::Response) -> Option<Redirect> {
-        let error = response.as_ref().err()?;
-        (error.code == ErrorCode::NotSequencer).then_some(Redirect { leader: error.sequencer })
-    }
-}
 
 /// Identifies one client of a gateway, for fair queueing.
 #[derive(
@@ -82,7 +61,7 @@ define_calls! {
     ReadTransfers -> Vec<EpochTransfers>,
     GetGenesisChunk -> GenesisChunk,
     ListHistory -> HistoryPage,
-    ListIncomingExits -> CursorPage<Position, Position>,
+    ListExitPositions -> CursorPage<Position, Position>,
     FilterUnclaimed -> CursorPage<Position, Position>,
     ReadExits -> Vec<CertifiedExit>,
     GetPolicyHolds -> Vec<Option<PolicyHold>>,

@@ -6,6 +6,8 @@ pub mod chain;
 pub mod checker;
 mod error;
 pub mod listing;
+#[cfg(feature = "transport")]
+mod services;
 mod shared_certificates;
 
 pub use call::Call;

@@ -13,7 +13,7 @@ use buttonwood_protocol::{
 
 /// The most items in one page.
 pub const MAX_PAGE_ITEMS: usize = 1_000;
-/// The most positions in a reply to [`ListIncomingExits`], or in a [`FilterUnclaimed`].
+/// The most positions in a reply to [`ListExitPositions`], or in a [`FilterUnclaimed`].
 pub const MAX_PAGE_POSITIONS: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,7 +86,7 @@ pub struct HistoryPage {
 /// Asks a source for the positions, in ascending order, of its certified exits to `recipient` on
 /// `destination`. In rare cases the reply also has other positions.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ListIncomingExits {
+pub struct ListExitPositions {
     pub destination: ChainId,
     pub recipient: Address,
     pub after: Option<Position>,

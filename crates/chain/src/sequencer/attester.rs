@@ -48,9 +48,7 @@ impl<'a> Attester<'a> {
     pub fn new(chain: &'a Chain) -> Self {
         let endpoint = &chain.context.endpoint;
         let registry = chain.context.registry.get();
-        let records = (0..=u16::MAX).zip(registry.get_checkers());
-        let checkers =
-            records.filter(|(_, record)| record.is_active).map(|(id, _)| NodeId::Checker(id));
+        let checkers = registry.iterate_active_checkers().map(|(id, _)| NodeId::Checker(id.0));
         Self {
             chain,
             checkers: checkers.map(|node| RpcClient::new(endpoint, node)).collect(),

@@ -24,17 +24,17 @@ pub struct ClaimAdmission<'a> {
 
 /// Returns why the policy would not claim `payment` of `source` automatically.
 pub fn find_policy_hold(
-    filter: &ClaimPolicy,
+    policy: &ClaimPolicy,
     registry: &Registry,
     source: ChainId,
     payment: &Payment,
 ) -> Option<PolicyHold> {
-    if filter.blocked_sources.contains(&source) {
+    if policy.blocked_sources.contains(&source) {
         Some(PolicyHold::BlockedSource(source))
-    } else if !filter.accepts_token(payment.token, registry.get_listed_tokens()) {
+    } else if !policy.accepts_token(payment.token, registry.get_listed_tokens()) {
         Some(PolicyHold::UnacceptedToken(payment.token))
     } else {
-        (!filter.meets_minimum(payment)).then_some(PolicyHold::BelowMinimum(payment.token))
+        (!policy.meets_minimum(payment)).then_some(PolicyHold::BelowMinimum(payment.token))
     }
 }
 

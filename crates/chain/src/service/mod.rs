@@ -50,8 +50,8 @@ impl Call<'_> {
                 self.get_genesis_chunk(call).await.map(Reply::GetGenesisChunk)
             }
             Request::ListHistory(call) => self.list_history(call).await.map(Reply::ListHistory),
-            Request::ListIncomingExits(call) => {
-                self.list_incoming_exits(call).await.map(Reply::ListIncomingExits)
+            Request::ListExitPositions(call) => {
+                self.list_exit_positions(call).await.map(Reply::ListExitPositions)
             }
             Request::ReadExits(call) => self.read_exits(call).await.map(Reply::ReadExits),
             Request::FilterUnclaimed(call) => {

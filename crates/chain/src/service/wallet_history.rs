@@ -5,7 +5,7 @@ use std::ops::Range;
 use buttonwood_messages::chain::PolicyHold;
 use buttonwood_messages::listing::{
     CertifiedExit, CursorPage, EntryId, EntryKind, FilterUnclaimed, GetPolicyHolds, HistoryEntry,
-    HistoryPage, ListHistory, ListIncomingExits, MAX_PAGE_ITEMS, MAX_PAGE_POSITIONS, Order,
+    HistoryPage, ListExitPositions, ListHistory, MAX_PAGE_ITEMS, MAX_PAGE_POSITIONS, Order,
     ReadExits,
 };
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
@@ -109,9 +109,9 @@ impl Call<'_> {
         Ok(HistoryPage { entries, height })
     }
 
-    pub(super) async fn list_incoming_exits(
+    pub(super) async fn list_exit_positions(
         &self,
-        ListIncomingExits { destination, recipient, after }: ListIncomingExits,
+        ListExitPositions { destination, recipient, after }: ListExitPositions,
     ) -> Result<CursorPage<Position, Position>, ApiError> {
         self.confirm_recency().await?;
         let end = self.sequencer.certification.borrow().get_certified_header().get_next_position();

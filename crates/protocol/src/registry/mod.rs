@@ -134,6 +134,12 @@ impl Registry {
         &self.checkers
     }
 
+    /// Yields the id and key of each active checker, in id order.
+    pub fn iterate_active_checkers(&self) -> impl Iterator<Item = (CheckerId, PublicKey)> {
+        let records = (0..=u16::MAX).map(CheckerId).zip(&self.checkers);
+        records.filter(|(_, record)| record.is_active).map(|(id, record)| (id, record.key))
+    }
+
     /// Returns the key of an active checker.
     pub fn get_checker_key(&self, checker: CheckerId) -> Option<PublicKey> {
         let record = self.checkers.get(usize::from(checker.0))?;

@@ -94,7 +94,7 @@ impl Registry {
         change: &RegistryChange,
         version: RegistryVersion,
     ) -> Result<(), RegistryError> {
-        let checker_count = self.checkers.iter().filter(|checker| checker.is_active).count();
+        let checker_count = self.iterate_active_checkers().count();
         match *change {
             RegistryChange::AdmitChain { key, quota, ledger_hash, has_replicas } => {
                 let header = EpochHeader::new_empty(ChainId(self.get_chain_count()), ledger_hash);

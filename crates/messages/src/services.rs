@@ -1,0 +1,78 @@
+//! Binds each service to the transport: its id, its size limits and the nodes that may call it.
+
+use buttonwood_protocol::limits::MAX_WITNESS_BYTES;
+use buttonwood_protocol::{Attestation, GroupId, HubAuthorization, NodeId};
+use buttonwood_transport::{LeaderService, Redirect, Service};
+
+use crate::aggregator::{AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService};
+use crate::chain::{ChainReply, ChainService, ClientRequest};
+use crate::checker::{CheckError, CheckWitness, CheckerService, ForwardedCheckerService};
+use crate::{ApiError, ErrorCode};
+
+impl Service for CheckerService {
+    const ID: u8 = 16;
+    const NAME: &str = "checker";
+    type Request = CheckWitness;
+    type Response = Result<Attestation, CheckError>;
+    const MAX_REQUEST_BYTES: usize = MAX_WITNESS_BYTES + 64;
+    const MAX_RESPONSE_BYTES: usize = 4096;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        client.get_chain().is_some() && matches!(server, NodeId::Checker(_))
+    }
+}
+
+impl Service for ForwardedCheckerService {
+    const ID: u8 = 30;
+    const NAME: &str = "forwarded-checker";
+    type Request = (HubAuthorization, CheckWitness);
+    type Response = Result<Attestation, CheckError>;
+    const MAX_REQUEST_BYTES: usize = 4 << 20;
+    const MAX_RESPONSE_BYTES: usize = CheckerService::MAX_RESPONSE_BYTES;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        matches!((client, server), (NodeId::Gateway(_), NodeId::Checker(_)))
+    }
+}
+
+impl Service for AggregatorService {
+    const ID: u8 = 17;
+    const NAME: &str = "aggregator";
+    type Request = AggregatorRequest;
+    type Response = Result<AggregatorReply, AggregatorError>;
+    const MAX_REQUEST_BYTES: usize = 128 << 10;
+    const MAX_RESPONSE_BYTES: usize = 64 << 20;
+
+    fn is_allowed(_: NodeId, server: NodeId) -> bool {
+        matches!(server, NodeId::Replica { group: GroupId::Aggregator, .. })
+    }
+}
+
+impl LeaderService for AggregatorService {
+    fn get_redirect(response: &Self::Response) -> Option<Redirect> {
+        match response {
+            Err(AggregatorError::NotLeader { leader }) => Some(Redirect { leader: *leader }),
+            _ => None,
+        }
+    }
+}
+
+impl Service for ChainService {
+    const ID: u8 = 18;
+    const NAME: &str = "chain";
+    type Request = ClientRequest;
+    type Response = Result<ChainReply, ApiError>;
+    const MAX_REQUEST_BYTES: usize = 2 << 20;
+    const MAX_RESPONSE_BYTES: usize = 64 << 20;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        matches!(client, NodeId::Gateway(_) | NodeId::Operator) && server.get_chain().is_some()
+    }
+}
+
+impl LeaderService for ChainService {
+    fn get_redirect(response: &Self::Response) -> Option<Redirect> {
+        let error = response.as_ref().err()?;
+        (error.code == ErrorCode::NotSequencer).then_some(Redirect { leader: error.sequencer })
+    }
+}
