@@ -11,17 +11,20 @@ use buttonwood_messages::aggregator::{AggregatorError, Certifications};
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::{ChainId, Registry};
 use buttonwood_runtime::{FairQueue, FairQueueLimits, Host};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until};
 
 use crate::proposer::{ReplySender, Request};
-use crate::submission::{Submission, verify_submissions};
+use crate::submission::{Submission, VerifiedSubmission, verify_submissions};
 
 /// In headers.
 const QUEUE_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 2 * MAX_UNSTORED_EPOCHS, total_cost: 32_768, quantum: 2 };
 const MAX_BATCH_HEADERS: usize = 256;
+/// The regular lane verifies a backlog on this many threads. The quarantine lane has one.
+const MAX_CONCURRENT_BATCHES: usize = 4;
 /// Lets a batch fill: it halves the cost of a signature, and saves wake-ups.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 const ESTIMATED_HEADER_COST: Duration = Duration::from_micros(50);
@@ -107,20 +110,32 @@ impl Verifier {
         (batch, header_count)
     }
 
+    async fn verify_batch(
+        &self,
+        host: &Host,
+        (batch, header_count): (Vec<QueuedSubmission>, usize),
+    ) -> Vec<(VerifiedSubmission, ReplySender<Certifications>)> {
+        let (submissions, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let (registry, seed) = (self.get_registry(), host.get_random_seed());
+        let verify = move || verify_submissions(&registry, submissions, seed);
+        let estimated_cost = ESTIMATED_HEADER_COST * header_count as u32;
+        host.run_computation(estimated_cost, verify).await.into_iter().zip(replies).collect()
+    }
+
+    /// Passes the submissions on in the order of the queue, so that none overtakes its predecessor.
     async fn run_lane(self: Arc<Self>, lane: Lane, host: Host, output: mpsc::Sender<Request>) {
+        let max_batch_count = if lane == Lane::Regular { MAX_CONCURRENT_BATCHES } else { 1 };
         loop {
-            let (batch, header_count) = self.pop_batch(lane);
-            if batch.is_empty() {
+            let batches = std::iter::repeat_with(|| self.pop_batch(lane)).take(max_batch_count);
+            let batches = Vec::from_iter(batches.take_while(|(batch, _)| !batch.is_empty()));
+            let Some(&(_, last_header_count)) = batches.last() else {
                 self.wakeups[lane as usize].notified().await;
                 continue;
-            }
+            };
             let started_at = Instant::now();
-            let (submissions, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-            let (registry, seed) = (self.queues.lock().registry.clone(), host.get_random_seed());
-            let verify = move || verify_submissions(&registry, submissions, seed);
-            let estimated_cost = ESTIMATED_HEADER_COST * header_count as u32;
-            let results = host.run_computation(estimated_cost, verify).await;
-            for (verified, reply) in results.into_iter().zip(replies) {
+            let results =
+                join_all(batches.into_iter().map(|batch| self.verify_batch(&host, batch)));
+            for (verified, reply) in results.await.into_iter().flatten() {
                 if verified.has_invalid_signature {
                     let until = started_at + QUARANTINE_DURATION;
                     self.queues.lock().quarantined_until.insert(verified.submission.chain, until);
@@ -129,7 +144,7 @@ impl Verifier {
                     return;
                 }
             }
-            if header_count < MAX_BATCH_HEADERS {
+            if last_header_count < MAX_BATCH_HEADERS {
                 sleep_until(started_at + MIN_BATCH_INTERVAL).await;
             }
         }
