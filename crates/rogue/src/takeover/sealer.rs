@@ -22,8 +22,8 @@ use super::history::History;
 use super::spam::{SpamEpoch, build_group_log};
 use crate::replay::ForkableState;
 
-/// A witness of 5.6 MB, so that several fit in one checker's queue for a chain.
-const MAX_SPAM_EPOCH_EXITS: u64 = 1 << 16;
+/// A witness of 11 MB, so that several fit in one checker's queue for a chain.
+const MAX_SPAM_EPOCH_EXITS: u64 = 1 << 17;
 const HASHING_THREAD_COUNT: usize = 4;
 /// An epoch takes no further job once it has this many exits and credits. With the largest job, it
 /// stays within the protocol's limits.
