@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use buttonwood_client::ErrorCode;
-use buttonwood_deployment::{Admission, Member, ReplicaAddresses};
-use buttonwood_protocol::{Address, Hash};
+use buttonwood_deployment::{Admission, Deployment, Member, ReplicaAddresses};
+use buttonwood_protocol::{Address, Hash, NetworkId};
 use clap::{Args, Subcommand};
 use hex::FromHex;
 use serde_json::{Value, json};
@@ -73,7 +73,8 @@ pub async fn run_command(
         MemberCommand::Install { admission_file } => {
             let admission = Admission::read(&admission_file)?;
             let network = admission.genesis.compute_network_id();
-            if let Some(expected) = options.network.filter(|expected| *expected != network) {
+            let expected = find_expected_network(root, options)?;
+            if network != expected {
                 let message = format!("the admission is to network {network}, not {expected}");
                 return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
             }
@@ -92,6 +93,19 @@ pub async fn run_command(
             let (chain, height) =
                 Member::open(root)?.initialize_chain(deadline).await.map_err(convert_error)?;
             Ok(json!({ "chain": chain.0, "height": height.0 }))
+        }
+    }
+}
+
+/// The network id in an admission proves nothing, because anyone can create a network.
+fn find_expected_network(root: &Path, options: &GlobalOptions) -> Result<NetworkId, Failure> {
+    let mut directories = [root, options.get_devnet_directory()].into_iter();
+    match (options.network, directories.find(|directory| Deployment::exists(directory))) {
+        (Some(network), _) => Ok(network),
+        (None, Some(directory)) => Ok(Deployment::open(directory)?.get_network_id()),
+        (None, None) => {
+            let message = "pass --network with the id that the network's operator has published";
+            Err(Failure::from_code(ErrorCode::InvalidArgument, message))
         }
     }
 }

@@ -16,7 +16,7 @@ use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 
 use crate::error::IoContext;
-use crate::files::sync_parent_directory;
+use crate::files::{create_directory, get_parent, sync_parent_directory};
 use crate::{DeploymentError, LoadedNode};
 
 pub const BACKUP_MAGIC: &[u8; 17] = b"buttonwood-backup";
@@ -117,10 +117,6 @@ fn describe_group(node: NodeId) -> Result<String, BackupError> {
     }
 }
 
-fn get_parent(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
 impl LoadedNode {
     /// Copies the running replica to a new file, which gets the name `path` only once a trial
     /// restore of it has succeeded.
@@ -170,7 +166,7 @@ impl LoadedNode {
             )));
         }
         let parent = get_parent(&target);
-        fs::create_dir_all(parent).with_path("create", parent)?;
+        create_directory(parent)?;
         let (summary, mut unpacked) = self.unpack_backup(path, parent).await?;
         // This fails if the node has started meanwhile: it replaces only an empty directory.
         fs::rename(unpacked.path(), &target).with_path("create", &target)?;

@@ -14,8 +14,8 @@ use serde_with::{As, DisplayFromStr, Same};
 use toml::{Table, Value};
 use tracing_subscriber::filter::Targets;
 
+use crate::addresses::{has_public_api, parse_port};
 use crate::files::{PUBLIC_MODE, read_toml_file, replace_file};
-use crate::spec::{has_public_api, parse_port};
 use crate::{ConfigError, ConfigErrorCode, DeploymentError, read_text_file};
 
 /// Paths are relative to the directory of the file. `docs/configuration.md` describes each key.

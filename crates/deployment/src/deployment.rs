@@ -1,4 +1,4 @@
-//! [`Deployment`]: the directory of a generated network, and the operator's changes to it.
+//! [`Deployment`]: the directory of a generated network, and its public files.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
@@ -6,65 +6,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use buttonwood_protocol::{
-    ChainId, Genesis, NetworkId, NodeId, NodeRecord, SecretKey, SignedNodeRecord,
-};
+use buttonwood_protocol::{Genesis, NetworkId, NodeId, SecretKey, SignedNodeRecord};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 
-use crate::error::IoContext;
-use crate::files::{
-    NODE_RECORDS, PUBLIC_MODE, SECRET_MODE, encode_key, replace_file, sync_parent_directory,
-};
-use crate::generate::{generate_key, refuse_spec};
+use crate::error::{IoContext, refuse_spec};
+use crate::files::{NODE_RECORDS, PUBLIC_MODE, replace_file, sync_parent_directory};
+use crate::layout;
 use crate::loaded_node::read_genesis;
-use crate::{DeploymentError, LoadedNode, NodeAddresses, NodeConfig, read_key_file};
-
-/// Paths below the root, and then below a node's directory.
-pub(crate) mod layout {
-    use super::{ChainId, NodeId, Path, PathBuf};
-
-    pub const DIRECTORIES: [&str; 4] =
-        ["operator", NETWORK_DIRECTORY, NODES_DIRECTORY, HOSTS_DIRECTORY];
-    pub const NETWORK_DIRECTORY: &str = "network";
-    pub const NODES_DIRECTORY: &str = "nodes";
-    /// Holds each host's bundle, which has a `network` and a `nodes` directory of its own.
-    pub const HOSTS_DIRECTORY: &str = "hosts";
-    pub const GENESIS_FILE: &str = "network/genesis.bin";
-    pub const NODE_RECORDS_FILE: &str = "network/node-records.bin";
-    pub const REGISTRY_FILE: &str = "network/registry.bin";
-    pub const PROMETHEUS_TARGETS_FILE: &str = "operator/prometheus-targets.json";
-    pub const OPERATOR_KEY_FILE: &str = "operator/operator.key";
-    pub const OPERATOR_CREDENTIAL_FILE: &str = "operator/credential.key";
-    pub const TOKEN_AUTHORITY_KEY_FILE: &str = "operator/token-authority.key";
-    pub const LOCK_FILE: &str = "operator/operator.lock";
-    /// Exists until every Raft group has been initialized.
-    pub const UNINITIALIZED_MARKER: &str = "operator/uninitialized";
-
-    pub const ROOT_FROM_NODE_DIRECTORY: &str = "../..";
-    pub const CONFIG_FILE: &str = "node.toml";
-    pub const CREDENTIAL_FILE: &str = "credential.key";
-    pub const SIGNING_KEY_FILE: &str = "signing.key";
-    pub const DATA_DIRECTORY: &str = "data";
-    pub const LOG_FILE: &str = "node.log";
-
-    pub fn get_chain_genesis_file(chain: ChainId) -> String {
-        format!("network/chain-{chain}-genesis.bin")
-    }
-
-    pub fn get_bundle_directory(root: &Path, host: &str) -> PathBuf {
-        root.join(HOSTS_DIRECTORY).join(host)
-    }
-
-    /// Returns the directory that holds `network` and `nodes` for the nodes of `host`.
-    pub fn get_host_root(root: &Path, host: Option<&str>) -> PathBuf {
-        host.map_or_else(|| root.to_owned(), |host| get_bundle_directory(root, host))
-    }
-
-    pub fn get_node_directory(root: &Path, node: NodeId) -> PathBuf {
-        root.join(NODES_DIRECTORY).join(node.to_string())
-    }
-}
+use crate::{DeploymentError, LoadedNode, NodeConfig, read_key_file};
 
 fn list_names(directory: &Path) -> io::Result<Vec<String>> {
     let entries = fs::read_dir(directory)?;
@@ -268,60 +217,6 @@ impl Deployment {
         replace_file(&path, config.to_toml().map_err(refuse_spec)?.as_bytes(), PUBLIC_MODE)
     }
 
-    /// Gives `node` a record with a higher incarnation, a new credential and, optionally, new
-    /// `addresses`. Its data directory is left as it is. If interrupted, it can be repeated.
-    pub fn issue_replacement(
-        &self,
-        node: NodeId,
-        addresses: Option<NodeAddresses>,
-    ) -> Result<SignedNodeRecord, DeploymentError> {
-        self.issue_replacements(vec![(node, addresses)])?;
-        self.get_record(node)
-    }
-
-    pub(crate) fn issue_replacements(
-        &self,
-        replacements: Vec<(NodeId, Option<NodeAddresses>)>,
-    ) -> Result<(), DeploymentError> {
-        let operator_key = self.read_operator_key()?;
-        let mut records = self.records.lock();
-        let previous_records = &*records;
-        let new_records = replacements.into_par_iter().map(|(node, addresses)| {
-            let previous = previous_records.get(&node).ok_or(DeploymentError::UnknownNode(node))?;
-            let record = self.write_replacement(&previous.record, addresses)?;
-            Ok((node, record.sign(self.network, &operator_key)))
-        });
-        let new_records = new_records.collect::<Result<Vec<_>, DeploymentError>>()?;
-        records.extend(new_records);
-        self.write_records(&records)
-    }
-
-    /// Writes the files of the node that replaces `previous`, and returns its record.
-    fn write_replacement(
-        &self,
-        previous: &NodeRecord,
-        addresses: Option<NodeAddresses>,
-    ) -> Result<NodeRecord, DeploymentError> {
-        let (node, credential) = (previous.node, generate_key());
-        let mut record = NodeRecord {
-            incarnation: previous.incarnation.saturating_add(1),
-            credential: credential.get_public_key(),
-            ..previous.clone()
-        };
-        if let Some(addresses) = addresses {
-            addresses.validate(node).map_err(refuse_spec)?;
-            (record.address, record.public_address) = (addresses.address, addresses.public_address);
-            self.edit_config(node, |config| {
-                config.listen_address = addresses.listen_address;
-                config.public_listen_address = addresses.public_listen_address;
-                config.monitoring_listen_address = addresses.monitoring_address;
-            })?;
-        }
-        let path = self.get_node_directory(node).join(layout::CREDENTIAL_FILE);
-        replace_file(&path, &encode_key(&credential), SECRET_MODE)?;
-        Ok(record)
-    }
-
     /// Adds `new_records`, each in place of its node's earlier one.
     pub(crate) fn insert_records(
         &self,
@@ -329,13 +224,6 @@ impl Deployment {
     ) -> Result<(), DeploymentError> {
         let mut records = self.records.lock();
         records.extend(new_records.into_iter().map(|signed| (signed.record.node, signed)));
-        self.write_records(&records)
-    }
-
-    fn write_records(
-        &self,
-        records: &BTreeMap<NodeId, SignedNodeRecord>,
-    ) -> Result<(), DeploymentError> {
         let bytes = NODE_RECORDS.encode(self.network, &Vec::from_iter(records.values()));
         self.write_network_file(layout::NODE_RECORDS_FILE, &bytes)
     }

@@ -115,3 +115,11 @@ impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
         })
     }
 }
+
+pub(crate) fn refuse_spec(cause: impl ToString) -> DeploymentError {
+    DeploymentError::InvalidSpec(cause.to_string())
+}
+
+pub(crate) fn refuse_change(cause: impl ToString) -> DeploymentError {
+    DeploymentError::ChangeRefused(cause.to_string())
+}

@@ -13,26 +13,18 @@ use buttonwood_protocol::{
 use buttonwood_runtime::Host;
 use rayon::prelude::*;
 
-use crate::deployment::layout::{self, get_chain_genesis_file, get_node_directory};
-use crate::error::IoContext;
+use crate::error::{IoContext, refuse_spec};
 use crate::files::{
-    CHAIN_GENESIS, GENESIS, NODE_RECORDS, PUBLIC_MODE, SECRET_MODE, create_file, encode_key,
-    replace_file, sync_parent_directory,
+    CHAIN_GENESIS, GENESIS, NODE_RECORDS, PUBLIC_MODE, create_file, generate_key, replace_file,
+    sync_parent_directory,
 };
+use crate::layout::{self, get_chain_genesis_file, get_node_directory};
 use crate::monitoring::encode_prometheus_targets;
-use crate::placement::get_preferred_leader;
+use crate::topology::get_preferred_leader;
 use crate::{
     Deployment, DeploymentError, NetworkSpec, NodeAddresses, NodeConfig, RoleSettings,
     create_key_file,
 };
-
-pub(crate) fn generate_key() -> SecretKey {
-    SecretKey::from_seed(Host::real().get_random_seed())
-}
-
-pub(crate) fn refuse_spec(cause: impl ToString) -> DeploymentError {
-    DeploymentError::InvalidSpec(cause.to_string())
-}
 
 struct SigningKeys {
     operator: SecretKey,
@@ -262,7 +254,7 @@ fn write_node(
     let text = node.config.to_toml().map_err(refuse_spec)?;
     create_file(&directory.join(layout::CONFIG_FILE), text.as_bytes(), PUBLIC_MODE)?;
     if let Some(key) = keys.get_node_key(node.config.node) {
-        create_file(&directory.join(layout::SIGNING_KEY_FILE), &encode_key(key), SECRET_MODE)?;
+        create_key_file(&directory.join(layout::SIGNING_KEY_FILE), key)?;
     }
     create_key_file(&directory.join(layout::CREDENTIAL_FILE), &node.credential)
 }

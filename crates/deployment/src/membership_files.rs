@@ -10,8 +10,8 @@ use buttonwood_protocol::{Genesis, NetworkId, Registry, RegistryVersion};
 use buttonwood_runtime::Host;
 
 use crate::ConfigErrorCode::Malformed;
-use crate::deployment::layout::REGISTRY_FILE;
 use crate::files::{LEARNED, REGISTRY};
+use crate::layout::REGISTRY_FILE;
 use crate::{ConfigError, Deployment, DeploymentError};
 
 pub(crate) const LEARNED_FILE: &str = "learned.bin";

@@ -4,14 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId};
-use buttonwood_replication::{ReplicaStatus, Role, get_replica_status};
+use buttonwood_replication::{ReplicaStatus, Role};
 use futures::stream::{self, StreamExt};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::{DeploymentError, Operator, list_replicas};
 
-/// A stopped replica accepts a connection and never answers.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A follower has caught up if it has applied what its group had applied this long before.
 const MAX_LAG: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_REQUESTS: usize = 512;
@@ -52,12 +50,7 @@ async fn map_concurrently<T, F: Future<Output = T>>(
 
 impl Operator {
     pub async fn check_health(&self, nodes: &[NodeId]) -> BTreeMap<NodeId, NodeHealth> {
-        let endpoint = self.get_endpoint();
-        let get_status = |replica| async move {
-            let status = timeout(STATUS_TIMEOUT, get_replica_status(endpoint, replica)).await;
-            let status = status.map_err(|_| format!("no reply within {STATUS_TIMEOUT:?}"))?;
-            status.map_err(|error| error.to_string())
-        };
+        let get_status = |replica| self.get_replica_status(replica);
         let mut groups = Vec::from_iter(nodes.iter().copied().filter_map(NodeId::get_group));
         groups.dedup();
         let earlier =

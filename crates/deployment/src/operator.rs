@@ -1,50 +1,32 @@
 //! [`Operator`]: the admin calls that initialize a network and tell whether it is ready.
 
-use std::fmt;
 use std::time::Duration;
 
 use buttonwood_messages::chain::{ChainService, ClientId, ClientRequest, GetCertificate};
 use buttonwood_protocol::{ChainId, CheckerId, GroupId, NodeId, SecretKey, SignedNodeRecord};
-use buttonwood_replication::{AdminError, Role, get_replica_status, initialize_group};
+use buttonwood_replication::{
+    AdminError, ReplicaStatus, Role, get_replica_status, initialize_group,
+};
 use buttonwood_runtime::Host;
 use buttonwood_transport::{Endpoint, GroupClient};
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::Instant;
 
-use crate::deployment::layout;
+use crate::layout;
 use crate::loaded_node::create_endpoint;
-use crate::placement::get_preferred_leader;
+use crate::retry::retry_until;
+use crate::topology::get_preferred_leader;
 use crate::{Deployment, DeploymentError, list_replicas, read_key_file};
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A stopped replica accepts a connection and never answers.
-const ROLE_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the operator's open connections.
 const MAX_CONCURRENT_GROUPS: usize = 64;
 
 pub struct Operator {
     deployment: Deployment,
     endpoint: Endpoint,
-}
-
-/// Repeats `attempt` until it succeeds. A timeout names the `condition` and the last error.
-pub(crate) async fn retry_until<T, F: Future<Output = Result<T, String>>>(
-    deadline: Instant,
-    condition: impl fmt::Display,
-    attempt: impl Fn() -> F,
-) -> Result<T, DeploymentError> {
-    let mut last_error = "no reply".to_owned();
-    while let Ok(result) = timeout_at(deadline, attempt()).await {
-        match result {
-            Ok(value) => return Ok(value),
-            Err(error) => last_error = error,
-        }
-        if timeout_at(deadline, sleep(RETRY_INTERVAL)).await.is_err() {
-            break;
-        }
-    }
-    Err(DeploymentError::Timeout { condition: condition.to_string(), last_error })
 }
 
 impl Operator {
@@ -161,12 +143,19 @@ impl Operator {
 
     /// Returns a replica's Raft role, or why it did not answer.
     pub async fn get_role(&self, replica: NodeId) -> Result<Role, String> {
+        Ok(self.get_replica_status(replica).await?.role)
+    }
+
+    pub(crate) async fn get_replica_status(
+        &self,
+        replica: NodeId,
+    ) -> Result<ReplicaStatus, String> {
         let record = self.deployment.get_record(replica).map_err(|error| error.to_string())?;
         self.endpoint.get_directory().insert_record(record);
         let status = get_replica_status(&self.endpoint, replica);
-        match tokio::time::timeout(ROLE_TIMEOUT, status).await {
-            Ok(status) => status.map(|status| status.role).map_err(|error| error.to_string()),
-            Err(_) => Err(format!("no reply within {ROLE_TIMEOUT:?}")),
+        match tokio::time::timeout(STATUS_TIMEOUT, status).await {
+            Ok(status) => status.map_err(|error| error.to_string()),
+            Err(_) => Err(format!("no reply within {STATUS_TIMEOUT:?}")),
         }
     }
 

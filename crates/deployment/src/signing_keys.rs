@@ -2,21 +2,12 @@
 
 use std::path::Path;
 
-use buttonwood_protocol::{KeyHolder, NodeId, PublicKey, SecretKey};
+use buttonwood_protocol::{KeyHolder, NodeId, PublicKey};
 
-use crate::admin::refuse_change;
 use crate::config::edit_config_text;
-use crate::files::{SECRET_MODE, encode_key, replace_file};
-use crate::generate::generate_key;
-use crate::{Deployment, DeploymentError, NodeConfig, read_key_file};
-
-/// An interruption leaves no file or a complete one.
-pub(crate) fn read_or_create_key_file(path: &Path) -> Result<SecretKey, DeploymentError> {
-    if !path.exists() {
-        replace_file(path, &encode_key(&generate_key()), SECRET_MODE)?;
-    }
-    Ok(read_key_file(path)?)
-}
+use crate::error::refuse_change;
+use crate::files::{read_or_create_key_file, replace_key_file};
+use crate::{Deployment, DeploymentError, NodeConfig};
 
 impl Deployment {
     /// Copies the key in `key_file`, which is generated if it does not exist, to each node of `holder`
@@ -41,7 +32,7 @@ impl Deployment {
         for node in &nodes {
             let config_path = self.get_config_path(*node);
             let files = NodeConfig::read(&config_path)?.signing_key_files;
-            replace_file(&config_path.with_file_name(&name), &encode_key(&key), SECRET_MODE)?;
+            replace_key_file(&config_path.with_file_name(&name), &key)?;
             if !files.iter().any(|file| file == Path::new(&name)) {
                 edit_config_text(&config_path, |document| {
                     let files = document["signing_key_files"].as_array_mut();

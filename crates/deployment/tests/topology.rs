@@ -93,8 +93,9 @@ fn only_gateways_use_the_public_address() {
     };
     assert_eq!(get_addresses("a1", true), "http://api.example:10000 0.0.0.0:10000");
     assert_eq!(get_addresses("a1", false), "http://a1.example:10001 10.0.0.1:10001");
-    assert_eq!(get_addresses("b1", true), "http://10.0.0.2:10000 0.0.0.0:10000");
-    assert_eq!(get_addresses("c1", true), "http://[fd00::3]:10000 [::]:10000");
+    assert_eq!(get_addresses("b1", true), "http://10.0.0.2:10000 10.0.0.2:10000");
+    assert_eq!(get_addresses("c1", true), "http://[fd00::3]:10000 [fd00::3]:10000");
+    assert_eq!(get_addresses("b1", false), "http://10.0.0.2:10001 10.0.0.2:10001");
 }
 
 #[test]

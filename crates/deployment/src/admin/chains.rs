@@ -1,16 +1,14 @@
 //! Admits, pauses and resumes chains, sets their quotas, and replaces a member's replica.
 
-use std::fs;
-
 use buttonwood_node::FIRST_INCARNATION;
 use buttonwood_protocol::{
     ChainId, ChainRecord, KeyHolder, NodeRecord, Quota, RegistryChange, RegistryError,
     RegistryVersion,
 };
 
-use super::{RegistryAdmin, refuse_change};
-use crate::error::IoContext;
-use crate::files::sync_parent_directory;
+use super::RegistryAdmin;
+use crate::error::refuse_change;
+use crate::files::create_directory;
 use crate::{Admission, AdmissionRequest, DeploymentError};
 
 /// Holds the request of each admitted chain, named by its first key.
@@ -69,8 +67,7 @@ impl RegistryAdmin {
         if !is_repeated {
             self.check_key_is_unused(request.key)?;
             records.iter().try_for_each(|record| self.check_record_is_distinct(record))?;
-            fs::create_dir_all(&directory).with_path("create", &directory)?;
-            sync_parent_directory(&directory)?;
+            create_directory(&directory)?;
             request.write(&saved_path)?;
             let (key, ledger_hash) = (request.key, request.compute_ledger_hash(chain));
             let has_replicas = !request.replicas.is_empty();

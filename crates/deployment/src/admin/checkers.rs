@@ -1,20 +1,18 @@
 //! Adds and removes checkers and sets the threshold, so that enough checkers keep attesting.
 
 use std::collections::BTreeMap;
-use std::fs;
 
 use buttonwood_node::FIRST_INCARNATION;
 use buttonwood_protocol::{CheckerId, NodeId, NodeRecord, RegistryChange};
 
+use super::RegistryAdmin;
 use super::rotation::join_failures;
-use super::{RegistryAdmin, refuse_change};
-use crate::deployment::layout;
-use crate::error::IoContext;
-use crate::files::{PUBLIC_MODE, replace_file, sync_parent_directory};
+use crate::addresses::{parse_port, replace_port};
+use crate::error::refuse_change;
+use crate::files::{PUBLIC_MODE, create_directory, read_or_create_key_file, replace_file};
 use crate::generate::build_config;
-use crate::operator::retry_until;
-use crate::signing_keys::read_or_create_key_file;
-use crate::spec::{parse_port, replace_port};
+use crate::layout;
+use crate::retry::retry_until;
 use crate::{
     Deployment, DeploymentError, LoopbackPorts, NodeAddresses, NodeConfig, PortRange, RoleSettings,
 };
@@ -59,8 +57,7 @@ impl RegistryAdmin {
             &layout::get_host_root(self.deployment.get_root(), host),
             node,
         );
-        fs::create_dir_all(&directory).with_path("create", &directory)?;
-        sync_parent_directory(&directory)?;
+        create_directory(&directory)?;
         read_or_create_key_file(&directory.join(layout::SIGNING_KEY_FILE))?;
         let credential = read_or_create_key_file(&directory.join(layout::CREDENTIAL_FILE))?;
         let interrupted = self.deployment.get_record(node).ok();

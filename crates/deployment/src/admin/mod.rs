@@ -23,7 +23,8 @@ use buttonwood_transport::Endpoint;
 use tokio::time::Instant;
 
 pub use self::publication::Publication;
-use crate::operator::retry_until;
+use crate::error::refuse_change;
+use crate::retry::retry_until;
 use crate::{Deployment, DeploymentError, Operator, raise_open_file_limit};
 
 pub struct RegistryAdmin {
@@ -36,10 +37,6 @@ pub struct RegistryAdmin {
     /// Whether this value has completed a rotation, its own or an interrupted one.
     has_rotated_operator_key: bool,
     _lock: File,
-}
-
-pub(crate) fn refuse_change(cause: impl ToString) -> DeploymentError {
-    DeploymentError::ChangeRefused(cause.to_string())
 }
 
 /// Returns the entries above `after`, or why the aggregator did not answer.

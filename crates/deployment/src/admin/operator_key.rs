@@ -11,12 +11,12 @@ use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
 
 use super::RegistryAdmin;
-use crate::deployment::layout::{OPERATOR_CREDENTIAL_FILE, OPERATOR_KEY_FILE};
 use crate::error::IoContext;
-use crate::files::{SECRET_MODE, encode_key, replace_file, sync_parent_directory};
-use crate::generate::generate_key;
+use crate::files::{
+    generate_key, read_or_create_key_file, replace_key_file, sync_parent_directory,
+};
+use crate::layout::{OPERATOR_CREDENTIAL_FILE, OPERATOR_KEY_FILE};
 use crate::loaded_node::create_endpoint;
-use crate::signing_keys::read_or_create_key_file;
 use crate::{DeploymentError, read_key_file};
 
 /// Written second and removed first.
@@ -37,8 +37,7 @@ impl RegistryAdmin {
         // Afterwards nodes accept a record of the old key only from an aggregator replica.
         self.publish().await;
         if !self.get_path(NEXT_KEY_FILE).exists() {
-            let credential = encode_key(&generate_key());
-            replace_file(&self.get_path(NEXT_CREDENTIAL_FILE), &credential, SECRET_MODE)?;
+            replace_key_file(&self.get_path(NEXT_CREDENTIAL_FILE), &generate_key())?;
         }
         let key = read_or_create_key_file(&self.get_path(NEXT_KEY_FILE))?.get_public_key();
         self.submit_change(RegistryChange::RotateOperatorKey { key }).await
@@ -84,12 +83,12 @@ impl RegistryAdmin {
         let old_key = self.deployment.read_operator_key()?;
         if old_key.get_public_key() != next.key.get_public_key() {
             let name = format!("operator/retired-{}.key", old_key.get_public_key());
-            replace_file(&self.get_path(&name), &encode_key(&old_key), SECRET_MODE)?;
+            replace_key_file(&self.get_path(&name), &old_key)?;
         }
         for (name, key) in
             [(OPERATOR_KEY_FILE, &next.key), (OPERATOR_CREDENTIAL_FILE, &next.credential)]
         {
-            replace_file(&self.get_path(name), &encode_key(key), SECRET_MODE)?;
+            replace_key_file(&self.get_path(name), key)?;
         }
         self.deployment.insert_records(vec![next.record])?;
         self.endpoint = self.create_next_endpoint()?.expect("the next identity was just read");

@@ -6,8 +6,9 @@ use buttonwood_protocol::{
     ChainId, CheckerId, GroupId, KeyHolder, NodeId, PublicKey, REPLICA_COUNT, RegistryChange,
 };
 
-use super::{RegistryAdmin, refuse_change};
+use super::RegistryAdmin;
 use crate::DeploymentError;
+use crate::error::refuse_change;
 
 pub(super) fn join_failures(failures: &BTreeMap<NodeId, String>) -> String {
     Vec::from_iter(failures.iter().map(|(node, cause)| format!("{node}: {cause}"))).join("; ")

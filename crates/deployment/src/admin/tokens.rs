@@ -7,9 +7,10 @@ use buttonwood_messages::listing::GetBalanceTree;
 use buttonwood_protocol::{GroupId, RegistryChange, TokenId, TokenListing};
 use buttonwood_transport::GroupClient;
 
-use super::{RegistryAdmin, refuse_change};
+use super::RegistryAdmin;
 use crate::DeploymentError;
-use crate::operator::retry_until;
+use crate::error::refuse_change;
+use crate::retry::retry_until;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 

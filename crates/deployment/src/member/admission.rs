@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::hex::Hex;
 use serde_with::{As, DisplayFromStr};
 
+use crate::addresses::parse_port;
 use crate::files::{ADMISSION, PUBLIC_MODE, read_toml_file, replace_file};
-use crate::spec::parse_port;
 use crate::{ConfigError, ConfigErrorCode, DeploymentError, list_replicas};
 
 /// A DNS name and a port. It keeps a record within the size of a handshake.

@@ -12,25 +12,22 @@ use buttonwood_protocol::{
 use tokio::time::Instant;
 
 use super::{Admission, Member};
-use crate::admin::refuse_change;
+use crate::addresses::{get_default_interface, parse_port, remove_port};
 use crate::config::edit_config_text;
-use crate::deployment::layout;
-use crate::error::IoContext;
+use crate::error::{IoContext, refuse_change};
 use crate::files::{
-    CHAIN_GENESIS, GENESIS, NODE_RECORDS, PUBLIC_MODE, REGISTRY, SECRET_MODE, encode_key,
-    replace_file, sync_parent_directory,
+    CHAIN_GENESIS, GENESIS, NODE_RECORDS, PUBLIC_MODE, REGISTRY, create_directory, replace_file,
+    replace_key_file,
 };
 use crate::generate::build_config;
-use crate::host_spec::get_default_interface;
-use crate::operator::retry_until;
-use crate::placement::get_preferred_leader;
-use crate::spec::parse_port;
+use crate::layout;
+use crate::retry::retry_until;
+use crate::topology::get_preferred_leader;
 use crate::{Deployment, DeploymentError, NodeAddresses, Operator, RoleSettings};
 
 /// Returns the host of `address` as the name of a directory.
 fn get_host_name(address: &str) -> String {
-    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-    format!("at-{}", host.trim_matches(['[', ']']).replace(':', "-"))
+    format!("at-{}", remove_port(address).trim_matches(['[', ']']).replace(':', "-"))
 }
 
 fn get_listen_address(address: &str) -> String {
@@ -39,12 +36,6 @@ fn get_listen_address(address: &str) -> String {
         Err(_) => get_default_interface(address),
     };
     SocketAddr::new(interface, parse_port(address).expect("the request is valid")).to_string()
-}
-
-fn create_directory(path: &Path) -> Result<(), DeploymentError> {
-    let missing = Vec::from_iter(path.ancestors().take_while(|ancestor| !ancestor.exists()));
-    fs::create_dir_all(path).with_path("create", path)?;
-    missing.into_iter().try_for_each(sync_parent_directory)
 }
 
 impl Member {
@@ -149,9 +140,8 @@ impl Member {
             fs::rename(&previous, &directory).with_path("move", &previous)?;
         }
         create_directory(&directory)?;
-        let write_secret = |name, key| {
-            replace_file(&directory.join(name), &encode_key(&self.read_secret(key)?), SECRET_MODE)
-        };
+        let write_secret =
+            |name, key| replace_key_file(&directory.join(name), &self.read_secret(key)?);
         write_secret(layout::CREDENTIAL_FILE, record.credential)?;
         let listen_address = get_listen_address(&record.address);
         let public_listen_address = record.public_address.as_deref().map(get_listen_address);

@@ -7,16 +7,13 @@
 mod admission;
 mod installation;
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 pub use admission::{Admission, AdmissionRequest, RequestedReplica};
 use buttonwood_protocol::{Address, Hash, PublicKey, SecretKey};
 
-use crate::admin::refuse_change;
-use crate::error::IoContext;
-use crate::files::sync_parent_directory;
-use crate::generate::generate_key;
+use crate::error::refuse_change;
+use crate::files::{create_directory, generate_key};
 use crate::{DeploymentError, create_key_file, read_key_file};
 
 const REQUEST_FILE: &str = "request.toml";
@@ -107,8 +104,7 @@ impl Member {
     fn save_request(&self, new_secrets: &[SecretKey]) -> Result<(), DeploymentError> {
         self.request.validate().map_err(refuse_change)?;
         let directory = self.root.join(KEYS_DIRECTORY);
-        fs::create_dir_all(&directory).with_path("create", &directory)?;
-        [&directory, &self.root].into_iter().try_for_each(|path| sync_parent_directory(path))?;
+        create_directory(&directory)?;
         for secret in new_secrets {
             create_key_file(&self.get_secret_path(secret.get_public_key()), secret)?;
         }

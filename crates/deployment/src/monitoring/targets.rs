@@ -3,9 +3,9 @@
 use buttonwood_protocol::{GroupId, NodeId, NodeRecord};
 use serde_json::{Value, json};
 
-use crate::deployment::layout;
+use crate::addresses::{parse_port, replace_port};
 use crate::files::{PUBLIC_MODE, replace_file};
-use crate::spec::parse_port;
+use crate::layout;
 use crate::{Deployment, DeploymentError, NodeConfig};
 
 fn get_role_name(node: NodeId) -> &'static str {
@@ -25,8 +25,7 @@ pub(crate) fn encode_prometheus_targets<'a>(
 ) -> Vec<u8> {
     let groups = nodes.into_iter().filter_map(|(config, record)| {
         let port = parse_port(config.monitoring_listen_address.as_ref()?).ok()?;
-        let (node, address) =
-            (config.node, format!("{}:{port}", record.address.rsplit_once(':')?.0));
+        let (node, address) = (config.node, replace_port(&record.address, port));
         let mut labels = json!({"node": node.to_string(), "role": get_role_name(node)});
         if let Some(chain) = node.get_chain() {
             labels["group"] = format!("chain-{chain}").into();

@@ -113,7 +113,8 @@ async fn example_chain_exchanges_tokens_and_never_equivocates() {
         format!("member/keys/{}.key", request.expect_json()["public_key"].as_str().unwrap());
     let admit = format!("{OPERATOR} admit-chain member/request.toml --output-file admission.bin");
     network.run(&admit).expect_json();
-    network.run("member install admission.bin").expect_json();
+    let network_id = network.client.get_network_id();
+    network.run(&format!("member install admission.bin --network {network_id}")).expect_json();
     network.run(&format!("{OPERATOR} set-threshold 2")).expect_json();
     let example = Example { network: &network, key_file };
     check_refusals(&network, &example).await;
@@ -131,8 +132,8 @@ async fn example_chain_exchanges_tokens_and_never_equivocates() {
     network.run("status --chain 2 --check").expect_json();
     let exported = network.run("export --all-chains --output-directory .").expect_json();
     assert_eq!(exported["exports"].as_array().unwrap().len(), 2);
-    let id = network.client.get_network_id();
-    let reconcile = format!("reconcile chain-0-from-1.export chain-1-from-1.export --network {id}");
+    let reconcile =
+        format!("reconcile chain-0-from-1.export chain-1-from-1.export --network {network_id}");
     network.run(&reconcile).expect_error(8, "RECONCILIATION_INCOMPLETE", "2 cannot be exported");
     network.run("claim-proof --source 2 --position 0").expect_error(
         3,

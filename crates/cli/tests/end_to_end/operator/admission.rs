@@ -6,7 +6,7 @@ use buttonwood_client::{Client, Wallet};
 use buttonwood_deployment::{Admission, create_key_file};
 use buttonwood_protocol::{Amount, ChainId, ClaimMode, NodeId, OperationReceipt, Output, TokenId};
 
-use crate::harness::{TOKEN, wait_until, withdraw_unchecked};
+use crate::harness::{Outcome, TOKEN, wait_until, withdraw_unchecked};
 use crate::hosts::{CHAIN_COUNT, Hosts, Load, get_wallet};
 
 const CHAIN: ChainId = ChainId(CHAIN_COUNT);
@@ -48,6 +48,12 @@ async fn exchange_own_token(client: &Client) {
     }
 }
 
+fn install_admission(hosts: &Hosts, arguments: &str) -> Outcome {
+    let admission = Admission::read(&hosts.get_path("admission.bin")).unwrap();
+    let network = admission.genesis.compute_network_id();
+    hosts.run(&format!("member install {arguments} --network {network}"))
+}
+
 fn admit_member(hosts: &Hosts) {
     let replicas =
         MEMBER_HOSTS[..3].iter().map(|host| format!("--replica {}", hosts.format_replica(host)));
@@ -74,19 +80,19 @@ fn admit_member(hosts: &Hosts) {
     outcome.expect_error(3, "CHANGE_REFUSED", "is or was the key of chain-4");
     let outcome = hosts.run(&format!("member install admission.bin --network {}", "0".repeat(64)));
     outcome.expect_error(2, "INVALID_ARGUMENT", "the admission is to network");
-    for _ in 0..2 {
-        hosts.run("member install admission.bin").expect_json();
-    }
+    hosts.run("member install admission.bin").expect_error(2, "INVALID_ARGUMENT", "pass --network");
+    install_admission(hosts, "admission.bin").expect_json();
+    hosts.run("member install admission.bin").expect_json();
 }
 
 fn admit_other_software(hosts: &Hosts) {
     hosts
         .run(&format!("member --deployment other request --ledger-hash {}", "07".repeat(32)))
         .expect_json();
-    let outcome = hosts.run("member --deployment other install admission.bin");
+    let outcome = install_admission(hosts, "admission.bin --deployment other");
     outcome.expect_error(3, "CHANGE_REFUSED", "admitted for another request");
     hosts.apply_change("admit-chain other/request.toml --output-file other.bin");
-    hosts.run("member --deployment other install other.bin").expect_json();
+    install_admission(hosts, "other.bin --deployment other").expect_json();
     let registry = Admission::read(&hosts.get_path("other.bin")).unwrap().build_registry().unwrap();
     assert_eq!(registry.get_chain(ChainId(5)).unwrap().first_header.ledger_hash, [7; 32]);
 }

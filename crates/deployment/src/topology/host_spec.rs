@@ -1,12 +1,12 @@
 //! [`HostSpec`]: one machine of a deployment, and the addresses of its nodes.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::IpAddr;
 
 use buttonwood_protocol::{GroupId, NodeId};
 use serde::Deserialize;
 
 use crate::NodeAddresses;
-use crate::spec::has_public_api;
+use crate::addresses::{get_default_interface, has_public_api, join_port};
 
 const DEFAULT_CORE_COUNT: u16 = 8;
 const DEFAULT_FIRST_PORT: u16 = 7_000;
@@ -60,7 +60,7 @@ pub struct HostSpec {
     pub roles: Vec<HostRole>,
     /// Where clients reach this host's gateways, if not at `address`.
     pub public_address: Option<String>,
-    /// `None` stands for every interface, and for metrics for `address`.
+    /// Without it, mutual TLS listens on every interface, and the API and metrics on `address`.
     pub listen_address: Option<IpAddr>,
     #[serde(default = "get_default_first_port")]
     pub first_port: u16,
@@ -109,7 +109,7 @@ pub struct HostAddresses {
     pub address: String,
     /// A gateway with this address listens for clients on every interface.
     pub public_address: Option<String>,
-    /// `None` stands for every interface, and for metrics for `address`.
+    /// Without it, mutual TLS listens on every interface, and the API and metrics on `address`.
     pub listen_address: Option<IpAddr>,
 }
 
@@ -139,14 +139,8 @@ impl HostAddresses {
     ) -> NodeAddresses {
         let listen_host = self.listen_address.unwrap_or(get_default_interface(&self.address));
         let listen_host = listen_host.to_string();
-        // Metrics have no authentication, so by default they never listen on every interface.
-        let monitoring_host =
-            if self.listen_address.is_some() { &listen_host } else { &self.address };
-        // A replica's API stays off the interface that is known to face clients.
-        let private_host = match (self.listen_address, &self.public_address) {
-            (None, Some(_)) => &self.address,
-            _ => &listen_host,
-        };
+        // Metrics and the API have no authentication, so by default they stay off other interfaces.
+        let private_host = if self.listen_address.is_some() { &listen_host } else { &self.address };
         let (public_host, public_listen_host) = match (&self.public_address, node) {
             (Some(host), NodeId::Gateway(_)) => (host, get_default_interface(host).to_string()),
             _ => (&self.address, private_host.clone()),
@@ -156,26 +150,9 @@ impl HostAddresses {
             listen_address: join_port(&listen_host, port),
             public_address: public_port.map(|port| join_port(public_host, port)),
             public_listen_address: public_port.map(|port| join_port(&public_listen_host, port)),
-            monitoring_address: monitoring_port.map(|port| join_port(monitoring_host, port)),
+            monitoring_address: monitoring_port.map(|port| join_port(private_host, port)),
         }
     }
-}
-
-/// A node listens on every interface, unless `host` is a loopback address.
-pub(crate) fn get_default_interface(host: &str) -> IpAddr {
-    host.parse().ok().filter(IpAddr::is_loopback).unwrap_or(get_wildcard(host))
-}
-
-/// Returns the address of every interface, in the IP version of `host`.
-fn get_wildcard(host: &str) -> IpAddr {
-    match host.parse::<Ipv6Addr>() {
-        Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
-        Err(_) => Ipv4Addr::UNSPECIFIED.into(),
-    }
-}
-
-pub(crate) fn join_port(host: &str, port: u16) -> String {
-    if get_wildcard(host).is_ipv6() { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
 impl HostSpec {

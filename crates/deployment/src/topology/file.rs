@@ -9,9 +9,8 @@ use buttonwood_protocol::{Address, Amount, ChainId, Quota, TokenId, TokenListing
 use serde::Deserialize;
 use serde_with::{As, DisplayFromStr, Same};
 
-use crate::allocations_file::read_allocations;
-use crate::files::read_toml_file;
-use crate::generate::generate_key;
+use super::allocations_file::read_allocations;
+use crate::files::{generate_key, read_toml_file};
 use crate::{
     ChainSpec, ConfigError, ConfigErrorCode, HostSpec, NetworkSpec, RoleSettings, Topology,
 };

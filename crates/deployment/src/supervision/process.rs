@@ -1,9 +1,8 @@
 //! Spawns node processes that cannot outlive the process that supervises them.
 //!
 //! A node that runs with `--exit-with-parent` exits when its standard input, a pipe that only the
-//! supervisor writes to, closes. A stopped process cannot notice that, so on Linux it also asks for
-//! SIGKILL when its parent dies. Elsewhere the kernel sends SIGHUP to a stopped, orphaned process
-//! group, and each node has a group of its own.
+//! supervisor writes to, closes. A stopped process cannot notice that, so it also asks for SIGKILL
+//! when its parent dies.
 
 use std::ffi::OsString;
 use std::fs::File;
@@ -16,8 +15,6 @@ use std::sync::mpsc::{self, SyncSender};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const LOG_TAIL_BYTES: u64 = 4096;
-/// The most that macOS accepts when the hard limit is unlimited.
-const FALLBACK_OPEN_FILE_LIMIT: u64 = 10_240;
 
 /// How to start a node. `--config FILE --exit-with-parent` follow `arguments`.
 #[derive(Clone, Debug)]
@@ -38,11 +35,10 @@ impl NodeCommand {
 /// Raises the soft limit to the hard limit: a node holds a connection to each of its peers.
 pub fn raise_open_file_limit() {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let raised = maximum.unwrap_or(FALLBACK_OPEN_FILE_LIMIT);
-    if current.is_some_and(|current| current < raised)
-        && let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: Some(raised), maximum })
+    if current != maximum
+        && let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
     {
-        tracing::warn!(%error, "cannot raise the open-file limit to {raised}");
+        tracing::warn!(%error, "cannot raise the open-file limit to {maximum:?}");
     }
 }
 

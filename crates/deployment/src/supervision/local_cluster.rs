@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
+use super::process::Spawner;
+use super::supervisor::STOP_TIMEOUT;
 use crate::error::IoContext;
-use crate::process::Spawner;
-use crate::supervisor::STOP_TIMEOUT;
 use crate::{
     Deployment, DeploymentError, LoopbackPorts, NodeCommand, Operator, raise_open_file_limit,
     read_log_tail,

@@ -12,13 +12,13 @@ use buttonwood_protocol::NodeId;
 use buttonwood_runtime::Host;
 use tokio::net::TcpSocket;
 
+use crate::addresses::{has_public_api, parse_port};
 use crate::error::IoContext;
-use crate::spec::{has_public_api, parse_port};
 use crate::{Deployment, DeploymentError, NodeAddresses};
 
 const BLOCK_SIZE: u16 = 64;
 
-/// Both ranges are below the ports that Linux and macOS give to outgoing connections.
+/// Both ranges are below the ports that Linux gives to outgoing connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PortRange {
     /// For a network that stops and starts again, so that no temporary one takes its ports.

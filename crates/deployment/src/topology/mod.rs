@@ -1,13 +1,22 @@
 //! [`Topology`]: a network and the hosts that run it.
 
+mod allocations_file;
+mod file;
+mod host_spec;
+mod placement;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use buttonwood_protocol::{NodeId, SecretKey};
 
-use crate::generate::{NodeLocation, generate_files, refuse_spec};
-use crate::placement::place_nodes;
-use crate::{Deployment, DeploymentError, HostRole, HostSpec, NetworkSpec, NodeAddresses};
+pub(crate) use self::host_spec::check_name;
+pub use self::host_spec::{HostAddresses, HostRole, HostSpec};
+pub(crate) use self::placement::get_preferred_leader;
+use self::placement::place_nodes;
+use crate::error::refuse_spec;
+use crate::generate::{NodeLocation, generate_files};
+use crate::{Deployment, DeploymentError, NetworkSpec, NodeAddresses};
 
 const MAX_HOSTS: usize = 1_024;
 /// A checker or gateway has at most four threads, so a large host runs several.

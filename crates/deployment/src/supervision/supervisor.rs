@@ -12,11 +12,12 @@ use tokio::net::unix::pipe;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::deployment::{layout, list_node_directories};
+use super::process::Spawner;
+use super::rotating_log::RotatingLog;
+use crate::deployment::list_node_directories;
 use crate::error::IoContext;
-use crate::files::sync_parent_directory;
-use crate::process::Spawner;
-use crate::rotating_log::RotatingLog;
+use crate::files::create_directory;
+use crate::layout;
 use crate::{DeploymentError, NodeCommand, raise_open_file_limit, read_log_tail};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -161,7 +162,7 @@ impl Supervisor {
     pub fn new(options: SupervisorOptions) -> Result<Self, DeploymentError> {
         raise_open_file_limit();
         list_node_directories(&options.nodes_directory)?;
-        create_missing_directory(&options.data_directory)?;
+        create_directory(&options.data_directory)?;
         Ok(Self {
             options,
             spawner: Spawner::new().with_action("prepare to spawn processes")?,
@@ -258,7 +259,7 @@ impl Supervisor {
         let (options, name) = (&self.options, node.to_string());
         let mut command = options.command.clone();
         let state_directory = options.data_directory.join(&name);
-        create_missing_directory(&state_directory).map_err(io::Error::other)?;
+        create_directory(&state_directory).map_err(io::Error::other)?;
         command.arguments.extend(["--state-directory".into(), state_directory.into()]);
         // A node runs without its log if the log's disk is full.
         _ = fs::create_dir_all(options.log_directory.join(&name));
@@ -287,15 +288,6 @@ impl Supervisor {
         let log_tail = read_log_tail(&self.options.get_log_path(node));
         state.record_failure(node, DeploymentError::NodeExited { node, status, log_tail })
     }
-}
-
-/// A power loss must not remove the directory that holds a replica's data.
-fn create_missing_directory(path: &Path) -> Result<(), DeploymentError> {
-    if path.is_dir() {
-        return Ok(());
-    }
-    fs::create_dir_all(path).with_path("create", path)?;
-    sync_parent_directory(path)
 }
 
 impl Drop for Supervisor {

@@ -1,0 +1,46 @@
+//! The paths below a deployment's root, and then below a node's directory.
+
+use std::path::{Path, PathBuf};
+
+use buttonwood_protocol::{ChainId, NodeId};
+
+pub const DIRECTORIES: [&str; 4] =
+    ["operator", NETWORK_DIRECTORY, NODES_DIRECTORY, HOSTS_DIRECTORY];
+pub const NETWORK_DIRECTORY: &str = "network";
+pub const NODES_DIRECTORY: &str = "nodes";
+/// Holds each host's bundle, which has a `network` and a `nodes` directory of its own.
+pub const HOSTS_DIRECTORY: &str = "hosts";
+pub const GENESIS_FILE: &str = "network/genesis.bin";
+pub const NODE_RECORDS_FILE: &str = "network/node-records.bin";
+pub const REGISTRY_FILE: &str = "network/registry.bin";
+pub const PROMETHEUS_TARGETS_FILE: &str = "operator/prometheus-targets.json";
+pub const OPERATOR_KEY_FILE: &str = "operator/operator.key";
+pub const OPERATOR_CREDENTIAL_FILE: &str = "operator/credential.key";
+pub const TOKEN_AUTHORITY_KEY_FILE: &str = "operator/token-authority.key";
+pub const LOCK_FILE: &str = "operator/operator.lock";
+/// Exists until every Raft group has been initialized.
+pub const UNINITIALIZED_MARKER: &str = "operator/uninitialized";
+
+pub const ROOT_FROM_NODE_DIRECTORY: &str = "../..";
+pub const CONFIG_FILE: &str = "node.toml";
+pub const CREDENTIAL_FILE: &str = "credential.key";
+pub const SIGNING_KEY_FILE: &str = "signing.key";
+pub const DATA_DIRECTORY: &str = "data";
+pub const LOG_FILE: &str = "node.log";
+
+pub fn get_chain_genesis_file(chain: ChainId) -> String {
+    format!("network/chain-{chain}-genesis.bin")
+}
+
+pub fn get_bundle_directory(root: &Path, host: &str) -> PathBuf {
+    root.join(HOSTS_DIRECTORY).join(host)
+}
+
+/// Returns the directory that holds `network` and `nodes` for the nodes of `host`.
+pub fn get_host_root(root: &Path, host: Option<&str>) -> PathBuf {
+    host.map_or_else(|| root.to_owned(), |host| get_bundle_directory(root, host))
+}
+
+pub fn get_node_directory(root: &Path, node: NodeId) -> PathBuf {
+    root.join(NODES_DIRECTORY).join(node.to_string())
+}
