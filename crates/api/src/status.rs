@@ -200,6 +200,17 @@ impl OutputStatus {
         }
     }
 
+    /// Returns whether no relayer will deliver an exit that was sent for automatic delivery. A claim
+    /// then either settles it or says why it is refused.
+    pub fn needs_own_claim(&self) -> bool {
+        matches!(self, Self::ExitCertified(ClaimWait::OverQuota | ClaimWait::DestinationPolicy(_)))
+    }
+
+    /// Returns whether the destination runs other software, so that no credit can be waited for.
+    pub fn is_external(&self) -> bool {
+        matches!(self, Self::ExitCertified(ClaimWait::ExternalDestination))
+    }
+
     fn get_waiting_for(&self) -> WaitingFor {
         match self {
             Self::ExitCertified(wait) => wait.get_waiting_for(),

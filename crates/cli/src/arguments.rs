@@ -2,6 +2,7 @@
 //! Doc comments here are the `--help` text.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use buttonwood_client::{ApiError, ErrorCode};
 use buttonwood_protocol::{Address, NetworkId, TransferId};
@@ -45,10 +46,14 @@ pub struct GlobalOptions {
     /// How long each request is retried
     #[arg(long, global = true, default_value_t = 60)]
     #[arg(value_parser = value_parser!(u64).range(1..=MAX_TIMEOUT_SECONDS))]
-    pub timeout_seconds: u64,
+    timeout_seconds: u64,
 }
 
 impl GlobalOptions {
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout_seconds)
+    }
+
     pub fn get_devnet_directory(&self) -> &Path {
         self.devnet.as_deref().unwrap_or(Path::new(".devnet"))
     }
@@ -82,11 +87,11 @@ pub enum Command {
     #[command(flatten)]
     Query(crate::queries::QueryCommand),
     #[command(flatten)]
-    History(crate::history::HistoryCommand),
+    Listing(crate::listings::ListingCommand),
     /// Print which chains are behind, over quota, paused or refused, and why
     Status(crate::status::StatusArguments),
     /// Follow a chain's certified exits or credits
-    Stream(crate::queries::StreamArguments),
+    Stream(crate::stream::StreamArguments),
     #[command(flatten)]
     Audit(crate::audit::AuditCommand),
     /// Print a shell's completion script

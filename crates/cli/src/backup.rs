@@ -6,7 +6,6 @@ use buttonwood_deployment::{BackupError, LoadedNode};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
-use crate::deploy::convert_error;
 use crate::failure::{Failure, FailureClass};
 
 #[derive(Subcommand)]
@@ -39,7 +38,7 @@ pub struct ReplicaArguments {
 
 fn convert_backup_error(error: BackupError) -> Failure {
     let (class, code) = match error {
-        BackupError::Local(error) => return convert_error(error),
+        BackupError::Local(error) => return Failure::from_admin_error(error),
         BackupError::NotReplica(_) => (FailureClass::Usage, "INVALID_ARGUMENT"),
         BackupError::Exists(_) => (FailureClass::Usage, "DATA_EXISTS"),
         BackupError::Unavailable { .. } => (FailureClass::Retriable, "NOT_READY"),

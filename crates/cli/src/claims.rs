@@ -40,28 +40,28 @@ pub enum ClaimCommand {
 pub struct ClaimProofArguments {
     /// The chain that the exit left
     #[arg(long)]
-    pub source: ChainId,
+    source: ChainId,
     #[arg(long)]
-    pub position: Position,
+    position: Position,
     /// Also prove following exits, up to this many in all, that share the epoch and destination
     #[arg(long, default_value_t = 1)]
-    pub max_exit_count: u32,
+    max_exit_count: u32,
     /// Write the proof here, instead of printing it
     #[arg(long)]
-    pub output_file: Option<PathBuf>,
+    output_file: Option<PathBuf>,
 }
 
 #[derive(Args)]
 pub struct ClaimArguments {
     /// Files written by `claim-proof`
     #[arg(value_name = "PROOF_FILE", required_unless_present = "source")]
-    pub proof_files: Vec<PathBuf>,
+    proof_files: Vec<PathBuf>,
     /// Fetch the proofs from this chain
     #[arg(long, requires = "position")]
-    pub source: Option<ChainId>,
+    source: Option<ChainId>,
     /// The positions of exits of --source; repeat it, or separate them with commas
     #[arg(long, requires = "source", value_delimiter = ',')]
-    pub position: Vec<Position>,
+    position: Vec<Position>,
 }
 
 pub async fn run_command(command: ClaimCommand, options: &GlobalOptions) -> Result<Value, Failure> {
@@ -93,7 +93,7 @@ fn read_bundle(path: &Path) -> Result<ClaimBundle, Failure> {
     })
 }
 
-pub async fn get_claim_proof(
+async fn get_claim_proof(
     client: &Client,
     arguments: ClaimProofArguments,
 ) -> Result<Value, Failure> {
@@ -111,7 +111,7 @@ pub async fn get_claim_proof(
 }
 
 /// One refused claim does not stop the others. The command then fails, and still reports them all.
-pub async fn claim_exits(client: &Client, arguments: ClaimArguments) -> Result<Value, Failure> {
+async fn claim_exits(client: &Client, arguments: ClaimArguments) -> Result<Value, Failure> {
     let mut bundles: Vec<_> =
         arguments.proof_files.iter().map(|path| read_bundle(path)).collect::<Result<_, _>>()?;
     if let Some(source) = arguments.source {
@@ -149,7 +149,7 @@ pub async fn claim_exits(client: &Client, arguments: ClaimArguments) -> Result<V
     }
 }
 
-pub async fn get_claim(
+async fn get_claim(
     client: &Client,
     source: ChainId,
     position: Position,

@@ -1,7 +1,5 @@
 //! Finds the network that a command acts on, and connects a client to it.
 
-use std::time::Duration;
-
 use buttonwood_client::{Client, ClientSettings, ErrorCode, RetryPolicy, TrustRoots};
 use buttonwood_deployment::{Deployment, read_text_file};
 use buttonwood_protocol::NetworkId;
@@ -53,7 +51,7 @@ pub async fn connect(options: &GlobalOptions) -> Result<Client, Failure> {
     } else {
         (options.url.clone(), options.network)
     };
-    let retry = RetryPolicy::from_deadline(Duration::from_secs(options.timeout_seconds));
+    let retry = RetryPolicy::from_deadline(options.get_timeout());
     let trust_roots = read_trust_roots(options)?;
     Ok(Client::connect(&urls, ClientSettings { expected_network, retry, trust_roots }).await?)
 }

@@ -2,11 +2,10 @@
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
+use buttonwood_client::ErrorCode;
 use buttonwood_deployment::{
-    Deployment, DeploymentError, HostAddresses, NodeHealth, Operator, RegistryAdmin, Topology,
-    raise_open_file_limit,
+    Deployment, HostAddresses, NodeHealth, Operator, RegistryAdmin, Topology, raise_open_file_limit,
 };
 use buttonwood_protocol::NodeId;
 use clap::{Args, Subcommand};
@@ -65,15 +64,15 @@ pub async fn run_command(
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
     let root = options.deployment.as_deref().unwrap_or(Path::new("deployment"));
-    let deadline = Instant::now() + Duration::from_secs(options.timeout_seconds);
+    let deadline = Instant::now() + options.get_timeout();
     raise_open_file_limit();
     match arguments.command {
         DeployCommand::Generate { topology_file } => generate_bundles(&topology_file, root),
         DeployCommand::Init => {
             let deployment = Deployment::open(root)?;
             let operator = Operator::new(&deployment)?;
-            operator.initialize_network(deadline).await.map_err(convert_error)?;
-            operator.wait_until_ready(deadline).await.map_err(convert_error)?;
+            operator.initialize_network(deadline).await.map_err(Failure::from_admin_error)?;
+            operator.wait_until_ready(deadline).await.map_err(Failure::from_admin_error)?;
             Ok(json!({ "state": "ready", "gateways": deployment.list_gateway_urls() }))
         }
         DeployCommand::Status => get_status(&open_with_hosts(root)?).await,
@@ -81,10 +80,13 @@ pub async fn run_command(
             let deployment = open_with_hosts(root)?;
             let mut nodes = Vec::new();
             for host in host.map_or_else(|| deployment.list_hosts(), |host| vec![host]) {
-                nodes.extend(deployment.list_host_nodes(&host).map_err(convert_error)?);
+                nodes.extend(deployment.list_host_nodes(&host).map_err(Failure::from_admin_error)?);
             }
             let (operator, node_count) = (Operator::new(&deployment)?, nodes.len());
-            operator.wait_until_caught_up(nodes, deadline).await.map_err(convert_error)?;
+            operator
+                .wait_until_caught_up(nodes, deadline)
+                .await
+                .map_err(Failure::from_admin_error)?;
             Ok(json!({ "state": "caught up", "node_count": node_count }))
         }
         DeployCommand::ReplaceHost { host, address, name, public_address, listen_address } => {
@@ -102,12 +104,13 @@ async fn replace_host(
     addresses: &HostAddresses,
 ) -> Result<Value, Failure> {
     let deployment = Deployment::open(root)?;
-    let nodes = deployment.list_host_nodes(old_host).map_err(convert_error)?;
+    let nodes = deployment.list_host_nodes(old_host).map_err(Failure::from_admin_error)?;
     let operator = Operator::new(&deployment)?;
     let probes = join_all(nodes.iter().map(|node| operator.probe_node(*node))).await;
     let is_old_host_running = probes.iter().any(Result::is_ok);
-    let deployment =
-        deployment.replace_host(old_host, new_host, addresses).map_err(convert_error)?;
+    let deployment = deployment
+        .replace_host(old_host, new_host, addresses)
+        .map_err(Failure::from_admin_error)?;
     let report = json!({
         "bundle": deployment.get_bundle_directory(new_host).display().to_string(),
         "node_count": nodes.len(),
@@ -123,7 +126,7 @@ async fn replace_host(
         return Ok(report);
     }
     let publication = RegistryAdmin::publish_records(&deployment, &nodes).await;
-    Ok(add_publication(report, publication.map_err(convert_error)?))
+    Ok(add_publication(report, publication.map_err(Failure::from_admin_error)?))
 }
 
 /// A check of no host would always succeed.
@@ -134,25 +137,9 @@ fn open_with_hosts(root: &Path) -> Result<Deployment, Failure> {
             "{} has no bundle in hosts/; expected the directory that `deploy generate` wrote",
             root.display()
         );
-        return Err(Failure::new(FailureClass::Usage, "INVALID_ARGUMENT", message));
+        return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
     }
     Ok(deployment)
-}
-
-pub fn convert_error(error: DeploymentError) -> Failure {
-    match error {
-        DeploymentError::Timeout { .. } => {
-            Failure::new(FailureClass::Retriable, "NOT_READY", error)
-        }
-        DeploymentError::InvalidSpec(_) | DeploymentError::UnknownHost { .. } => {
-            Failure::new(FailureClass::Usage, "INVALID_ARGUMENT", error)
-        }
-        DeploymentError::ChangeRefused(_) => {
-            Failure::new(FailureClass::Refused, "CHANGE_REFUSED", error)
-        }
-        DeploymentError::Locked(_) => Failure::new(FailureClass::Retriable, "OPERATOR_BUSY", error),
-        _ => error.into(),
-    }
 }
 
 fn generate_bundles(topology_file: &Path, root: &Path) -> Result<Value, Failure> {
@@ -166,7 +153,7 @@ fn generate_bundles(topology_file: &Path, root: &Path) -> Result<Value, Failure>
     let topology = Topology::read(topology_file)?;
     let hosts = topology.hosts.clone();
     Deployment::remove_incomplete(root)?;
-    let deployment = topology.generate(root).map_err(convert_error)?;
+    let deployment = topology.generate(root).map_err(Failure::from_admin_error)?;
     let hosts = hosts.iter().map(|host| {
         let nodes = deployment.list_host_nodes(&host.name).unwrap_or_default();
         let (replicas, hub_nodes): (Vec<NodeId>, _) =

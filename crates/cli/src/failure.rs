@@ -48,6 +48,25 @@ impl Failure {
         ApiError::new(code, message).into()
     }
 
+    /// For the commands that administer a network. `From` is for those that start nodes.
+    pub fn from_admin_error(error: DeploymentError) -> Self {
+        match error {
+            DeploymentError::Timeout { .. } => {
+                Self::new(FailureClass::Retriable, "NOT_READY", error)
+            }
+            DeploymentError::InvalidSpec(_) | DeploymentError::UnknownHost { .. } => {
+                Self::from_code(ErrorCode::InvalidArgument, error)
+            }
+            DeploymentError::ChangeRefused(_) => {
+                Self::new(FailureClass::Refused, "CHANGE_REFUSED", error)
+            }
+            DeploymentError::Locked(_) => {
+                Self::new(FailureClass::Retriable, "OPERATOR_BUSY", error)
+            }
+            _ => error.into(),
+        }
+    }
+
     /// Prints help or the version and exits, if that is what `error` stands for.
     pub fn from_usage_error(error: clap::Error) -> Self {
         if !error.use_stderr()

@@ -11,19 +11,19 @@ mod demo;
 mod deploy;
 mod devnet;
 mod failure;
-mod history;
 mod host;
 mod key_file;
+mod listings;
 mod member;
 mod operator;
 mod output;
-mod overwrite;
 mod payout;
 mod policy;
 mod queries;
 mod signals;
 mod signer;
 mod status;
+mod stream;
 mod supervisor_lock;
 mod tokens;
 mod transfer;
@@ -55,60 +55,47 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> Result<(), Failure> {
-    match command {
+    let report = match command {
+        Command::Deploy(arguments) => run_async(deploy::run_command(arguments, options)),
+        Command::Wallet(command) => wallet::run_command(command),
+        Command::Transfer(arguments) => run_async(transfer::run_command(*arguments, options)),
+        Command::Token(command) => run_async(tokens::run_command(command, options)),
+        Command::Policy(command) => run_async(policy::run_command(command, options)),
+        Command::Backup(command) => run_async(backup::run_command(command)),
+        Command::Claim(command) => run_async(claims::run_command(command, options)),
+        Command::Query(command) => run_async(queries::run_command(command, options)),
+        Command::Listing(command) => run_async(listings::run_command(command, options)),
+        Command::Audit(command) => run_async(audit::run_command(command, options)),
+        Command::Operator(arguments) => run_async(operator::run_command(arguments, options)),
+        Command::Member(arguments) => run_async(member::run_command(arguments, options)),
+        Command::AddKey(arguments) => operator::add_key(arguments, options),
+        // The other commands print their own output.
+        Command::Demo => return run_async(demo::run_demo(printer)),
+        Command::Devnet(command) => {
+            return run_async(devnet::run_command(
+                command,
+                options.get_devnet_directory(),
+                printer,
+            ));
+        }
+        Command::Host(command) => return run_async(host::run_command(command, printer)),
+        Command::Completions { shell } => return completions::print_script(shell, printer),
+        Command::Status(arguments) => {
+            return run_async(status::run_command(arguments, options, printer));
+        }
+        Command::Stream(arguments) => {
+            return run_async(stream::run_command(arguments, options, printer));
+        }
         Command::Node { config, state_directory, exit_with_parent } => {
             let lifetime = match exit_with_parent {
                 true => NodeLifetime::BoundToParent,
                 false => NodeLifetime::Independent,
             };
             let node = LoadedNode::load_with_state(&config, state_directory)?;
-            Ok(run_node(node, Host::real(), lifetime)?)
+            return Ok(run_node(node, Host::real(), lifetime)?);
         }
-        Command::Demo => run_async(demo::run_demo(printer)),
-        Command::Devnet(command) => {
-            run_async(devnet::run_command(command, options.get_devnet_directory(), printer))
-        }
-        Command::Deploy(arguments) => {
-            printer.print_report(&run_async(deploy::run_command(arguments, options))?)
-        }
-        Command::Host(command) => run_async(host::run_command(command, printer)),
-        Command::Wallet(command) => printer.print_report(&wallet::run_command(command)?),
-        Command::Transfer(arguments) => {
-            printer.print_report(&run_async(transfer::run_command(*arguments, options))?)
-        }
-        Command::Token(command) => {
-            printer.print_report(&run_async(tokens::run_command(command, options))?)
-        }
-        Command::Policy(command) => {
-            printer.print_report(&run_async(policy::run_command(command, options))?)
-        }
-        Command::Backup(command) => printer.print_report(&run_async(backup::run_command(command))?),
-        Command::Completions { shell } => completions::print_script(shell, printer),
-        Command::Claim(command) => {
-            printer.print_report(&run_async(claims::run_command(command, options))?)
-        }
-        Command::Query(command) => {
-            printer.print_report(&run_async(queries::run_command(command, options))?)
-        }
-        Command::History(command) => {
-            printer.print_report(&run_async(history::run_command(command, options))?)
-        }
-        Command::Audit(command) => {
-            printer.print_report(&run_async(audit::run_command(command, options))?)
-        }
-        Command::Operator(arguments) => {
-            printer.print_report(&run_async(operator::run_command(arguments, options))?)
-        }
-        Command::Member(arguments) => {
-            printer.print_report(&run_async(member::run_command(arguments, options))?)
-        }
-        Command::AddKey(arguments) => printer.print_report(&operator::add_key(arguments, options)?),
-        Command::Status(arguments) => run_async(status::run_command(arguments, options, printer)),
-        Command::Stream(arguments) => run_async(async {
-            queries::stream_transfers(&connection::connect(options).await?, arguments, printer)
-                .await
-        }),
-    }
+    };
+    printer.print_report(&report?)
 }
 
 fn run_async<T>(future: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {

@@ -1,7 +1,6 @@
 //! `member`: how a chain joins a running network without sharing a secret.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use buttonwood_client::ErrorCode;
 use buttonwood_deployment::{Admission, Deployment, Member, ReplicaAddresses};
@@ -12,7 +11,6 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::arguments::{GlobalOptions, parse_address};
-use crate::deploy::convert_error;
 use crate::failure::Failure;
 
 #[derive(Args)]
@@ -63,11 +61,11 @@ pub async fn run_command(
     match arguments.command {
         MemberCommand::Request { token_authority, ledger_hash, replicas } => {
             let member = Member::create(root, token_authority, ledger_hash, replicas);
-            Ok(describe_request(&member.map_err(convert_error)?))
+            Ok(describe_request(&member.map_err(Failure::from_admin_error)?))
         }
         MemberCommand::Replace { index, replica } => {
             let mut member = Member::open(root)?;
-            member.request_replacement(index, replica).map_err(convert_error)?;
+            member.request_replacement(index, replica).map_err(Failure::from_admin_error)?;
             Ok(describe_request(&member))
         }
         MemberCommand::Install { admission_file } => {
@@ -78,7 +76,8 @@ pub async fn run_command(
                 let message = format!("the admission is to network {network}, not {expected}");
                 return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
             }
-            let bundles = Member::open(root)?.install(&admission).map_err(convert_error)?;
+            let bundles =
+                Member::open(root)?.install(&admission).map_err(Failure::from_admin_error)?;
             let replicas = bundles.iter().map(|(node, bundle)| {
                 json!({ "node": node.to_string(), "bundle": bundle.display().to_string() })
             });
@@ -89,9 +88,11 @@ pub async fn run_command(
             }))
         }
         MemberCommand::Init => {
-            let deadline = Instant::now() + Duration::from_secs(options.timeout_seconds);
-            let (chain, height) =
-                Member::open(root)?.initialize_chain(deadline).await.map_err(convert_error)?;
+            let deadline = Instant::now() + options.get_timeout();
+            let (chain, height) = Member::open(root)?
+                .initialize_chain(deadline)
+                .await
+                .map_err(Failure::from_admin_error)?;
             Ok(json!({ "chain": chain.0, "height": height.0 }))
         }
     }

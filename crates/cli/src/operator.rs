@@ -1,7 +1,6 @@
 //! `operator`: changes to the registry of a running network.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use buttonwood_client::ErrorCode;
 use buttonwood_deployment::{AdmissionRequest, Publication, RegistryAdmin};
@@ -13,10 +12,10 @@ use serde_json::{Value, json};
 
 use crate::arguments::GlobalOptions;
 use crate::connection::open_deployment;
-use crate::deploy::convert_error;
 use crate::devnet::Devnet;
 use crate::failure::Failure;
 use crate::output::{OutputFile, write_file};
+use crate::views::describe_listings;
 
 /// A report names this many of the nodes that a change has not reached.
 const MAX_LISTED_NODES: usize = 20;
@@ -112,7 +111,8 @@ pub struct AddKeyArguments {
 pub fn add_key(arguments: AddKeyArguments, options: &GlobalOptions) -> Result<Value, Failure> {
     let AddKeyArguments { holder, key_file } = arguments;
     let deployment = open_deployment(options, Devnet::open)?;
-    let (key, nodes) = deployment.add_signing_key(holder, &key_file).map_err(convert_error)?;
+    let (key, nodes) =
+        deployment.add_signing_key(holder, &key_file).map_err(Failure::from_admin_error)?;
     let directories = nodes.iter().map(|node| deployment.get_node_directory(*node));
     Ok(json!({
         "holder": holder.to_string(),
@@ -126,8 +126,9 @@ pub async fn run_command(
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
     let deployment = open_deployment(options, Devnet::open_running)?;
-    let timeout = Duration::from_secs(options.timeout_seconds);
-    let admin = &mut RegistryAdmin::open(&deployment, timeout).await.map_err(convert_error)?;
+    let timeout = options.get_timeout();
+    let admin =
+        &mut RegistryAdmin::open(&deployment, timeout).await.map_err(Failure::from_admin_error)?;
     if let OperatorCommand::Registry = arguments.command {
         return Ok(describe_registry(admin.get_registry()));
     }
@@ -159,11 +160,11 @@ async fn apply_change(
             let request = read_request(&request_file, &output_file)?;
             let chain =
                 admin.admit_chain(&request, Quota { exits_per_second, burst_seconds }).await;
-            return write_admission(admin, chain.map_err(convert_error)?, &output_file);
+            return write_admission(admin, chain.map_err(Failure::from_admin_error)?, &output_file);
         }
         ReplaceReplica { chain, request_file, output_file } => {
             let request = read_request(&request_file, &output_file)?;
-            admin.replace_replica(chain, &request).map_err(convert_error)?;
+            admin.replace_replica(chain, &request).map_err(Failure::from_admin_error)?;
             return write_admission(admin, chain, &output_file);
         }
         PauseChain { chain } => admin.set_chain_active(chain, false).await,
@@ -182,7 +183,7 @@ async fn apply_change(
         }
         Registry | Publish => Ok(()),
     };
-    result.map(|()| json!({})).map_err(convert_error)
+    result.map(|()| json!({})).map_err(Failure::from_admin_error)
 }
 
 async fn rotate_key(
@@ -200,7 +201,7 @@ async fn rotate_key(
         (_, Some(key)) => admin.rotate_key(holder, key, is_forced).await,
         (_, None) => return refuse("--public-key is required; `buttonwood add-key` prints it"),
     };
-    result.map_err(convert_error)?;
+    result.map_err(Failure::from_admin_error)?;
     let key = admin.get_registry().get_key(holder).map(|key| key.to_string());
     Ok(json!({ "holder": holder.to_string(), "public_key": key }))
 }
@@ -233,9 +234,6 @@ fn describe_registry(registry: &Registry) -> Value {
             "key": record.key.to_string(),
         })
     });
-    let tokens = registry.iterate_token_listings().map(|TokenListing { token, symbol, decimals }| {
-        json!({ "token": token.to_string(), "symbol": symbol, "decimals": decimals })
-    });
     json!({
         "network": registry.get_network().to_string(),
         "registry_version": registry.get_version().0,
@@ -244,6 +242,6 @@ fn describe_registry(registry: &Registry) -> Value {
         "attestation_threshold": registry.get_attestation_threshold(),
         "checkers": Vec::from_iter(checkers),
         "chains": Vec::from_iter(chains),
-        "tokens": Vec::from_iter(tokens),
+        "tokens": describe_listings(registry),
     })
 }

@@ -1,20 +1,18 @@
-//! The commands that read certified state.
+//! `transfer-status`, `balance`, `certificate` and `witness`.
 
 use std::path::{Path, PathBuf};
 
-use buttonwood_client::{Client, ErrorCode, TransferQuery, TransferStatus};
-use buttonwood_protocol::{
-    Address, Amount, ChainId, Height, Registry, TransferId, TransferKind, encode,
-};
-use clap::{Args, Subcommand, ValueEnum};
+use buttonwood_client::{Client, TransferQuery};
+use buttonwood_protocol::{Address, Amount, ChainId, Height, TransferId, encode};
+use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::amounts::parse_token;
 use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
 use crate::connection::connect;
 use crate::failure::Failure;
-use crate::output::{Printer, render_pairs, write_file};
-use crate::views::{add_amount, describe_certificate, describe_exit, describe_output};
+use crate::output::write_file;
+use crate::views::{add_amount, describe_certificate, describe_transfer};
 
 #[derive(Subcommand)]
 pub enum QueryCommand {
@@ -54,32 +52,14 @@ pub enum QueryCommand {
 pub struct TransferStatusArguments {
     /// The chain to which the operation was sent
     #[arg(long)]
-    pub chain: ChainId,
+    chain: ChainId,
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
-    pub sender: Address,
+    sender: Address,
     #[arg(long, value_parser = parse_transfer_id)]
-    pub id: TransferId,
+    id: TransferId,
     /// The operation's expiry; without it, an expired operation is reported as unknown
     #[arg(long)]
-    pub valid_until_ms: Option<u64>,
-}
-
-#[derive(Args)]
-pub struct StreamArguments {
-    pub kind: StreamKind,
-    #[arg(long)]
-    pub chain: ChainId,
-    #[arg(long, default_value = "1")]
-    pub from_height: Height,
-    /// Stop after this epoch [default: follow until interrupted]
-    #[arg(long)]
-    pub to_height: Option<Height>,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-pub enum StreamKind {
-    Exits,
-    Credits,
+    valid_until_ms: Option<u64>,
 }
 
 pub async fn run_command(command: QueryCommand, options: &GlobalOptions) -> Result<Value, Failure> {
@@ -96,36 +76,7 @@ pub async fn run_command(command: QueryCommand, options: &GlobalOptions) -> Resu
     }
 }
 
-pub fn describe_transfer(
-    query: &TransferQuery,
-    status: &TransferStatus,
-    registry: &Registry,
-) -> Value {
-    let mut report = json!({
-        "transfer_id": query.transfer_id.to_string(),
-        "chain": query.source.0,
-        "sender": query.sender.to_string(),
-        "stage": status.get_stage().get_name(),
-    });
-    match status {
-        TransferStatus::Unknown | TransferStatus::Expired => {}
-        TransferStatus::Committed { height } => {
-            report["height"] = json!(height.0);
-            report["waiting_for"] = json!("the certificate of the source's epoch");
-        }
-        TransferStatus::Certified { receipt, outputs } => {
-            report["height"] = json!(receipt.certificate.header.height.0);
-            if !outputs.is_empty() {
-                let outputs = receipt.get_exits().iter().zip(outputs);
-                report["outputs"] =
-                    outputs.map(|(exit, status)| describe_output(exit, status, registry)).collect();
-            }
-        }
-    }
-    report
-}
-
-pub async fn get_transfer_status(
+async fn get_transfer_status(
     client: &Client,
     arguments: TransferStatusArguments,
 ) -> Result<Value, Failure> {
@@ -135,7 +86,7 @@ pub async fn get_transfer_status(
     Ok(describe_transfer(&query, &client.get_transfer_status(query).await?, &client.get_registry()))
 }
 
-pub async fn get_balances(
+async fn get_balances(
     client: &Client,
     chain: ChainId,
     addresses: &[Address],
@@ -155,7 +106,7 @@ pub async fn get_balances(
     Ok(json!({ "chain": chain.0, "height": balances.height.0, "balances": Vec::from_iter(rows) }))
 }
 
-pub async fn get_certificate(
+async fn get_certificate(
     client: &Client,
     chain: ChainId,
     height: Option<Height>,
@@ -166,7 +117,7 @@ pub async fn get_certificate(
     Ok(report)
 }
 
-pub async fn get_witness(
+async fn get_witness(
     client: &Client,
     chain: ChainId,
     height: Height,
@@ -186,35 +137,4 @@ pub async fn get_witness(
         "witness_bytes": bytes.len(),
         "witness": output_file.is_none().then(|| hex::encode(&bytes)),
     }))
-}
-
-/// Prints one line for each transfer.
-pub async fn stream_transfers(
-    client: &Client,
-    arguments: StreamArguments,
-    printer: Printer,
-) -> Result<(), Failure> {
-    let StreamArguments { kind, chain, from_height, to_height } = arguments;
-    if let Some(to_height) = to_height.filter(|to_height| *to_height < from_height) {
-        let message = format!("--to-height {to_height} is below --from-height {from_height}");
-        return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
-    }
-    let kind = match kind {
-        StreamKind::Exits => TransferKind::Exits,
-        StreamKind::Credits => TransferKind::Credits,
-    };
-    let mut stream = client.subscribe_transfers(chain, kind, from_height);
-    while to_height.is_none_or(|to_height| stream.get_next_height() <= to_height) {
-        let height = stream.get_next_height();
-        let epoch = stream.receive_epoch().await.map_err(|error| match error.is_retriable() {
-            true => Failure::from(error).with_note(format!("resume with --from-height {height}")),
-            false => error.into(),
-        })?;
-        for exit in &epoch.transfers {
-            let mut view = describe_exit(exit, &client.get_registry());
-            view["height"] = json!(epoch.certificate.header.height.0);
-            printer.print_line(&render_pairs(&view), &view)?;
-        }
-    }
-    Ok(())
 }

@@ -19,7 +19,7 @@ use crate::connection::connect;
 use crate::failure::Failure;
 use crate::key_file::{KeyFile, PassphraseArguments};
 use crate::output::print_notice;
-use crate::queries::describe_transfer;
+use crate::views::describe_transfer;
 
 #[derive(Args)]
 pub struct SignerArguments {

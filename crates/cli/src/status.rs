@@ -59,8 +59,7 @@ pub async fn run_command(
     options: &GlobalOptions,
     printer: Printer,
 ) -> Result<(), Failure> {
-    let (client, timeout) =
-        (&connect(options).await?, Duration::from_secs(options.timeout_seconds));
+    let (client, timeout) = (&connect(options).await?, options.get_timeout());
     let health = fetch_health(client, &arguments, timeout).await?;
     let statuses = health.status.chains.iter();
     let statuses =

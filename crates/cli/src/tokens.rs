@@ -9,7 +9,7 @@ use crate::arguments::{GlobalOptions, parse_address};
 use crate::connection::connect;
 use crate::failure::Failure;
 use crate::signer::{Signer, SignerArguments};
-use crate::views::add_amount;
+use crate::views::{add_amount, describe_listings};
 
 #[derive(Subcommand)]
 pub enum TokenCommand {
@@ -44,7 +44,11 @@ pub struct IssuanceArguments {
 
 pub async fn run_command(command: TokenCommand, options: &GlobalOptions) -> Result<Value, Failure> {
     let (issuance, cap) = match &command {
-        TokenCommand::List => return list_tokens(options).await,
+        TokenCommand::List => {
+            return Ok(
+                json!({ "tokens": describe_listings(&connect(options).await?.get_registry()) }),
+            );
+        }
         TokenCommand::Create { issuance, cap } => {
             (issuance, Some(cap.as_ref().unwrap_or(&issuance.amount)))
         }
@@ -66,13 +70,4 @@ pub async fn run_command(command: TokenCommand, options: &GlobalOptions) -> Resu
     let mut report = signer.describe_submission(transfer_id, receipt, Vec::new());
     report["recipient"] = json!(recipient.to_string());
     Ok(add_amount(report, token, amount, &registry))
-}
-
-async fn list_tokens(options: &GlobalOptions) -> Result<Value, Failure> {
-    let registry = connect(options).await?.get_registry();
-    let tokens = registry.iterate_token_listings().map(|listing| {
-        let token = listing.token.to_string();
-        json!({ "token": token, "symbol": listing.symbol, "decimals": listing.decimals })
-    });
-    Ok(json!({ "tokens": Vec::from_iter(tokens) }))
 }

@@ -108,18 +108,6 @@ pub async fn run_command(
     }
 }
 
-/// Returns whether no relayer will deliver the exit. A claim then either settles it or says why it
-/// is refused.
-pub fn needs_own_claim(status: &OutputStatus) -> bool {
-    use ClaimWait::{DestinationPolicy, OverQuota};
-    matches!(status, OutputStatus::ExitCertified(OverQuota | DestinationPolicy(_)))
-}
-
-/// Returns whether the destination runs other software, so that no credit can be waited for.
-pub fn is_external(status: &OutputStatus) -> bool {
-    matches!(status, OutputStatus::ExitCertified(ClaimWait::ExternalDestination))
-}
-
 /// Returns the status of each output: at once, or with `should_settle` when all are credited.
 async fn follow_outputs(
     signer: &Signer,
@@ -128,11 +116,6 @@ async fn follow_outputs(
     should_settle: bool,
 ) -> Result<Vec<OutputStatus>, ApiError> {
     let (client, is_over_quota) = (&signer.client, receipt.certificate.inclusion.is_over_quota);
-    let assume_wait = |claim_mode| match claim_mode {
-        ClaimMode::Manual => ClaimWait::ManualClaim,
-        ClaimMode::Automatic if is_over_quota => ClaimWait::OverQuota,
-        ClaimMode::Automatic => ClaimWait::AutomaticDelivery,
-    };
     let query = signer.build_query(transfer_id);
     let status = if should_settle {
         Some(client.get_transfer_status(query).await?)
@@ -140,23 +123,21 @@ async fn follow_outputs(
         let client = client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
         client.get_transfer_status(query).await.ok()
     };
-    let outputs = match status {
-        Some(TransferStatus::Certified { outputs, .. }) => outputs,
-        // The receipt proves more than a server that is behind, or a destination that is down.
-        _ => Vec::from_iter(
-            receipt
-                .get_exits()
-                .iter()
-                .map(|exit| OutputStatus::ExitCertified(assume_wait(exit.payment.claim_mode))),
-        ),
-    };
+    let outputs =
+        match status {
+            Some(TransferStatus::Certified { outputs, .. }) => outputs,
+            // The receipt proves more than a server that is behind, or a destination that is down.
+            _ => Vec::from_iter(receipt.get_exits().iter().map(|exit| {
+                OutputStatus::ExitCertified(ClaimWait::new(exit, is_over_quota, None))
+            })),
+        };
     if !should_settle {
         return Ok(outputs);
     }
-    for (index, _) in outputs.iter().enumerate().filter(|(_, output)| needs_own_claim(output)) {
+    for (index, _) in outputs.iter().enumerate().filter(|(_, output)| output.needs_own_claim()) {
         client.claim_output(receipt, index).await?;
     }
-    if outputs.iter().any(is_external) {
+    if outputs.iter().any(OutputStatus::is_external) {
         return Ok(outputs);
     }
     Ok(client.wait_for_settlement(receipt).await?.into_iter().map(OutputStatus::Settled).collect())

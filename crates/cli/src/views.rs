@@ -1,17 +1,24 @@
 //! The JSON form of protocol values. Amounts and positions are strings, since they may pass 2^53.
 
-use buttonwood_client::OutputStatus;
-use buttonwood_protocol::{Amount, Certificate, ClaimMode, ClaimReceipt, Exit, Registry, TokenId};
+use buttonwood_client::{OutputStatus, TransferQuery, TransferStatus};
+use buttonwood_protocol::{
+    Amount, Certificate, ClaimMode, ClaimReceipt, Exit, Registry, TokenId, TokenListing,
+};
 use serde_json::{Value, json};
 
 use crate::amounts::format_decimal;
 
+/// Adds `token` and its symbol to the object `view`.
+pub fn add_token(mut view: Value, token: TokenId, registry: &Registry) -> Value {
+    view["token"] = json!(token.to_string());
+    view["symbol"] = json!(registry.get_token_listing(token).map(|listing| &listing.symbol));
+    view
+}
+
 /// Adds a token and an amount of it to the object `view`. `amount` is in the token's decimals, and
 /// like `symbol` it is null for a token that is not listed.
-pub fn add_amount(mut view: Value, token: TokenId, amount: Amount, registry: &Registry) -> Value {
-    let listing = registry.get_token_listing(token);
-    view["token"] = json!(token.to_string());
-    view["symbol"] = json!(listing.map(|listing| &listing.symbol));
+pub fn add_amount(view: Value, token: TokenId, amount: Amount, registry: &Registry) -> Value {
+    let (mut view, listing) = (add_token(view, token, registry), registry.get_token_listing(token));
     view["amount"] = json!(listing.map(|listing| format_decimal(amount, listing.decimals)));
     view["base_units"] = json!(amount.to_string());
     view
@@ -41,7 +48,7 @@ pub fn describe_credit(receipt: &ClaimReceipt, registry: &Registry) -> Value {
 }
 
 /// One output of a withdrawal whose sender, source and transfer id are printed above it.
-pub fn describe_output(exit: &Exit, status: &OutputStatus, registry: &Registry) -> Value {
+fn describe_output(exit: &Exit, status: &OutputStatus, registry: &Registry) -> Value {
     let (height, waiting_for) = match status {
         OutputStatus::ExitCertified(wait) => (None, Some(wait.to_string())),
         OutputStatus::ClaimCommitted { height } => {
@@ -58,6 +65,40 @@ pub fn describe_output(exit: &Exit, status: &OutputStatus, registry: &Registry) 
         "waiting_for": waiting_for,
     });
     add_amount(view, exit.payment.token, exit.payment.amount, registry)
+}
+
+pub fn describe_transfer(
+    query: &TransferQuery,
+    status: &TransferStatus,
+    registry: &Registry,
+) -> Value {
+    let mut report = json!({
+        "transfer_id": query.transfer_id.to_string(),
+        "chain": query.source.0,
+        "sender": query.sender.to_string(),
+        "stage": status.get_stage().get_name(),
+    });
+    match status {
+        TransferStatus::Unknown | TransferStatus::Expired => {}
+        TransferStatus::Committed { height } => {
+            report["height"] = json!(height.0);
+            report["waiting_for"] = json!("the certificate of the source's epoch");
+        }
+        TransferStatus::Certified { receipt, outputs } => {
+            report["height"] = json!(receipt.certificate.header.height.0);
+            if !outputs.is_empty() {
+                let outputs = receipt.get_exits().iter().zip(outputs);
+                report["outputs"] =
+                    outputs.map(|(exit, status)| describe_output(exit, status, registry)).collect();
+            }
+        }
+    }
+    report
+}
+
+pub fn describe_listings(registry: &Registry) -> Value {
+    let describe_listing = |TokenListing { token, symbol, decimals }: &TokenListing| json!({ "token": token.to_string(), "symbol": symbol, "decimals": decimals });
+    registry.iterate_token_listings().map(describe_listing).collect()
 }
 
 pub fn describe_certificate(Certificate { header, inclusion }: &Certificate) -> Value {

@@ -9,10 +9,10 @@ use clap::Args;
 use serde_json::{Value, json};
 
 use super::run::{AuditRun, AuditedChain};
-use super::tables::{add_token, format_total, write_csv};
+use super::tables::{format_total, write_csv};
 use crate::arguments::GlobalOptions;
 use crate::failure::Failure;
-use crate::views::add_amount;
+use crate::views::{add_amount, add_token};
 
 const CREDIT_COLUMNS: [&str; 7] =
     ["source", "token", "symbol", "credit_count", "credited", "source_height", "source_exit_count"];

@@ -17,8 +17,7 @@ use super::run::MIN_CACHE_BYTES;
 use crate::arguments::GlobalOptions;
 use crate::connection::connect;
 use crate::failure::{Failure, IoContext};
-use crate::output::{print_notice, show_progress};
-use crate::overwrite::{ProtectedKind, check_overwrite};
+use crate::output::{ProtectedKind, check_overwrite, print_notice, show_progress};
 use crate::signals::StopSignals;
 
 const MAX_CONCURRENT_CHAINS: usize = 8;

@@ -12,11 +12,12 @@ use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 
 use super::run::AuditRun;
-use super::tables::{add_token, format_total, write_csv};
+use super::tables::{format_total, write_csv};
 use crate::arguments::GlobalOptions;
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::output::show_progress;
 use crate::signals::StopSignals;
+use crate::views::add_token;
 
 /// A list of chains in an error message ends after this many. The report has them all.
 const MAX_NAMED_CHAINS: usize = 10;

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use buttonwood_audit::{ExportError, ExportHeader, ExportReader, SavedAudit};
+use buttonwood_client::ErrorCode;
 use buttonwood_deployment::raise_open_file_limit;
 use buttonwood_protocol::{ChainId, Height, NetworkId};
 use futures::{StreamExt, stream};
@@ -18,7 +19,7 @@ use tokio::task::spawn_blocking;
 
 use crate::arguments::GlobalOptions;
 use crate::connection::find_trusted_network;
-use crate::failure::{Failure, FailureClass, IoContext};
+use crate::failure::{Failure, IoContext};
 use crate::output::{print_notice, show_progress};
 use crate::signals::StopSignals;
 
@@ -78,7 +79,7 @@ fn list_exports(path: &Path) -> Result<Vec<PathBuf>, Failure> {
     paths.sort();
     if paths.is_empty() {
         let message = format!("the directory {} holds no *.export file", path.display());
-        return Err(Failure::new(FailureClass::Usage, "INVALID_ARGUMENT", message));
+        return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
     }
     Ok(paths)
 }

@@ -4,18 +4,11 @@ use std::path::Path;
 
 use buttonwood_audit::Total;
 use buttonwood_protocol::{Registry, TokenId};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::amounts::{BASE_UNIT_SUFFIX, insert_decimal_point};
 use crate::failure::{Failure, IoContext};
 use crate::output::{OutputFile, escape_cell};
-
-/// Adds `token` and its symbol to the object `row`.
-pub fn add_token(mut row: Value, token: TokenId, registry: &Registry) -> Value {
-    row["token"] = json!(token.to_string());
-    row["symbol"] = json!(registry.get_token_listing(token).map(|listing| &listing.symbol));
-    row
-}
 
 /// Returns `total` in the token's decimals, or with [`BASE_UNIT_SUFFIX`] if it is not listed.
 pub fn format_total(total: Total, token: TokenId, registry: &Registry) -> String {

@@ -11,10 +11,9 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 
-use super::plan::{Batch, MAX_BATCH_OUTPUTS, Plan};
+use super::plan::{Batch, MAX_BATCH_ROWS, Plan};
 use super::results::{Outcome, Status};
 use crate::signer::Signer;
-use crate::transfer::{is_external, needs_own_claim};
 
 const MAX_SUBMITTED_ROWS: usize = 10_000;
 const MAX_CONCURRENT_LOOKUPS: usize = 128;
@@ -231,7 +230,7 @@ impl<'a> Execution<'a> {
         tokio::join!(
             stream::iter(local).for_each_concurrent(MAX_SUBMITTED_ROWS, submit_batch),
             stream::iter(remote)
-                .for_each_concurrent(MAX_SUBMITTED_ROWS / MAX_BATCH_OUTPUTS, submit_batch),
+                .for_each_concurrent(MAX_SUBMITTED_ROWS / MAX_BATCH_ROWS, submit_batch),
         );
         first_error.take().map_or(Ok(()), Err)
     }
@@ -259,10 +258,10 @@ impl<'a> Execution<'a> {
             let found = self.find_operation(batch.transfer_id, self.plan.build_action(batch));
             if let Some((receipt, outputs)) = found.await? {
                 self.record_receipt(batch, &receipt, &outputs);
-                let is_final = |output| {
+                let is_final = |output: &OutputStatus| {
                     matches!(output, &OutputStatus::Settled(_))
-                        || needs_own_claim(output)
-                        || is_external(output)
+                        || output.needs_own_claim()
+                        || output.is_external()
                 };
                 if outputs.iter().all(is_final) {
                     return self.claim_outputs(batch, &receipt, &outputs).await;
@@ -279,7 +278,7 @@ impl<'a> Execution<'a> {
         receipt: &OperationReceipt,
         outputs: &[OutputStatus],
     ) -> Result<(), ApiError> {
-        let indexes = (0..outputs.len()).filter(|index| needs_own_claim(&outputs[*index]));
+        let indexes = (0..outputs.len()).filter(|index| outputs[*index].needs_own_claim());
         let claims = indexes.map(|index| async move {
             let credit = self.signer.client.claim_output(receipt, index).await?;
             let height = credit.certificate.header.height;

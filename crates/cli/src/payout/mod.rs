@@ -9,7 +9,6 @@ mod sheet;
 mod validation;
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use buttonwood_protocol::Output;
 use clap::Args;
@@ -115,7 +114,7 @@ pub async fn run_payout(
     let get_row_text = |index: usize| sheet.rows[index].cells.as_slice();
     let names = (name, arguments.payout.repeat_of.as_deref());
     let plan = &Plan::new(names, sender, &payments, &totals, get_row_text);
-    let execution = Execution::new(signer, plan, Duration::from_secs(options.timeout_seconds));
+    let execution = Execution::new(signer, plan, options.get_timeout());
     let payout = Payout { name, arguments, signer, sheet, plan, totals, execution, results_path };
     payout.run_steps().await
 }

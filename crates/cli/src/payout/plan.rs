@@ -18,7 +18,7 @@ use buttonwood_protocol::{
 use sha2::{Digest, Sha256};
 
 /// Small enough for any practical exit quota. A change makes unfinished payouts conflict.
-pub const MAX_BATCH_OUTPUTS: usize = 100;
+pub const MAX_BATCH_ROWS: usize = 100;
 /// Two different files have the same guards with a probability of about `2^-GUARD_BITS`.
 const GUARD_BITS: u32 = 64;
 
@@ -82,12 +82,12 @@ impl Plan {
         let mut row_indexes = Vec::from_iter(0..rows.len());
         row_indexes.sort_by_key(|&index| (get_key(&rows[index]), get_row_text(index)));
         let payments = Vec::from_iter(row_indexes.iter().map(|&index| rows[index]));
-        let digest: Hash = Sha256::digest(encode(&(MAX_BATCH_OUTPUTS as u32, &payments))).into();
+        let digest: Hash = Sha256::digest(encode(&(MAX_BATCH_ROWS as u32, &payments))).into();
 
         let (mut batches, mut start) = (Vec::new(), 0);
         for group in payments.chunk_by(|left, right| left.destination == right.destination) {
             let destination = group[0].destination;
-            for chunk in group.chunks(if destination == source { 1 } else { MAX_BATCH_OUTPUTS }) {
+            for chunk in group.chunks(if destination == source { 1 } else { MAX_BATCH_ROWS }) {
                 let transfer_id = TransferId(hash_parts("batch-id", name, &digest, batches.len()));
                 batches.push(Batch { transfer_id, destination, range: start..start + chunk.len() });
                 start += chunk.len();

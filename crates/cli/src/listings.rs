@@ -13,15 +13,14 @@ use serde_json::{Value, json};
 use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
 use crate::connection::connect;
 use crate::failure::Failure;
-use crate::queries::describe_transfer;
-use crate::views::add_amount;
+use crate::views::{add_amount, describe_transfer};
 
 /// A report is built in memory.
 const MAX_LIMIT: i64 = 100_000;
 const MAX_CONCURRENT_STATUSES: usize = 32;
 
 #[derive(Subcommand)]
-pub enum HistoryCommand {
+pub enum ListingCommand {
     /// Print what a wallet has sent, received and minted on a chain, newest first
     History {
         #[command(flatten)]
@@ -98,13 +97,13 @@ pub enum Role {
 }
 
 pub async fn run_command(
-    command: HistoryCommand,
+    command: ListingCommand,
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
     let client = &connect(options).await?;
     let registry = &client.get_registry();
     match command {
-        HistoryCommand::History { wallet, kinds, oldest_first, page } => {
+        ListingCommand::History { wallet, kinds, oldest_first, page } => {
             let kinds = kinds.into_iter().map(|kind| match kind {
                 Kind::Sent => EntryKind::Sent,
                 Kind::Received => EntryKind::Received,
@@ -122,7 +121,7 @@ pub async fn run_command(
             let entries = page.items.iter().map(|entry| describe_entry(entry, registry));
             finish_report("entries", entries.collect(), &page)
         }
-        HistoryCommand::Unclaimed { wallet, role, other_chain, page } => {
+        ListingCommand::Unclaimed { wallet, role, other_chain, page } => {
             let role = match role {
                 Role::Sender => WalletRole::Sender,
                 Role::Recipient => WalletRole::Recipient,
@@ -135,7 +134,7 @@ pub async fn run_command(
                 page.items.iter().map(|transfer| describe_unclaimed(transfer, registry));
             finish_report("transfers", transfers.collect(), &page)
         }
-        HistoryCommand::FindTransfer { id, chain, page } => {
+        ListingCommand::FindTransfer { id, chain, page } => {
             let page =
                 read_pages(page, async |page| client.find_transfers(id, chain, page).await).await?;
             let transfers = futures::stream::iter(&page.items)
@@ -143,7 +142,7 @@ pub async fn run_command(
                 .buffered(MAX_CONCURRENT_STATUSES);
             finish_report("transfers", transfers.collect().await, &page)
         }
-        HistoryCommand::FindWallet { address } => {
+        ListingCommand::FindWallet { address } => {
             let all = PageArguments { limit: u32::MAX, page_token: None };
             let page =
                 read_pages(all, async |page| client.find_wallet(address, page).await).await?;

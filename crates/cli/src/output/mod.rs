@@ -1,0 +1,77 @@
+//! Prints reports, failures and progress. A report is a JSON object.
+
+mod file;
+mod overwrite;
+mod text;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+pub use self::file::{OutputFile, escape_cell, write_file};
+pub use self::overwrite::{ProtectedKind, check_overwrite};
+use self::text::render_lines;
+pub use self::text::render_pairs;
+use crate::failure::{Failure, FailureClass, IoContext};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub struct Printer {
+    pub is_json: bool,
+}
+
+impl Printer {
+    pub fn print_report(self, report: &Value) -> Result<(), Failure> {
+        self.print_line(&render_lines(report).join("\n"), report)
+    }
+
+    /// Prints `text`, or `json` in JSON mode.
+    pub fn print_line(self, text: &str, json: &Value) -> Result<(), Failure> {
+        let mut output = io::stdout().lock();
+        let result =
+            if self.is_json { writeln!(output, "{json}") } else { writeln!(output, "{text}") };
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(Failure::new(
+                FailureClass::Interrupted,
+                "INTERRUPTED",
+                "standard output was closed",
+            )),
+            result => result.with_action("write to standard output"),
+        }
+    }
+
+    pub fn print_failure(self, failure: &Failure) -> ExitCode {
+        // If the output is closed, the exit code is all that can report the failure.
+        if self.is_json {
+            let mut report = failure.partial_report.as_deref().cloned().unwrap_or(json!({}));
+            report["error"] = failure.to_json();
+            self.print_report(&report).ok();
+        } else {
+            if let Some(report) = &failure.partial_report {
+                self.print_report(report).ok();
+            }
+            let retriable = if failure.is_retriable() { "retriable" } else { "not retriable" };
+            print_notice(&format!("error {} ({retriable}): {}", failure.code, failure.message));
+        }
+        ExitCode::from(failure.class as u8)
+    }
+}
+
+/// Prints to standard error, which may be closed.
+pub fn print_notice(text: &str) {
+    writeln!(io::stderr(), "{text}").ok();
+}
+
+/// Runs `work`, and prints the line that `describe` returns at its start and then at an interval.
+pub async fn show_progress<T>(describe: impl Fn() -> String, work: impl Future<Output = T>) -> T {
+    tokio::pin!(work);
+    loop {
+        print_notice(&describe());
+        if let Ok(output) = tokio::time::timeout(PROGRESS_INTERVAL, &mut work).await {
+            return output;
+        }
+    }
+}
