@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use buttonwood_messages::aggregator::{
     AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService, AttestedHeader,
@@ -16,26 +15,20 @@ use buttonwood_protocol::{
     RegistryVersion, encode,
 };
 use buttonwood_replication::{NotLeader, Replica, ReplicatedState, Role};
-use buttonwood_runtime::RateLimiter;
 use buttonwood_transport::{Endpoint, serve_rpc};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::AggregatorSettings;
+use crate::limiters::{HeaderLimiter, ReadLimiter};
 use crate::machine::Machine;
-use crate::pacer::Pacer;
 use crate::proposer::Request;
 use crate::signer::Signer;
 use crate::state::StateView;
 use crate::submission::Submission;
 use crate::verifier::Verifier;
 
-/// The read budget of one chain replica. A unit is about one checkpoint proof in the reply.
-const READ_UNITS_PER_SECOND: u64 = 1_000;
-const READ_BURST_SECONDS: u64 = 4;
-/// The operator's own nodes read for many clients.
-const HUB_READ_MULTIPLIER: u64 = 20;
 /// Stands for the ReadIndex round and the messages of any read.
 const BASE_READ_UNITS: u64 = 4;
 
@@ -49,18 +42,14 @@ pub struct Aggregator {
     pub errors: LabeledCounter,
     role: watch::Receiver<Role>,
     requests: mpsc::Sender<Request>,
-    // The keys of these maps come from operator-signed node records and the registry.
+    /// The keys come from operator-signed node records and the registry.
     refusals: Mutex<BTreeMap<ChainId, AggregatorError>>,
-    header_limiters: Mutex<BTreeMap<ChainId, (RateLimiter, Pacer)>>,
-    read_limiters: Mutex<BTreeMap<NodeId, RateLimiter>>,
+    header_limiter: Mutex<HeaderLimiter>,
+    read_limiter: Mutex<ReadLimiter>,
 }
 
 fn build_redirect(NotLeader { leader }: NotLeader) -> AggregatorError {
     AggregatorError::NotLeader { leader }
-}
-
-fn get_read_rate(caller: NodeId) -> u64 {
-    READ_UNITS_PER_SECOND * if caller.get_chain().is_some() { 1 } else { HUB_READ_MULTIPLIER }
 }
 
 /// Returns the read units of `reply`.
@@ -85,14 +74,14 @@ impl Aggregator {
             context: context.clone(),
             role: replica.watch_role(),
             replica,
+            header_limiter: Mutex::new(HeaderLimiter::new(&settings)),
             settings,
             signer: Signer::new(keys),
             verifier: Verifier::start(context.get_host(), context.registry.get(), requests.clone()),
             requests,
             errors: LabeledCounter::new("reason", &["overloaded"]),
             refusals: Mutex::default(),
-            header_limiters: Mutex::default(),
-            read_limiters: Mutex::default(),
+            read_limiter: Mutex::default(),
         }
     }
 
@@ -221,7 +210,11 @@ impl Aggregator {
         headers: Vec<AttestedHeader>,
     ) -> Result<Certifications, AggregatorError> {
         let mut submission = Submission::new(chain, headers)?;
-        let (admitted_count, release_at) = self.admit_headers(chain, submission.headers.len())?;
+        let (admitted_count, release_at) = self.header_limiter.lock().admit_headers(
+            chain,
+            submission.headers.len(),
+            Instant::now(),
+        )?;
         submission.headers.truncate(admitted_count);
         if Instant::now() < release_at {
             sleep_until(release_at).await;
@@ -229,28 +222,6 @@ impl Aggregator {
         let (reply, receiver) = oneshot::channel();
         self.verifier.push_submission(submission, reply);
         self.wait_for_reply(receiver).await
-    }
-
-    /// Returns how many of `header_count` headers the chain's rate limit admits, which is at least
-    /// one, and when they may proceed. That limit also bounds the submissions that wait.
-    fn admit_headers(
-        &self,
-        chain: ChainId,
-        header_count: usize,
-    ) -> Result<(usize, Instant), AggregatorError> {
-        let AggregatorSettings { headers_per_second, header_burst, .. } = self.settings;
-        let mut limiters = self.header_limiters.lock();
-        let now = Instant::now();
-        let (limiter, pacer) = limiters.entry(chain).or_insert_with(|| {
-            let interval = Duration::from_millis(self.settings.submission_interval_ms.unwrap_or(0));
-            (RateLimiter::new(headers_per_second, header_burst, now), Pacer::new(interval, now))
-        });
-        let count = limiter.get_available(now).min(header_count as u64);
-        if count == 0 {
-            return Err(AggregatorError::Overloaded);
-        }
-        limiter.take_saturating(count, now);
-        Ok((count as usize, pacer.schedule_release(now)))
     }
 
     async fn update_registry(
@@ -275,30 +246,17 @@ impl Aggregator {
         read: impl FnOnce(&StateView) -> Result<T, AggregatorError>,
         build_reply: fn(T) -> AggregatorReply,
     ) -> Result<AggregatorReply, AggregatorError> {
-        self.check_read_budget(caller)?;
-        self.charge_read_budget(caller, BASE_READ_UNITS);
+        let check_budget = || self.read_limiter.lock().check_budget(caller, Instant::now());
+        let charge_units =
+            |units| self.read_limiter.lock().charge_units(caller, units, Instant::now());
+        check_budget()?;
+        charge_units(BASE_READ_UNITS);
         self.replica.confirm_leadership().await.map_err(build_redirect)?;
         let replicated = self.replica.lock_state().await;
         // Checked again, because the caller's concurrent reads are charged only as they finish.
-        self.check_read_budget(caller)?;
+        check_budget()?;
         let reply = build_reply(read(&self.build_view(&replicated).map_err(build_redirect)?)?);
-        self.charge_read_budget(caller, count_reply_units(&reply) as u64);
+        charge_units(count_reply_units(&reply) as u64);
         Ok(reply)
-    }
-
-    /// A reply's size is known only afterwards, so a read needs one second of budget in reserve.
-    fn check_read_budget(&self, caller: NodeId) -> Result<(), AggregatorError> {
-        let limiters = self.read_limiters.lock();
-        match limiters.get(&caller).map(|limiter| limiter.get_available(Instant::now())) {
-            Some(units) if units < get_read_rate(caller) => Err(AggregatorError::Overloaded),
-            _ => Ok(()),
-        }
-    }
-
-    fn charge_read_budget(&self, caller: NodeId, units: u64) {
-        let (rate, now) = (get_read_rate(caller), Instant::now());
-        let build_limiter = || RateLimiter::new(rate, rate * READ_BURST_SECONDS, now);
-        let mut limiters = self.read_limiters.lock();
-        limiters.entry(caller).or_insert_with(build_limiter).take_saturating(units, now);
     }
 }

@@ -53,7 +53,7 @@ impl Cluster {
         }
         let clients =
             [(0, 0), (0, 1), (1, 0)].map(|(chain, index)| get_chain_replica(chain, index));
-        for node in clients.into_iter().chain([NodeId::Operator]) {
+        for node in clients.into_iter().chain([NodeId::Operator, NodeId::Gateway(0)]) {
             network.add_node(node, 0, UNUSED_ADDRESS);
         }
         let mut replicas = Vec::new();
@@ -242,6 +242,36 @@ fn chain_that_submits_without_pause_causes_one_checkpoint_an_interval() {
             let interval_count = started_at.elapsed().as_millis() as u64 / INTERVAL_MS;
             assert!(call_count <= u64::from(RELEASE_BURST) + interval_count);
         }
+    });
+}
+
+#[test]
+fn forwarded_headers_need_a_gateway_and_their_chains_signature_on_exactly_them() {
+    let cluster = Cluster::start(AggregatorSettings::default());
+    let headers = build_call(&build_headers(0, 2)).headers;
+    let forward_headers = async |caller, chain, key_chain, signed: &[AttestedHeader]| {
+        let hash = HubMethod::SubmitHeaders.compute_request_hash(&encode(&signed.to_vec()));
+        let (nonce, key) = (HubNonce { time_ms: 0, random: 0 }, build_chain_key(key_chain));
+        let authorization =
+            HubAuthorization::sign(ChainId(chain), nonce, hash, get_network(), &key);
+        let call = ForwardHeaders { authorization, headers: headers.clone() };
+        cluster.call_leader(caller, call).await.map(|reply| reply.inclusions)
+    };
+    let gateway = NodeId::Gateway(0);
+    cluster.run_client(async {
+        for (caller, chain, key_chain, signed) in [
+            (get_chain_replica(1, 0), 0, 0, &headers[..]),
+            (gateway, 0, 1, &headers[..]),
+            (gateway, 1, 1, &headers[..]),
+            (gateway, 0, 0, &headers[..1]),
+        ] {
+            let result = forward_headers(caller, chain, key_chain, signed).await;
+            assert!(matches!(result, Err(AggregatorError::PermissionDenied(_))), "{result:?}");
+        }
+        let inclusions = forward_headers(gateway, 0, 0, &headers).await.unwrap();
+        assert_eq!(inclusions.len(), 2);
+        // A replay gets the original certificates.
+        assert_eq!(forward_headers(gateway, 0, 0, &headers).await, Ok(inclusions));
     });
 }
 
