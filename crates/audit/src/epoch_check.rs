@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use buttonwood_protocol::{
     Address, CertifiedEpoch, CheckpointCache, EpochRecord, Exit, ExitSummary, LedgerBatch,
-    NetworkId, Registry, SignedOperation, TokenId, verify_signatures, verify_witness_cached,
+    NetworkId, Registry, SignedOperation, TokenId, measure_encoding, verify_signatures,
+    verify_witness_cached,
 };
 use rayon::prelude::*;
 
@@ -104,7 +105,7 @@ fn find_invalid_signature(operations: &[SignedOperation], network: NetworkId) ->
 }
 
 fn measure_epoch(CertifiedEpoch { certificate, record }: &CertifiedEpoch) -> EpochStatistics {
-    let witness_bytes = borsh::object_length(&record.witness).expect("a witness can be encoded");
+    let witness_bytes = measure_encoding(&record.witness);
     EpochStatistics {
         height: certificate.header.height,
         certified_at_ms: certificate.inclusion.get_checkpoint().time_ms,

@@ -12,7 +12,14 @@ use crate::Hash;
 pub struct DecodeError(String);
 
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
-    borsh::to_vec(value).expect("a bounded value can be encoded in memory")
+    let mut bytes = Vec::with_capacity(measure_encoding(value));
+    value.serialize(&mut bytes).expect("a bounded value can be encoded in memory");
+    bytes
+}
+
+/// Returns the length of [`encode`]'s output. Measuring first is cheaper than growing a buffer.
+pub fn measure_encoding<T: BorshSerialize + ?Sized>(value: &T) -> usize {
+    borsh::object_length(value).expect("a bounded value can be encoded")
 }
 
 /// Decodes all of `bytes`; trailing bytes are an error.

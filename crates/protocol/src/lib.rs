@@ -47,7 +47,7 @@ pub use checkpoint_cache::CheckpointCache;
 pub use claim::{ClaimBundle, ClaimError, ClaimedExit, VerifiedClaims, list_claim_runs};
 pub use claim_policy::{ClaimPolicy, MAX_POLICY_ENTRIES, PolicyUpdate, VersionedPolicy};
 pub use claim_set::{CheckpointClaims, SourceClaims, merge_claims};
-pub use encoding::{DecodeError, decode, encode};
+pub use encoding::{DecodeError, decode, encode, measure_encoding};
 pub use epoch::{ChainState, EpochError, EpochInput, ExecutedEpoch};
 pub use exit::{ClaimMode, Exit, Payment, Withdrawal, hash_exits};
 pub use exit_tree::{ExitTreeProof, hash_epoch_exits};

@@ -4,12 +4,11 @@
 //! RPC) and the Borsh payload. Integers are little-endian.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::decode;
+use buttonwood_protocol::{decode, measure_encoding};
 
 use crate::TransportError;
 
 const HEADER_BYTES: usize = 13;
-const INITIAL_FRAME_CAPACITY_BYTES: usize = 256;
 /// A larger reassembly buffer is freed when it is empty and the socket has nothing to read.
 const MAX_IDLE_BUFFER_BYTES: usize = 2048;
 
@@ -48,17 +47,14 @@ pub(crate) fn encode_frame(
     payload: &impl BorshSerialize,
     limit_bytes: usize,
 ) -> Result<Vec<u8>, TransportError> {
-    let mut bytes = Vec::with_capacity(INITIAL_FRAME_CAPACITY_BYTES);
-    let header = Header { payload_bytes: 0, kind, call_id };
+    let size_bytes = measure_encoding(payload);
+    let payload_bytes = u32::try_from(size_bytes).ok().filter(|_| size_bytes <= limit_bytes);
+    let payload_bytes =
+        payload_bytes.ok_or(TransportError::TooLarge { size_bytes, limit_bytes })?;
+    let mut bytes = Vec::with_capacity(HEADER_BYTES + size_bytes);
+    let header = Header { payload_bytes, kind, call_id };
     (header, payload).serialize(&mut bytes).expect("a message can be encoded in memory");
-    let size_bytes = bytes.len() - HEADER_BYTES;
-    match u32::try_from(size_bytes) {
-        Ok(length) if size_bytes <= limit_bytes => {
-            bytes[..4].copy_from_slice(&length.to_le_bytes());
-            Ok(bytes)
-        }
-        _ => Err(TransportError::TooLarge { size_bytes, limit_bytes }),
-    }
+    Ok(bytes)
 }
 
 /// Encodes a frame whose payload has a small fixed size.
