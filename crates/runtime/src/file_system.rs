@@ -4,6 +4,7 @@
 //! renaming or removal survives only after [`FileSystem::sync_directory`] on its parent.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -24,6 +25,10 @@ pub trait File: Send + Sync {
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable (`fdatasync`).
     fn sync(&self) -> io::Result<()>;
+    /// Hints that the synced bytes below `end_offset` need not stay in the page cache.
+    fn evict_from_cache(&self, _end_offset: NonZeroU64) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub trait FileSystem: Send + Sync {

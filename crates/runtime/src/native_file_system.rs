@@ -56,6 +56,11 @@ impl File for NativeFile {
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
     }
+
+    #[cfg(target_os = "linux")]
+    fn evict_from_cache(&self, end_offset: std::num::NonZeroU64) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, 0, Some(end_offset), rustix::fs::Advice::DontNeed)?)
+    }
 }
 
 fn build_open_options() -> fs::OpenOptions {

@@ -4,6 +4,7 @@
 
 mod repair;
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -197,7 +198,17 @@ impl Archive {
             self.file_system.sync_directory(&self.directory).with_path("sync", &self.directory)?;
         }
         self.tail.lock().synced_length = end;
-        Ok(())
+        self.evict_before(start, &open_segment)
+    }
+
+    /// Drops from the page cache the bytes below `offset` in the last segment that has any. Old
+    /// records are rarely read, and their pages would displace the tables'.
+    fn evict_before(&self, offset: u64, open_segment: &Option<(u64, Arc<dyn File>)>) -> Result<()> {
+        let Some(last_offset) = offset.checked_sub(1) else { return Ok(()) };
+        let end_offset = NonZeroU64::MIN.saturating_add(last_offset % self.segment_bytes);
+        self.use_segment(open_segment, last_offset / self.segment_bytes, "evict", |file| {
+            file.evict_from_cache(end_offset)
+        })
     }
 
     fn write_buffer(&self, tail: &mut Tail) -> Result<()> {
