@@ -10,6 +10,7 @@ mod file_system;
 mod host;
 mod native_file_system;
 mod native_platform;
+mod parallel;
 mod rate_limiter;
 #[cfg(feature = "simulation")]
 pub mod simulation;
@@ -18,5 +19,6 @@ mod throttle;
 pub use fair_queue::{FairQueue, FairQueueLimits};
 pub use file_system::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileSystem};
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
+pub use parallel::{join_computations, map_computations};
 pub use rate_limiter::RateLimiter;
 pub use throttle::Throttle;

@@ -203,6 +203,10 @@ impl Store {
         StoreSnapshot { tables, generation: self.generation.clone() }
     }
 
+    pub fn is_last_flush(&self, snapshot: &StoreSnapshot) -> bool {
+        Arc::ptr_eq(&snapshot.tables, &self.lower_layers.read().tables)
+    }
+
     /// Starts to build a replacement for this store, without IO. This store stays usable.
     pub fn begin_import(&self) -> SnapshotImporter {
         SnapshotImporter::new(self.generation.parent.clone())

@@ -17,6 +17,7 @@ use foldhash::{HashMap, HashSet};
 
 use super::claim_selection::ClaimAdmission;
 use super::job::{ClaimDecisions, ClaimOrigin, Job, OperationJob, VerifiedJob};
+use super::prefetch::prefetch_operations;
 use crate::state::tables::{self, ItemLocation};
 use crate::state::{BalanceCache, DraftLedger, EpochEntry, State};
 
@@ -162,6 +163,8 @@ impl Draft {
         allowance: ExitAllowance,
         admission: &mut ClaimAdmission,
     ) {
+        let room = self.max_bytes.saturating_sub(self.byte_count) / get_operation_bytes(1);
+        prefetch_operations(jobs, room, &state.store, &mut self.ledger.cache);
         while let Some(job) = jobs.pop_front() {
             let remainder = match job {
                 Job::Operations(job) => {
@@ -172,9 +175,10 @@ impl Draft {
             if let Some(job) = remainder {
                 jobs.push_front(job);
                 (self.is_full, self.has_work) = (true, true);
-                return;
+                break;
             }
         }
+        self.ledger.cache.set_prefetched(HashMap::default());
     }
 
     pub(super) fn has_room(&self, byte_count: usize, map_update_count: usize) -> bool {

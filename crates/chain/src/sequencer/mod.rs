@@ -15,6 +15,7 @@ mod fair_lock;
 mod history;
 mod intake;
 mod job;
+mod prefetch;
 mod recovery;
 mod retirement;
 mod schedule;

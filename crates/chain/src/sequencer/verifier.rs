@@ -7,15 +7,14 @@ use std::time::Duration;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ClaimBundle, ClaimMode, Registry, VerifiedClaims, verify_signatures};
-use buttonwood_storage::StoreSnapshot;
 use futures::StreamExt;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use tokio::sync::mpsc;
 
 use super::job::{ClaimJob, ClaimOrigin, Job, OperationJob, VerifiedJob};
+use super::prefetch::look_up_transfer_ids;
 use super::retirement::{has_unexpected_retirement_proof, lacks_retirement_proof};
 use super::{Chain, Sequencer};
-use crate::state::tables::OPERATIONS;
 
 const MAX_CONCURRENT_CHUNKS: usize = 8;
 const SIGNATURE_COST: Duration = Duration::from_micros(15);
@@ -34,8 +33,10 @@ pub async fn run_verifier(sequencer: &Sequencer, output: mpsc::Sender<Vec<Verifi
         let flushed = sequencer.flushed.lock().clone();
         host.run_computation(cost, move || {
             let mut jobs = verify_chunk(chunk, &chain, &registry, random_seed);
-            if let Some(flushed) = &flushed {
-                jobs.iter_mut().for_each(|job| look_up_transfer_ids(job, flushed));
+            for job in &mut jobs {
+                if let (Job::Operations(job), Some(flushed)) = (job, &flushed) {
+                    look_up_transfer_ids(job, flushed);
+                }
             }
             jobs
         })
@@ -132,14 +133,6 @@ fn verify_chunk(
         }
     };
     jobs.into_iter().filter_map(verify_job).collect()
-}
-
-fn look_up_transfer_ids(job: &mut VerifiedJob, flushed: &StoreSnapshot) {
-    let Job::Operations(job) = job else { return };
-    let has_repeat = job.operations.as_slice().iter().flatten().any(|signed| {
-        OPERATIONS.is_in_snapshot(flushed, &(signed.compute_sender(), signed.operation.transfer_id))
-    });
-    job.absent_from = (!has_repeat).then(|| flushed.clone());
 }
 
 fn verify_claims(

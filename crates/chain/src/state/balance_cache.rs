@@ -1,11 +1,13 @@
 //! A sequencer's balances in memory, so that filling a draft rarely reads the store.
 //!
 //! Look-ups that miss pay for loading the table in key order. Once a key range is loaded, an absent
-//! key there has the balance zero, which most first credits need to know.
+//! key there has the balance zero, which most first credits need to know. The table is split into shards by
+//! address, so that several cores can load it.
 
 use std::time::Duration;
 
 use buttonwood_protocol::{Address, Amount, ChainId, TokenId};
+use buttonwood_runtime::map_computations;
 use buttonwood_storage::Store;
 use foldhash::HashMap;
 
@@ -13,21 +15,60 @@ use super::tables::{self, BALANCES};
 
 type Key = (Address, TokenId);
 
-const FIRST_KEY: Key = (Address([0; 20]), TokenId { issuer: ChainId(0), index: 0 });
+/// A wallet's shard is given by this many first bits of its address.
+const SHARD_BITS: u32 = 4;
 /// A scan takes about as long for this many rows as a look-up takes for one.
 const ROWS_PER_MISS: usize = 32;
-const ROW_COST: Duration = Duration::from_nanos(300);
-const MAX_ROWS_PER_LOAD: usize = 16_384;
-/// Loading stops at half of this, about 90 MB. The rest is for the keys that drafts touch.
-const MAX_ENTRIES: usize = 3_500_000;
+const ROW_COST: Duration = Duration::from_nanos(600);
+const MAX_ROWS_PER_SHARD_LOAD: usize = 16_384;
+/// Loading stops at half of this, about 450 MB. The rest is for the keys that drafts touch.
+const MAX_ENTRIES: usize = 12_000_000;
 
 /// Valid for one term. It includes the draft, whose failure to commit ends the term.
 pub struct BalanceCache {
-    balances: HashMap<Key, Amount>,
-    /// Every nonzero balance below this key is in `balances`. With `None`, all are.
-    first_unloaded_key: Option<Key>,
+    shards: Box<[Shard; 1 << SHARD_BITS]>,
+    /// The store's values of some keys that are not loaded.
+    prefetched: HashMap<Key, Amount>,
     miss_count: usize,
     max_entries: usize,
+}
+
+struct Shard {
+    balances: HashMap<Key, Amount>,
+    /// Every nonzero balance of the shard below this key is in `balances`. With `None`, all are.
+    first_unloaded_key: Option<Key>,
+}
+
+fn get_shard_index((wallet, _): Key) -> usize {
+    usize::from(wallet.0[0] >> (u8::BITS - SHARD_BITS))
+}
+
+fn read_balance(store: &Store, key: Key) -> Amount {
+    BALANCES.get(store, &key).unwrap_or_default()
+}
+
+impl Shard {
+    fn new(index: usize) -> Self {
+        let mut wallet = Address([0; _]);
+        wallet.0[0] = (index as u8) << (u8::BITS - SHARD_BITS);
+        let first_key = (wallet, TokenId { issuer: ChainId(0), index: 0 });
+        Self { balances: HashMap::default(), first_unloaded_key: Some(first_key) }
+    }
+
+    fn get_balance(&self, key: Key) -> Option<Amount> {
+        let is_loaded = || self.first_unloaded_key.is_none_or(|first| key < first);
+        self.balances.get(&key).copied().or_else(|| is_loaded().then_some(Amount::ZERO))
+    }
+
+    fn load_rows(&mut self, store: &Store, row_count: usize) {
+        let Some(first) = self.first_unloaded_key else { return };
+        let last_address_byte = first.0.0[0] | u8::MAX >> SHARD_BITS;
+        let mut rows = tables::list_balances_from(store, first, last_address_byte, row_count + 1);
+        self.first_unloaded_key = rows.drain(row_count.min(rows.len())..).next().map(|row| row.0);
+        for (key, amount) in rows {
+            self.balances.entry(key).or_insert(amount);
+        }
+    }
 }
 
 impl Default for BalanceCache {
@@ -38,39 +79,58 @@ impl Default for BalanceCache {
 
 impl BalanceCache {
     fn new(max_entries: usize) -> Self {
-        let (balances, first_unloaded_key) = (HashMap::default(), Some(FIRST_KEY));
-        Self { balances, first_unloaded_key, miss_count: 0, max_entries }
+        let shards = Box::new(std::array::from_fn(Shard::new));
+        Self { shards, prefetched: HashMap::default(), miss_count: 0, max_entries }
     }
 
     pub fn get_balance(&mut self, store: &Store, key: Key) -> Amount {
-        if let Some(amount) = self.balances.get(&key) {
-            return *amount;
-        }
-        if self.first_unloaded_key.is_none_or(|first| key < first) {
-            return Amount::ZERO;
-        }
-        self.miss_count += 1;
-        BALANCES.get(store, &key).unwrap_or_default()
+        self.shards[get_shard_index(key)].get_balance(key).unwrap_or_else(|| {
+            self.miss_count += 1;
+            self.prefetched.get(&key).copied().unwrap_or_else(|| read_balance(store, key))
+        })
     }
 
     pub fn set_balance(&mut self, key: Key, amount: Amount) {
-        self.balances.insert(key, amount);
+        self.shards[get_shard_index(key)].balances.insert(key, amount);
     }
 
-    /// Returns about how long [`Self::load_rows`] takes.
+    /// Returns whether no look-up reads the store.
+    pub fn is_complete(&self) -> bool {
+        self.shards.iter().all(|shard| shard.first_unloaded_key.is_none())
+    }
+
+    /// Reads those of `keys` for which [`Self::get_balance`] would read `store`.
+    pub fn read_missing(
+        &self,
+        store: &Store,
+        keys: impl Iterator<Item = Key>,
+    ) -> Vec<(Key, Amount)> {
+        let missing =
+            keys.filter(|key| self.shards[get_shard_index(*key)].get_balance(*key).is_none());
+        missing.map(|key| (key, read_balance(store, key))).collect()
+    }
+
+    /// Replaces the prefetched rows. They must be replaced again before the store changes.
+    pub fn set_prefetched(&mut self, rows: HashMap<Key, Amount>) {
+        self.prefetched = rows;
+    }
+
+    /// Returns about how much work [`Self::load_rows`] has.
     pub fn estimate_load_cost(&self) -> Duration {
         ROW_COST * self.count_due_rows() as u32
     }
 
+    fn count_entries(&self) -> usize {
+        self.shards.iter().map(|shard| shard.balances.len()).sum()
+    }
+
     fn count_due_rows(&self) -> usize {
-        match self.balances.len() < self.max_entries / 2 {
-            true => (self.miss_count * ROWS_PER_MISS).min(MAX_ROWS_PER_LOAD),
-            false => 0,
-        }
+        let room = (self.max_entries / 2).saturating_sub(self.count_entries());
+        (self.miss_count * ROWS_PER_MISS).min(MAX_ROWS_PER_SHARD_LOAD << SHARD_BITS).min(room)
     }
 
     pub fn is_full(&self) -> bool {
-        self.balances.len() >= self.max_entries
+        self.count_entries() >= self.max_entries
     }
 
     /// Loads further rows, or empties a full cache. Only then must `store` have every change that
@@ -79,16 +139,12 @@ impl BalanceCache {
         if self.is_full() {
             *self = Self::new(self.max_entries);
         }
-        let row_count = self.count_due_rows();
+        let (cost, row_count) = (self.estimate_load_cost(), self.count_due_rows());
         self.miss_count = 0;
-        if let Some(first) = self.first_unloaded_key.filter(|_| row_count > 0) {
-            let mut rows = tables::list_balances_from(store, first, row_count + 1);
-            self.first_unloaded_key =
-                rows.drain(row_count.min(rows.len())..).next().map(|row| row.0);
-            for (key, amount) in rows {
-                self.balances.entry(key).or_insert(amount);
-            }
-        }
+        let unloaded = self.shards.iter_mut().filter(|shard| shard.first_unloaded_key.is_some());
+        let shards = Vec::from_iter(unloaded.take(row_count.div_ceil(MAX_ROWS_PER_SHARD_LOAD)));
+        let shard_row_count = row_count.min(MAX_ROWS_PER_SHARD_LOAD);
+        map_computations(cost, shards, |shard| shard.load_rows(store, shard_row_count));
     }
 }
 
@@ -125,11 +181,14 @@ mod tests {
             }
             let (mut cache, mut has_emptied) = (BalanceCache::new(max_entries), false);
             for _ in 0..1_000 {
-                let entry_count = cache.balances.len();
+                let entry_count = cache.count_entries();
                 cache.load_rows(&store);
-                has_emptied |= cache.balances.len() < entry_count;
+                has_emptied |= cache.count_entries() < entry_count;
                 let key = draw_key(&mut random);
                 let amount = expected.entry(key).or_default();
+                let prefetched =
+                    cache.read_missing(&store, random.random_bool(0.5).then_some(key).into_iter());
+                cache.set_prefetched(prefetched.into_iter().collect());
                 assert_eq!(cache.get_balance(&store, key), *amount);
                 *amount = Amount(random.random_range(0..3));
                 cache.set_balance(key, *amount);
@@ -138,7 +197,7 @@ mod tests {
                     _ => BALANCES.put(&mut store, &key, amount),
                 }
             }
-            assert_eq!((cache.first_unloaded_key.is_none(), has_emptied), expected_states);
+            assert_eq!((cache.is_complete(), has_emptied), expected_states);
         }
     }
 }

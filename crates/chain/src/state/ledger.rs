@@ -37,7 +37,7 @@ pub struct DraftLedger {
     /// Every write, oldest first. `cache` has them too.
     balances: Vec<((Address, TokenId), Amount)>,
     supplies: BTreeMap<u32, TokenSupply>,
-    cache: BalanceCache,
+    pub cache: BalanceCache,
 }
 
 impl DraftLedger {

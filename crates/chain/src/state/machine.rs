@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_messages::listing::TokenHolding;
@@ -11,10 +12,11 @@ use buttonwood_protocol::{
     SignedOperation, TokenId, VersionedPolicy, Witness, encode,
 };
 use buttonwood_replication::StateMachine;
+use buttonwood_runtime::join_computations;
 use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
-use super::archived_epoch::archive_epoch;
+use super::archived_epoch::{EncodedOperations, archive_epoch};
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes, decode_value};
 use super::{Command, DraftLedger, Epoch, EpochEntry, WalletIndex};
 
@@ -22,6 +24,8 @@ use super::{Command, DraftLedger, Epoch, EpochEntry, WalletIndex};
 /// about 150 bytes, and unclaimed exits fill the nullifier set up to this limit on every replica.
 const MAX_LOADED_MAP_NODES: usize = 1 << 14;
 const GENESIS_CHUNK_BYTES: usize = 2 << 20;
+/// The time to index, hash and encode one operation.
+const OPERATION_COST: Duration = Duration::from_micros(3);
 
 pub struct ChainMachine {
     state: ChainState,
@@ -157,7 +161,17 @@ impl ChainMachine {
         }
         self.delivery_cursors.extend(entry.delivery_cursors);
 
-        let mut batch = LedgerBatch::new(&entry.operations);
+        let (operations, height) = (&entry.operations, self.get_header().height.next());
+        let cost = OPERATION_COST * operations.len() as u32;
+        let write_ledger = || {
+            entry.ledger_changes.write_to(store);
+            index_operations(store, operations, height);
+        };
+        let encode_operations = || EncodedOperations::new(operations);
+        let hash_and_encode =
+            || join_computations(cost, || LedgerBatch::new(operations), encode_operations);
+        let ((), (mut batch, encoded_operations)) =
+            join_computations(cost, write_ledger, hash_and_encode);
         let input = EpochInput {
             timestamp_ms: entry.timestamp_ms,
             registry_version: entry.registry_version,
@@ -170,15 +184,13 @@ impl ChainMachine {
         let execution = self.state.execute(&input, &StoredNodes(store));
         let (executed, previous) = execution.expect("a sequencer commits only valid epochs");
         self.header_hash = executed.header.compute_hash();
-        entry.ledger_changes.write_to(store);
         self.index_credits(store, &executed.credits);
-        self.index_operations(store, &entry.operations);
         self.wallet_index.add_epoch(store, &executed, &entry.operations);
 
         let record =
             EpochRecord { witness: Witness::new(previous, input), operations: entry.operations };
         let epoch = Arc::new(Epoch::new(&record, executed, batch));
-        archive_epoch(store, &epoch, &record);
+        archive_epoch(store, &epoch, &record.witness, encoded_operations);
         self.unstored_epochs.push_back(epoch.clone());
         epoch
     }
@@ -208,13 +220,12 @@ impl ChainMachine {
             first_credit.index += run.len() as u32;
         }
     }
+}
 
-    fn index_operations(&self, store: &mut Store, operations: &[SignedOperation]) {
-        let height = self.get_header().height;
-        for (index, signed) in (0..).zip(operations) {
-            let key = (signed.compute_sender(), signed.operation.transfer_id);
-            tables::OPERATIONS.put(store, &key, &ItemLocation { height, index });
-        }
+fn index_operations(store: &mut Store, operations: &[SignedOperation], height: Height) {
+    for (index, signed) in (0..).zip(operations) {
+        let key = (signed.compute_sender(), signed.operation.transfer_id);
+        tables::OPERATIONS.put(store, &key, &ItemLocation { height, index });
     }
 }
 

@@ -110,13 +110,16 @@ pub fn list_balances(store: &Store, wallet: Address, limit: usize) -> Vec<(Token
     rows.iter().map(|(key, value)| (decode_balance_key(key).1, decode_value(value))).collect()
 }
 
-/// Returns up to `limit` nonzero balances of all wallets, in key order from `first`.
+/// Returns up to `limit` nonzero balances in key order from `first`, of the wallets whose address
+/// starts with a byte up to `last_address_byte`.
 pub fn list_balances_from(
     store: &Store,
     first: (Address, TokenId),
+    last_address_byte: u8,
     limit: usize,
 ) -> Vec<((Address, TokenId), Amount)> {
-    let rows = store.scan(&BALANCES.build_key(&first), &[BALANCES.prefix + 1], limit);
+    let end = (u16::from_be_bytes([BALANCES.prefix, last_address_byte]) + 1).to_be_bytes();
+    let rows = store.scan(&BALANCES.build_key(&first), &end, limit);
     rows.iter().map(|(key, value)| (decode_balance_key(key), decode_value(value))).collect()
 }
 

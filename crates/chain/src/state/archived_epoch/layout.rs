@@ -1,7 +1,9 @@
 //! Writes an epoch to the archive: its record, and a layout that locates each item in the record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{ChainId, CheckpointClaims, EpochRecord, Hash, Position, encode};
+use buttonwood_protocol::{
+    ChainId, CheckpointClaims, Hash, Position, SignedOperation, Witness, encode, measure_encoding,
+};
 use buttonwood_storage::Store;
 
 use crate::state::Epoch;
@@ -41,17 +43,14 @@ pub struct CreditRun {
     pub offset: u32,
 }
 
-fn measure_bytes(value: &impl BorshSerialize) -> usize {
-    borsh::object_length(value).expect("a value can be encoded")
-}
-
 /// Walks back through `claims`, whose encoding ends at `offset`.
 fn locate_credits(claims: &[CheckpointClaims], mut offset: usize, count: usize) -> Vec<CreditRun> {
     let (mut runs, mut first_index) = (Vec::new(), count as u32);
     for checkpoint in claims.iter().rev() {
-        offset -= measure_bytes(&checkpoint.header_proof);
+        offset -= measure_encoding(&checkpoint.header_proof);
         for claims in checkpoint.sources.iter().rev() {
-            offset -= measure_bytes(&claims.exit_proof) + claims.exits.len() * CLAIMED_EXIT_BYTES;
+            offset -=
+                measure_encoding(&claims.exit_proof) + claims.exits.len() * CLAIMED_EXIT_BYTES;
             first_index -= claims.exits.len() as u32;
             runs.push(CreditRun {
                 first_index,
@@ -59,33 +58,52 @@ fn locate_credits(claims: &[CheckpointClaims], mut offset: usize, count: usize) 
                 offset: offset as u32,
             });
             offset -= LENGTH_BYTES
-                + measure_bytes(&(claims.leaf_index, claims.is_over_quota, &claims.source));
+                + measure_encoding(&(claims.leaf_index, claims.is_over_quota, &claims.source));
         }
-        offset -= LENGTH_BYTES + measure_bytes(&checkpoint.checkpoint);
+        offset -= LENGTH_BYTES + measure_encoding(&checkpoint.checkpoint);
     }
     runs.reverse();
     runs
 }
 
-/// Appends `epoch`, which was made from `record`, to the archive, and indexes it.
-pub fn archive_epoch(store: &mut Store, epoch: &Epoch, record: &EpochRecord) {
-    let (executed, EpochRecord { witness, operations }) = (&*epoch.executed, record);
-    let input = &witness.input;
-    // An encoded `EpochRecord` is its witness followed by its operations.
-    let mut bytes = epoch.witness.to_vec();
-    bytes.extend((operations.len() as u32).to_le_bytes());
-    let (mut operation_groups, mut output_count) = (Vec::new(), 0);
-    for group in operations.chunks(GROUP_SIZE as usize) {
-        operation_groups.push((bytes.len() as u32, output_count));
-        for signed in group {
-            signed.serialize(&mut bytes).expect("an operation can be encoded in memory");
-            output_count += signed.operation.get_outputs().len() as u32;
+/// The encoding of an epoch's operations, which follows its witness in an encoded `EpochRecord`.
+pub struct EncodedOperations {
+    bytes: Vec<u8>,
+    /// As in the layout, but with offsets in `bytes`.
+    groups: Vec<(u32, u32)>,
+}
+
+impl EncodedOperations {
+    pub fn new(operations: &[SignedOperation]) -> Self {
+        let mut bytes = Vec::with_capacity(measure_encoding(&operations));
+        bytes.extend((operations.len() as u32).to_le_bytes());
+        let (mut groups, mut output_count) = (Vec::new(), 0);
+        for group in operations.chunks(GROUP_SIZE as usize) {
+            groups.push((bytes.len() as u32, output_count));
+            for signed in group {
+                signed.serialize(&mut bytes).expect("an operation can be encoded in memory");
+                output_count += signed.operation.get_outputs().len() as u32;
+            }
         }
+        Self { bytes, groups }
     }
+}
+
+/// Appends `epoch`, which was made from `witness` and `operations`, to the archive, and indexes it.
+pub fn archive_epoch(
+    store: &mut Store,
+    epoch: &Epoch,
+    witness: &Witness,
+    operations: EncodedOperations,
+) {
+    let (executed, input) = (&*epoch.executed, &witness.input);
+    let bytes = [&epoch.witness[..], &operations.bytes].concat();
+    let mut operation_groups = operations.groups;
+    operation_groups.iter_mut().for_each(|(offset, _)| *offset += epoch.witness.len() as u32);
     let withdrawals_offset = epoch.witness.len()
-        - measure_bytes(&witness.retirement_proofs)
+        - measure_encoding(&witness.retirement_proofs)
         - input.withdrawals.len() * WITHDRAWAL_BYTES;
-    let claims_end = withdrawals_offset - LENGTH_BYTES - measure_bytes(&input.token_operations);
+    let claims_end = withdrawals_offset - LENGTH_BYTES - measure_encoding(&input.token_operations);
     let first_position = executed.header.first_position;
     let destinations = executed.exits.chunk_by(|left, right| left.destination == right.destination);
     let layout = EpochLayout {
@@ -108,7 +126,7 @@ pub fn archive_epoch(store: &mut Store, epoch: &Epoch, record: &EpochRecord) {
         layout: store.append_record(&encode(&layout)),
         first_position,
         exit_count: executed.header.exit_count,
-        operation_count: operations.len() as u32,
+        operation_count: epoch.batch.content_hashes.len() as u32,
         witness_bytes: epoch.witness.len() as u32,
         completed_subtrees: executed.completed_subtrees.clone(),
     };

@@ -15,8 +15,8 @@ use buttonwood_protocol::{
 };
 use buttonwood_storage::ArchiveReader;
 
-pub(super) use self::layout::archive_epoch;
 use self::layout::{CLAIMED_EXIT_BYTES, EpochLayout, GROUP_LEVEL, GROUP_SIZE, WITHDRAWAL_BYTES};
+pub(super) use self::layout::{EncodedOperations, archive_epoch};
 use super::EpochReader;
 use super::tables::{EpochLocation, decode_value};
 
