@@ -1,6 +1,7 @@
 //! `backup` and `restore`.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
@@ -26,6 +27,15 @@ impl Network {
             self.cluster.start_node(*node).unwrap();
         }
     }
+}
+
+/// A chain's backup then holds a flush. The aggregator's holds only log entries.
+async fn start_flushing_network() -> Network {
+    let network = Network::start_with_spec(|spec| {
+        let replication = &mut spec.settings.chain.replication;
+        (replication.flush_interval_bytes, replication.min_flush_interval_ms) = (8 << 10, 0);
+    });
+    network.await
 }
 
 fn check_refusals(network: &Network, node: NodeId) {
@@ -60,12 +70,7 @@ fn check_refusals(network: &Network, node: NodeId) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restored_replicas_catch_up_and_a_wholly_restored_chain_never_forks() {
-    // The chain's backups then hold a flush. The aggregator's holds only log entries.
-    let network = Network::start_with_spec(|spec| {
-        let replication = &mut spec.settings.chain.replication;
-        (replication.flush_interval_bytes, replication.min_flush_interval_ms) = (8 << 10, 0);
-    });
-    let network = network.await;
+    let network = start_flushing_network().await;
     let mut paid = Payments::start(&network).stop().await;
     let payments = Payments::start(&network);
     let replicas = [0, 1, 2].map(|index| get_replica(1, index));
@@ -97,4 +102,28 @@ async fn restored_replicas_catch_up_and_a_wholly_restored_chain_never_forks() {
     });
     let status = network.client.get_network_status().await.unwrap();
     assert!(status.chains[1].equivocation.is_none());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_finds_a_corrupt_archive_block_and_succeeds_after_its_repair() {
+    const CORRUPT_OFFSET: usize = 20;
+    let network = start_flushing_network().await;
+    let payments = Payments::start(&network);
+    let node = get_replica(1, 0);
+    let generation = network.get_node_file(node, "data/state/generation-0");
+    let archive_path = generation.join("archive-00000000");
+    // Each flush or compaction writes one version of the tables, and one flush runs at a time.
+    wait_until("the replica has flushed", || {
+        fs::read(generation.join("tables/current")).is_ok_and(|pointer| pointer[0] >= 3)
+    });
+    let original = fs::read(&archive_path).unwrap()[CORRUPT_OFFSET];
+    let archive = fs::File::options().write(true).open(&archive_path).unwrap();
+    archive.write_all_at(&[!original], CORRUPT_OFFSET as u64).unwrap();
+
+    let backup = "backup --output-file chain.backup";
+    network.run_on_node(backup, node).expect_error(4, "NOT_READY", "checksum mismatch");
+    assert_eq!(fs::read(&archive_path).unwrap()[CORRUPT_OFFSET], original);
+    network.run_on_node(backup, node).expect_json();
+    let paid = payments.stop().await;
+    network.check_balances(paid, paid).await;
 }
