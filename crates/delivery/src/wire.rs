@@ -188,8 +188,3 @@ pub struct PublishedBundle {
     pub exits: Vec<ClaimedExit>,
     pub exit_proof: Vec<Hash>,
 }
-
-/// Returns the size of the encoding of `value`.
-pub fn compute_encoded_bytes(value: &impl BorshSerialize) -> usize {
-    borsh::object_length(value).expect("a bounded value has an encoded length")
-}

@@ -150,6 +150,19 @@ pub struct TokenId {
     pub index: u32,
 }
 
+/// The numbers sort as the ids do.
+impl From<TokenId> for u64 {
+    fn from(TokenId { issuer, index }: TokenId) -> Self {
+        Self::from(issuer.0) << 32 | Self::from(index)
+    }
+}
+
+impl From<u64> for TokenId {
+    fn from(number: u64) -> Self {
+        Self { issuer: ChainId((number >> 32) as u32), index: number as u32 }
+    }
+}
+
 impl fmt::Display for TokenId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{}:{}", self.issuer, self.index)

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use buttonwood_delivery::DeliveryPath;
-use buttonwood_delivery::wire::{Delivery, RelayRequest, compute_encoded_bytes};
-use buttonwood_protocol::ChainId;
+use buttonwood_delivery::wire::{Delivery, RelayRequest};
+use buttonwood_protocol::{ChainId, measure_encoding};
 use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Incoming, Receiver, Sender, Service, TransportError};
 use tokio::sync::{Mutex, Notify};
@@ -89,9 +89,9 @@ async fn receive_requests(
 ) -> Result<Infallible, ConnectionError> {
     loop {
         let request = receiver.receive().await?;
-        let mut cost = compute_encoded_bytes(&request) + REQUEST_OVERHEAD_BYTES;
+        let mut cost = measure_encoding(&request) + REQUEST_OVERHEAD_BYTES;
         if let RelayRequest::Subscribe { filter, subscriptions } = &request {
-            let filter_bytes = compute_encoded_bytes(filter);
+            let filter_bytes = measure_encoding(filter);
             cost += subscriptions.len() * (REQUEST_OVERHEAD_BYTES + filter_bytes / FILTER_SHARING);
             if let Some(source) = subscriptions.iter().map(|(source, _)| *source).max() {
                 let record = relay.context.registry.fetch_chain(source).await;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_delivery::wire::{
-    Delivery, EpochExits, Publication, PublishedBundle, PublisherRequest, compute_encoded_bytes,
+    Delivery, EpochExits, Publication, PublishedBundle, PublisherRequest,
 };
 use buttonwood_delivery::{DeliveryPath, Violation};
 use buttonwood_protocol::limits::{MAX_BUNDLE_EXITS, MAX_EPOCH_EXITS};
-use buttonwood_protocol::{ChainId, ClaimBundle};
+use buttonwood_protocol::{ChainId, ClaimBundle, measure_encoding};
 use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Receiver, Sender, TransportError};
 use tokio::sync::Notify;
@@ -144,7 +144,7 @@ pub(crate) fn build_deliveries(
         let inclusion = inclusion.clone();
         let bundle = ClaimBundle { destination, source, inclusion, exits, exit_proof };
         let delivery = Delivery { subscription_id, bundle };
-        let size_bytes = compute_encoded_bytes(&delivery);
+        let size_bytes = measure_encoding(&delivery);
         Ok((delivery, size_bytes))
     });
     deliveries.collect()

@@ -8,10 +8,9 @@ use std::sync::Arc;
 
 use buttonwood_delivery::wire::{
     CreditGrant, ExitFilter, ForwardedSubscription, PublisherRequest, TARGET_MESSAGE_BYTES,
-    compute_encoded_bytes,
 };
 use buttonwood_delivery::{CREDIT_WINDOW, DeliveryPath, Subscription};
-use buttonwood_protocol::ChainId;
+use buttonwood_protocol::{ChainId, measure_encoding};
 
 pub(crate) struct Route {
     /// The id that the destination chose.
@@ -100,25 +99,25 @@ impl SourceTable {
             let route = self.routes[path as usize].get(&destination);
             match (route.filter(|route| !route.is_paused), change) {
                 (None, _) => {
-                    size_bytes += compute_encoded_bytes(&destination);
+                    size_bytes += measure_encoding(&destination);
                     request.cancellations.push(destination);
                 }
                 (Some(route), Change::AddCredit(credit)) => {
                     let subscription_id = route.subscription.id;
                     let grant = CreditGrant { chain: destination, subscription_id, credit };
-                    size_bytes += compute_encoded_bytes(&grant);
+                    size_bytes += measure_encoding(&grant);
                     request.grants.push(grant);
                 }
                 (Some(route), Change::Replace) => {
                     let filter_index = *filter_indexes.entry(&route.filter).or_insert_with(|| {
-                        size_bytes += compute_encoded_bytes(&route.filter);
+                        size_bytes += measure_encoding(&route.filter);
                         request.filters.push(route.filter.clone());
                         request.filters.len() as u32 - 1
                     });
                     let subscription = route.subscription.clone();
                     let forwarded =
                         ForwardedSubscription { destination, path, filter_index, subscription };
-                    size_bytes += compute_encoded_bytes(&forwarded);
+                    size_bytes += measure_encoding(&forwarded);
                     request.subscriptions.push(forwarded);
                 }
             }

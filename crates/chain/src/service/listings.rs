@@ -5,16 +5,15 @@ use buttonwood_messages::listing::{
     MAX_PAGE_ITEMS, Order,
 };
 use buttonwood_messages::{ApiError, check_length};
-use buttonwood_protocol::{Address, ChainId, Height, TokenId};
+use buttonwood_protocol::{Address, Height, TokenId};
 
 use super::Call;
 use super::exports::MAX_PAGE_RETIREMENT_PROOFS;
 use crate::state::State;
 use crate::state::tables::{self, EpochLocation};
 
-fn get_next_token(TokenId { issuer, index }: TokenId) -> Option<TokenId> {
-    let number = (u64::from(issuer.0) << 32 | u64::from(index)).checked_add(1)?;
-    Some(TokenId { issuer: ChainId((number >> 32) as u32), index: number as u32 })
+fn get_next_token(token: TokenId) -> Option<TokenId> {
+    u64::from(token).checked_add(1).map(TokenId::from)
 }
 
 impl Call<'_> {

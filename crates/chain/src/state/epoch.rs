@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use buttonwood_delivery::ExitLog;
 use buttonwood_protocol::{
     Certificate, ChainId, ClaimBundle, ClaimMode, ClaimReceipt, EpochHeader, EpochRecord,
-    ExecutedEpoch, Exit, LedgerBatch, OperationInclusion, OperationReceipt, Position, encode,
+    EpochTransfers, ExecutedEpoch, Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt,
+    Position, TransferKind, encode,
 };
 use bytes::Bytes;
 
+use super::EpochReader;
 use super::tables::decode_value;
 
 #[derive(Debug)]
@@ -69,8 +72,18 @@ impl Epoch {
             &exits[start..exits.partition_point(|exit| exit.destination <= destination)],
         )
     }
+}
 
-    pub fn build_operation_receipt(
+impl EpochReader for Epoch {
+    fn load_exit_log(&self) -> ExitLog {
+        ExitLog::from_executed(self.executed.clone())
+    }
+
+    fn get_content_hash(&self, index: u32) -> Hash {
+        self.batch.content_hashes[index as usize]
+    }
+
+    fn build_operation_receipt(
         &self,
         index: u32,
         certificate: Arc<Certificate>,
@@ -103,19 +116,14 @@ impl Epoch {
         OperationReceipt { certificate, inclusion }
     }
 
-    pub fn build_claim_receipt(
-        &self,
-        claim_index: u32,
-        certificate: Arc<Certificate>,
-    ) -> ClaimReceipt {
+    fn build_claim_receipt(&self, claim_index: u32, certificate: Arc<Certificate>) -> ClaimReceipt {
         let proof =
             self.executed.claim_log.prove(&[claim_index.into()]).expect("the credit exists");
         let exit = self.executed.credits[claim_index as usize];
         ClaimReceipt { certificate, exit, claim_index, proof }
     }
 
-    /// Bundles up to `max_count` exits from `position`, which is in this epoch, to its destination.
-    pub fn build_claim_bundle(
+    fn build_claim_bundle(
         &self,
         position: Position,
         max_count: usize,
@@ -129,6 +137,14 @@ impl Epoch {
             .take_while(|exit| exit.destination == exits[0].destination);
         let indexes = Vec::from_iter(first_index..first_index + selected.count() as u64);
         ClaimBundle::from_epoch(&self.executed, &certificate.inclusion, &indexes)
+    }
+
+    fn list_transfers(&self, kind: TransferKind, certificate: Arc<Certificate>) -> EpochTransfers {
+        let transfers = match kind {
+            TransferKind::Exits => self.executed.exits.clone(),
+            TransferKind::Credits => self.executed.credits.clone(),
+        };
+        EpochTransfers { certificate, transfers, witness_bytes: self.witness.len() as u32 }
     }
 }
 

@@ -1,10 +1,8 @@
 //! Cuts an epoch's automatic exits into the bundles and messages that subscriptions allow.
 
-use buttonwood_protocol::{ChainId, ClaimMode, ClaimedExit, Exit, Gap, Position};
+use buttonwood_protocol::{ChainId, ClaimMode, ClaimedExit, Exit, Gap, Position, measure_encoding};
 
-use crate::wire::{
-    EpochExits, ExitFilter, PublishedBundle, TARGET_MESSAGE_BYTES, compute_encoded_bytes,
-};
+use crate::wire::{EpochExits, ExitFilter, PublishedBundle, TARGET_MESSAGE_BYTES};
 use crate::{CertifiedExits, DeliveryPath, ExitLog, Subscription};
 
 /// One epoch's automatic exits to one destination.
@@ -98,11 +96,11 @@ pub(super) fn build_messages(
             let source = certified.certificate.header.compute_summary();
             let inclusion = certified.certificate.inclusion.clone();
             let message = EpochExits { source, inclusion, path, bundles: Vec::new() };
-            let size_bytes = compute_encoded_bytes(&message);
+            let size_bytes = measure_encoding(&message);
             messages.push((message, size_bytes));
         }
         let (message, size_bytes) = messages.last_mut().expect("a message was just added");
-        *size_bytes += compute_encoded_bytes(&bundle);
+        *size_bytes += measure_encoding(&bundle);
         message.bundles.push(bundle);
     }
     messages

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_node::{NodeContext, RegistryCache};
-use buttonwood_protocol::ChainId;
+use buttonwood_protocol::{ChainId, measure_encoding};
 use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Receiver, Redirect, Sender, TransportError};
 use futures::StreamExt;
@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::exit_index::MIN_RESCAN_AGE;
 use self::state::{ConnectionId, PublisherState};
 use crate::shared_state::SharedState;
-use crate::wire::{Publication, PublisherRequest, PublisherService, compute_encoded_bytes};
+use crate::wire::{Publication, PublisherRequest, PublisherService};
 use crate::{CertifiedExits, DeliveryPath, ExitHistory};
 
 /// After a redirect, a connection stays open this long in case its replica wins an election. So a
@@ -195,7 +195,7 @@ async fn receive_requests(
     let mut throttle = Throttle::new(REQUEST_BUDGET_BYTES, REQUEST_BUDGET_BYTES);
     loop {
         let request = receiver.receive().await?;
-        let cost = MIN_REQUEST_COST_BYTES.max(compute_encoded_bytes(&request) as u64);
+        let cost = MIN_REQUEST_COST_BYTES.max(measure_encoding(&request) as u64);
         let limit = ChainId(registry.get().get_chain_count() + MAX_UNKNOWN_DESTINATIONS);
         state.modify(|state| state.apply_request(id, request, limit));
         throttle.charge_cost(cost).await;

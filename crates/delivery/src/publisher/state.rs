@@ -145,7 +145,8 @@ impl PublisherState {
         let last_connection = &mut self.last_connections[path as usize];
         ids.sort_by_key(|id| *id <= *last_connection);
         ids.into_iter().find_map(|id| {
-            let connection = self.connections.get_mut(&id).filter(|c| c.may_need_lookup(path))?;
+            let connection = self.connections.get_mut(&id);
+            let connection = connection.filter(|connection| connection.may_need_lookup(path))?;
             let table = &mut connection.tables[path as usize];
             let (destination, from) = table.find_lookup(path, &self.index, now)?;
             *last_connection = id;

@@ -80,7 +80,8 @@ struct SourceState {
 
 impl SourceState {
     fn compute_free_credit(&self, path: DeliveryPath) -> u64 {
-        let granted = self.subscriptions[path as usize].as_ref().map_or(0, |s| s.credit);
+        let granted =
+            self.subscriptions[path as usize].as_ref().map_or(0, |current| current.credit);
         CREDIT_WINDOW - self.queued_credits[path as usize] - granted
     }
 
@@ -199,7 +200,8 @@ impl SubscriberState {
         let chain = bundle.source.chain;
         let Some(source) = self.sources.get_mut(&chain) else { return Ok(None) };
         let subscription = source.subscriptions[path as usize].as_mut();
-        let Some(subscription) = subscription.filter(|s| s.id == *subscription_id) else {
+        let Some(subscription) = subscription.filter(|current| current.id == *subscription_id)
+        else {
             return Ok(None);
         };
         let previous_position = subscription.get_position();

@@ -1,9 +1,9 @@
 //! The router's batching, credit accounting and isolation.
 
-use buttonwood_delivery::wire::{CreditGrant, compute_encoded_bytes};
+use buttonwood_delivery::wire::CreditGrant;
 use buttonwood_delivery::{CREDIT_WINDOW, Subscription};
 use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
-use buttonwood_protocol::{Amount, ClaimBundle, ClaimedExit, Position};
+use buttonwood_protocol::{Amount, ClaimBundle, ClaimedExit, Position, measure_encoding};
 
 use super::*;
 
@@ -47,7 +47,7 @@ fn forward_exits(
     let (destination, exits) = (ChainId(destination), exits.collect());
     let bundle = ClaimBundle { destination, exits, ..template.clone() };
     let delivery = Delivery { subscription_id, bundle };
-    let size_bytes = compute_encoded_bytes(&delivery);
+    let size_bytes = measure_encoding(&delivery);
     router.forward_bundles(SOURCE, PATH, vec![(delivery, size_bytes)])
 }
 
@@ -113,7 +113,8 @@ fn destination_that_grants_credit_without_reading_is_paused_and_loses_nothing() 
     let (mut router, template) = (Router::default(), build_template());
     let slow = subscribe_destination(&mut router, 1, CREDIT_WINDOW);
     let other = subscribe_destination(&mut router, 2, CREDIT_WINDOW);
-    let ids = Vec::from_iter(take_subscriptions(&mut router).iter().map(|s| s.id));
+    let ids =
+        Vec::from_iter(take_subscriptions(&mut router).iter().map(|subscription| subscription.id));
     for start in (0..100_000).step_by(1000) {
         forward_exits(&mut router, &template, (1, ids[0]), start..start + 1000).unwrap();
         grant_credit(&mut router, slow, CREDIT_WINDOW);

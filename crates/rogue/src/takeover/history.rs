@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use buttonwood_chain::Epoch;
+use buttonwood_chain::{Epoch, EpochReader};
 use buttonwood_delivery::ExitLog;
 use buttonwood_protocol::{
     Address, Certificate, ChainId, ClaimBundle, Gap, Height, Position, SignedOperation, TransferId,
@@ -32,7 +32,7 @@ impl CertifiedEntry {
     /// Hashes the whole epoch if it is spam.
     pub fn load_exit_log(&self) -> ExitLog {
         match &self.epoch {
-            SealedEpoch::Ordinary(epoch) => ExitLog::from_executed(epoch.executed.clone()),
+            SealedEpoch::Ordinary(epoch) => epoch.load_exit_log(),
             SealedEpoch::Spam(epoch) => {
                 ExitLog::from_exits(epoch.rebuild_exits(&self.certificate.header))
             }

@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use buttonwood_chain::Epoch;
-use buttonwood_delivery::wire::compute_encoded_bytes;
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::limits::{MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_TOKEN_OPERATIONS};
 use buttonwood_protocol::{
     Address, Amount, ChainGenesis, EpochHeader, EpochInput, EpochRecord, Ledger, LedgerBatch,
-    LedgerState, SignedOperation, TokenId, TokenSupply, VerifiedClaims, Witness, merge_claims,
+    LedgerState, SignedOperation, TokenId, TokenSupply, VerifiedClaims, Witness, measure_encoding,
+    merge_claims,
 };
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
@@ -178,7 +178,7 @@ impl Sealer {
         let hash_exits = |exits: &[_]| self.hashing_pool.install(|| build_group_log(exits));
         let (epoch, previous) = self.state.apply_input_with(&input, hash_exits);
         let witness = Witness::new(previous, input);
-        let witness_bytes = compute_encoded_bytes(&witness) as u32;
+        let witness_bytes = measure_encoding(&witness) as u32;
         let stored = SpamEpoch::new(spam.plan.clone(), &epoch, witness_bytes);
         self.history.lock().add_spam_epoch(stored);
         Some((epoch.header, witness))

@@ -121,7 +121,8 @@ impl DiskState {
         if self.operations_until_crash == Some(0) && self.crash_image.is_none() {
             self.crash_image = Some(self.image.clone());
         }
-        self.operations_until_crash = self.operations_until_crash.and_then(|n| n.checked_sub(1));
+        self.operations_until_crash =
+            self.operations_until_crash.and_then(|count| count.checked_sub(1));
     }
 
     fn get_file(&mut self, inode: InodeId) -> io::Result<&mut Cached<FileChange>> {
