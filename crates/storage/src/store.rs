@@ -23,7 +23,8 @@ type Overlay = BTreeMap<Key, Option<Value>>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct StoreSettings {
-    /// The limit of the cache for table data, filters and indexes. Only reads fill it.
+    /// The limit of the cache for table data, filters and indexes. Only reads fill it, and each
+    /// flush of a small store empties it.
     pub block_cache_bytes: u64,
 }
 

@@ -9,15 +9,15 @@ use buttonwood_protocol::decode;
 use buttonwood_runtime::FileSystem;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
-use lsm_tree::table::filter::standard_bloom::Builder as BloomFilterBuilder;
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Tree,
+    AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Batch, EntryIterator, KeyRange, TableView, Tables};
+use super::lsm_view::LsmView;
+use super::{Batch, TableView, Tables};
+use crate::StoreSettings;
 use crate::error::{IoContext, Result, StorageError};
-use crate::{Direction, StoreSettings, Value};
 
 const TABLE_TARGET_BYTES: u64 = 16 << 20;
 const MAX_OPEN_TABLES: usize = 128;
@@ -25,7 +25,7 @@ const MAX_OPEN_TABLES: usize = 128;
 const MAX_COMPACTION_STEPS: usize = 32;
 /// Reads see every entry of their version, and compaction keeps only a key's newest entry: a view
 /// is isolated by holding its version's files, not by a sequence number.
-const LATEST: SeqNo = SeqNo::MAX;
+pub(super) const LATEST: SeqNo = SeqNo::MAX;
 
 pub(super) struct LsmTables {
     tree: AnyTree,
@@ -33,15 +33,7 @@ pub(super) struct LsmTables {
     table_target_bytes: u64,
 }
 
-/// Reads one version directly. The tree's own read methods take a lock that a commit holds across
-/// five fsyncs, which would stall the replica's event loop. `lsm-tree` does not export the types of
-/// a version, so closures hold it.
-struct LsmView<Get, Iterate> {
-    get: Get,
-    iterate_range: Iterate,
-}
-
-fn convert_error(path: &Path, error: lsm_tree::Error) -> StorageError {
+pub(super) fn convert_error(path: &Path, error: lsm_tree::Error) -> StorageError {
     match error {
         lsm_tree::Error::Io(cause) => {
             StorageError::Io { operation: "access the tables in", path: path.to_owned(), cause }
@@ -133,44 +125,7 @@ impl Tables for LsmTables {
     }
 
     fn get_view(&self) -> Arc<dyn TableView> {
-        let (version, path) = (self.tree.current_version(), self.path.clone());
-        let get = move |key: &[u8]| {
-            let key_hash = BloomFilterBuilder::get_hash(key);
-            let runs = version.iter_levels().flat_map(|level| level.iter());
-            for table in runs.filter_map(|run| run.get_for_key(key)) {
-                let entry = table.get(key, LATEST, key_hash);
-                if let Some(entry) = entry.map_err(|error| convert_error(&path, error))? {
-                    return Ok((!entry.is_tombstone()).then_some(entry.value));
-                }
-            }
-            Ok(None)
-        };
-        let version = self.tree.get_version_history_lock().latest_version();
-        let path = self.path.clone();
-        let iterate_range = move |range: KeyRange, direction: Direction| -> EntryIterator {
-            let (range, path) = ((range.0.map(Value::new), range.1.map(Value::new)), path.clone());
-            let entries =
-                Tree::create_internal_range::<Value, _>(version.clone(), &range, LATEST, None);
-            Box::new(direction.orient(entries).map(move |entry| match entry {
-                Ok(entry) => Ok((entry.key.user_key, entry.value)),
-                Err(error) => Err(convert_error(&path, error)),
-            }))
-        };
-        Arc::new(LsmView { get, iterate_range })
-    }
-}
-
-impl<Get, Iterate> TableView for LsmView<Get, Iterate>
-where
-    Get: Fn(&[u8]) -> Result<Option<Value>> + Send + Sync,
-    Iterate: Fn(KeyRange, Direction) -> EntryIterator + Send + Sync,
-{
-    fn get(&self, key: &[u8]) -> Result<Option<Value>> {
-        (self.get)(key)
-    }
-
-    fn iterate_range(&self, range: KeyRange, direction: Direction) -> EntryIterator {
-        (self.iterate_range)(range, direction)
+        Arc::new(LsmView::new(&self.tree, self.path.clone()))
     }
 }
 
@@ -183,6 +138,7 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
+    use crate::{Direction, Value};
 
     const KEY_COUNT: u64 = 20_000;
 

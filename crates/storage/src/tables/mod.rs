@@ -1,6 +1,7 @@
 //! The durable key-value backend: atomic sorted batches in, immutable views out.
 
 mod lsm_tables;
+mod lsm_view;
 mod single_file_tables;
 
 use std::ops::Bound;

@@ -1,0 +1,114 @@
+//! Reads the tables of one `lsm-tree` version directly. The tree's own read methods take a lock
+//! that a commit holds across five fsyncs, which would stall the replica's event loop.
+
+use std::ops::Bound;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use lsm_tree::merge::Merger;
+use lsm_tree::mvcc_stream::MvccStream;
+use lsm_tree::table::filter::standard_bloom::Builder as BloomFilterBuilder;
+use lsm_tree::{AbstractTree, AnyTree, Cache, Table};
+
+use super::lsm_tables::{LATEST, convert_error};
+use super::{EntryIterator, KeyRange, TableView};
+use crate::error::Result;
+use crate::{Direction, Value};
+
+/// A view of up to this many tables has a block cache of its own, which is freed with it. The
+/// tree's cache evicts only when it is full, so a quiet store would fill it with blocks of deleted
+/// tables. A larger store uses the tree's cache, because each table has to be opened again.
+const MAX_REOPENED_TABLES: usize = 16;
+
+struct ViewTable {
+    reader: Table,
+    /// The tree deletes an obsolete table's file when the last clone of this is dropped.
+    _original: Table,
+}
+
+pub(super) struct LsmView {
+    /// Newest first. The tables of a run have disjoint, ascending key ranges.
+    runs: Arc<[Vec<ViewTable>]>,
+    path: Arc<PathBuf>,
+}
+
+/// Opens the file of `table` again, to be read through `cache`.
+fn reopen_table(tree: &AnyTree, table: &Table, cache: &Arc<Cache>) -> lsm_tree::Result<Table> {
+    let (pins_filter, pins_index) = (false, false);
+    Table::recover(
+        table.path.to_path_buf(),
+        table.checksum(),
+        table.global_seqno(),
+        tree.id(),
+        cache.clone(),
+        tree.tree_config().descriptor_table.clone(),
+        pins_filter,
+        pins_index,
+    )
+}
+
+/// Returns the index of the first table of `run` that has a key at or above `key`.
+fn find_table_index(run: &[ViewTable], key: &[u8]) -> usize {
+    run.partition_point(|table| table.reader.metadata.key_range.max()[..] < *key)
+}
+
+impl LsmView {
+    pub fn new(tree: &AnyTree, path: Arc<PathBuf>) -> Self {
+        let version = tree.current_version();
+        let cache = (version.table_count() <= MAX_REOPENED_TABLES)
+            .then(|| Arc::new(Cache::with_capacity_bytes(tree.tree_config().cache.capacity())));
+        let open_table = |table: &Table| {
+            // After a failure the original is read, and that read reports a lasting error.
+            let reopened = cache.as_ref().and_then(|cache| reopen_table(tree, table, cache).ok());
+            ViewTable {
+                reader: reopened.unwrap_or_else(|| table.clone()),
+                _original: table.clone(),
+            }
+        };
+        let runs = version.iter_levels().flat_map(|level| level.iter());
+        Self { runs: runs.map(|run| run.iter().map(open_table).collect()).collect(), path }
+    }
+}
+
+impl TableView for LsmView {
+    fn get(&self, key: &[u8]) -> Result<Option<Value>> {
+        let key_hash = BloomFilterBuilder::get_hash(key);
+        let tables = self.runs.iter().filter_map(|run| run.get(find_table_index(run, key)));
+        for table in tables.filter(|table| table.reader.metadata.key_range.min()[..] <= *key) {
+            let entry = table.reader.get(key, LATEST, key_hash);
+            if let Some(entry) = entry.map_err(|error| convert_error(&self.path, error))? {
+                return Ok((!entry.is_tombstone()).then_some(entry.value));
+            }
+        }
+        Ok(None)
+    }
+
+    fn iterate_range(&self, range: KeyRange, direction: Direction) -> EntryIterator {
+        let bounds = (range.0.map(Value::new), range.1.map(Value::new));
+        let iterate_run = |(run_index, run): (usize, &Vec<ViewTable>)| {
+            let start = match range.0 {
+                Bound::Included(key) | Bound::Excluded(key) => find_table_index(run, key),
+                Bound::Unbounded => 0,
+            };
+            let end = match range.1 {
+                Bound::Included(key) | Bound::Excluded(key) => {
+                    run.partition_point(|table| table.reader.metadata.key_range.min()[..] <= *key)
+                }
+                Bound::Unbounded => run.len(),
+            };
+            let (runs, bounds) = (self.runs.clone(), bounds.clone());
+            (start..end).flat_map(move |index| runs[run_index][index].reader.range(bounds.clone()))
+        };
+        let merged = Merger::new(self.runs.iter().enumerate().map(iterate_run).collect());
+        let (runs, path) = (self.runs.clone(), self.path.clone());
+        Box::new(direction.orient(MvccStream::new(merged)).filter_map(move |entry| {
+            // Keeps the files for as long as the iterator exists.
+            let _runs = &runs;
+            match entry {
+                Ok(entry) if entry.is_tombstone() => None,
+                Ok(entry) => Some(Ok((entry.key.user_key, entry.value))),
+                Err(error) => Some(Err(convert_error(&path, error))),
+            }
+        }))
+    }
+}
