@@ -19,6 +19,8 @@ mod layout;
 mod loaded_node;
 mod member;
 mod membership_files;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod memory_release;
 mod monitoring;
 mod network_health;
 mod operator;

@@ -55,6 +55,8 @@ pub fn run_node(
     lifetime: NodeLifetime,
 ) -> Result<(), DeploymentError> {
     let runtime = prepare_node_process(&node.config, lifetime)?;
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    runtime.spawn(crate::memory_release::release_memory_periodically(host.clone()));
     let result = runtime.block_on(async {
         let listen = |kind| signal(kind).with_action("install a signal handler");
         let role = start_role(node, host).await?;
