@@ -54,6 +54,32 @@ impl Client {
         call.await
     }
 
+    /// Returns a verified proof of the next automatic exits from `source` to `destination`, at
+    /// `from` or later, or `None` if `source` knows of none yet. It leaves out over-quota epochs.
+    pub async fn get_incoming_exits(
+        &self,
+        source: ChainId,
+        destination: ChainId,
+        from: Position,
+    ) -> Result<Option<ClaimBundle>, ApiError> {
+        let call = self.caller.call(Some(source), |server| async move {
+            let request = proto::GetIncomingExitsRequest {
+                source: Some(source.0),
+                destination: Some(destination.0),
+                from_position: from.0,
+            };
+            let proof = server.stub.get_incoming_exits(request).await?.into_owned().proof;
+            let bundle: Option<ClaimBundle> = accept_field(decode_optional_field("proof", &proof))?;
+            let Some(bundle) = bundle else { return Ok(None) };
+            let is_match = (bundle.source.chain, bundle.destination) == (source, destination)
+                && bundle.exits.first().is_some_and(|exit| exit.position >= from);
+            check_match(is_match, "proof")?;
+            self.verifier.verify(&server, |keys, cache| bundle.clone().verify(keys, cache)).await?;
+            Ok(Some(bundle))
+        });
+        call.await
+    }
+
     /// Sends `bundle`, unverified, to its destination, and returns one result for each exit. The
     /// outer error means that no exit has a receipt or a final error of its own.
     pub async fn claim(&self, bundle: &ClaimBundle) -> Result<ClaimResults, ApiError> {

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use buttonwood_api::field::{check_length, decode_field, decode_optional_field, encode_field};
+use buttonwood_api::field::{check_length, decode_field, encode_field};
 use buttonwood_api::limits::MAX_HUB_PAYLOAD_BYTES;
 use buttonwood_api::proto;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::{AttestedHeader, Certifications, ChainView};
 use buttonwood_protocol::{
-    Attestation, Certificate, ChainId, CheckpointInclusion, ClaimBundle, EpochHeader, Hash,
-    HubAuthorization, HubMethod, HubNonce, Position, SecretKey, SignedHeader, Witness,
+    Attestation, Certificate, ChainId, CheckpointInclusion, EpochHeader, Hash, HubAuthorization,
+    HubMethod, HubNonce, SecretKey, SignedHeader, Witness,
 };
 use bytes::Bytes;
 
@@ -23,34 +23,6 @@ pub struct HubClient {
     client: Client,
     chain: ChainId,
     key: SecretKey,
-}
-
-impl Client {
-    /// Returns a verified proof of the next automatic exits from `source` to `destination`, at
-    /// `from` or later, or `None` if `source` knows of none yet. It leaves out over-quota epochs.
-    pub async fn get_incoming_exits(
-        &self,
-        source: ChainId,
-        destination: ChainId,
-        from: Position,
-    ) -> Result<Option<ClaimBundle>, ApiError> {
-        let call = self.caller.call(Some(source), |server| async move {
-            let request = proto::GetIncomingExitsRequest {
-                source: Some(source.0),
-                destination: Some(destination.0),
-                from_position: from.0,
-            };
-            let proof = server.stub.get_incoming_exits(request).await?.into_owned().proof;
-            let bundle: Option<ClaimBundle> = accept_field(decode_optional_field("proof", &proof))?;
-            let Some(bundle) = bundle else { return Ok(None) };
-            let is_match = (bundle.source.chain, bundle.destination) == (source, destination)
-                && bundle.exits.first().is_some_and(|exit| exit.position >= from);
-            check_match(is_match, "proof")?;
-            self.verifier.verify(&server, |keys, cache| bundle.clone().verify(keys, cache)).await?;
-            Ok(Some(bundle))
-        });
-        call.await
-    }
 }
 
 impl HubClient {

@@ -22,6 +22,7 @@
 //! Every error is an [`ApiError`]. A retriable one means that the outcome is unknown. A response
 //! that fails verification is [`ErrorCode::InvalidResponse`], and is retried on the next server.
 
+mod batch;
 mod claims;
 mod client;
 mod destinations;

@@ -1,5 +1,6 @@
 //! Submits wallet operations and follows their status.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,6 +15,7 @@ use buttonwood_protocol::{
 use bytes::Bytes;
 
 use crate::failure::{Failure, accept_field, check_match};
+use crate::retry::Retry;
 use crate::server::Server;
 use crate::{Client, Wallet};
 
@@ -42,12 +44,8 @@ impl Client {
     ///
     /// A refusal that follows an unanswered attempt, which may still execute, is `UNAVAILABLE`.
     pub async fn submit(&self, operation: SignedOperation) -> Result<OperationReceipt, ApiError> {
-        let unresolved_count = AtomicU32::new(0);
-        let result = self.run_submission(&operation, &unresolved_count).await;
-        result.map_err(|error| match unresolved_count.into_inner() {
-            0 => error,
-            _ => withhold_refusal(error, &operation),
-        })
+        let mut retry = Retry::new(&self.caller, Some(operation.operation.chain));
+        self.continue_submission(&operation, &mut retry, 0).await
     }
 
     /// As [`Self::submit`], but returns every refusal as it is. For a caller that never repeats a
@@ -56,17 +54,34 @@ impl Client {
         &self,
         operation: SignedOperation,
     ) -> Result<OperationReceipt, ApiError> {
-        self.run_submission(&operation, &AtomicU32::new(0)).await
+        let mut retry = Retry::new(&self.caller, Some(operation.operation.chain));
+        self.run_submission(&operation, &mut retry, &AtomicU32::new(0)).await
+    }
+
+    /// [`Self::submit`], after `unresolved_count` attempts that no server has refused.
+    pub(crate) async fn continue_submission(
+        &self,
+        operation: &SignedOperation,
+        retry: &mut Retry<'_>,
+        unresolved_count: u32,
+    ) -> Result<OperationReceipt, ApiError> {
+        let unresolved_count = AtomicU32::new(unresolved_count);
+        let result = self.run_submission(operation, retry, &unresolved_count).await;
+        result.map_err(|error| match unresolved_count.into_inner() {
+            0 => error,
+            _ => withhold_refusal(error, operation),
+        })
     }
 
     /// `unresolved_count` counts the attempts that no server has refused.
     async fn run_submission(
         &self,
         operation: &SignedOperation,
+        retry: &mut Retry<'_>,
         unresolved_count: &AtomicU32,
     ) -> Result<OperationReceipt, ApiError> {
         let encoded = &encode_operation(operation)?;
-        let call = self.caller.call(Some(operation.operation.chain), |server| async move {
+        let attempt = |server: Arc<Server>| async move {
             unresolved_count.fetch_add(1, Relaxed);
             let receipt = server.submit_stream.submit(encoded.clone()).await;
             let receipt = receipt.inspect_err(|failure| {
@@ -75,16 +90,8 @@ impl Client {
                 }
             })?;
             receipt.verify(operation, &self.verifier, &server).await
-        });
-        call.await
-    }
-
-    /// Submits the operations concurrently, and returns their results in order.
-    pub async fn submit_batch(
-        &self,
-        operations: Vec<SignedOperation>,
-    ) -> Vec<Result<OperationReceipt, ApiError>> {
-        futures::future::join_all(operations.into_iter().map(|signed| self.submit(signed))).await
+        };
+        retry.repeat_attempts(&attempt).await
     }
 
     /// Signs and submits a withdrawal. To resolve an unknown outcome, call it again with the same

@@ -47,6 +47,14 @@ impl RetryPolicy {
     fn allows_retries(&self) -> bool {
         !self.deadline.is_zero()
     }
+
+    /// `remaining_time` is what is left of the deadline.
+    pub(crate) fn get_attempt_timeout(&self, remaining_time: Duration) -> Duration {
+        match self.allows_retries() {
+            true => self.attempt_timeout.min(remaining_time),
+            false => self.attempt_timeout,
+        }
+    }
 }
 
 /// What an observer sees of each failed attempt, retriable or final.
@@ -96,13 +104,7 @@ impl Caller {
         chain: Option<ChainId>,
         attempt: impl Fn(Arc<Server>) -> F,
     ) -> Result<T, ApiError> {
-        let mut retry = Retry::new(self, chain);
-        loop {
-            let server = retry.select_server();
-            if let Some(output) = retry.run_attempt(&server, attempt(server.clone())).await? {
-                return Ok(output);
-            }
-        }
+        Retry::new(self, chain).repeat_attempts(&attempt).await
     }
 }
 
@@ -124,12 +126,19 @@ pub(crate) struct Retry<'a> {
 
 impl<'a> Retry<'a> {
     pub fn new(caller: &'a Caller, chain: Option<ChainId>) -> Self {
-        let (started_at, backoff) = (Instant::now(), caller.policy.initial_backoff);
+        Self::from_start_time(caller, chain, Instant::now())
+    }
+
+    pub fn from_start_time(
+        caller: &'a Caller,
+        chain: Option<ChainId>,
+        started_at: Instant,
+    ) -> Self {
         Self {
             caller,
             chain,
             started_at,
-            backoff,
+            backoff: caller.policy.initial_backoff,
             wrong_chain_urls: BTreeSet::new(),
             redirecting_url: None,
             last_error: None,
@@ -145,6 +154,18 @@ impl<'a> Retry<'a> {
         self.caller.policy.deadline.saturating_sub(self.started_at.elapsed())
     }
 
+    pub async fn repeat_attempts<T, F: Future<Output = Result<T, Failure>>>(
+        &mut self,
+        attempt: &impl Fn(Arc<Server>) -> F,
+    ) -> Result<T, ApiError> {
+        loop {
+            let server = self.select_server();
+            if let Some(output) = self.run_attempt(&server, attempt(server.clone())).await? {
+                return Ok(output);
+            }
+        }
+    }
+
     /// Returns `None`, after the backoff, if the call should be attempted again.
     pub async fn run_attempt<T>(
         &mut self,
@@ -153,17 +174,14 @@ impl<'a> Retry<'a> {
     ) -> Result<Option<T>, ApiError> {
         let Caller { routes, policy, .. } = self.caller;
         let started_at = Instant::now();
-        let limit = match policy.allows_retries() {
-            true => policy.attempt_timeout.min(self.get_remaining_time()),
-            false => policy.attempt_timeout,
-        };
-        let (failure, is_cut_short) = match timeout(limit, attempt).await {
+        let limit = policy.get_attempt_timeout(self.get_remaining_time());
+        let (failure, is_past_deadline) = match timeout(limit, attempt).await {
             Ok(Ok(output)) => return Ok(Some(output)),
             Ok(Err(failure)) => (failure, false),
             Err(_) => (report_timeout(server, limit), limit < policy.attempt_timeout),
         };
         self.caller.observe_failure(self.chain, server, started_at, &failure);
-        if is_cut_short {
+        if is_past_deadline {
             let error = self.last_error.take().unwrap_or(failure.error);
             return Err(self.describe_deadline(error));
         }
@@ -171,7 +189,12 @@ impl<'a> Retry<'a> {
         self.wait_for_retry(server, failure).await.map(|()| None)
     }
 
-    async fn wait_for_retry(&mut self, server: &Server, failure: Failure) -> Result<(), ApiError> {
+    /// Returns the call's error, unless it should be attempted again.
+    pub async fn wait_for_retry(
+        &mut self,
+        server: &Server,
+        failure: Failure,
+    ) -> Result<(), ApiError> {
         let (Caller { routes, policy, .. }, error) = (self.caller, failure.error);
         if !policy.allows_retries() {
             return Err(error);

@@ -1,13 +1,15 @@
 //! `Submitter`: many operations in flight from one task, without a future or a timer for each.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{OperationReceipt, SignedOperation};
 use foldhash::HashMap;
+use futures::future::poll_immediate;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 
 use crate::Client;
 use crate::failure::Failure;
@@ -16,8 +18,9 @@ use crate::retry::report_timeout;
 use crate::server::Server;
 use crate::submit_stream::{Reply, SubmitResult};
 
-/// An attempt times out up to this much later than its policy says.
-const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// An attempt times out later than its policy says by up to a tenth of that time, within these bounds.
+const MIN_TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Makes **one** attempt for each operation. After a retriable error the outcome is unknown: pass
 /// the operation to [`Client::submit`], which retries.
@@ -28,14 +31,15 @@ pub struct Submitter<T> {
     /// Holds at most two results for each operation that was sent: its answer and its timeout.
     sender: mpsc::UnboundedSender<(u64, SubmitResult)>,
     receiver: mpsc::UnboundedReceiver<(u64, SubmitResult)>,
+    attempt_timeout: Duration,
     timeout_checks: Interval,
 }
 
-struct Attempt<T> {
-    tag: T,
-    operation: SignedOperation,
-    server: Arc<Server>,
-    started_at: Instant,
+pub(crate) struct Attempt<T> {
+    pub tag: T,
+    pub operation: SignedOperation,
+    pub server: Arc<Server>,
+    pub started_at: Instant,
 }
 
 /// The unverified answer to one attempt.
@@ -48,25 +52,63 @@ impl Client {
     /// Returns a submitter whose results carry the caller's tags of type `T`.
     pub fn open_submitter<T>(&self) -> Submitter<T> {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let mut timeout_checks = interval(TIMEOUT_CHECK_INTERVAL);
+        let attempt_timeout = self.caller.policy.get_attempt_timeout(self.caller.policy.deadline);
+        let mut timeout_checks = interval(
+            (attempt_timeout / 10).clamp(MIN_TIMEOUT_CHECK_INTERVAL, MAX_TIMEOUT_CHECK_INTERVAL),
+        );
         timeout_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (client, pending) = (self.clone(), HashMap::default());
-        Submitter { client, pending, next_key: 0, sender, receiver, timeout_checks }
+        Submitter {
+            client,
+            pending,
+            next_key: 0,
+            sender,
+            receiver,
+            attempt_timeout,
+            timeout_checks,
+        }
+    }
+}
+
+/// Creates a timer only if `future` has to wait.
+async fn run_with_timeout<T>(
+    started_at: Instant,
+    limit: Duration,
+    future: impl Future<Output = T>,
+) -> Option<T> {
+    let mut future = pin!(future);
+    match poll_immediate(&mut future).await {
+        Some(output) => Some(output),
+        None => timeout(limit.saturating_sub(started_at.elapsed()), future).await.ok(),
     }
 }
 
 impl<T> Submitter<T> {
-    /// Queues `operation`. It waits only while the server's send queue is full.
+    /// Queues `operation`. It waits only while the server's send queue is full, and at most until
+    /// the attempt times out.
     pub async fn send_operation(&mut self, tag: T, operation: SignedOperation) {
+        self.start_attempt(tag, operation, Instant::now()).await;
+    }
+
+    /// The attempt's timeout runs from `started_at`.
+    pub(crate) async fn start_attempt(
+        &mut self,
+        tag: T,
+        operation: SignedOperation,
+        started_at: Instant,
+    ) {
         let key = self.next_key;
         self.next_key += 1;
         let server = self.client.caller.select_server(Some(operation.operation.chain));
         let (encoded, reply) =
             (encode_operation(&operation), Reply::Keyed(key, self.sender.clone()));
-        let attempt = Attempt { tag, operation, server, started_at: Instant::now() };
+        let attempt = Attempt { tag, operation, server, started_at };
         let attempt = self.pending.entry(key).insert_entry(attempt);
         match encoded {
-            Ok(encoded) => attempt.get().server.submit_stream.queue_operation(encoded, reply).await,
+            Ok(encoded) => {
+                let queueing = attempt.get().server.submit_stream.queue_operation(encoded, reply);
+                run_with_timeout(started_at, self.attempt_timeout, queueing).await;
+            }
             Err(error) => reply.send(Err(Failure::from_error(error))),
         }
     }
@@ -94,21 +136,32 @@ impl<T> Submitter<T> {
     /// Returns the answer's tag and operation, with the verified receipt or the attempt's error.
     pub async fn verify_answer(
         &self,
-        Answer { attempt, result }: Answer<T>,
+        answer: Answer<T>,
     ) -> (T, SignedOperation, Result<OperationReceipt, ApiError>) {
-        let Attempt { tag, operation, server, started_at } = attempt;
-        let result = async { result?.verify(&operation, &self.client.verifier, &server).await };
-        let result = result.await.map_err(|failure| {
+        let (Attempt { tag, operation, .. }, result) = self.finish_attempt(answer).await;
+        (tag, operation, result.map_err(|failure| failure.error))
+    }
+
+    pub(crate) async fn finish_attempt(
+        &self,
+        Answer { attempt, result }: Answer<T>,
+    ) -> (Attempt<T>, Result<OperationReceipt, Failure>) {
+        let (Attempt { operation, server, started_at, .. }, limit) =
+            (&attempt, self.attempt_timeout);
+        // A certificate that fails verification costs a fetch of the registry, and those are spaced.
+        let verification = async { result?.verify(operation, &self.client.verifier, server).await };
+        let result = run_with_timeout(*started_at, limit, verification).await;
+        let result = result.unwrap_or_else(|| Err(report_timeout(server, limit)));
+        if let Err(failure) = &result {
             let (caller, chain) = (&self.client.caller, Some(operation.operation.chain));
-            caller.observe_failure(chain, &server, started_at, &failure);
-            caller.routes.record_failure(chain, &server, &failure);
-            failure.error
-        });
-        (tag, operation, result)
+            caller.observe_failure(chain, server, *started_at, failure);
+            caller.routes.record_failure(chain, server, failure);
+        }
+        (attempt, result)
     }
 
     fn queue_timeouts(&self, now: Instant) {
-        let limit = self.client.caller.policy.attempt_timeout;
+        let limit = self.attempt_timeout;
         for (key, attempt) in &self.pending {
             if now.saturating_duration_since(attempt.started_at) >= limit {
                 self.sender.send((*key, Err(report_timeout(&attempt.server, limit)))).ok();
