@@ -34,14 +34,24 @@ async fn start_network() -> Network {
     .await
 }
 
+/// A search skips a chain that is slow or has an election, as on a busy machine. Such a page is read
+/// again.
 async fn read_all<T>(
     size: u32,
     read_page: impl AsyncFn(&PageRequest) -> Result<Page<T>, ApiError>,
 ) -> Vec<T> {
     let (mut items, mut next) = (Vec::new(), Some(PageRequest { size: Some(size), token: None }));
-    while let Some(request) = next {
-        let page = read_page(&request).await.unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while let Some(request) = &next {
+        let page = read_page(request).await.unwrap();
         assert!(page.items.len() <= size as usize);
+        let mut codes = page.unanswered_chains.iter().map(|(_, error)| error.code).peekable();
+        if codes.peek().is_some()
+            && codes.all(|code| code == ErrorCode::Unavailable)
+            && Instant::now() < deadline
+        {
+            continue;
+        }
         assert_eq!(page.unanswered_chains, []);
         items.extend(page.items);
         next = page.next;
