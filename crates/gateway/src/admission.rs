@@ -65,7 +65,7 @@ pub(crate) struct Permit {
     admission: Admission,
     pub client: ClientId,
     pub chain: ChainId,
-    item_count: usize,
+    pub item_count: usize,
 }
 
 impl Admission {

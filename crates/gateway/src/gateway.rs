@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::admission::{Admission, Permit};
 use crate::chain_search::Searches;
+use crate::coalescer::Coalescer;
 use crate::dispatch_clock::DispatchClock;
 use crate::hub::Hub;
 use crate::network::StatusFetch;
@@ -29,6 +30,7 @@ pub(crate) type CallResult<T> = Result<T, proto::Error>;
 pub(crate) struct Gateway {
     pub backend: Arc<dyn Backend>,
     pub admission: Admission,
+    pub coalescer: Coalescer,
     dispatch_clock: DispatchClock,
     pub chain_errors: LabeledCounter,
     pub polls: Mutex<Polls>,
@@ -51,6 +53,7 @@ impl Gateway {
         Self {
             backend,
             admission,
+            coalescer: Coalescer::default(),
             dispatch_clock: DispatchClock::default(),
             chain_errors: LabeledCounter::new("code", &["UNAVAILABLE"]),
             polls: Mutex::default(),
@@ -84,14 +87,24 @@ impl Gateway {
         replica_index: Option<u8>,
         call: C,
     ) -> CallResult<C::Output> {
-        let chain = permit.chain;
+        self.forward_call(permit.client, permit.chain, replica_index, call).await
+    }
+
+    /// The caller has had `call` admitted.
+    pub async fn forward_call<C: Call<ChainRequest, ChainReply>>(
+        &self,
+        client: ClientId,
+        chain: ChainId,
+        replica_index: Option<u8>,
+        call: C,
+    ) -> CallResult<C::Output> {
         self.check_chain(chain).await?;
         if self.backend.get_registry().lacks_replicas(chain) {
             let message =
                 format!("chain {chain} runs other software, so this API does not serve it");
             return Err(ApiError::new(ErrorCode::NotFound, message).into());
         }
-        let request = ClientRequest { client: permit.client, request: call.into() };
+        let request = ClientRequest { client, request: call.into() };
         let reply = self.backend.call_chain(chain, replica_index, request).await;
         let reply =
             reply.inspect_err(|error| self.chain_errors.add_count(error.code.get_name(), 1));

@@ -7,6 +7,7 @@ mod chain_operator;
 mod chain_search;
 mod claims;
 mod clients;
+mod coalescer;
 mod cors;
 mod dispatch_clock;
 mod explorer;

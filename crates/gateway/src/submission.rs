@@ -8,9 +8,7 @@ use buttonwood_api::field::{check_length, refuse_field};
 use buttonwood_api::limits::MAX_REQUEST_OPERATIONS;
 use buttonwood_api::{Detail, proto};
 use buttonwood_messages::ApiError;
-use buttonwood_messages::chain::{
-    ClientId, MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS, SubmitOperations,
-};
+use buttonwood_messages::chain::{ClientId, MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS};
 use buttonwood_protocol::{ChainId, SignedOperation};
 use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
@@ -30,7 +28,7 @@ const MAX_COLLECTED_ITEMS: usize = 10_000;
 /// A response message takes no further group once it has this many results.
 const TARGET_RESPONSE_RESULTS: usize = 1_000;
 
-/// The operations of one `SubmitOperations`.
+/// Operations that fit in one `SubmitOperations`.
 #[derive(Default)]
 struct Group {
     ids: Vec<u64>,
@@ -140,32 +138,36 @@ impl Dispatch {
 
 impl Gateway {
     async fn submit_group(
-        &self,
+        self: &Arc<Self>,
         permit: &Permit,
         Group { ids, operations, .. }: Group,
         format: ReceiptFormat,
     ) -> proto::SubmitBatchResponse {
-        let error = match self.call_admitted(permit, None, SubmitOperations { operations }).await {
-            Ok(results) if results.len() == ids.len() => {
+        match self.submit_operations(permit, operations).await {
+            Ok(results) => {
                 let describe = |error| self.describe_error(permit.chain, error);
                 let results = results.into_iter().map(|result| result.map_err(describe));
-                return build_response(ids.into_iter().zip(results), format);
+                build_response(ids.into_iter().zip(results), format)
             }
-            Ok(_) => refuse_reply(permit.chain),
-            Err(error) => error,
-        };
-        build_response(ids.into_iter().map(|id| (id, Err(error.clone()))), format)
+            Err(error) => {
+                build_response(ids.into_iter().map(|id| (id, Err(error.clone()))), format)
+            }
+        }
     }
 
     /// Submits a request of any of the single-operation types.
-    pub async fn submit<R>(&self, client: ClientId, request: R) -> CallResult<proto::SubmitResponse>
+    pub async fn submit<R>(
+        self: &Arc<Self>,
+        client: ClientId,
+        request: R,
+    ) -> CallResult<proto::SubmitResponse>
     where
         SignedOperation: for<'a> TryFrom<&'a R, Error = ApiError>,
     {
         let signed = parse_operation(&request)?;
         let (chain, item_count) = (signed.operation.chain, count_items(&signed));
-        let call = SubmitOperations { operations: vec![signed] };
-        let result = self.call_chain(client, chain, item_count, call).await?.pop();
+        let permit = self.admission.try_acquire(client, chain, item_count)?;
+        let result = self.submit_operations(&permit, vec![signed]).await?.pop();
         let receipt = result.ok_or_else(|| refuse_reply(chain))?;
         let receipt = receipt.map_err(|error| self.describe_error(chain, error))?;
         let receipt = proto::OperationReceipt::new(&receipt, Detail::Readable);

@@ -1,6 +1,7 @@
 //! The SDK and plain HTTP against real gateways, whose backend is a network in memory.
 
 mod calls;
+mod coalescing;
 mod connections;
 mod failures;
 mod mock_chains;

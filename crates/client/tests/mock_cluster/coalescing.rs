@@ -1,0 +1,73 @@
+//! A gateway merges a client's small submissions to a chain that has many of its calls in flight.
+
+use std::time::Duration;
+
+use buttonwood_client::messages::chain::ChainRequest;
+use buttonwood_client::protocol::*;
+use buttonwood_client::*;
+use futures::future::join_all;
+use tokio::task::JoinSet;
+
+use crate::mock_server::*;
+
+const STALLED_CALL_COUNT: usize = 24;
+const SUBMISSION_COUNT: usize = 30;
+/// Longer than a stream collects operations by itself.
+const SUBMISSION_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns a client that has calls to chain 0 in flight.
+async fn stall_calls(server: &MockServer, calls: &mut JoinSet<()>) -> Client {
+    let policy =
+        RetryPolicy { attempt_timeout: Duration::from_secs(600), ..RetryPolicy::default() };
+    let client = server.connect().await.with_retry_policy(policy);
+    server.lock_state().stalled_chains.insert(ChainId(0));
+    for _ in 0..STALLED_CALL_COUNT {
+        let operation = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
+        let (client, request_count) = (client.clone(), server.lock_state().requests.len());
+        calls.spawn(async move { drop(client.submit_raw(operation).await) });
+        server.wait_for_requests(request_count + 1).await;
+    }
+    server.lock_state().stalled_chains.clear();
+    client
+}
+
+/// Returns the results, which the SDK has verified, and the size of each call to the chain.
+async fn submit_at_intervals(
+    server: &MockServer,
+    client: &Client,
+) -> (Vec<Result<OperationReceipt, ApiError>>, Vec<usize>) {
+    let mut operations = Vec::new();
+    for _ in 0..SUBMISSION_COUNT {
+        operations.push(sign_withdrawal(client, 0, &[build_output(2, 5)]).await);
+    }
+    server.lock_state().requests.clear();
+    let submissions = (0..).zip(&operations).map(async |(index, operation)| {
+        tokio::time::sleep(SUBMISSION_INTERVAL * index).await;
+        client.submit_raw(operation.clone()).await
+    });
+    let results = join_all(submissions).await;
+    for (result, operation) in results.iter().zip(&operations) {
+        assert!(result.iter().all(|receipt| receipt.is_for(operation)));
+    }
+    let requests = std::mem::take(&mut server.lock_state().requests);
+    let call_sizes = requests.into_iter().filter_map(|request| match request {
+        ChainRequest::SubmitOperations(call) => Some(call.operations.len()),
+        _ => None,
+    });
+    (results, call_sizes.collect())
+}
+
+#[tokio::test]
+async fn merged_submissions_each_get_their_own_receipt_or_the_error_of_their_call() {
+    let (server, mut calls) = (MockServer::start().await, JoinSet::new());
+    let client = stall_calls(&server, &mut calls).await;
+    let (results, call_sizes) = submit_at_intervals(&server, &client).await;
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    assert_eq!(call_sizes.iter().sum::<usize>(), SUBMISSION_COUNT);
+    assert!(call_sizes.len() < SUBMISSION_COUNT, "{call_sizes:?}");
+
+    server.rewrite_replies(|_, _| refuse_call(ErrorCode::InvalidArgument));
+    let (results, _) = submit_at_intervals(&server, &client).await;
+    let codes = Vec::from_iter(results.into_iter().map(|result| result.unwrap_err().code));
+    assert_eq!(codes, [ErrorCode::InvalidArgument; SUBMISSION_COUNT]);
+}
