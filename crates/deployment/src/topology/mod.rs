@@ -19,8 +19,10 @@ use crate::generate::{NodeLocation, generate_files};
 use crate::{Deployment, DeploymentError, NetworkSpec, NodeAddresses};
 
 const MAX_HOSTS: usize = 1_024;
-/// A checker or gateway has at most four threads, so a large host runs several.
-const CORES_PER_POOL_NODE: usize = 16;
+/// A checker has at most four threads, so a large host runs several.
+const CORES_PER_CHECKER: usize = 16;
+/// More gateways split each chain's operations into more and smaller calls.
+const CORES_PER_GATEWAY: usize = 16;
 /// Every relayer subscribes to every chain, so there are few.
 const CORES_PER_RELAYER: usize = 32;
 
@@ -38,15 +40,17 @@ impl Topology {
     /// Enlarges the pools of `spec` to suit `hosts`.
     pub fn new(hosts: Vec<HostSpec>, mut spec: NetworkSpec) -> Self {
         let list_hosts = |role| hosts.iter().filter(move |host| host.roles.contains(&role));
-        let count_pool_nodes = |role| {
-            list_hosts(role).map(|host| usize::from(host.cores).div_ceil(CORES_PER_POOL_NODE)).sum()
-        };
+        let checker_counts = list_hosts(HostRole::Checker)
+            .map(|host| usize::from(host.cores).div_ceil(CORES_PER_CHECKER));
         let core_count: usize = hosts.iter().map(|host| usize::from(host.cores)).sum();
-        let zones = BTreeSet::from_iter(list_hosts(HostRole::Relayer).map(|host| &host.zone));
+        let compute_pool_size = |role, cores_per_node| {
+            let zones = BTreeSet::from_iter(list_hosts(role).map(|host| &host.zone));
+            core_count.div_ceil(cores_per_node).max(zones.len())
+        };
         for (pool_size, size_for_hosts) in [
-            (&mut spec.checker_count, count_pool_nodes(HostRole::Checker)),
-            (&mut spec.gateway_count, count_pool_nodes(HostRole::Gateway)),
-            (&mut spec.relayer_count, core_count.div_ceil(CORES_PER_RELAYER).max(zones.len())),
+            (&mut spec.checker_count, checker_counts.sum()),
+            (&mut spec.gateway_count, compute_pool_size(HostRole::Gateway, CORES_PER_GATEWAY)),
+            (&mut spec.relayer_count, compute_pool_size(HostRole::Relayer, CORES_PER_RELAYER)),
         ] {
             *pool_size = u16::try_from(size_for_hosts).unwrap_or(u16::MAX).max(*pool_size);
         }

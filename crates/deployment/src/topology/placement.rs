@@ -10,13 +10,32 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
 
 use crate::{HostRole, HostSpec, NetworkSpec, list_replicas};
 
-/// The rough CPU cost of a sequencer, relative to a follower.
-const SEQUENCER_COST: f64 = 3.0;
+/// The rough cost of a sequencer of weight 1. All costs are relative to one of its followers.
+const SEQUENCER_COST: f64 = 4.0;
+/// What each further unit of weight adds. It is about twice the average, because a busy sequencer's
+/// serial work needs an idle core during a burst.
+const SEQUENCER_TRAFFIC_COST: f64 = 10.0;
+/// A sequencer of a weight above 1 that costs this part of an average host's sequencers is placed
+/// before the hub's nodes, which then avoid its host.
+const MIN_HEAVY_SHARE: f64 = 2.0 / 3.0;
 
-/// Returns the rough CPU cost of all nodes of `role` for each unit of chain weight, relative to a
-/// follower.
+fn compute_sequencer_cost(weight: f64) -> f64 {
+    SEQUENCER_COST + SEQUENCER_TRAFFIC_COST * (weight - 1.0)
+}
+
+/// Returns the rough cost of all nodes of `role`, and of their packets, for each unit of chain weight.
 fn get_hub_cost(role: HostRole) -> f64 {
-    if role == HostRole::Gateway { 0.7 } else { 0.2 }
+    match role {
+        HostRole::Gateway => 1.2,
+        HostRole::Relayer => 0.9,
+        _ => 0.3,
+    }
+}
+
+/// `rank` 0 is the preferred sequencer, and 1 the second choice.
+fn get_replica(chain: ChainId, rank: u8) -> NodeId {
+    let index = (get_preferred_leader(chain) + rank) % REPLICA_COUNT;
+    NodeId::Replica { group: GroupId::Chain(chain), index }
 }
 
 /// Returns the index of the replica that a chain starts with, and prefers, as its sequencer.
@@ -28,6 +47,8 @@ struct Placer<'a> {
     hosts: &'a [HostSpec],
     /// The cost of each host's nodes.
     loads: Vec<f64>,
+    /// The part of `loads` that is due to sequencers.
+    sequencer_loads: Vec<f64>,
     host_indexes: BTreeMap<NodeId, usize>,
 }
 
@@ -68,19 +89,18 @@ impl Placer<'_> {
     }
 
     /// `chains` are in descending order of their weights.
-    fn place_chains(&mut self, chains: &[(ChainId, f64)]) {
-        let get_replica = |chain, rank| NodeId::Replica {
-            group: GroupId::Chain(chain),
-            index: (get_preferred_leader(chain) + rank) % REPLICA_COUNT,
-        };
-        let host_count = self.hosts.len();
-        let mut sequencer_weights = vec![0.0; host_count];
+    fn place_sequencers(&mut self, chains: &[(ChainId, f64)]) {
         for &(chain, weight) in chains {
+            let cost = compute_sequencer_cost(weight);
             let host =
-                self.choose_host(HostRole::Chain, &[], |host| sequencer_weights[host] + weight);
-            sequencer_weights[host] += weight;
-            self.assign_node(get_replica(chain, 0), host, weight * SEQUENCER_COST);
+                self.choose_host(HostRole::Chain, &[], |host| self.sequencer_loads[host] + cost);
+            self.sequencer_loads[host] += cost;
+            self.assign_node(get_replica(chain, 0), host, cost);
         }
+    }
+
+    fn place_followers(&mut self, chains: &[(ChainId, f64)]) {
+        let host_count = self.hosts.len();
         // By the sequencer's host and another host: the weight that the other host follows, and the
         // weight that it takes over.
         let mut followed_weights = vec![vec![0.0; host_count]; host_count];
@@ -125,7 +145,6 @@ pub(crate) fn place_nodes(
     chains.sort_by_key(|(_, weight)| Reverse(weight.to_bits()));
     let total_weight: f64 = chains.iter().map(|(_, weight)| weight).sum();
 
-    let mut placer = Placer { hosts, loads: vec![0.0; hosts.len()], host_indexes: BTreeMap::new() };
     for role in HostRole::ALL {
         let is_group = matches!(role, HostRole::Aggregator | HostRole::Chain);
         let expected = if is_group { usize::from(REPLICA_COUNT) } else { 1 };
@@ -136,13 +155,22 @@ pub(crate) fn place_nodes(
                 "{host_count} hosts have the role {name:?}; expected at least {expected}"
             ));
         }
-        let members = nodes.iter().copied().filter(|node| HostRole::from_node(*node) == role);
-        let members = Vec::from_iter(members);
-        match role {
-            HostRole::Chain => placer.place_chains(&chains),
-            _ => placer.place_hub_role(&members, get_hub_cost(role) * total_weight),
-        }
     }
+
+    let loads = vec![0.0; hosts.len()];
+    let mut placer =
+        Placer { hosts, sequencer_loads: loads.clone(), loads, host_indexes: BTreeMap::new() };
+    let total_cost: f64 = chains.iter().map(|(_, weight)| compute_sequencer_cost(*weight)).sum();
+    let heavy_cost = SEQUENCER_COST.max(MIN_HEAVY_SHARE * total_cost / hosts.len() as f64);
+    let is_heavy = |(_, weight): &(ChainId, f64)| compute_sequencer_cost(*weight) > heavy_cost;
+    let (heavy_chains, light_chains) = chains.split_at(chains.partition_point(is_heavy));
+    placer.place_sequencers(heavy_chains);
+    for role in HostRole::ALL.into_iter().filter(|role| *role != HostRole::Chain) {
+        let members = nodes.iter().copied().filter(|node| HostRole::from_node(*node) == role);
+        placer.place_hub_role(&Vec::from_iter(members), get_hub_cost(role) * total_weight);
+    }
+    placer.place_sequencers(light_chains);
+    placer.place_followers(&chains);
     placer.host_indexes.retain(|node, _| !external_nodes.contains(node));
     Ok(placer.host_indexes)
 }
@@ -202,7 +230,7 @@ mod tests {
     #[test]
     fn sequencers_are_even_and_a_lost_hosts_spread_over_the_other_zones() {
         let mut topology = build_topology(24, 3, 960);
-        topology.spec.relayer_count = 24;
+        (topology.spec.relayer_count, topology.spec.gateway_count) = (24, 24);
         let groups = list_groups(&topology);
         assert_eq!(count_by_host(24, groups.iter().map(|group| group[0])), [40; 24]);
         // The first three hosts have fewer followers, because they run the aggregator.
@@ -213,6 +241,20 @@ mod tests {
             let successors = groups.iter().filter(|group| group[0] == lost).map(|group| group[1]);
             let counts = count_by_host(24, successors);
             assert!(counts.iter().all(|count| *count <= 6), "host {lost}: {counts:?}");
+        }
+    }
+
+    #[test]
+    fn heavy_sequencer_shares_its_host_with_no_other_sequencer_and_no_busy_hub_node() {
+        let mut topology = build_topology(24, 3, 1_000);
+        topology.spec.chains[5].weight = 50;
+        let hosts = place_nodes(&topology.hosts, &topology.spec, &BTreeSet::new()).unwrap();
+        let groups = list_groups(&topology);
+        let heavy_host = groups[5][0];
+        assert_eq!(count_by_host(24, groups.iter().map(|group| group[0]))[heavy_host], 1);
+        let others = hosts.iter().filter(|(node, _)| node.get_chain().is_none());
+        for (node, _) in others.filter(|(_, host)| **host == heavy_host) {
+            assert_eq!(HostRole::from_node(*node), HostRole::Checker);
         }
     }
 
