@@ -29,8 +29,7 @@ records again and needs every node up. They were removed. Instead a peer accepts
 or one signed by the current key. A rotation then touches one record, the operator's own, which is the one
 exception to that rule, so that a stolen credential dies with its key.
 
-Not covered: a record that a thief placed before the rotation stays until the node is replaced with a higher
-incarnation.
+A record that a thief placed before the rotation is covered in [defaults.md](defaults.md#forged-node-records).
 
 ## Signing keys
 

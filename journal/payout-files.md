@@ -32,6 +32,8 @@ retry, so both stop with exit code 7 and ask for a name. The first version misse
 `--name` is killed and repeated without it, which paid every row again as `default`. A wallet's first
 named payout now executes one marker with a constant id, after which an unnamed payout cannot start.
 
+A mistyped name still paid every row again. [defaults.md](defaults.md#a-mistyped-payout-name) has the fix.
+
 ## Amounts of unlisted tokens
 
 Decimals arrive with the listing, after `token create`. If a plain number meant base units until then, a

@@ -45,7 +45,8 @@ impl Operator {
     ) -> Result<Self, DeploymentError> {
         let (genesis, records) = (deployment.get_genesis(), deployment.list_records());
         let endpoint = create_endpoint(Host::real(), genesis, record, credential, &records);
-        endpoint.set_operator_key(deployment.read_registry()?.get_operator_key());
+        let registry = deployment.read_registry()?;
+        endpoint.set_operator_key(registry.get_operator_key(), registry.get_operator_key_index());
         Ok(Self { deployment: deployment.clone(), endpoint })
     }
 

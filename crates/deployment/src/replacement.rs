@@ -66,9 +66,10 @@ impl Deployment {
         replacements: Vec<(NodeId, Option<NodeAddresses>)>,
     ) -> Result<(), DeploymentError> {
         let operator_key = self.read_operator_key()?;
+        let key_index = self.read_registry()?.get_operator_key_index();
         let new_records = replacements.into_par_iter().map(|(node, addresses)| {
             let previous = self.get_record(node)?;
-            let record = self.write_replacement(&previous.record, addresses)?;
+            let record = self.write_replacement(&previous.record, key_index, addresses)?;
             Ok(record.sign(self.get_network_id(), &operator_key))
         });
         self.insert_records(new_records.collect::<Result<_, DeploymentError>>()?)
@@ -78,11 +79,12 @@ impl Deployment {
     fn write_replacement(
         &self,
         previous: &NodeRecord,
+        key_index: usize,
         addresses: Option<NodeAddresses>,
     ) -> Result<NodeRecord, DeploymentError> {
         let (node, credential) = (previous.node, generate_key());
         let mut record = NodeRecord {
-            incarnation: previous.incarnation.saturating_add(1),
+            incarnation: previous.compute_next_incarnation(key_index),
             credential: credential.get_public_key(),
             ..previous.clone()
         };

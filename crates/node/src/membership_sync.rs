@@ -56,7 +56,7 @@ struct PushService;
 impl Service for PushService {
     const ID: u8 = 25;
     const NAME: &str = "membership push";
-    type Request = MembershipUpdate;
+    type Request = (MembershipUpdate, PushScope);
     type Response = NodeReport;
     const MAX_REQUEST_BYTES: usize = MAX_UPDATE_BYTES;
     const MAX_RESPONSE_BYTES: usize = 64 << 10;
@@ -64,6 +64,15 @@ impl Service for PushService {
     fn is_allowed(client: NodeId, _: NodeId) -> bool {
         client == NodeId::Operator
     }
+}
+
+/// What the records of a push are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PushScope {
+    /// Some that the node may lack.
+    Changes,
+    /// All of the operator's. The node removes any other that a retired operator key has signed.
+    AllRecords,
 }
 
 /// A node's answer to a push.
@@ -85,10 +94,11 @@ impl PushClient {
     /// Returns after the node has applied `update` and tried to save it.
     pub async fn push_update(
         &self,
-        update: &MembershipUpdate,
+        update: MembershipUpdate,
+        scope: PushScope,
         timeout: Duration,
     ) -> Result<NodeReport, TransportError> {
-        self.0.call(update, timeout).await
+        self.0.call(&(update, scope), timeout).await
     }
 }
 
@@ -115,10 +125,10 @@ pub fn start_membership_sync(
         serve_pulls(context.clone());
     }
     let server = sync.clone();
-    tokio::spawn(serve_rpc::<PushService>(&context.endpoint, move |_, update| {
+    tokio::spawn(serve_rpc::<PushService>(&context.endpoint, move |_, (update, scope)| {
         let (sync, keyring) = (server.clone(), keyring.clone());
         async move {
-            sync.apply_update(update, Source::Operator);
+            sync.apply_update(update, Source::Operator(scope));
             sync.save_changes().await;
             NodeReport {
                 digest: compute_digest(&sync.context),
@@ -149,7 +159,7 @@ fn serve_pulls(context: NodeContext) {
 
 #[derive(Clone, Copy)]
 enum Source {
-    Operator,
+    Operator(PushScope),
     /// It may pass on a record that it accepted before the signing operator key was retired.
     Aggregator,
 }
@@ -161,15 +171,34 @@ impl MembershipSync {
             tracing::warn!(%error, "received an invalid registry entry");
         }
         let (registry, directory) = (registry.get(), endpoint.get_directory());
-        let operator_keys = match source {
-            Source::Operator => vec![registry.get_operator_key()],
-            Source::Aggregator => registry.list_keys(KeyHolder::Operator),
+        let (network, operator_keys) =
+            (registry.get_network(), registry.list_keys(KeyHolder::Operator));
+        let (key, key_index) = (registry.get_operator_key(), registry.get_operator_key_index());
+        let has_current_key =
+            |signed: &SignedNodeRecord| signed.verify(network, &key, key_index).is_ok();
+        if let Source::Operator(PushScope::AllRecords) = source {
+            let records = update.node_records.iter();
+            let issued = BTreeMap::from_iter(records.map(|signed| (signed.record.node, signed)));
+            let mut others = Vec::new();
+            directory.visit_records(|signed| {
+                if issued.get(&signed.record.node) != Some(&signed) {
+                    others.push(signed.clone());
+                }
+            });
+            for signed in others.iter().filter(|signed| !has_current_key(signed)) {
+                let NodeRecord { node, incarnation, .. } = signed.record;
+                tracing::warn!(%node, incarnation, "removing a record of a retired operator key");
+                directory.remove_record(signed);
+            }
+        }
+        let is_valid = |signed: &SignedNodeRecord| match source {
+            Source::Operator(PushScope::Changes) => has_current_key(signed),
+            _ => signed.verify_under_any_key(network, &operator_keys).is_ok(),
         };
         for signed in update.node_records {
             let NodeRecord { node, incarnation, .. } = signed.record;
             let known = directory.get_record(node);
-            if known.is_none_or(|known| known.record.incarnation < incarnation)
-                && signed.verify_under_any_key(registry.get_network(), &operator_keys).is_ok()
+            if known.is_none_or(|known| known.record.incarnation < incarnation) && is_valid(&signed)
             {
                 directory.insert_record(signed);
             }

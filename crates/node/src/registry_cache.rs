@@ -36,7 +36,7 @@ struct Fetch {
 
 impl RegistryCache {
     pub fn new(registry: Registry, endpoint: Endpoint, aggregator: AggregatorClient) -> Self {
-        endpoint.set_operator_key(registry.get_operator_key());
+        endpoint.set_operator_key(registry.get_operator_key(), registry.get_operator_key_index());
         let registry = watch::Sender::new(Arc::new(registry));
         Self(Arc::new(Shared { registry, endpoint, aggregator, last_fetch: Mutex::default() }))
     }
@@ -57,7 +57,10 @@ impl RegistryCache {
             let version = registry.get_version();
             if entries.last().is_some_and(|entry| entry.update.version > version) {
                 result = Arc::make_mut(registry).apply_later_entries(entries);
-                self.0.endpoint.set_operator_key(registry.get_operator_key());
+                self.0.endpoint.set_operator_key(
+                    registry.get_operator_key(),
+                    registry.get_operator_key_index(),
+                );
             }
             registry.get_version() > version
         });

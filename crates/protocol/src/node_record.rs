@@ -11,6 +11,9 @@ use crate::{ChainId, NetworkId, ParseError, PublicKey, SecretKey, Signature};
 
 /// The number of replicas in every Raft group.
 pub const REPLICA_COUNT: u8 = 3;
+/// The operator's key with index `i`, counted from the genesis, can sign only incarnations below
+/// `i + 1` times this. So a later key can replace every record that a stolen one has signed.
+const INCARNATIONS_PER_OPERATOR_KEY: u64 = 1_000_000;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -122,6 +125,13 @@ impl NodeRecord {
         Statement::new(Domain::NodeRecord, network, &hash_value(Domain::NodeRecord, self))
     }
 
+    /// Returns the incarnation of a replacement that the operator's key `key_index` signs. It exceeds
+    /// all that earlier keys can sign.
+    pub fn compute_next_incarnation(&self, key_index: usize) -> u64 {
+        let floor = INCARNATIONS_PER_OPERATOR_KEY.saturating_mul(key_index as u64);
+        self.incarnation.max(floor).saturating_add(1)
+    }
+
     pub fn sign(self, network: NetworkId, operator_key: &SecretKey) -> SignedNodeRecord {
         let signature = operator_key.sign(self.build_statement(network));
         SignedNodeRecord { record: self, signature }
@@ -129,21 +139,27 @@ impl NodeRecord {
 }
 
 impl SignedNodeRecord {
+    /// `operator_keys` are all of the operator's keys, oldest first.
     pub fn verify_under_any_key(
         &self,
         network: NetworkId,
         operator_keys: &[PublicKey],
     ) -> Result<(), NodeRecordError> {
-        let is_valid = operator_keys.iter().any(|key| self.verify(network, key).is_ok());
+        let mut keys = operator_keys.iter().enumerate();
+        let is_valid = keys.any(|(index, key)| self.verify(network, key, index).is_ok());
         is_valid.then_some(()).ok_or(NodeRecordError(self.record.node))
     }
 
+    /// `key_index` counts the operator's keys before `operator_key`.
     pub fn verify(
         &self,
         network: NetworkId,
         operator_key: &PublicKey,
+        key_index: usize,
     ) -> Result<(), NodeRecordError> {
         let check = self.record.build_statement(network).to_check(*operator_key, self.signature);
-        check.is_valid().then_some(()).ok_or(NodeRecordError(self.record.node))
+        let is_in_range =
+            self.record.incarnation / INCARNATIONS_PER_OPERATOR_KEY <= key_index as u64;
+        (is_in_range && check.is_valid()).then_some(()).ok_or(NodeRecordError(self.record.node))
     }
 }

@@ -46,7 +46,7 @@ pub(crate) struct Connection {
     pub peer: NodeRecord,
     pub queue: Arc<SendQueue>,
     /// Only if the client is the operator, whose authority ends when this key changes.
-    pub operator_key: Option<watch::Receiver<PublicKey>>,
+    pub operator_key: Option<watch::Receiver<(PublicKey, usize)>>,
 }
 
 impl Drop for Connection {

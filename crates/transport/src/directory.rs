@@ -52,6 +52,21 @@ impl Directory {
         true
     }
 
+    /// Removes `signed` if it is its node's record, and closes the connections with that node.
+    pub fn remove_record(&self, signed: &SignedNodeRecord) {
+        let NodeRecord { node, incarnation, .. } = signed.record;
+        let mut state = self.state.lock();
+        if state.records.get(&node) != Some(signed) {
+            return;
+        }
+        state.records.remove(&node);
+        for table in state.connection_tables.iter().filter_map(Weak::upgrade) {
+            table.close_replaced(node, incarnation.saturating_add(1));
+        }
+        drop(state);
+        self.changes.send_replace(());
+    }
+
     pub fn get_record(&self, node: NodeId) -> Option<SignedNodeRecord> {
         self.state.lock().records.get(&node).cloned()
     }

@@ -23,7 +23,7 @@ pub fn check_hello(bytes: &[u8]) -> bool {
     let verify_identity = |identity: Identity| {
         let key = identity.record.record.credential;
         identity
-            .verify(identity.network, &key, None, key)
+            .verify(identity.network, (key, 0), None, key)
             .expect_err("a forged signature")
             .to_string()
     };

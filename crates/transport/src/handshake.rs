@@ -36,7 +36,7 @@ impl Identity {
     pub fn verify(
         &self,
         network: NetworkId,
-        operator_key: &PublicKey,
+        (operator_key, key_index): (PublicKey, usize),
         known: Option<&SignedNodeRecord>,
         tls_key: PublicKey,
     ) -> Result<(), Refusal> {
@@ -46,7 +46,7 @@ impl Identity {
             Err(Refusal::WrongNetwork { expected: network, actual: self.network })
         } else if self.record.record.credential != tls_key {
             Err(Refusal::WrongCredential { node })
-        } else if !is_known && self.record.verify(network, operator_key).is_err() {
+        } else if !is_known && self.record.verify(network, &operator_key, key_index).is_err() {
             Err(Refusal::InvalidSignature { node })
         } else {
             Ok(())

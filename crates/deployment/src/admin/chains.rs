@@ -117,7 +117,9 @@ impl RegistryAdmin {
                 )));
             }
             self.check_record_is_distinct(&record)?;
-            replacements.push(NodeRecord { incarnation: incarnation.saturating_add(1), ..record });
+            let incarnation =
+                current.compute_next_incarnation(self.registry.get_operator_key_index());
+            replacements.push(NodeRecord { incarnation, ..record });
         }
         if replacements.len() > 1 {
             return Err(refuse_change(format!(

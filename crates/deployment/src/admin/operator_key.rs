@@ -25,6 +25,7 @@ const NEXT_CREDENTIAL_FILE: &str = "operator/next-credential.key";
 
 struct NextIdentity {
     key: SecretKey,
+    key_index: usize,
     credential: SecretKey,
     record: SignedNodeRecord,
 }
@@ -53,22 +54,24 @@ impl RegistryAdmin {
         }
         let key = read_key_file(&self.get_path(NEXT_KEY_FILE))?;
         let credential = read_key_file(&self.get_path(NEXT_CREDENTIAL_FILE))?;
+        let is_current = key.get_public_key() == self.registry.get_operator_key();
+        let key_index = self.registry.get_operator_key_index() + usize::from(!is_current);
         let mut record = self.deployment.get_record(NodeId::Operator)?.record;
         if record.credential != credential.get_public_key() {
-            let incarnation = record.incarnation.saturating_add(1);
+            let incarnation = record.compute_next_incarnation(key_index);
             record = NodeRecord { incarnation, credential: credential.get_public_key(), ..record };
         }
         let record = record.sign(self.registry.get_network(), &key);
-        Ok(Some(NextIdentity { key, credential, record }))
+        Ok(Some(NextIdentity { key, key_index, credential, record }))
     }
 
     /// Returns the endpoint of the next identity, if a rotation has begun.
     pub(super) fn create_next_endpoint(&self) -> Result<Option<Endpoint>, DeploymentError> {
-        Ok(self.read_next_identity()?.map(|NextIdentity { key, credential, record }| {
+        Ok(self.read_next_identity()?.map(|NextIdentity { key, key_index, credential, record }| {
             let (genesis, records) =
                 (self.deployment.get_genesis(), self.deployment.list_records());
             let endpoint = create_endpoint(Host::real(), genesis, record, credential, &records);
-            endpoint.set_operator_key(key.get_public_key());
+            endpoint.set_operator_key(key.get_public_key(), key_index);
             endpoint
         }))
     }

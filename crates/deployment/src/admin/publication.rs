@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use buttonwood_node::{MembershipDigest, MembershipUpdate, NodeReport, PushClient};
+use buttonwood_node::{MembershipDigest, MembershipUpdate, NodeReport, PushClient, PushScope};
 use buttonwood_protocol::NodeId;
 use futures::{StreamExt, stream};
 
@@ -22,8 +22,8 @@ pub struct Publication {
 }
 
 impl RegistryAdmin {
-    /// Brings every reachable node up to date. A node whose records then differ from the operator's
-    /// counts as unreached: a stolen operator key may have signed one of them.
+    /// Brings every reachable node up to date, and removes the records that a retired operator key
+    /// has forged. A node whose records then differ from the operator's counts as unreached.
     pub async fn publish(&self) -> Publication {
         self.publish_to(self.list_all_nodes()).await
     }
@@ -39,10 +39,14 @@ impl RegistryAdmin {
         Ok(admin.publish_to(nodes).await)
     }
 
+    fn compute_digest(&self) -> MembershipDigest {
+        MembershipDigest::compute(&self.registry, self.endpoint.get_directory())
+    }
+
     async fn publish_to(&self, nodes: Vec<NodeId>) -> Publication {
         let reports = self.update_nodes(nodes).await;
         let node_count = reports.len();
-        let expected = MembershipDigest::compute(&self.registry, self.endpoint.get_directory());
+        let expected = self.compute_digest();
         let failures = reports.into_iter().filter_map(|(node, report)| match report {
             Ok(report) if report.digest.has_same_records(&expected) => None,
             Ok(_) => Some((node, "its node records differ from the operator's".to_owned())),
@@ -63,13 +67,20 @@ impl RegistryAdmin {
 
     async fn update_node(&self, node: NodeId) -> Result<NodeReport, String> {
         let client = &PushClient::new(&self.endpoint, node);
-        let push = |update| async move {
-            client.push_update(&update, PUSH_TIMEOUT).await.map_err(|error| error.to_string())
+        let push = |update, scope| async move {
+            client.push_update(update, scope, PUSH_TIMEOUT).await.map_err(|error| error.to_string())
         };
-        let mut report = push(MembershipUpdate::default()).await?;
+        let mut report = push(MembershipUpdate::default(), PushScope::Changes).await?;
         let update = report.digest.build_update(&self.registry, self.endpoint.get_directory());
         if update != MembershipUpdate::default() {
-            report = push(update).await?;
+            report = push(update, PushScope::Changes).await?;
+        }
+        if self.registry.get_operator_key_index() > 0
+            && !report.digest.has_same_records(&self.compute_digest())
+        {
+            let node_records = self.deployment.list_records();
+            let update = MembershipUpdate { node_records, ..MembershipUpdate::default() };
+            report = push(update, PushScope::AllRecords).await?;
         }
         match report.digest.registry_version {
             version if version < self.registry.get_version() => {

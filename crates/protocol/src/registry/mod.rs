@@ -106,6 +106,11 @@ impl Registry {
         retired.map(|(_, key)| *key).chain(self.get_key(holder)).collect()
     }
 
+    /// Counts the operator's retired keys.
+    pub fn get_operator_key_index(&self) -> usize {
+        self.retired_keys.iter().filter(|(holder, _)| *holder == KeyHolder::Operator).count()
+    }
+
     pub fn get_operator_key(&self) -> PublicKey {
         self.operator_key
     }

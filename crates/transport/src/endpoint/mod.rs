@@ -35,7 +35,8 @@ struct Shared {
     tls: Tls,
     directory: Directory,
     record: SignedNodeRecord,
-    operator_key: watch::Sender<PublicKey>,
+    /// With its index among the operator's keys.
+    operator_key: watch::Sender<(PublicKey, usize)>,
     services: Mutex<BTreeMap<u8, Registration>>,
     connections: Arc<ConnectionTable>,
     listeners: Mutex<JoinSet<()>>,
@@ -60,7 +61,7 @@ impl Endpoint {
             tls: Tls::new(&credential),
             directory,
             record,
-            operator_key: watch::Sender::new(operator_key),
+            operator_key: watch::Sender::new((operator_key, 0)),
             services: Mutex::default(),
             connections,
             listeners: Mutex::default(),
@@ -90,7 +91,8 @@ impl Endpoint {
     /// Replaces the key under which later handshakes verify a record that the directory lacks, and
     /// any record of the operator. An open connection of the previous operator still gets its
     /// responses, and is closed at its next request or message.
-    pub fn set_operator_key(&self, operator_key: PublicKey) {
+    pub fn set_operator_key(&self, key: PublicKey, key_index: usize) {
+        let operator_key = (key, key_index);
         self.0
             .operator_key
             .send_if_modified(|key| std::mem::replace(key, operator_key) != operator_key);
@@ -110,7 +112,7 @@ impl Endpoint {
     ) -> Result<NodeRecord, Refusal> {
         let (operator_key, directory) = (*self.0.operator_key.borrow(), &self.0.directory);
         let known = directory.get_record(identity.record.record.node);
-        identity.verify(self.0.network, &operator_key, known.as_ref(), tls_key)?;
+        identity.verify(self.0.network, operator_key, known.as_ref(), tls_key)?;
         self.0.directory.check_incarnation(&identity.record.record)?;
         self.0.directory.insert_record(identity.record.clone());
         Ok(identity.record.record)

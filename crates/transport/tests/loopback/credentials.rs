@@ -36,7 +36,7 @@ async fn new_record_needs_the_current_operator_key() {
     assert_eq!(server.get_directory().get_record(CLIENT).unwrap().record.incarnation, 0);
 
     // The server's record is signed by the old key, and the client already holds it.
-    server.set_operator_key(new_key);
+    server.set_operator_key(new_key, 1);
     assert_eq!(call_once(&client, SERVER).await, Ok(vec![1]));
 
     network.operator_key = old_key;
@@ -48,7 +48,7 @@ async fn new_record_needs_the_current_operator_key() {
 #[tokio::test]
 async fn client_refuses_a_new_server_record_of_a_retired_operator_key() {
     let (mut network, client, _) = start_pair().await;
-    client.set_operator_key(SecretKey::from_seed([1; 32]).get_public_key());
+    client.set_operator_key(SecretKey::from_seed([1; 32]).get_public_key(), 1);
     let server = network.start_endpoints(&[SERVER]).await.remove(0);
     serve_echo(&server);
     client.get_directory().set_address_override(SERVER, server.get_record().record.address);
@@ -62,7 +62,7 @@ async fn known_record_of_the_operator_does_not_outlive_its_key() {
     let mut network = TestNetwork::default();
     let endpoints = network.start_endpoints(&[NodeId::Operator, SERVER]).await;
     serve_echo(&endpoints[1]);
-    endpoints[1].set_operator_key(SecretKey::from_seed([1; 32]).get_public_key());
+    endpoints[1].set_operator_key(SecretKey::from_seed([1; 32]).get_public_key(), 1);
     assert_refused(&endpoints[0], Refusal::InvalidSignature { node: NodeId::Operator }).await;
 }
 
@@ -73,8 +73,10 @@ async fn open_connection_of_the_operator_does_not_outlive_its_key() {
     let server = endpoints[1].clone();
     // Each request sets the operator's key to the one of that seed.
     tokio::spawn(serve_rpc::<Bytes>(&endpoints[1], move |_, seed: Vec<u8>| {
-        server
-            .set_operator_key(SecretKey::from_seed(seed[..].try_into().unwrap()).get_public_key());
+        server.set_operator_key(
+            SecretKey::from_seed(seed[..].try_into().unwrap()).get_public_key(),
+            usize::from(seed == [1; 32]),
+        );
         async { Vec::new() }
     }));
     let client = RpcClient::<Bytes>::new(&endpoints[0], SERVER);
