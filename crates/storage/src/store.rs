@@ -213,13 +213,6 @@ impl Store {
         SnapshotImporter::new(self.generation.parent.clone())
     }
 
-    /// Durably replaces the store with an empty one. Blocks.
-    pub fn discard(self) -> Result<Self> {
-        let generation = self.generation.parent.create_generation()?;
-        panic_on_failure(generation.make_current());
-        Ok(Self::from_generation(generation))
-    }
-
     fn write_entry(&mut self, key: &[u8], value: Option<Value>) {
         let length = key.len();
         assert!((1..=MAX_KEY_BYTES).contains(&length), "key length {length} is out of range");

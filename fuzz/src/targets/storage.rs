@@ -59,8 +59,8 @@ fn export_chunks(snapshot: &StoreSnapshot, target_bytes: usize) -> Vec<Vec<u8>> 
         .collect()
 }
 
-fn import_chunks(chunks: &[Vec<u8>]) -> Result<Store, StorageError> {
-    let mut importer = open_simulated_store().begin_import();
+fn import_chunks(store: &Store, chunks: &[Vec<u8>]) -> Result<Store, StorageError> {
+    let mut importer = store.begin_import();
     chunks.iter().try_for_each(|chunk| importer.write_chunk(chunk))?;
     Ok(importer.finish()?.commit())
 }
@@ -76,10 +76,11 @@ pub fn list_snapshots() -> Vec<Vec<u8>> {
 
 /// Whatever is imported can be exported and imported again.
 pub fn run_snapshot(input: &[u8]) -> bool {
-    let Ok(Ok(store)) = decode::<Vec<Vec<u8>>>(input).map(|chunks| import_chunks(&chunks)) else {
+    let import = |chunks: Vec<Vec<u8>>| import_chunks(&open_simulated_store(), &chunks);
+    let Ok(Ok(store)) = decode(input).map(import) else {
         return false;
     };
-    let copy = import_chunks(&export_chunks(&store.get_flushed_snapshot(), 1000));
+    let copy = import(export_chunks(&store.get_flushed_snapshot(), 1000));
     assert_eq!(list_entries(&copy.expect("an export is valid")), list_entries(&store));
     true
 }
@@ -87,8 +88,10 @@ pub fn run_snapshot(input: &[u8]) -> bool {
 /// The relative path and the contents of each file of a data directory on the native file system.
 static DATA_FILES: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     let root = tempfile::tempdir().expect(DISK_WORKS);
-    // Discarding the first generation makes the store write its `current` file.
-    let store = open_store(&Host::real(), root.path()).and_then(Store::discard);
+    // An import makes the store write its `current` file.
+    let store = open_store(&Host::real(), root.path()).and_then(|store| {
+        import_chunks(&store, &export_chunks(&store.get_flushed_snapshot(), 1000))
+    });
     fill_store(&mut store.expect(DISK_WORKS));
     let (mut paths, mut files) = (vec![root.path().to_owned()], Vec::new());
     while let Some(path) = paths.pop() {

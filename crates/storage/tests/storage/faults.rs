@@ -14,6 +14,11 @@ fn build_flushed_store(disk: &SimulatedDisk) -> (Store, RecordLocation) {
     (store, location)
 }
 
+fn import_empty_state(store: Store) -> Store {
+    let empty = open_simulated_store(&SimulatedDisk::default()).get_flushed_snapshot();
+    import_chunks(&store, &export_chunks(&empty, 64)).unwrap().commit()
+}
+
 fn corrupt_archive(disk: &SimulatedDisk, offset: u64) {
     let path = Path::new("/data/node/state/generation-0/archive-00000000");
     disk.corrupt_byte(path, offset).unwrap();
@@ -69,7 +74,7 @@ fn export_marks_any_corrupt_byte_and_only_the_original_block_repairs_it() {
 fn missing_pointer_file_is_corruption_and_deletes_nothing() {
     for name in ["state/current", "state/generation-1/tables/current"] {
         let root = tempfile::tempdir().unwrap();
-        let mut store = open_native_store(root.path()).discard().unwrap();
+        let mut store = import_empty_state(open_native_store(root.path()));
         let location = store.append_record(b"record");
         store.freeze().run();
         drop(store);
@@ -146,7 +151,7 @@ fn import_reuses_an_archive_prefix_only_if_the_source_has_the_same() {
 }
 
 #[test]
-fn discarded_state_is_removed_after_its_last_reader() {
+fn replaced_state_is_removed_after_its_last_reader() {
     let disk = SimulatedDisk::default();
     let count_archives = || {
         let files = disk.list_files(Path::new("/")).unwrap();
@@ -154,7 +159,7 @@ fn discarded_state_is_removed_after_its_last_reader() {
     };
     let (store, location) = build_flushed_store(&disk);
     let reader = store.get_archive();
-    let mut store = store.discard().unwrap();
+    let mut store = import_empty_state(store);
     assert_eq!(open_simulated_store(&disk.copy_after_power_loss(0)).get(&[1]), None);
     store.freeze().run();
     assert_eq!((reader.read_record(location), count_archives()), (vec![7; 200], 1));
