@@ -34,6 +34,18 @@ pub fn parse_height(name: &str, value: Option<u64>) -> Result<Height, ApiError> 
     }
 }
 
+pub fn parse_optional_height(name: &str, value: Option<u64>) -> Result<Option<Height>, ApiError> {
+    value.map(|_| parse_height(name, value)).transpose()
+}
+
+/// Parses an optional limit on the items of a response.
+pub fn parse_max_count(name: &str, value: Option<u32>, default: u32) -> Result<u32, ApiError> {
+    match value.unwrap_or(default) {
+        0 => Err(refuse_field(name, "the value is 0; the minimum is 1")),
+        count => Ok(count),
+    }
+}
+
 fn parse_with_code<T>(name: &str, text: &str, code: ErrorCode) -> Result<T, ApiError>
 where
     T: FromStr<Err = ParseError>,

@@ -10,13 +10,13 @@ mod network;
 mod network_status;
 mod operation;
 mod readable;
-mod status;
+mod transfer_status;
 
 pub use error::{convert_connect_error, read_connect_error, to_connect_error};
 pub use health::{ChainProblem, NetworkHealth, ProblemKind, ReplicaReports};
 pub use network::NetworkInfo;
 pub use readable::Detail;
-pub use status::{ClaimWait, OutputStatus, Stage, TransferQuery, TransferStatus};
+pub use transfer_status::{ClaimWait, OutputStatus, Stage, TransferQuery, TransferStatus};
 
 #[allow(clippy::all, reason = "generated code")]
 mod generated {

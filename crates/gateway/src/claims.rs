@@ -1,8 +1,8 @@
 //! The calls that get a claim proof, submit claims and look one up.
 
 use buttonwood_api::field::{
-    check_length, decode_field, encode_field, parse_chain, parse_height, refuse_field,
-    require_field,
+    check_length, decode_field, encode_field, parse_chain, parse_max_count, parse_optional_height,
+    refuse_field, require_field,
 };
 use buttonwood_api::limits::{MAX_CLAIM_PROOF_BYTES, MAX_REQUEST_CLAIMS};
 use buttonwood_api::{Detail, proto};
@@ -37,12 +37,9 @@ impl Gateway {
     ) -> CallResult<proto::GetClaimProofResponse> {
         let source = parse_chain("source", request.source)?;
         let position = Position(require_field("position", request.position)?);
-        let max_exit_count = request.max_exit_count.unwrap_or(1).min(MAX_BUNDLE_EXITS as u32);
-        if max_exit_count == 0 {
-            return Err(refuse_field("max_exit_count", "the value is 0; the minimum is 1").into());
-        }
-        let parse_root_height = |height| parse_height("exit_root_height", Some(height));
-        let exit_root_height = request.exit_root_height.map(parse_root_height).transpose()?;
+        let max_exit_count = parse_max_count("max_exit_count", request.max_exit_count, 1)?;
+        let max_exit_count = max_exit_count.min(MAX_BUNDLE_EXITS as u32);
+        let exit_root_height = parse_optional_height("exit_root_height", request.exit_root_height)?;
         let call = GetClaimProof { position, max_exit_count, exit_root_height };
         let proof = self.call_chain(client, source, max_exit_count as usize, call).await?;
         Ok(proto::GetClaimProofResponse {

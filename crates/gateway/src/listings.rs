@@ -1,6 +1,6 @@
 //! The paged calls that one chain answers: wallet history, certificates and the balance tree.
 
-use buttonwood_api::field::{encode_field, parse_address, parse_chain, parse_height};
+use buttonwood_api::field::{encode_field, parse_address, parse_chain, parse_optional_height};
 use buttonwood_api::listing::{
     format_page_token, parse_entry_kind, parse_order, parse_page_size, parse_page_token,
 };
@@ -42,10 +42,8 @@ impl Gateway {
         request: proto::ListCertificatesRequest,
     ) -> CallResult<proto::ListCertificatesResponse> {
         let chain = parse_chain("chain", request.chain)?;
-        let from_height =
-            request.from_height.map(|height| parse_height("from_height", Some(height)));
         let call = ListCertificates {
-            from_height: from_height.transpose()?,
+            from_height: parse_optional_height("from_height", request.from_height)?,
             order: parse_order(request.order)?,
             max_count: parse_page_size(request.page_size)?,
         };

@@ -1,7 +1,8 @@
 //! The calls that read one chain: balances, certificates, epochs, genesis and replica status.
 
 use buttonwood_api::field::{
-    check_length, encode_field, parse_address, parse_chain, parse_height, parse_text, refuse_field,
+    check_length, encode_field, parse_address, parse_chain, parse_height, parse_max_count,
+    parse_optional_height, parse_text, refuse_field,
 };
 use buttonwood_api::proto;
 use buttonwood_messages::chain::{
@@ -58,7 +59,7 @@ impl Gateway {
         request: proto::GetCertificateRequest,
     ) -> CallResult<proto::GetCertificateResponse> {
         let chain = parse_chain("chain", request.chain)?;
-        let height = request.height.map(|_| parse_height("height", request.height)).transpose()?;
+        let height = parse_optional_height("height", request.height)?;
         let certificate = self.call_chain(client, chain, 1, GetCertificate { height }).await?;
         Ok(proto::GetCertificateResponse {
             encoded: encode_field(&certificate),
@@ -90,10 +91,7 @@ impl Gateway {
     ) -> CallResult<proto::ReadEpochsResponse> {
         let chain = parse_chain("chain", request.chain)?;
         let from_height = parse_height("from_height", request.from_height)?;
-        let max_count = request.max_count.unwrap_or(u32::MAX);
-        if max_count == 0 {
-            return Err(refuse_field("max_count", "the value is 0; the minimum is 1").into());
-        }
+        let max_count = parse_max_count("max_count", request.max_count, u32::MAX)?;
         let call = ReadEpochs { from_height, max_count };
         let epochs = self.call_chain(client, chain, BULK_READ_ITEMS, call).await?;
         let epochs = epochs.iter().map(|epoch| proto::Epoch {

@@ -14,8 +14,9 @@ use crate::clients::{Clients, Peer};
 use crate::cors::build_cors_layer;
 use crate::explorer::SummaryCache;
 use crate::gateway::Gateway;
-use crate::http::{RpcService, build_rpc_service, handle_request};
+use crate::http::handle_request;
 use crate::metrics::ServerMetrics;
+use crate::service::{RpcService, build_rpc_service};
 use crate::tls::Tls;
 use crate::{Backend, GatewaySettings};
 

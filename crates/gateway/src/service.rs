@@ -1,18 +1,60 @@
-//! Binds the generated service trait to the gateway's calls.
+//! The RPC service: its message limits, and the gateway's call for each generated method.
 
 use std::sync::Arc;
 
+use buttonwood_api::field::check_length;
+use buttonwood_api::limits::MAX_REQUEST_BYTES;
+use buttonwood_api::proto::ButtonwoodServer;
 use buttonwood_api::{convert_connect_error, proto, to_connect_error};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::TransferKind;
 use connectrpc::{
-    InboundStream, RequestContext, Response, ServiceRequest, ServiceResult, ServiceStream,
+    CodecFormat, ConnectError, ConnectRpcService, InboundStream, Limits, Payload, RequestContext,
+    Response, ServiceRequest, ServiceResult, ServiceStream,
 };
 use futures::{StreamExt, TryStreamExt};
 
 use crate::gateway::Gateway;
 
-pub(crate) struct ApiService(pub Arc<Gateway>);
+/// Each `{}` in a list decodes to up to 1 KB, and only protobuf's decoder bounds that itself. A
+/// valid request of `MAX_REQUEST_BYTES` has fewer objects and arrays.
+const MAX_JSON_CONTAINERS: usize = 1 << 16;
+
+pub(crate) type RpcService = ConnectRpcService<ButtonwoodServer<ApiService>>;
+
+pub(crate) struct ApiService(Arc<Gateway>);
+
+pub(crate) fn build_rpc_service(gateway: Arc<Gateway>) -> RpcService {
+    let limits = Limits::default()
+        .with_max_request_body_size(MAX_REQUEST_BYTES)
+        .with_max_message_size(MAX_REQUEST_BYTES);
+    // The interceptors see the errors of decoding a request, in every protocol.
+    let add_code = |error: ConnectError| to_connect_error(convert_connect_error(&error));
+    ConnectRpcService::new(ButtonwoodServer::new(ApiService(gateway)))
+        .with_limits(limits)
+        .with_interceptor(connectrpc::unary_interceptor(move |request, next| {
+            Box::pin(async move {
+                check_json_containers(&request.payload)?;
+                next.run(request).await.map_err(add_code)
+            })
+        }))
+        .with_interceptor(connectrpc::streaming_interceptor(move |request, inbound, next| {
+            let inbound = inbound.map(|payload| {
+                payload.and_then(|payload| check_json_containers(&payload).map(|()| payload))
+            });
+            Box::pin(async move { next.run(request, inbound.boxed()).await.map_err(add_code) })
+        }))
+}
+
+/// No valid string of a request holds a bracket, so counting them needs no parser.
+fn check_json_containers(payload: &Payload) -> Result<(), ConnectError> {
+    if payload.format() != CodecFormat::Json {
+        return Ok(());
+    }
+    let count = payload.bytes().iter().filter(|byte| matches!(byte, b'{' | b'[')).count();
+    check_length("JSON objects and arrays", count, MAX_JSON_CONTAINERS)
+        .map_err(|error| to_connect_error(error.into()))
+}
 
 fn get_client_id(context: &RequestContext) -> ClientId {
     *context.extensions().get().expect("every request is tagged with its client's id")

@@ -4,6 +4,7 @@ mod faults;
 mod hosts;
 mod performance;
 mod random_faults;
+mod timeline;
 mod workload;
 
 use anyhow::{Context, ensure};
@@ -36,7 +37,7 @@ const PEAK: Workload = Workload {
     max_claim_delay_ms: 5_000,
 };
 
-pub const SCENARIOS: &[Scenario] = &[
+const SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "peak",
         description: "300 chains, 2 million wallets and 15,000 skewed transfers/s for 60 s",

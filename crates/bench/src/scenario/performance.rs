@@ -5,7 +5,7 @@ use buttonwood_protocol::{ChainId, Quota};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::faults::Timeline;
+use super::timeline::Timeline;
 use super::{PEAK, Scenario, Workload};
 use crate::trace::{NEVER_MS, Trace, Transfer};
 
@@ -262,15 +262,15 @@ fn add_hot_wallets(trace: &mut Trace, workload: &Workload, _seed: u64) {
     let build_row =
         |time_ms, source, destination| build_filler_row(trace, time_ms, source, destination);
     // Chain 0 has the sender and chain 1 the recipient.
-    let pick_other_chain = |index| 2 + index % (workload.chain_count - 2);
+    let select_other_chain = |index| 2 + index % (workload.chain_count - 2);
     let sent = (0..HOT_SENDER_TRANSFERS).map(|index| {
         let offset_ms = index * HOT_SENDER_DURATION_MS / HOT_SENDER_TRANSFERS;
-        build_row(duration_ms / 4 + offset_ms, 0, pick_other_chain(index))
+        build_row(duration_ms / 4 + offset_ms, 0, select_other_chain(index))
     });
     let received = (0..duration_ms / 2 * HOT_RECIPIENT_TRANSFERS_PER_MS).map(|index| {
         build_row(
             duration_ms / 2 + index / HOT_RECIPIENT_TRANSFERS_PER_MS,
-            pick_other_chain(index),
+            select_other_chain(index),
             1,
         )
     });

@@ -7,8 +7,8 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
-use super::faults::Timeline;
 use super::performance::SPAM_EXITS_PER_MINUTE;
+use super::timeline::Timeline;
 use super::{PEAK, Scenario, Workload};
 use crate::trace::{FaultAction, Trace};
 
@@ -108,13 +108,13 @@ fn add_random_faults(trace: &mut Trace, workload: &Workload, seed: u64) {
         timeline.add_steps(0, target, &draw_step(action, duration_ms, arguments, random));
     }
 
-    let (mut time_ms, mut deck) = (DISHONEST_PHASE_MS, Vec::new());
+    let (mut time_ms, mut remaining_actions) = (DISHONEST_PHASE_MS, Vec::new());
     while time_ms < workload.duration_s * 1000 {
-        if deck.is_empty() {
-            deck = ACTIONS.to_vec();
-            deck.shuffle(random);
+        if remaining_actions.is_empty() {
+            remaining_actions = ACTIONS.to_vec();
+            remaining_actions.shuffle(random);
         }
-        let (scope, action, arguments) = deck.pop().expect("the deck was refilled");
+        let (scope, action, arguments) = remaining_actions.pop().expect("the list was refilled");
         let target = match scope {
             Scope::Network => "all".to_owned(),
             Scope::Group if random.random_ratio(1, 4) => "aggregator".to_owned(),

@@ -230,7 +230,7 @@ impl FaultAction {
     }
 
     /// Returns the `argument` column.
-    pub fn format_arguments(&self) -> String {
+    fn format_arguments(&self) -> String {
         match self {
             Self::KillSequencer { claims_in_flight: Some(count), step }
             | Self::PauseSequencer { claims_in_flight: Some(count), step } => {

@@ -1,5 +1,7 @@
 //! Identifies a client by its address, and limits its connections and its request rate.
 
+mod reservation;
+
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use ipnet::IpNet;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+pub(crate) use self::reservation::Reservation;
 use crate::GatewaySettings;
 
 const BURST_SECONDS: u64 = 10;
