@@ -1,17 +1,25 @@
 //! The bounded queues of unverified jobs: one for each client and one for each source chain.
 
+use std::time::Duration;
+
 use buttonwood_delivery::CREDIT_WINDOW;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
-use buttonwood_runtime::{FairQueue, FairQueueLimits};
+use buttonwood_runtime::{FairQueue, FairQueueLimits, RateLimiter};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 
 use super::job::{ClaimJob, Job};
 
 /// The cost that one core verifies at a time: large enough for batch verification to pay.
 const CHUNK_COST: u64 = 256;
+/// Above this rate of smaller chunks, each is followed by `COLLECTION_DELAY`. Otherwise a stream of
+/// single operations would be verified one by one, on Raft's thread.
+const SMALL_CHUNKS_PER_SECOND: u64 = 100;
+const SMALL_CHUNK_BURST: u64 = 16;
+const COLLECTION_DELAY: Duration = Duration::from_millis(4);
 const REQUEST_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 32_768, total_cost: 65_536, quantum: 64 };
 /// Each source's credit windows, for its subscription and for rescans, bound the total.
@@ -26,13 +34,20 @@ pub struct Intake {
 struct Queues {
     requests: FairQueue<ClientId, Job>,
     deliveries: FairQueue<ChainId, Job>,
+    small_chunks: RateLimiter,
+    next_chunk_at: Instant,
 }
 
 impl Intake {
     pub fn new() -> Self {
-        let (requests, deliveries) =
-            (FairQueue::new(REQUEST_LIMITS), FairQueue::new(DELIVERY_LIMITS));
-        Self { queues: Mutex::new(Queues { requests, deliveries }), has_jobs: Notify::new() }
+        let now = Instant::now();
+        let queues = Queues {
+            requests: FairQueue::new(REQUEST_LIMITS),
+            deliveries: FairQueue::new(DELIVERY_LIMITS),
+            small_chunks: RateLimiter::new(SMALL_CHUNKS_PER_SECOND, SMALL_CHUNK_BURST, now),
+            next_chunk_at: now,
+        };
+        Self { queues: Mutex::new(queues), has_jobs: Notify::new() }
     }
 
     /// Returns whether the client's queue had room.
@@ -54,14 +69,14 @@ impl Intake {
     }
 
     /// Waits for jobs, and takes up to a chunk's cost from the clients and as much from the sources.
+    /// While small chunks are frequent, it lets jobs collect between them.
     pub async fn take_chunk(&self) -> Vec<Job> {
         loop {
-            let mut chunk = Vec::new();
-            {
-                let mut queues = self.queues.lock();
-                move_jobs(&mut queues.deliveries, &mut chunk);
-                move_jobs(&mut queues.requests, &mut chunk);
+            let next_chunk_at = self.queues.lock().next_chunk_at;
+            if next_chunk_at > Instant::now() {
+                sleep_until(next_chunk_at).await;
             }
+            let chunk = self.queues.lock().take_chunk(Instant::now());
             if !chunk.is_empty() {
                 return chunk;
             }
@@ -70,7 +85,20 @@ impl Intake {
     }
 }
 
-fn move_jobs<K: Ord + Clone>(queue: &mut FairQueue<K, Job>, chunk: &mut Vec<Job>) {
+impl Queues {
+    fn take_chunk(&mut self, now: Instant) -> Vec<Job> {
+        let mut chunk = Vec::new();
+        let cost = move_jobs(&mut self.deliveries, &mut chunk)
+            .max(move_jobs(&mut self.requests, &mut chunk));
+        if (1..CHUNK_COST).contains(&cost) && !self.small_chunks.try_take(1, now) {
+            self.next_chunk_at = now + COLLECTION_DELAY;
+        }
+        chunk
+    }
+}
+
+/// Returns the cost of the jobs that it moved.
+fn move_jobs<K: Ord + Clone>(queue: &mut FairQueue<K, Job>, chunk: &mut Vec<Job>) -> u64 {
     let mut cost = 0;
     while cost < CHUNK_COST
         && let Some((_, job)) = queue.pop()
@@ -80,4 +108,5 @@ fn move_jobs<K: Ord + Clone>(queue: &mut FairQueue<K, Job>, chunk: &mut Vec<Job>
             chunk.push(job);
         }
     }
+    cost
 }
