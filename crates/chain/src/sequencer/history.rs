@@ -85,8 +85,11 @@ impl Sequencer {
     }
 
     pub async fn wait_until_certified(&self, height: Height) {
-        let mut certification = self.certification.subscribe();
-        let _ = certification.wait_for(|state| state.get_certified_height() >= height).await;
+        if self.get_certified_height() < height {
+            let mut certification = self.certification.subscribe();
+            let _ = certification.wait_for(|state| state.get_certified_height() >= height).await;
+            self.call_gate.wait_for_turn().await;
+        }
     }
 
     /// [`Self::wait_until_certified`] for a read, which fails at once while the hub refuses the chain.

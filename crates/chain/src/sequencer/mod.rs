@@ -5,6 +5,7 @@
 //! here outlives the term, so a request is either in a committed epoch or nowhere.
 
 mod attester;
+mod call_gate;
 mod certification;
 mod certifier;
 mod claim_budget;
@@ -42,6 +43,7 @@ pub use job::{ClaimJob, ClaimOrigin, Job, OperationJob};
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, mpsc, watch};
 
+use self::call_gate::CallGate;
 use self::certification::{Certification, MAX_UNCERTIFIED_EPOCHS};
 use self::fair_lock::FairLock;
 use self::history::{PendingLoads, create_epoch_cache};
@@ -109,6 +111,7 @@ pub struct Sequencer {
     /// any epoch up to it.
     pub inherited_height: Height,
     pub certification: watch::Sender<Certification>,
+    pub call_gate: CallGate,
     pub waste_limiter: Mutex<WasteLimiter>,
     policy: watch::Receiver<Arc<VersionedPolicy>>,
     /// Why the hub refuses the next epoch, until the registry changes.
@@ -159,6 +162,7 @@ impl Sequencer {
             inherited_height: certification.get_committed_height(),
             certification: watch::Sender::new(certification),
             waste_limiter: Mutex::new(WasteLimiter::new(tokio::time::Instant::now())),
+            call_gate: CallGate::new(),
             refusal: watch::Sender::default(),
             intake: Intake::new(),
             flushed: Mutex::default(),
