@@ -28,6 +28,7 @@ struct DestinationIndex {
     exit_end: Option<Position>,
     /// One past the last deliverable exit that was published.
     published_end: Position,
+    published_count: u64,
     /// For each epoch younger than [`MIN_RESCAN_AGE`], its time and the `exit_end` before it.
     recent_epochs: VecDeque<(Instant, Position)>,
     /// From start to end, ranges without a deliverable exit that `empty_range_filter` accepts. They
@@ -52,6 +53,15 @@ impl ExitIndex {
         index.recent_epochs.drain(..index.count_expired_epochs(now));
         index.recent_epochs.push_back((now, previous_end));
         previous_end
+    }
+
+    pub fn add_published_count(&mut self, destination: ChainId, exit_count: usize) {
+        self.destinations.entry(destination).or_default().published_count += exit_count as u64;
+    }
+
+    /// Returns how many deliverable exits to `destination` were published.
+    pub fn get_published_count(&self, destination: ChainId) -> u64 {
+        self.destinations.get(&destination).map_or(0, |index| index.published_count)
     }
 
     /// Records that the history had no deliverable exit at or after `from`. Epochs may have been

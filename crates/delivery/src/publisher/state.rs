@@ -1,6 +1,6 @@
 //! Decides what a source sends to each relayer, and which history look-up comes next.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
@@ -35,6 +35,7 @@ pub(super) struct PublisherState {
     index: ExitIndex,
     /// By path, the connection of the last look-up.
     last_connections: [ConnectionId; 2],
+    is_busiest_destinations_turn: bool,
     /// How often published epochs were missed.
     lag_count: u64,
 }
@@ -105,6 +106,7 @@ impl PublisherState {
         }
         let mut runs = list_exit_runs(&certified.log);
         for run in &mut runs {
+            self.index.add_published_count(run.destination, run.exits.len());
             run.previous_end =
                 self.index.record_exits(run.destination, run.previous_end, run.get_end(), now);
         }
@@ -139,8 +141,41 @@ impl PublisherState {
         self.connections.values().any(|connection| connection.may_need_lookup(path))
     }
 
-    /// Connections take turns, and so do the destinations of each.
+    /// Every other look-up for a subscription is for the busiest destination that is behind. It has
+    /// exits in the most epochs, so it passes through them in order and the others share its
+    /// look-ups. By turns alone it would advance one epoch for each turn of all destinations.
     pub fn take_lookup(&mut self, path: DeliveryPath, now: Instant) -> Option<Lookup> {
+        if path == DeliveryPath::Subscription {
+            self.is_busiest_destinations_turn ^= true;
+            if self.is_busiest_destinations_turn
+                && let Some(lookup) = self.take_busiest_lookup(now)
+            {
+                return Some(lookup);
+            }
+        }
+        self.take_next_lookup(path, now)
+    }
+
+    fn take_busiest_lookup(&mut self, now: Instant) -> Option<Lookup> {
+        let (path, index, lag_count) = (DeliveryPath::Subscription, &self.index, self.lag_count);
+        let mut candidates = Vec::new();
+        for (&id, connection) in &self.connections {
+            if connection.may_need_lookup(path) {
+                let behind = connection.tables[path as usize].behind.iter();
+                let counts = behind.map(|chain| (index.get_published_count(*chain), *chain, id));
+                candidates.extend(counts.filter(|(exit_count, ..)| *exit_count > 0));
+            }
+        }
+        let mut candidates = BinaryHeap::from(candidates);
+        std::iter::from_fn(|| candidates.pop()).find_map(|(_, destination, connection)| {
+            let table = &mut self.connections.get_mut(&connection)?.tables[path as usize];
+            let from = table.find_lookup_start(destination, path, index, now)?;
+            Some(Lookup { destination, from, connection, path, lag_count })
+        })
+    }
+
+    /// Connections take turns, and so do the destinations of each.
+    fn take_next_lookup(&mut self, path: DeliveryPath, now: Instant) -> Option<Lookup> {
         let mut ids = self.connections.keys().copied().collect::<Vec<_>>();
         let last_connection = &mut self.last_connections[path as usize];
         ids.sort_by_key(|id| *id <= *last_connection);
@@ -254,24 +289,64 @@ impl SubscriptionTable {
             let mut later = self.behind.range((Excluded(self.last_destination), Unbounded));
             let destination = *later.next().or(self.behind.first())?;
             self.last_destination = destination;
-            if let Some((filter, subscription)) = self.entries.get_mut(&destination) {
-                while let Some(end) =
-                    index.find_empty_range_end(destination, filter, subscription.get_position())
-                {
-                    subscription.advance_to(end);
-                }
-                let position = subscription.get_position();
-                if subscription.get_bundle_capacity() > 0
-                    && !subscription.gaps.is_empty()
-                    && index.get_exit_end(destination, path, now).is_none_or(|end| position < end)
-                {
-                    return Some((destination, position));
-                }
-            }
-            self.behind.remove(&destination);
-            if path == DeliveryPath::Rescan {
-                self.entries.remove(&destination);
+            if let Some(position) = self.find_lookup_start(destination, path, index, now) {
+                return Some((destination, position));
             }
         }
+    }
+
+    /// Returns the position from which `destination` needs a look-up, or removes it from `behind`.
+    fn find_lookup_start(
+        &mut self,
+        destination: ChainId,
+        path: DeliveryPath,
+        index: &ExitIndex,
+        now: Instant,
+    ) -> Option<Position> {
+        if let Some((filter, subscription)) = self.entries.get_mut(&destination) {
+            while let Some(end) =
+                index.find_empty_range_end(destination, filter, subscription.get_position())
+            {
+                subscription.advance_to(end);
+            }
+            let position = subscription.get_position();
+            if subscription.get_bundle_capacity() > 0
+                && !subscription.gaps.is_empty()
+                && index.get_exit_end(destination, path, now).is_none_or(|end| position < end)
+            {
+                return Some(position);
+            }
+        }
+        self.behind.remove(&destination);
+        if path == DeliveryPath::Rescan {
+            self.entries.remove(&destination);
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CREDIT_WINDOW;
+
+    #[test]
+    fn busiest_destination_gets_every_other_lookup_and_the_others_take_turns() {
+        let (mut state, path) = (PublisherState::default(), DeliveryPath::Subscription);
+        state.add_connection(1);
+        let filter = Arc::new(ExitFilter::new(&Default::default(), &Default::default()));
+        for (destination, exit_count) in (1..).map(ChainId).zip([5, 1, 0, 90, 7]) {
+            state.index.add_published_count(destination, exit_count);
+            let subscription = Subscription::from_cursor(1, CREDIT_WINDOW, Position(0));
+            let table = &mut state.get_connection(1).tables[path as usize];
+            table.entries.insert(destination, (filter.clone(), subscription));
+            table.behind.insert(destination);
+        }
+        let take_destinations = |state: &mut PublisherState| {
+            [(); 4].map(|()| state.take_lookup(path, Instant::now()).unwrap().destination.0)
+        };
+        assert_eq!(take_destinations(&mut state), [4, 1, 4, 2]);
+        state.index.record_history_end(ChainId(4), Position(0));
+        assert_eq!(take_destinations(&mut state), [5, 3, 5, 5]);
     }
 }
