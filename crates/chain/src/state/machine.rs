@@ -20,9 +20,9 @@ use super::archived_epoch::{EncodedOperations, archive_epoch};
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes, decode_value};
 use super::{Command, DraftLedger, Epoch, EpochEntry, WalletIndex};
 
-/// A Merkle map with more nodes than this in memory drops them at the next flush. A node takes
-/// about 150 bytes, and unclaimed exits fill the nullifier set up to this limit on every replica.
-const MAX_LOADED_MAP_NODES: usize = 1 << 14;
+/// A Merkle map with more nodes than this in memory drops its idle ones at the next flush. A node
+/// takes about 150 bytes, and each unclaimed exit adds two to the nullifier set on every replica.
+const MAX_LOADED_MAP_NODES: usize = 1 << 10;
 const GENESIS_CHUNK_BYTES: usize = 2 << 20;
 /// The time to index, hash and encode one operation.
 const OPERATION_COST: Duration = Duration::from_micros(3);
