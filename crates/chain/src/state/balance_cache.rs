@@ -10,7 +10,9 @@ use buttonwood_protocol::{Address, Amount, ChainId, TokenId};
 use buttonwood_runtime::map_computations;
 use buttonwood_storage::Store;
 use foldhash::HashMap;
+use tokio::time::Instant;
 
+use super::cache_limit::CacheLimit;
 use super::tables::{self, BALANCES};
 
 type Key = (Address, TokenId);
@@ -21,7 +23,9 @@ const SHARD_BITS: u32 = 4;
 const ROWS_PER_MISS: usize = 32;
 const ROW_COST: Duration = Duration::from_nanos(600);
 const MAX_ROWS_PER_SHARD_LOAD: usize = 16_384;
-/// Loading stops at half of this, about 450 MB. The rest is for the keys that drafts touch.
+/// The range of the limit, which follows the rate of changes. Loading stops at half of the limit, at
+/// most about 450 MB. The rest is for the keys that drafts touch.
+const MIN_ENTRIES: usize = 1_500;
 const MAX_ENTRIES: usize = 12_000_000;
 
 /// Valid for one term. It includes the draft, whose failure to commit ends the term.
@@ -30,7 +34,7 @@ pub struct BalanceCache {
     /// The store's values of some keys that are not loaded.
     prefetched: HashMap<Key, Amount>,
     miss_count: usize,
-    max_entries: usize,
+    limit: CacheLimit,
 }
 
 struct Shard {
@@ -73,14 +77,14 @@ impl Shard {
 
 impl Default for BalanceCache {
     fn default() -> Self {
-        Self::new(MAX_ENTRIES)
+        Self::new(CacheLimit::new(MIN_ENTRIES, MAX_ENTRIES))
     }
 }
 
 impl BalanceCache {
-    fn new(max_entries: usize) -> Self {
+    fn new(limit: CacheLimit) -> Self {
         let shards = Box::new(std::array::from_fn(Shard::new));
-        Self { shards, prefetched: HashMap::default(), miss_count: 0, max_entries }
+        Self { shards, prefetched: HashMap::default(), miss_count: 0, limit }
     }
 
     pub fn get_balance(&mut self, store: &Store, key: Key) -> Amount {
@@ -91,6 +95,7 @@ impl BalanceCache {
     }
 
     pub fn set_balance(&mut self, key: Key, amount: Amount) {
+        self.limit.record_access();
         self.shards[get_shard_index(key)].balances.insert(key, amount);
     }
 
@@ -125,20 +130,22 @@ impl BalanceCache {
     }
 
     fn count_due_rows(&self) -> usize {
-        let room = (self.max_entries / 2).saturating_sub(self.count_entries());
+        let room = (self.limit.get_entry_limit() / 2).saturating_sub(self.count_entries());
         (self.miss_count * ROWS_PER_MISS).min(MAX_ROWS_PER_SHARD_LOAD << SHARD_BITS).min(room)
     }
 
     pub fn is_full(&self) -> bool {
-        self.count_entries() >= self.max_entries
+        self.count_entries() >= self.limit.get_entry_limit()
     }
 
     /// Loads further rows, or empties a full cache. Only then must `store` have every change that
     /// was set.
     pub fn load_rows(&mut self, store: &Store) {
         if self.is_full() {
-            *self = Self::new(self.max_entries);
+            *self = Self::new(self.limit);
         }
+        // This follows the check above, whose result the caller has predicted with `is_full`.
+        self.limit.update_limit(Instant::now());
         let (cost, row_count) = (self.estimate_load_cost(), self.count_due_rows());
         self.miss_count = 0;
         let unloaded = self.shards.iter_mut().filter(|shard| shard.first_unloaded_key.is_some());
@@ -179,7 +186,8 @@ mod tests {
                 let key = draw_key(&mut random);
                 BALANCES.put(&mut store, &key, expected.entry(key).or_insert(Amount(7)));
             }
-            let (mut cache, mut has_emptied) = (BalanceCache::new(max_entries), false);
+            let limit = CacheLimit::new(max_entries, max_entries);
+            let (mut cache, mut has_emptied) = (BalanceCache::new(limit), false);
             for _ in 0..1_000 {
                 let entry_count = cache.count_entries();
                 cache.load_rows(&store);

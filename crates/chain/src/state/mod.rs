@@ -2,6 +2,7 @@
 
 mod archived_epoch;
 mod balance_cache;
+mod cache_limit;
 mod entry;
 mod epoch;
 mod epoch_reader;
