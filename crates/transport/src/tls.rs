@@ -28,7 +28,9 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 const SECRET_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-pub(crate) type TlsStream = tokio_rustls::TlsStream<ReadAheadSocket>;
+/// Boxed, because a channel allocates 32 slots at once and the stream is large.
+pub(crate) type TlsStream = Box<UnboxedTlsStream>;
+type UnboxedTlsStream = tokio_rustls::TlsStream<ReadAheadSocket>;
 
 pub(crate) struct Tls {
     connector: TlsConnector,
@@ -91,12 +93,12 @@ fn build_key(secret_key: &SecretKey, public_key: PublicKey) -> Arc<CertifiedKey>
     Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key))
 }
 
-fn attach_peer_key(stream: TlsStream) -> io::Result<(TlsStream, PublicKey)> {
+fn attach_peer_key(stream: UnboxedTlsStream) -> io::Result<(TlsStream, PublicKey)> {
     let Some([encoded_key]) = stream.get_ref().1.peer_certificates() else {
         return Err(io::Error::other("the peer did not present exactly one key"));
     };
     let key = parse_public_key(encoded_key).map_err(io::Error::other)?;
-    Ok((stream, key))
+    Ok((Box::new(stream), key))
 }
 
 fn parse_public_key(encoded_key: &[u8]) -> Result<PublicKey, Error> {
