@@ -69,6 +69,7 @@ impl Injection<'_> {
                 received_bytes: received_bytes.get(id).copied().unwrap_or(0),
                 written_bytes: counters.written_bytes.saturating_sub(earlier.written_bytes),
                 pss_bytes: read_pss_bytes(*id).unwrap_or(0),
+                rss_bytes: counters.rss_bytes,
             };
             (*node, usage)
         });

@@ -250,6 +250,7 @@ pub struct ProcessUsage {
     pub written_bytes: u64,
     /// At the end of the window.
     pub pss_bytes: u64,
+    pub rss_bytes: u64,
 }
 
 /// Which liveness promises a fault suspends. None suspends a safety promise. The rows that it affects

@@ -80,6 +80,7 @@ struct Window {
     /// The rows between honest chains whose credit was seen in the window.
     settled_per_second: f64,
     all_nodes_pss_bytes: u64,
+    all_nodes_rss_bytes: u64,
     honest_chains: Cost,
     aggregator: Cost,
     by_chain: Vec<Cost>,
@@ -136,6 +137,7 @@ impl Window {
             target_p99_ms: compute_p99(target_latencies),
             settled_per_second: f64::from(settled_count) / seconds,
             all_nodes_pss_bytes: usage.nodes.iter().map(|(_, usage)| usage.pss_bytes).sum(),
+            all_nodes_rss_bytes: usage.nodes.iter().map(|(_, usage)| usage.rss_bytes).sum(),
             honest_chains,
             aggregator,
             by_chain,
@@ -165,9 +167,11 @@ impl fmt::Display for Windows {
             let (Window { start_ms, end_ms, settled_per_second, .. }, first) = (window, &self.0[0]);
             writeln!(
                 formatter,
-                "window {start_ms} to {end_ms} ms: p99 {}, {settled_per_second:.0} settled/s, PSS {} MiB",
+                "window {start_ms} to {end_ms} ms: p99 {}, {settled_per_second:.0} settled/s, \
+                 PSS {} MiB, RSS {} MiB",
                 format_p99(window.p99_ms),
-                window.all_nodes_pss_bytes >> 20
+                window.all_nodes_pss_bytes >> 20,
+                window.all_nodes_rss_bytes >> 20
             )?;
             writeln!(
                 formatter,
