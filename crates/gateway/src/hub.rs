@@ -16,7 +16,7 @@ use buttonwood_messages::aggregator::{
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::checker::{CheckError, CheckWitness, ForwardedCheckerService};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_node::{HubError, NodeContext};
+use buttonwood_node::{AggregatorCallError, NodeContext};
 use buttonwood_protocol::{
     Attestation, ChainId, HubAuthorization, HubMethod, NodeId, Registry, Witness,
 };
@@ -56,11 +56,13 @@ impl HubCall<'_> {
     }
 }
 
-fn convert_hub_error(error: HubError) -> ApiError {
+fn convert_aggregator_error(error: AggregatorCallError) -> ApiError {
     use AggregatorError::*;
     let code = match &error {
-        HubError::Unreachable(_) | HubError::MismatchedReply => ErrorCode::Unavailable,
-        HubError::Refused(refusal) => match refusal {
+        AggregatorCallError::Unreachable(_) | AggregatorCallError::MismatchedReply => {
+            ErrorCode::Unavailable
+        }
+        AggregatorCallError::Refused(refusal) => match refusal {
             NotLeader { .. } => ErrorCode::Unavailable,
             Overloaded => ErrorCode::Overloaded,
             PermissionDenied(_) => ErrorCode::PermissionDenied,
@@ -117,7 +119,7 @@ impl Gateway {
     ) -> CallResult<HubResponse> {
         let call = self.authenticate_chain(HubMethod::GetChainView, &request).await?;
         let view = call.context.aggregator.call(GetChain { chain: call.chain }).await;
-        Ok(HubResponse { encoded: encode_field(&view.map_err(convert_hub_error)?) })
+        Ok(HubResponse { encoded: encode_field(&view.map_err(convert_aggregator_error)?) })
     }
 
     pub async fn get_retirement_proof(
@@ -128,7 +130,7 @@ impl Gateway {
         let call = self.authenticate_chain(HubMethod::GetRetirementProof, &request).await?;
         let sequence = decode_field("payload", &request.payload)?;
         let proof = call.context.aggregator.call(GetRetirementProof { sequence }).await;
-        Ok(HubResponse { encoded: encode_field(&proof.map_err(convert_hub_error)?) })
+        Ok(HubResponse { encoded: encode_field(&proof.map_err(convert_aggregator_error)?) })
     }
 
     pub async fn submit_headers(
@@ -148,7 +150,7 @@ impl Gateway {
             .aggregator
             .call(ForwardHeaders { authorization: call.authorization, headers })
             .await;
-        Ok(HubResponse { encoded: encode_field(&result.map_err(convert_hub_error)?) })
+        Ok(HubResponse { encoded: encode_field(&result.map_err(convert_aggregator_error)?) })
     }
 
     pub async fn check_witness(&self, _: ClientId, request: HubRequest) -> CallResult<HubResponse> {

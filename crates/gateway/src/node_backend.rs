@@ -7,7 +7,7 @@ use std::time::Duration;
 use buttonwood_messages::aggregator::{AggregatorError, GetNetworkStatus, NetworkStatus};
 use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ChainService, ClientRequest};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_node::{HubError, NodeContext};
+use buttonwood_node::{AggregatorCallError, NodeContext};
 use buttonwood_protocol::{ChainId, Genesis, GroupId, NodeId, Registry};
 use buttonwood_transport::{GroupClient, RpcClient};
 use futures::future::BoxFuture;
@@ -122,7 +122,7 @@ impl Backend for NodeBackend {
             let aggregator = &self.context.aggregator;
             let message = match aggregator.call(GetNetworkStatus).await {
                 Ok(status) => return Ok(status),
-                Err(HubError::Refused(AggregatorError::NotLeader { .. })) => {
+                Err(AggregatorCallError::Refused(AggregatorError::NotLeader { .. })) => {
                     format!("the aggregator has no leader: {}", aggregator.describe_failures())
                 }
                 Err(error) => error.to_string(),

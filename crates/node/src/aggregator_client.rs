@@ -13,7 +13,7 @@ use buttonwood_transport::{Endpoint, GroupClient, TransportError};
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
-pub enum HubError {
+pub enum AggregatorCallError {
     #[error("the aggregator is unreachable: {0}")]
     Unreachable(#[from] TransportError),
     #[error("the aggregator answered: {0}")]
@@ -38,8 +38,8 @@ impl AggregatorClient {
     pub async fn call<C: Call<AggregatorRequest, AggregatorReply>>(
         &self,
         call: C,
-    ) -> Result<C::Output, HubError> {
+    ) -> Result<C::Output, AggregatorCallError> {
         let reply = self.0.call(&call.into(), CALL_TIMEOUT).await??;
-        C::extract_output(reply).ok_or(HubError::MismatchedReply)
+        C::extract_output(reply).ok_or(AggregatorCallError::MismatchedReply)
     }
 }

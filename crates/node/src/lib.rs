@@ -9,7 +9,7 @@ mod registry_cache;
 
 use std::sync::Arc;
 
-pub use aggregator_client::{AggregatorClient, HubError};
+pub use aggregator_client::{AggregatorCallError, AggregatorClient};
 pub use announcement::{FIRST_INCARNATION, start_announcements};
 use buttonwood_protocol::{Genesis, Registry, RegistryError};
 use buttonwood_runtime::Host;

@@ -9,7 +9,7 @@ use buttonwood_messages::aggregator::{
     GetChain, SubmitHeaders,
 };
 use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
-use buttonwood_node::{HubError, NodeContext};
+use buttonwood_node::{AggregatorCallError, NodeContext};
 use buttonwood_protocol::{Attestation, ChainId, EpochHeader, NodeId, SecretKey, SignedHeader};
 use buttonwood_runtime::Host;
 use buttonwood_transport::{Directory, Endpoint, RpcClient};
@@ -101,7 +101,7 @@ impl Hub {
         loop {
             match self.context.aggregator.call(call.clone()).await {
                 Ok(output) => return Ok(output),
-                Err(HubError::Refused(error))
+                Err(AggregatorCallError::Refused(error))
                     if !matches!(error, NotLeader { .. } | Overloaded) =>
                 {
                     return Err(error);

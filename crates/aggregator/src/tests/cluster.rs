@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use buttonwood_messages::Call;
 use buttonwood_messages::aggregator::*;
-use buttonwood_node::{AggregatorClient, HubError, NodeContext};
+use buttonwood_node::{AggregatorCallError, AggregatorClient, NodeContext};
 use buttonwood_protocol::*;
 use buttonwood_replication::initialize_group;
 use buttonwood_runtime::Host;
@@ -97,9 +97,10 @@ impl Cluster {
             match client.call(call.clone()).await {
                 Ok(output) => return Ok(output),
                 Err(
-                    HubError::Unreachable(_) | HubError::Refused(AggregatorError::NotLeader { .. }),
+                    AggregatorCallError::Unreachable(_)
+                    | AggregatorCallError::Refused(AggregatorError::NotLeader { .. }),
                 ) => {}
-                Err(HubError::Refused(error)) => return Err(error),
+                Err(AggregatorCallError::Refused(error)) => return Err(error),
                 Err(error) => panic!("{error}"),
             }
         }

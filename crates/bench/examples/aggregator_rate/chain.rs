@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use buttonwood_messages::aggregator::{AggregatorError, AttestedHeader, SubmitHeaders};
-use buttonwood_node::{AggregatorClient, HubError};
+use buttonwood_node::{AggregatorCallError, AggregatorClient};
 use buttonwood_protocol::{Certificate, EpochHeader, Height, SecretKey};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -116,9 +116,9 @@ async fn run_calls(
                 }
                 // The other call has overtaken this one.
                 Err(_) if first_index < certified_count => {}
-                Err(HubError::Refused(AggregatorError::Overloaded | AggregatorError::NotLeader { .. })) => {}
-                Err(HubError::Refused(error)) => return Err(error),
-                Err(HubError::Unreachable(_) | HubError::MismatchedReply) => {}
+                Err(AggregatorCallError::Refused(AggregatorError::Overloaded | AggregatorError::NotLeader { .. })) => {}
+                Err(AggregatorCallError::Refused(error)) => return Err(error),
+                Err(AggregatorCallError::Unreachable(_) | AggregatorCallError::MismatchedReply) => {}
             },
         }
     }

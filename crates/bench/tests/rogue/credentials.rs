@@ -12,7 +12,7 @@ use buttonwood_messages::aggregator::{
 };
 use buttonwood_messages::chain::ChainService;
 use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
-use buttonwood_node::{AggregatorClient, HubError};
+use buttonwood_node::{AggregatorCallError, AggregatorClient};
 use buttonwood_protocol::{
     Address, ChainId, EpochInput, GroupId, NodeId, NodeRecord, RegistryChange, RegistryUpdate,
     RegistryVersion, SecretKey, SignedHeader, SignedNodeRecord, Witness, encode,
@@ -179,7 +179,10 @@ async fn check_submissions_for_another_chain(deployment: &Deployment) {
             .call(submission.clone())
             .await;
         assert!(
-            matches!(result, Err(HubError::Refused(AggregatorError::PermissionDenied(_)))),
+            matches!(
+                result,
+                Err(AggregatorCallError::Refused(AggregatorError::PermissionDenied(_)))
+            ),
             "{result:?}"
         );
     }
@@ -201,14 +204,14 @@ async fn check_registry_updates(cluster: &LocalCluster) {
     let intruder = AggregatorClient::new(&create_endpoint(deployment, INTRUDER));
     let result = intruder.call(sign_update(&deployment.read_operator_key().unwrap())).await;
     assert!(
-        matches!(result, Err(HubError::Refused(AggregatorError::PermissionDenied(_)))),
+        matches!(result, Err(AggregatorCallError::Refused(AggregatorError::PermissionDenied(_)))),
         "{result:?}"
     );
     let operator = AggregatorClient::new(cluster.get_operator().get_endpoint());
     let result =
         operator.call(sign_update(&deployment.load_node(INTRUDER).unwrap().signing_keys[0])).await;
     assert!(
-        matches!(result, Err(HubError::Refused(AggregatorError::InvalidRequest(_)))),
+        matches!(result, Err(AggregatorCallError::Refused(AggregatorError::InvalidRequest(_)))),
         "{result:?}"
     );
     assert_eq!(operator.call(GetRegistry { after: RegistryVersion(0) }).await.unwrap(), []);

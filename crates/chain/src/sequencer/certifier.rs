@@ -8,7 +8,7 @@ use buttonwood_delivery::CertifiedExits;
 use buttonwood_messages::aggregator::{
     AggregatorError, AttestedHeader, Certifications, SubmitHeaders,
 };
-use buttonwood_node::HubError;
+use buttonwood_node::AggregatorCallError;
 use buttonwood_protocol::{Height, RegistryVersion};
 use futures::StreamExt;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
@@ -101,7 +101,7 @@ async fn certify_epochs(
 async fn submit_headers(
     chain: &Chain,
     headers: Vec<AttestedHeader>,
-) -> (Height, Result<Certifications, HubError>) {
+) -> (Height, Result<Certifications, AggregatorCallError>) {
     let first_height = headers[0].signed.header.height;
     let result = chain.context.aggregator.call(SubmitHeaders { headers }).await;
     if result.is_err() {
@@ -139,26 +139,26 @@ async fn record_certifications(
 /// Returns `None` for an error after which the same headers are sent again.
 fn classify_error(
     chain: &Chain,
-    error: HubError,
+    error: AggregatorCallError,
     registry_version: RegistryVersion,
 ) -> Result<Option<Refusal>, Interruption> {
     use AggregatorError::*;
     let cause = error.to_string();
     match error {
-        HubError::Refused(
+        AggregatorCallError::Refused(
             NotNextHeader { .. }
             | Equivocation { .. }
             | AlreadyStored { .. }
             | FutureTimestamp { .. },
         ) => Err(Interruption::Conflict(cause)),
-        HubError::Refused(Overloaded) => Ok(None),
-        HubError::Unreachable(_)
-        | HubError::MismatchedReply
-        | HubError::Refused(NotLeader { .. }) => {
+        AggregatorCallError::Refused(Overloaded) => Ok(None),
+        AggregatorCallError::Unreachable(_)
+        | AggregatorCallError::MismatchedReply
+        | AggregatorCallError::Refused(NotLeader { .. }) => {
             chain.report_problem("aggregator_unreachable", cause);
             Ok(None)
         }
-        HubError::Refused(
+        AggregatorCallError::Refused(
             error @ (PermissionDenied(_)
             | InvalidRequest(_)
             | UnknownChain(_)

@@ -14,7 +14,7 @@ use std::fs::File;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, GetRegistry, UpdateRegistry};
-use buttonwood_node::{AggregatorClient, HubError};
+use buttonwood_node::{AggregatorCallError, AggregatorClient};
 use buttonwood_protocol::{
     NodeId, NodeRecord, Registry, RegistryChange, RegistryEntry, RegistryUpdate, RegistryVersion,
     SignedNodeRecord,
@@ -122,7 +122,9 @@ impl RegistryAdmin {
         let outcome = retry_until(self.compute_deadline(), "the registry update", || async move {
             match aggregator.call(UpdateRegistry { update: update.clone() }).await {
                 Ok(_) => Ok(Ok(())),
-                Err(HubError::Refused(AggregatorError::InvalidRequest(cause))) => Ok(Err(cause)),
+                Err(AggregatorCallError::Refused(AggregatorError::InvalidRequest(cause))) => {
+                    Ok(Err(cause))
+                }
                 // The reply to a rotation of the operator's key may be lost, and the old credential
                 // cannot ask again.
                 Err(error) => match next_endpoint {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use buttonwood_messages::aggregator::SubmitHeaders;
 use buttonwood_messages::checker::{CheckWitness, CheckerService};
-use buttonwood_node::HubError;
+use buttonwood_node::AggregatorCallError;
 use buttonwood_protocol::limits::{MAX_EPOCH_EXITS, MAX_UNSTORED_EPOCHS, MAX_WITNESS_BYTES};
 use buttonwood_protocol::{EpochHeader, Height, RegistryVersion, encode};
 use buttonwood_transport::RpcClient;
@@ -74,7 +74,9 @@ impl Liar {
     ) -> Result<Infallible, RogueError> {
         loop {
             match self.hub.context.aggregator.call(submission.clone()).await {
-                Err(HubError::Refused(_)) => drop(refusal_count.fetch_add(1, Ordering::Relaxed)),
+                Err(AggregatorCallError::Refused(_)) => {
+                    refusal_count.fetch_add(1, Ordering::Relaxed);
+                }
                 Err(_) => sleep(RETRY_INTERVAL).await,
                 Ok(reply) => {
                     return Err(report_wrong_answer(

@@ -4,7 +4,7 @@ use buttonwood_client::messages::aggregator::{
     AggregatorError, AttestedHeader, GetChain, SubmitHeaders,
 };
 use buttonwood_deployment::{list_replicas, read_key_file};
-use buttonwood_node::HubError;
+use buttonwood_node::AggregatorCallError;
 use buttonwood_protocol::{
     Attestation, ChainId, CheckerId, EpochHeader, GroupId, NodeId, RegistryVersion, SecretKey,
     SignedHeader,
@@ -90,7 +90,7 @@ async fn status_names_dead_replicas_revoked_keys_an_exceeded_quota_and_equivocat
         let headers = vec![AttestedHeader { signed, attestations: vec![attestation] }];
         match aggregator.call(SubmitHeaders { headers }).await {
             Ok(_) => None,
-            Err(HubError::Refused(error)) => Some(error),
+            Err(AggregatorCallError::Refused(error)) => Some(error),
             Err(error) => panic!("{error}"),
         }
     };
