@@ -86,6 +86,35 @@ fn claims_survive_a_failover_at_every_pipeline_step_at_the_fixed_cadence() {
     check_sequencer_failover("fixed");
 }
 
+/// Only epochs of thousands of operations are filled and applied on several threads.
+#[test]
+fn large_epochs_debit_each_wallet_once_with_a_cold_cache_and_after_a_failover() {
+    const WALLET_COUNT: usize = 6_000;
+    let workspace = Workspace::new();
+    let settings =
+        r#"{"chain_count": 2, "filler_token": 0, "reserved_wallet_by_chain": [9000, 9001]}"#;
+    workspace.write_file("trace/trace.json", settings);
+    let mut genesis = "chain,wallet,token,amount\n0,9000,0,1\n1,9001,0,1\n".to_owned();
+    genesis.extend((0..WALLET_COUNT).map(|wallet| format!("0,{wallet},0,{}\n", 10 + wallet)));
+    workspace.write_file("trace/genesis.csv", &genesis);
+    let mut transfers = "time_ms,source_chain,sender,destination_chain,recipient,token,amount,\
+                         claim_delay_ms\n"
+        .to_owned();
+    for time_ms in [0, 12_000] {
+        transfers
+            .extend((0..WALLET_COUNT).map(|wallet| format!("{time_ms},0,{wallet},1,8000,0,5,\n")));
+    }
+    workspace.write_file("trace/transfers.csv", &transfers);
+    let faults = "time_ms,action,target,duration_ms,argument\n12000,kill_sequencer,0,1000,\n";
+    workspace.write_file("trace/faults.csv", faults);
+
+    let report = run_trace(&workspace, "fixed");
+    assert_eq!(report["outcome_counts"]["settled"], 2 * WALLET_COUNT);
+    let epochs = workspace.read_file("result/epochs.csv");
+    let exit_counts = epochs.lines().filter_map(|row| row.split(',').nth(4)?.parse::<usize>().ok());
+    assert!(exit_counts.max() >= Some(WALLET_COUNT / 2), "{epochs}");
+}
+
 #[test]
 #[cfg_attr(not(target_os = "linux"), ignore = "fill_disk needs Linux")]
 fn a_lost_or_damaged_disk_loses_nothing_acknowledged() {
