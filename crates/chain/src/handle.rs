@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 use crate::leadership::Phase;
 use crate::metrics::collect_metrics;
-use crate::sequencer::{Chain, REFUSED};
+use crate::sequencer::Chain;
 use crate::service::Call;
 
 /// How long a call waits for a new leader to start its sequencer.
@@ -132,10 +132,7 @@ impl ChainHandle {
             is_sequencer: matches!(*self.phase.borrow(), Phase::Sequencing(_)),
             role: role.to_string(),
             is_participating: matches!(role, Role::Leader { .. }) || get_leader(&role).is_some(),
-            is_refused: progress
-                .problem
-                .as_ref()
-                .is_some_and(|problem| problem.message.starts_with(REFUSED)),
+            is_refused: progress.problem.as_ref().is_some_and(|problem| problem.is_refusal),
             problem: progress.problem.map(|problem| problem.message),
             committed_height: header.height,
             header_hash: state.machine.get_header_hash(),

@@ -23,8 +23,6 @@ const MAX_CONCURRENT_SUBMISSIONS: usize = 2;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a refused chain asks whether the registry has changed.
 const REGISTRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Starts the problem that a refused chain reports.
-pub const REFUSED: &str = "refused until the registry changes";
 
 pub async fn run_certifier(
     sequencer: &Sequencer,
@@ -34,7 +32,7 @@ pub async fn run_certifier(
     loop {
         let refusal = certify_epochs(sequencer, &certified).await?;
         let Some(Refusal { registry_version, reason, cause }) = refusal else { continue };
-        chain.report_problem(reason, format!("{REFUSED}: {cause}"));
+        chain.report_refusal(reason, &cause);
         sequencer.refusal.send_replace(Some(cause));
         let next_version = RegistryVersion(registry_version.0 + 1);
         while chain.context.registry.fetch_version(next_version).await.is_none() {

@@ -16,7 +16,7 @@ use crate::state::State;
 
 /// What decides about an unspent exit, beside the draft's own limits.
 pub struct ClaimAdmission<'a> {
-    pub filter: &'a ClaimPolicy,
+    pub policy: &'a ClaimPolicy,
     pub registry: &'a Registry,
     pub budgets: &'a mut ClaimBudgets,
     pub now: Instant,
@@ -127,7 +127,7 @@ impl Draft {
             if is_spent_in(&self.claim_runs) || is_spent_in(&self.parent.claim_runs) {
                 return Selection::SpentInDraft;
             }
-            match find_policy_hold(admission.filter, admission.registry, source, payment) {
+            match find_policy_hold(admission.policy, admission.registry, source, payment) {
                 None => Selection::Credit,
                 Some(PolicyHold::BelowMinimum(_)) if is_manual => Selection::Credit,
                 Some(hold) => Selection::Refused(ApiError::new(ErrorCode::RefusedByPolicy, hold)),

@@ -8,6 +8,7 @@ mod attester;
 mod call_gate;
 mod certification;
 mod certifier;
+mod chain;
 mod claim_budget;
 mod claim_selection;
 mod delivery_ports;
@@ -28,14 +29,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_delivery::{ExitLog, Publisher, run_subscriber};
+use buttonwood_delivery::{ExitLog, run_subscriber};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_node::{Keyring, NodeContext};
-use buttonwood_protocol::{ChainId, CheckpointCache, Height, VersionedPolicy};
-use buttonwood_replication::{NotLeader, Replica};
+use buttonwood_protocol::{Height, VersionedPolicy};
+use buttonwood_replication::NotLeader;
 use buttonwood_storage::StoreSnapshot;
-pub use certifier::REFUSED;
+pub use chain::{Chain, Progress};
 pub use claim_selection::find_policy_hold;
 pub use draft::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES};
 pub use history::ArchivedRecord;
@@ -48,44 +48,12 @@ use self::certification::{Certification, MAX_UNCERTIFIED_EPOCHS};
 use self::fair_lock::FairLock;
 use self::history::{PendingLoads, create_epoch_cache};
 use self::intake::Intake;
-use self::retirement::RetirementCache;
 use self::waste_limiter::WasteLimiter;
-use crate::metrics::ChainMetrics;
-use crate::state::{ChainMachine, Epoch, State};
-use crate::{ChainSettings, EpochCache};
+use crate::EpochCache;
+use crate::state::{Epoch, State};
 
 /// The most verified chunks that wait for the draft. Beyond it, requests wait in the fair queues.
 const MAX_VERIFIED_CHUNKS: usize = 32;
-
-/// What lasts as long as the replica's process.
-pub struct Chain {
-    pub id: ChainId,
-    pub context: NodeContext,
-    pub replica: Replica<ChainMachine>,
-    pub keys: Keyring,
-    pub settings: ChainSettings,
-    pub publisher: Publisher,
-    pub checkpoint_cache: CheckpointCache,
-    pub retirement_cache: RetirementCache,
-    pub progress: Mutex<Progress>,
-    pub metrics: ChainMetrics,
-}
-
-/// What this process has learned as a sequencer, in any term.
-#[derive(Clone, Default)]
-pub struct Progress {
-    pub certified_height: Height,
-    /// Why epochs are not being certified.
-    pub problem: Option<Problem>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{message}")]
-pub struct Problem {
-    /// The stable name that metrics use.
-    pub reason: &'static str,
-    pub message: String,
-}
 
 /// Why a sequencer stops.
 #[derive(Debug, thiserror::Error)]
@@ -129,27 +97,6 @@ pub struct Sequencer {
     state_readers: FairLock,
     /// Limits work on old epochs to one core.
     archive_readers: FairLock,
-}
-
-impl Chain {
-    /// Runs `work` on the applied state, off the main thread if `estimated_cost` is high.
-    pub async fn access_state<T: Send + 'static>(
-        &self,
-        estimated_cost: Duration,
-        work: impl FnOnce(&mut State) -> T + Send + 'static,
-    ) -> T {
-        let mut state = self.replica.lock_state().await;
-        self.context.get_host().run_computation(estimated_cost, move || work(&mut state)).await
-    }
-
-    pub fn report_problem(&self, reason: &'static str, message: impl ToString) {
-        let problem = Problem { reason, message: message.to_string() };
-        let mut progress = self.progress.lock();
-        if progress.problem.as_ref() != Some(&problem) {
-            tracing::warn!(chain = %self.id, reason, %problem, "epochs are not being certified");
-            progress.problem = Some(problem);
-        }
-    }
 }
 
 impl Sequencer {

@@ -142,7 +142,7 @@ async fn fill_at_height(
             )
         });
         let mut admission =
-            ClaimAdmission { filter: &current.policy, registry: &registry, budgets, now };
+            ClaimAdmission { policy: &current.policy, registry: &registry, budgets, now };
         draft.add_jobs(jobs, state, allowance, &mut admission);
         Ok((workspace, state.store.get_flushed_snapshot()))
     });

@@ -158,11 +158,9 @@ impl RegistryAdmin {
         threshold: u8,
         excluded: Option<CheckerId>,
     ) -> Result<(), DeploymentError> {
-        let records = (0..=u16::MAX).zip(self.registry.get_checkers());
-        let records =
-            records.filter(|(id, record)| record.is_active && excluded != Some(CheckerId(*id)));
-        let keys =
-            BTreeMap::from_iter(records.map(|(id, record)| (NodeId::Checker(id), record.key)));
+        let checkers =
+            self.registry.iterate_active_checkers().filter(|(id, _)| excluded != Some(*id));
+        let keys = BTreeMap::from_iter(checkers.map(|(id, key)| (NodeId::Checker(id.0), key)));
         let (checker_count, failures) = (keys.len(), self.find_missing_keys(keys).await);
         let working_count = checker_count - failures.len();
         if working_count >= usize::from(threshold) {
