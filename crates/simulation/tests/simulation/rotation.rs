@@ -49,6 +49,8 @@ fn block_destination(cluster: &mut Cluster, peers: &[NodeId]) {
     let replicas = cluster.list_machines(&list_replicas(GroupId::Chain(DESTINATION)));
     let peers = cluster.list_machines(peers);
     cluster.simulation.block_links(&replicas, &peers);
+    // A relayer would otherwise keep delivering over its open subscription.
+    cluster.simulation.block_links(&peers, &replicas);
 }
 
 fn build_registry(outcome: &Outcome) -> Registry {
