@@ -57,7 +57,8 @@ before the rotation can also rotate the key first.
 
 `history_has_no_gap_or_repeat_while_transfers_flow_and_the_sequencer_changes` failed once, beside 13 other
 cluster tests and a build, probably because a chain was unanswered in a search. It passed 14 further runs, 10 of
-them at once on two cores. Its assertion now prints the chain's error.
+them at once on two cores. Its assertion now prints the chain's error. A [later review](design-review-edge.md#the-history-test-that-failed-once)
+reproduced such a failure.
 
 ## The aggregator's recovery check
 
