@@ -21,7 +21,9 @@ use zeroize::Zeroizing;
 use crate::failure::{Failure, FailureClass, IoContext};
 
 /// The version fixes the algorithms and their parameters.
-pub const ENCRYPTED_FORMAT: &str = "buttonwood-encrypted-key-1";
+const ENCRYPTED_FORMAT: &str = "buttonwood-encrypted-key-1";
+/// Precedes the version, in this and every later format.
+pub const ENCRYPTED_PREFIX: &str = "buttonwood-encrypted-key-";
 const ARGON2_MEMORY_KIB: u32 = 64 << 10;
 const ARGON2_PASS_COUNT: u32 = 3;
 const ARGON2_LANE_COUNT: u32 = 4;
@@ -126,6 +128,11 @@ enum Contents {
     Encrypted(Address, EncryptedSeed),
 }
 
+/// Returns the version that ends the first word of an encrypted key.
+fn parse_format_version(text: &str) -> Option<u8> {
+    text.split_whitespace().next()?.strip_prefix(ENCRYPTED_PREFIX)?.parse().ok()
+}
+
 fn parse_contents(text: &str) -> Option<Contents> {
     Some(match Vec::from_iter(text.split_whitespace())[..] {
         [seed] => Contents::Plain(Wallet::from_seed(hex::FromHex::from_hex(seed).ok()?)),
@@ -140,6 +147,10 @@ impl<'a> KeyFile<'a> {
     /// No error quotes the contents, which may be a secret with one mistake in it.
     pub fn read(path: &'a Path) -> Result<Self, Failure> {
         let text = Zeroizing::new(read_text_file(path)?);
+        if let Some(version) = parse_format_version(&text).filter(|version| *version != 1) {
+            let cause = format!("format version {version} is not the supported 1");
+            return Err(refuse_key("CONFIG_FOREIGN_DATA", path, &cause));
+        }
         let contents = parse_contents(&text).ok_or_else(|| {
             let cause = "expected a secret key of 64 hexadecimal digits, or an encrypted key";
             refuse_key("CONFIG_MALFORMED", path, cause)

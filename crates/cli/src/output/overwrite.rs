@@ -8,7 +8,7 @@ use buttonwood_audit::EXPORT_MAGIC;
 use buttonwood_deployment::{BACKUP_MAGIC, read_key_file};
 
 use crate::failure::{Failure, FailureClass, IoContext};
-use crate::key_file::ENCRYPTED_FORMAT;
+use crate::key_file::ENCRYPTED_PREFIX;
 
 /// Holds every magic string, and exceeds the length of an unencrypted key file.
 const PREFIX_BYTES: usize = 256;
@@ -37,7 +37,7 @@ fn identify_file(path: &Path) -> Result<Option<ProtectedKind>, Failure> {
         return Ok(Some(ProtectedKind::Backup));
     }
     let text = String::from_utf8_lossy(&prefix);
-    let is_key = text.contains(ENCRYPTED_FORMAT)
+    let is_key = text.contains(ENCRYPTED_PREFIX)
         || text.contains(PEM_KEY_MARKER)
         || (prefix.len() < PREFIX_BYTES && read_key_file(path).is_ok());
     Ok(is_key.then_some(ProtectedKind::Key))
