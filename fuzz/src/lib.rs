@@ -3,7 +3,7 @@
 //! A [`Target`] is a plain function with seed inputs that code generates. `tests/mutation.rs` runs
 //! each on seeded mutations, and `main.rs` runs one under libFuzzer.
 
-mod encodings;
+pub mod encodings;
 mod fixture;
 pub mod mutation;
 mod targets;

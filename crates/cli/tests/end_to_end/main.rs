@@ -6,6 +6,8 @@ mod chain_operator;
 mod commands;
 mod curl;
 mod differential;
+#[cfg(target_os = "linux")]
+mod formats;
 mod guards;
 mod harness;
 #[cfg(target_os = "linux")]

@@ -1,0 +1,89 @@
+//! Golden bytes of the messages between nodes and of the protocol's types.
+//!
+//! They cover what the schema cannot see: the Borsh library, and encoders written by hand.
+
+use std::fs;
+use std::path::Path;
+
+use buttonwood_delivery::wire::{PublisherService, SubscriptionService};
+use buttonwood_fuzz::encodings::generate_encodings;
+use buttonwood_messages::aggregator::AggregatorService;
+use buttonwood_messages::chain::{ChainRequest, ChainService};
+use buttonwood_messages::checker::ForwardedCheckerService;
+use buttonwood_node::MembershipUpdate;
+use buttonwood_protocol::{
+    ClaimBundle, ClaimReceipt, DecodeError, Genesis, OperationReceipt, RegistryEntry,
+    SignedOperation, Witness, decode, encode,
+};
+use buttonwood_replication::fuzzing::ReplicaMessage;
+use buttonwood_transport::fuzzing::{ClientHelloBody, ServerHelloBody};
+use buttonwood_transport::{Message, Service};
+
+use super::{list_releases, write_lines};
+
+const SAMPLES_FILE: &str = "samples.txt";
+/// For each value of the first two bytes, which are usually enum tags.
+const MAX_SAMPLES_PER_PREFIX: usize = 2;
+
+struct Codec {
+    name: &'static str,
+    generate_samples: fn() -> Vec<Vec<u8>>,
+    reencode_sample: fn(&[u8]) -> Result<Vec<u8>, DecodeError>,
+}
+
+const fn build_codec<T: Message>(name: &'static str) -> Codec {
+    let reencode_sample = |bytes: &[u8]| decode::<T>(bytes).map(|value| encode(&value));
+    Codec { name, generate_samples: generate_encodings::<T>, reencode_sample }
+}
+
+const CODECS: &[Codec] = &[
+    build_codec::<ClientHelloBody>("client-hello"),
+    build_codec::<ServerHelloBody>("server-hello"),
+    build_codec::<ReplicaMessage>("replica-message"),
+    build_codec::<MembershipUpdate>("membership-update"),
+    build_codec::<<AggregatorService as Service>::Request>("aggregator-request"),
+    build_codec::<<AggregatorService as Service>::Response>("aggregator-response"),
+    build_codec::<ChainRequest>("chain-request"),
+    build_codec::<<ChainService as Service>::Response>("chain-response"),
+    build_codec::<<ForwardedCheckerService as Service>::Request>("checker-request"),
+    build_codec::<<ForwardedCheckerService as Service>::Response>("checker-response"),
+    build_codec::<<PublisherService as Service>::Request>("publisher-request"),
+    build_codec::<<PublisherService as Service>::Response>("publisher-response"),
+    build_codec::<<SubscriptionService as Service>::Request>("subscription-request"),
+    build_codec::<<SubscriptionService as Service>::Response>("subscription-response"),
+    build_codec::<Genesis>("genesis"),
+    build_codec::<RegistryEntry>("registry-entry"),
+    build_codec::<SignedOperation>("operation"),
+    build_codec::<OperationReceipt>("operation-receipt"),
+    build_codec::<ClaimBundle>("claim-bundle"),
+    build_codec::<ClaimReceipt>("claim-receipt"),
+    build_codec::<Witness>("witness"),
+];
+
+/// Writes one line for each sample: the codec's name and the bytes in hexadecimal.
+pub fn write_samples(release: &Path) {
+    let mut lines = Vec::new();
+    for Codec { name, generate_samples, .. } in CODECS {
+        let mut samples = generate_samples();
+        assert!(!samples.is_empty(), "no sample of {name} was generated");
+        samples.sort();
+        let groups = samples.chunk_by(|left, right| left.get(..2) == right.get(..2));
+        let samples = groups.flat_map(|group| group.iter().rev().take(MAX_SAMPLES_PER_PREFIX));
+        lines.extend(samples.map(|bytes| format!("{name} {}", hex::encode(bytes))));
+    }
+    write_lines(&release.join(SAMPLES_FILE), lines);
+}
+
+#[test]
+fn every_released_sample_decodes_and_encodes_to_the_same_bytes() {
+    for path in list_releases().iter().map(|release| release.join(SAMPLES_FILE)) {
+        let samples = fs::read_to_string(&path).unwrap();
+        assert!(!samples.is_empty(), "{} is empty", path.display());
+        for (index, line) in samples.lines().enumerate() {
+            let (name, expected) = line.split_once(' ').unwrap();
+            let codec = CODECS.iter().find(|codec| codec.name == name).expect(name);
+            let actual = (codec.reencode_sample)(&hex::decode(expected).unwrap()).map(hex::encode);
+            assert_eq!(actual.as_deref(), Ok(expected), "{}:{}", path.display(), index + 1);
+        }
+    }
+}

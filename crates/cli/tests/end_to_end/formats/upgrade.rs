@@ -1,0 +1,155 @@
+//! Starts this build on the files of each release's killed network.
+
+use std::fs;
+use std::path::Path;
+
+use buttonwood_client::{Client, ClientSettings, Wallet};
+use buttonwood_deployment::{
+    ClusterOptions, Deployment, LocalCluster, LoopbackPorts, PortRange, list_replicas,
+    read_key_file,
+};
+use buttonwood_protocol::{ChainId, GroupId, NodeId, decode, encode};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::list_releases;
+use super::recording::{ARCHIVE_FILE, EXPECTED_FILE, OPERATOR, run_tar};
+use crate::harness::{EXECUTABLE, Network, TOKEN, run};
+
+/// Unpacks the network, and moves each node to free ports as an operator would: with a new record.
+pub fn unpack_network(release: &Path) -> (TempDir, Deployment, LoopbackPorts) {
+    let directory = tempfile::tempdir().unwrap();
+    run_tar(&["-xJp", "--touch"], &release.join(ARCHIVE_FILE), directory.path());
+    let deployment = Deployment::open(directory.path()).unwrap();
+    let mut ports = LoopbackPorts::new(PortRange::Temporary);
+    for node in deployment.list_nodes() {
+        let addresses = ports.allocate_node_addresses(node).unwrap();
+        deployment.issue_replacement(node, Some(addresses)).unwrap();
+    }
+    (directory, deployment, ports)
+}
+
+/// `actual` may have more fields than `expected`, but no other difference.
+fn check_output(expected: &Value, actual: &Value, path: &str) {
+    match (expected, actual) {
+        (Value::Object(fields), Value::Object(actual)) => {
+            for (name, expected) in fields {
+                let path = format!("{path}.{name}");
+                check_output(expected, actual.get(name).expect(&path), &path);
+            }
+        }
+        (Value::Array(items), Value::Array(actual)) if items.len() == actual.len() => {
+            for (index, (expected, actual)) in items.iter().zip(actual).enumerate() {
+                check_output(expected, actual, &format!("{path}[{index}]"));
+            }
+        }
+        _ => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+/// Repeats the release's transfers, claims, payout and queries, which must change nothing.
+async fn check_recorded_answers(network: &Network, expected: &Value) {
+    let [operation, receipt, credit] =
+        [0, 1, 2].map(|index| hex::decode(expected["receipts"][index].as_str().unwrap()).unwrap());
+    let repeated = network.client.submit(decode(&operation).unwrap()).await.unwrap();
+    let credits = network.client.wait_for_settlement(&repeated).await.unwrap();
+    assert_eq!(hex::encode(encode(&repeated)), hex::encode(receipt));
+    assert_eq!(hex::encode(encode(&credits[0])), hex::encode(credit));
+    for recorded in expected["outputs"].as_array().unwrap() {
+        let command = recorded["command"].as_str().unwrap();
+        check_output(
+            &recorded["output"],
+            &network.run(command).expect_json(),
+            &format!("`{command}`"),
+        );
+    }
+}
+
+fn claim_old_exits(network: &Network) {
+    let list_unclaimed = || {
+        let command = format!("unclaimed --chain 1 {}", network.bob.get_address());
+        network.run(&command).expect_json()["transfers"].as_array().unwrap().clone()
+    };
+    for transfer in list_unclaimed() {
+        let position = transfer["position"].as_str().unwrap();
+        network.run(&format!("claim --source 0 --position {position}")).expect_json();
+    }
+    assert_eq!(list_unclaimed(), [Value::Null; 0]);
+}
+
+/// Sends 3 base units from Alice to the encrypted key on chain 1, and from there to Bob.
+fn settle_new_transfers(network: &Network) {
+    let address = network.run("address encrypted.key").expect_json()["address"].take();
+    let (address, bob) = (address.as_str().unwrap(), network.bob.get_address());
+    let transfer = format!("transfer --token {TOKEN} --amount 3base");
+    for options in [
+        format!("--key alice.key --chain 0 --destination 1 --to {address}"),
+        format!("--key encrypted.key --passphrase-file passphrase --chain 1 --to {bob}"),
+    ] {
+        network.run(&format!("{transfer} {options}")).expect_json();
+    }
+}
+
+fn check_audits(network: &Network) {
+    let network_id = network.client.get_network_id();
+    network.run("export --all-chains --output-directory whole").expect_json();
+    network.run("export --all-chains --output-directory later --state audit-state").expect_json();
+    let reports = ["whole", "exports later", "later --state audit-state"].map(|inputs| {
+        let report =
+            network.run(&format!("reconcile {inputs} --network {network_id}")).expect_json();
+        assert_eq!(report["result"], "balanced", "{inputs}: {report}");
+        report["supply"].clone()
+    });
+    assert_eq!(reports[0].as_array().unwrap().len(), 3, "{}", reports[0]);
+    assert_eq!([&reports[1], &reports[2]], [&reports[0]; 2]);
+}
+
+/// Replaces the data of `restored_nodes` with their groups' backups before the start.
+async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
+    let (directory, deployment, ports) = unpack_network(release);
+    let root = directory.path();
+    for &node in restored_nodes {
+        fs::remove_dir_all(deployment.get_data_directory(node)).unwrap();
+        let group = node.get_group().unwrap();
+        run(root, &format!("restore {group}.backup --config nodes/{node}/node.toml")).expect_text();
+    }
+    let (urls, nodes) = (deployment.list_gateway_urls(), deployment.list_nodes());
+    let cluster = LocalCluster::new(deployment, ports, ClusterOptions::new(EXECUTABLE)).unwrap();
+    nodes.into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    let resumed = run(root, &format!("{OPERATOR} resume-chain 1"));
+    cluster.check_nodes().unwrap();
+    resumed.expect_text();
+    cluster.wait_until_ready().await.unwrap();
+    let client = Client::connect(&urls, ClientSettings::default()).await.unwrap();
+    let [alice, bob] =
+        ["alice.key", "bob.key"].map(|name| Wallet::new(read_key_file(&root.join(name)).unwrap()));
+    let expected: Value =
+        serde_json::from_slice(&fs::read(root.join(EXPECTED_FILE)).unwrap()).unwrap();
+    let [debited, credited, unclaimed] = ["debited", "credited", "unclaimed"]
+        .map(|name| u128::from(expected[name].as_u64().unwrap()));
+    let network = Network { cluster, client, alice, bob, directory };
+
+    check_recorded_answers(&network, &expected).await;
+    network.check_balances(debited, credited).await;
+    claim_old_exits(&network);
+    settle_new_transfers(&network);
+    network.check_balances(debited + 3, credited + unclaimed + 3).await;
+    check_audits(&network);
+    network.cluster.check_nodes().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn released_data_directories_open_whole_and_keep_settling() {
+    for release in list_releases() {
+        check_upgrade(&release, &[]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn released_backups_restore_a_whole_chain_and_an_aggregator_replica() {
+    let aggregator = list_replicas(GroupId::Aggregator).take(1);
+    let nodes = Vec::from_iter(list_replicas(GroupId::Chain(ChainId(1))).chain(aggregator));
+    for release in list_releases() {
+        check_upgrade(&release, &nodes).await;
+    }
+}

@@ -1,0 +1,30 @@
+# Freezing the formats
+
+Before the first release only the transport frame and the Raft log record had golden bytes. Borsh encodes by
+position, so swapping two enum variants, or two fields of one type, compiles, passes every round-trip test and
+misreads stored data.
+
+| Option | Result |
+|---|---|
+| Hand-written samples | Hundreds are needed, and most of the types are private to their crates. Not built. |
+| `BorshSchema` | Needs a derive on every type, and a test inside each crate with private types. Not built. |
+| Generated samples, decoded and encoded again | Cheap, since the fuzzer's generator exists. It cannot see two swapped fields of one type, and does not reach every variant. Kept for the Borsh library and the hand-written encoders. |
+| A schema extracted from the source with `syn` | Covers private types and every variant, with no product code. It also fails on a rename, which a one-line edit of the fixture resolves. Chosen. |
+| A real network's files | The only check of keys, checksums, hashes, signatures and `lsm-tree`'s files. Chosen. |
+
+The schema is a set of lines that must stay a subset of the current ones, so additions need no new fixture.
+
+## The archived network
+
+- Node records are signed and hold ports. The test moves each node to free ports with a replacement record, as an
+  operator would, and keeps its data.
+- Checkpoint time resumes from the stored time and slews by at most 1%, and clients take expiry times from it. So
+  the date of the test does not matter.
+- 17,000 exits fill one batch of each wallet index, which would otherwise never be written.
+- A wrong guess: that a repeated operation gets a byte-identical receipt. After a rotation of the aggregator's key
+  the receipt also has a retirement proof, so the compared receipts are recorded after the rotation.
+
+## Found
+
+An encrypted key of a newer version was reported as malformed, and was not protected from being replaced by an
+output file. Both are fixed.
