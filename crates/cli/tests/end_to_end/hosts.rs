@@ -40,7 +40,8 @@ impl Hosts {
         let port = address.rsplit_once(':').unwrap().1.parse::<u16>().unwrap();
         let mut topology = format!(
             "chain_count = {CHAIN_COUNT}\nallocations_file = 'allocations.csv'\n\
-             tokens.'{TOKEN}' = {{ symbol = 'GOLD', decimals = 2 }}\n"
+             gateway_count = {}\ntokens.'{TOKEN}' = {{ symbol = 'GOLD', decimals = 2 }}\n",
+            HOSTS.len()
         );
         for (name, index) in HOSTS.iter().zip(2..) {
             topology += &format!(
