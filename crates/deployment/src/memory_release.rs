@@ -8,17 +8,22 @@ use procfs_core::process::{MMPermissions, MMapPath, MemoryMap, MemoryMaps};
 
 const RELEASE_INTERVAL: Duration = Duration::from_secs(20);
 
-pub(crate) async fn release_memory_periodically(host: Host) {
-    // Nodes that start together release at different times.
-    let first_delay_ms = host.get_random_u64() % RELEASE_INTERVAL.as_millis() as u64;
-    tokio::time::sleep(Duration::from_millis(first_delay_ms)).await;
-    loop {
-        host.run_blocking(|| {
-            unmap_clean_file_pages();
-            release_free_heap_pages();
-        })
-        .await;
-        tokio::time::sleep(RELEASE_INTERVAL).await;
+/// Call it before the node starts, while no other thread maps files.
+pub(crate) fn release_memory_periodically(host: Host) -> impl Future<Output = ()> {
+    let ranges = list_clean_file_ranges();
+    async move {
+        // Nodes that start together release at different times.
+        let first_delay_ms = host.get_random_u64() % RELEASE_INTERVAL.as_millis() as u64;
+        tokio::time::sleep(Duration::from_millis(first_delay_ms)).await;
+        loop {
+            let ranges = ranges.clone();
+            host.run_blocking(move || {
+                unmap_file_pages(&ranges);
+                release_free_heap_pages();
+            })
+            .await;
+            tokio::time::sleep(RELEASE_INTERVAL).await;
+        }
     }
 }
 
@@ -36,23 +41,32 @@ fn is_clean_file_mapping(mapping: &MemoryMap) -> bool {
         && ["Anonymous", "Swap"].iter().all(|field| mapping.extension.map.get(*field) == Some(&0))
 }
 
-/// Unmaps the code and constants of the executable and its libraries. They stay in the page cache,
-/// and those that are still in use are mapped again by minor faults.
+/// Returns the addresses of the code and constants of the executable and its libraries.
+///
+/// A later mapping may be temporary: name resolution loads libraries, for which glibc maps and unmaps
+/// `ld.so.cache`. If the heap reused such a range before `madvise`, that would zero live memory.
+fn list_clean_file_ranges() -> Vec<(u64, u64)> {
+    let mappings = MemoryMaps::from_file("/proc/self/smaps").into_iter().flatten();
+    mappings.filter(is_clean_file_mapping).map(|mapping| mapping.address).collect()
+}
+
+/// The pages stay in the page cache, and those that are still in use are mapped again by minor faults.
 #[allow(unsafe_code, reason = "madvise takes an address range")]
-fn unmap_clean_file_pages() {
-    let Ok(mappings) = MemoryMaps::from_file("/proc/self/smaps") else { return };
-    for mapping in mappings.iter().filter(|mapping| is_clean_file_mapping(mapping)) {
-        let (start, end) = mapping.address;
+fn unmap_file_pages(ranges: &[(u64, u64)]) {
+    for &(start, end) in ranges {
         // SAFETY: The range is read-only and has no private copy of a page, so its contents do not
-        // change. A node never unmaps a file, so the range still belongs to that mapping.
+        // change. It was mapped when the process started, and so stays mapped.
         unsafe { libc::madvise(start as _, (end - start) as usize, libc::MADV_DONTNEED) };
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
     use std::hint::black_box;
+    use std::os::fd::AsRawFd;
     use std::os::unix::fs::FileExt;
+    use std::ptr::null_mut;
 
     use super::*;
 
@@ -64,18 +78,33 @@ mod tests {
     fn is_resident(byte: *const u8) -> bool {
         let mut entry = [0; 8];
         let offset = byte.addr() / rustix::param::page_size() * entry.len();
-        let page_map = std::fs::File::open("/proc/self/pagemap").unwrap();
+        let page_map = File::open("/proc/self/pagemap").unwrap();
         page_map.read_exact_at(&mut entry, offset as u64).unwrap();
         u64::from_ne_bytes(entry) >> 63 == 1
     }
 
-    #[test]
-    fn unmapped_constants_leave_memory_and_relocated_ones_keep_their_value() {
+    /// Maps the first page of a file for the rest of the process.
+    #[allow(unsafe_code, reason = "mmap returns an address")]
+    fn map_file_page() -> &'static u8 {
+        let file = File::open("/proc/self/exe").unwrap();
+        let (protection, descriptor) = (libc::PROT_READ, file.as_raw_fd());
+        // SAFETY: The mapping is new and never unmapped, and a running executable cannot change.
+        unsafe {
+            let address = libc::mmap(null_mut(), 1, protection, libc::MAP_PRIVATE, descriptor, 0);
+            assert_ne!(address, libc::MAP_FAILED);
+            &*address.cast()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_initial_mappings_leave_memory_and_relocated_constants_keep_their_value() {
         static RELOCATED: &u8 = &UNUSED_CONSTANT[4 << 20];
-        assert_eq!(**black_box(&RELOCATED), 7);
+        let release = release_memory_periodically(Host::real());
+        let later_byte = map_file_page();
+        assert_eq!((**black_box(&RELOCATED), *black_box(later_byte)), (7, 0x7f));
         assert!(is_resident(RELOCATED));
-        unmap_clean_file_pages();
-        assert!(!is_resident(RELOCATED));
+        tokio::time::timeout(2 * RELEASE_INTERVAL, release).await.unwrap_err();
+        assert_eq!((is_resident(RELOCATED), is_resident(later_byte)), (false, true));
         assert_eq!(**black_box(&RELOCATED), 7);
     }
 
