@@ -51,6 +51,8 @@ struct Batch {
     item_count: usize,
     /// For each submission, its number of operations and where their results go.
     members: Vec<(usize, oneshot::Sender<CallResult<Results>>)>,
+    /// The call outlives a cancelled submission, whose items must still count as in flight.
+    permits: Vec<Arc<Permit>>,
 }
 
 /// Counts as one call of its route until it is dropped.
@@ -82,11 +84,12 @@ impl Batch {
             && self.item_count + item_count <= MAX_BATCH_OUTPUTS
     }
 
-    fn add_member(&mut self, operations: Vec<SignedOperation>, item_count: usize) -> Departure {
+    fn add_member(&mut self, operations: Vec<SignedOperation>, permit: &Arc<Permit>) -> Departure {
         let (sender, receiver) = oneshot::channel();
         self.members.push((operations.len(), sender));
         self.operations.extend(operations);
-        self.item_count += item_count;
+        self.item_count += permit.item_count;
+        self.permits.push(permit.clone());
         Departure::Merged(receiver)
     }
 }
@@ -104,8 +107,9 @@ impl CallGuard {
         if let Some(route) = self.gateway.coalescer.0.lock().get_mut(&self.key) {
             route.open_batch.take_if(|open_batch| Arc::ptr_eq(open_batch, &batch));
         }
-        let Batch { operations, members, .. } = std::mem::take(&mut *batch.lock());
+        let Batch { operations, members, permits, .. } = std::mem::take(&mut *batch.lock());
         let mut results = self.send_operations(operations).await.map(Vec::into_iter);
+        drop(permits);
         for (operation_count, sender) in members {
             let share = match &mut results {
                 Ok(results) => Ok(results.take(operation_count).collect()),
@@ -131,7 +135,7 @@ impl Gateway {
     /// Submits the `operations` that `permit` admits, and returns one result for each.
     pub async fn submit_operations(
         self: &Arc<Self>,
-        permit: &Permit,
+        permit: &Arc<Permit>,
         operations: Vec<SignedOperation>,
     ) -> CallResult<Results> {
         match self.schedule_departure(permit, operations) {
@@ -144,7 +148,7 @@ impl Gateway {
 
     fn schedule_departure(
         self: &Arc<Self>,
-        permit: &Permit,
+        permit: &Arc<Permit>,
         operations: Vec<SignedOperation>,
     ) -> Departure {
         let (key, item_count) = ((permit.client, permit.chain), permit.item_count);
@@ -156,7 +160,7 @@ impl Gateway {
             && is_small
             && batch.has_capacity(operations.len(), item_count)
         {
-            return batch.add_member(operations, item_count);
+            return batch.add_member(operations, permit);
         }
         let departure_time = if is_small { route.compute_departure_time(now) } else { now };
         route.departure_time = route.departure_time.max(departure_time);
@@ -166,7 +170,7 @@ impl Gateway {
             return Departure::Immediate(guard, operations);
         }
         let batch = route.open_batch.insert(Arc::default()).clone();
-        let departure = batch.lock().add_member(operations, item_count);
+        let departure = batch.lock().add_member(operations, permit);
         // A runtime that is stopping drops the task at once, and its guard takes the lock.
         drop(routes);
         tokio::spawn(guard.send_batch(batch, departure_time));

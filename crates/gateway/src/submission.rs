@@ -39,7 +39,7 @@ struct Group {
 /// The permit is held until the results are read, which bounds what a slow reader leaves behind.
 struct GroupResults {
     response: proto::SubmitBatchResponse,
-    _permit: Permit,
+    _permit: Arc<Permit>,
 }
 
 /// Checks what needs neither the registry nor the chain's state.
@@ -117,7 +117,7 @@ impl Dispatch {
         for ((chain, format), groups) in self.groups {
             for group in groups {
                 let permit = match gateway.admission.try_acquire(client, chain, group.item_count) {
-                    Ok(permit) => permit,
+                    Ok(permit) => Arc::new(permit),
                     Err(error) => {
                         let refuse = |id: &u64| build_failure(*id, error.clone().into());
                         self.refusals.extend(group.ids.iter().map(refuse));
@@ -139,7 +139,7 @@ impl Dispatch {
 impl Gateway {
     async fn submit_group(
         self: &Arc<Self>,
-        permit: &Permit,
+        permit: &Arc<Permit>,
         Group { ids, operations, .. }: Group,
         format: ReceiptFormat,
     ) -> proto::SubmitBatchResponse {
@@ -166,7 +166,7 @@ impl Gateway {
     {
         let signed = parse_operation(&request)?;
         let (chain, item_count) = (signed.operation.chain, count_items(&signed));
-        let permit = self.admission.try_acquire(client, chain, item_count)?;
+        let permit = Arc::new(self.admission.try_acquire(client, chain, item_count)?);
         let result = self.submit_operations(&permit, vec![signed]).await?.pop();
         let receipt = result.ok_or_else(|| refuse_reply(chain))?;
         let receipt = receipt.map_err(|error| self.describe_error(chain, error))?;

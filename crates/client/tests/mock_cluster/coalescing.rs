@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use buttonwood_client::messages::chain::ChainRequest;
+use buttonwood_api::proto;
+use buttonwood_client::messages::chain::{ChainRequest, MAX_BATCH_OUTPUTS};
 use buttonwood_client::protocol::*;
 use buttonwood_client::*;
+use buttonwood_gateway::GatewaySettings;
+use connectrpc::client::{ClientConfig, HttpClient};
 use futures::future::join_all;
 use tokio::task::JoinSet;
 
@@ -49,12 +52,16 @@ async fn submit_at_intervals(
     for (result, operation) in results.iter().zip(&operations) {
         assert!(result.iter().all(|receipt| receipt.is_for(operation)));
     }
-    let requests = std::mem::take(&mut server.lock_state().requests);
-    let call_sizes = requests.into_iter().filter_map(|request| match request {
+    (results, list_call_sizes(server))
+}
+
+fn list_call_sizes(server: &MockServer) -> Vec<usize> {
+    let state = server.lock_state();
+    let call_sizes = state.requests.iter().filter_map(|request| match request {
         ChainRequest::SubmitOperations(call) => Some(call.operations.len()),
         _ => None,
     });
-    (results, call_sizes.collect())
+    call_sizes.collect()
 }
 
 #[tokio::test]
@@ -70,4 +77,28 @@ async fn merged_submissions_each_get_their_own_receipt_or_the_error_of_their_cal
     let (results, _) = submit_at_intervals(&server, &client).await;
     let codes = Vec::from_iter(results.into_iter().map(|result| result.unwrap_err().code));
     assert_eq!(codes, [ErrorCode::InvalidArgument; SUBMISSION_COUNT]);
+}
+
+#[tokio::test]
+async fn cancelled_submissions_count_as_in_flight_until_their_merged_call_ends() {
+    const OUTPUT_COUNT: usize = 60;
+    const CANCELLATION_DELAY: Duration = Duration::from_millis(500);
+    let settings =
+        GatewaySettings { max_items_per_client: MAX_BATCH_OUTPUTS, ..GatewaySettings::default() };
+    let (server, mut calls) =
+        (MockServer::start().await.start_peer(settings).await, JoinSet::new());
+    let client = stall_calls(&server, &mut calls).await;
+    let signed = sign_withdrawal(&client, 0, &[build_output(2, 5); OUTPUT_COUNT]).await;
+    let config = ClientConfig::new(format!("http://{}", server.address).parse().unwrap());
+    let stub = proto::ButtonwoodClient::new(HttpClient::plaintext_http2_only(), config);
+    server.lock_state().stalled_chains.insert(ChainId(0));
+    for _ in 0..5 {
+        let submissions =
+            (0..SUBMISSION_COUNT).map(|_| stub.submit(proto::Operation::from(&signed)));
+        // The timeout cancels those that are admitted, because the chain answers none.
+        _ = tokio::time::timeout(CANCELLATION_DELAY, join_all(submissions)).await;
+    }
+    let merged_count: usize = list_call_sizes(&server).into_iter().filter(|size| *size > 1).sum();
+    // One chain gets half of a client's limit.
+    assert!((1..=MAX_BATCH_OUTPUTS / 2).contains(&(merged_count * OUTPUT_COUNT)), "{merged_count}");
 }
