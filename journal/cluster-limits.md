@@ -65,5 +65,5 @@ up, one look-up for each destination and epoch, which has since become cheaper (
    5 s settle little.
 6. **Disk.** 2.8 kB a transfer is 240 TB a day at 1 million a second, and nothing is pruned.
 
-Not yet limits: the aggregator's leader (0.7 cores at 1,000 chains with 200 ms epochs), a relayer (0.5 cores) and
+Not yet limits: the aggregator's leader (0.7 cores at 1,000 chains with 200 ms epochs; [its limit](aggregator.md#the-highest-rate)), a relayer (0.5 cores) and
 connections (2,900 on a host). Every destination subscribes to every source, so delivery grows with the chain count squared.
