@@ -1,5 +1,6 @@
 //! The `buttonwood` binary: parses the command line and runs one command.
 
+mod allocator;
 mod amounts;
 mod arguments;
 mod audit;
@@ -33,6 +34,7 @@ mod wallet;
 use std::process::ExitCode;
 
 use buttonwood_deployment::{LoadedNode, NodeLifetime, run_node};
+use buttonwood_protocol::NodeId;
 use buttonwood_runtime::Host;
 use clap::Parser;
 
@@ -92,6 +94,9 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
                 false => NodeLifetime::Independent,
             };
             let node = LoadedNode::load_with_state(&config, state_directory)?;
+            if matches!(node.config.node, NodeId::Gateway(_)) {
+                allocator::select_mimalloc();
+            }
             return Ok(run_node(node, Host::real(), lifetime)?);
         }
     };

@@ -1,0 +1,92 @@
+//! The global allocator: the system's, until a process selects mimalloc.
+//!
+//! mimalloc needs less CPU when threads free each other's blocks, and about 2 MB more in each
+//! process. That suits a gateway, but not hundreds of quiet replicas. See `journal/memory.md`.
+
+#![allow(unsafe_code, reason = "GlobalAlloc is an unsafe trait")]
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use mimalloc::MiMalloc;
+
+#[global_allocator]
+static ALLOCATOR: SelectableAllocator = SelectableAllocator;
+
+/// It is never cleared. Whatever passes a block to another thread also passes this value, which the
+/// allocating thread has read, so relaxed ordering suffices.
+static IS_MIMALLOC_SELECTED: AtomicBool = AtomicBool::new(false);
+
+struct SelectableAllocator;
+
+/// Makes mimalloc serve every later allocation. Earlier blocks stay with the system's allocator.
+pub fn select_mimalloc() {
+    // With huge pages an idle node takes 20 to 40 MB. The crate's `no_thp` feature would also apply
+    // to the load generator when both are built together.
+    // SAFETY: This option takes no pointer, and affects only how later pages are backed.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize);
+    }
+    IS_MIMALLOC_SELECTED.store(true, Ordering::Relaxed);
+}
+
+fn is_mimalloc_selected() -> bool {
+    IS_MIMALLOC_SELECTED.load(Ordering::Relaxed)
+}
+
+fn is_mimalloc_block(block: *mut u8) -> bool {
+    // SAFETY: The function accepts any address, and reads only mimalloc's page map.
+    is_mimalloc_selected() && unsafe { libmimalloc_sys::mi_is_in_heap_region(block.cast()) }
+}
+
+// SAFETY: Each call is forwarded unchanged, and a block goes to the allocator that returned it.
+unsafe impl GlobalAlloc for SelectableAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        match is_mimalloc_selected() {
+            true => unsafe { MiMalloc.alloc(layout) },
+            false => unsafe { System.alloc(layout) },
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        match is_mimalloc_selected() {
+            true => unsafe { MiMalloc.alloc_zeroed(layout) },
+            false => unsafe { System.alloc_zeroed(layout) },
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        match is_mimalloc_block(block) {
+            true => unsafe { MiMalloc.realloc(block, layout, new_size) },
+            false => unsafe { System.realloc(block, layout, new_size) },
+        }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        match is_mimalloc_block(block) {
+            true => unsafe { MiMalloc.dealloc(block, layout) },
+            false => unsafe { System.dealloc(block, layout) },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_stay_with_their_allocator_across_the_selection() {
+        let allocate_blocks = || [1, 100, 100_000, 50_000_000].map(|length| vec![7u8; length]);
+        let earlier = allocate_blocks();
+        select_mimalloc();
+        for (blocks, expects_mimalloc) in [(earlier, false), (allocate_blocks(), true)] {
+            for mut block in blocks {
+                assert_eq!(is_mimalloc_block(block.as_mut_ptr()), expects_mimalloc);
+                block.reserve(block.len() + 64);
+                assert_eq!(is_mimalloc_block(block.as_mut_ptr()), expects_mimalloc);
+                assert!(block.iter().all(|byte| *byte == 7));
+            }
+        }
+    }
+}
