@@ -71,4 +71,4 @@ reads them again, which also fills a follower's block cache. The runs in perform
 and none of the memory runs was long enough to reach either bound.
 
 `malloc_trim` in running replicas freed 12 to 30% of their anonymous memory, so part of the slow growth is probably
-fragmentation. Calling it after each flush is untried.
+fragmentation. [Memory](memory.md) continues this.

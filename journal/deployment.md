@@ -14,7 +14,7 @@ alternating the two builds:
 | System (glibc) | 3,344, 3,320 and 3,307 MiB | 13,057, 13,030 and 13,018 MiB |
 | mimalloc (crate 0.1.52, default options) | 10,960, 11,333 and 11,539 MiB | 20,736, 21,091 and 21,301 MiB |
 
-The nodes use the system allocator. Not measured: speed under load, and mimalloc with tuned options.
+The nodes kept the system allocator. [Memory](memory.md#other-allocators) has later comparisons under load.
 
 ## Start-up
 

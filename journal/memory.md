@@ -1,0 +1,124 @@
+# Memory
+
+## Problem
+
+After 5 minutes at 300 chains and 15,000 transfers/s, PSS was 8.8 GiB and still rose by 0.1 GiB in 30 s. On 30
+chains it rose after 40 minutes. RSS summed to 19.8 GiB, 12 of them the one executable. The limit is 20 GiB,
+not growing with history.
+
+## Method
+
+`peak --scale 0.1` (30 chains, 99 nodes), whose quiet chains have about the traffic of those at full scale. A
+script read `RssAnon` and `RssFile` of each node every 10 s, and heaptrack followed the replicas of chains 0 and 20.
+The nodes saw an empty `/proc/stat`, so they kept their intervals. The machine's load average was 30 to 230, with
+disk stalls of several seconds. Each figure is **one run**, and no latency of these runs means anything.
+
+## Result
+
+`long-peak --scale 0.1` with fat LTO, both versions at the same time. "After" is `c97643f`, which also has other
+changes of that hour.
+
+| MB | 60 s | 120 s | 180 s | 240 s | 270 s | 300 s |
+|---|---|---|---|---|---|---|
+| Anonymous, all nodes, before | 729 | 793 | 832 | 859 | 872 | 886 |
+| After | 466 | 502 | 519 | 529 | 533 | 548 |
+| File-backed, mean of the chain replicas, before | 15.6 | 15.6 | 15.6 | 15.6 | 15.6 | 15.6 |
+| After | 11.6 | 11.4 | 11.6 | 11.5 | 11.4 | 11.6 |
+
+From minute 2 to minute 5 the growth fell from 93 to 46 MB, so it is **halved, and not zero**. The nodes' CPU time rose from
+578 to 596 s.
+
+## What grew
+
+A quiet follower had 6.7 MB of anonymous memory after 5 minutes, and **1.7 MB of live heap**. So most of it was
+freed memory, from the genesis, flushes and compactions, in the arenas of short-lived blocking threads.
+
+No structure was unbounded. But four had a bound in bytes that a quiet chain reaches only after 20 minutes to days,
+which looks the same. Live heap on chain 20, in KB:
+
+| Structure | 50 s | 300 s | Old bound | Now |
+|---|---|---|---|---|
+| Block cache (sequencer) | 302 | 1,023 | 4 MiB, mostly blocks of deleted tables | A store of up to 16 tables gets a new cache with each flush |
+| Postings of the partial batches | 36 | 288 | 393 KB | Full chunks are only in the store: 6 KB and one flush interval |
+| Balance cache (sequencer) | 784 | 784 | Every balance. The workload adds 38% in 5 minutes, and a table doubles at once. | 45 s of the chain's changes, at least 1,500; the maximum from 10,000 changes/s |
+| Merkle map nodes | 27 | Not read | 16,384 nodes a map, 2.4 MB | Above 1,024, a flush drops those that no epoch has visited since the last one |
+
+The checkpoint cache (258 KB) is full after 2 minutes. The overlay and the archive's buffer oscillate. Three channels
+of new connections took 384 KB for 96 unused slots, so a TLS stream is now boxed. The heaps of the aggregator and a
+relayer had no trend beyond their overlay and buffers.
+
+`lsm-tree` can neither resize nor clear a cache. A small fixed one is no option: it has 128 shards on this machine,
+and a shard of 512 KiB / 128 holds no block. So a view opens its tables again with its own cache.
+
+## Freed heap
+
+Anonymous MB of a quiet chain's sequencer and follower, and of all nodes, after 90 s. The variants in the middle
+were a preloaded library on an unchanged executable.
+
+| Variant | Sequencer | Follower | All |
+|---|---|---|---|
+| Before | 8.2 | 6.0 | 810 |
+| Fixed mmap threshold of 128 KiB | 6.7 | 4.6 | 633 |
+| `malloc_trim` every 7 s | 6.4 | 4.2 | 539 |
+| The same with one arena | 5.6 | 3.4 | 454 |
+| **Chosen:** `malloc_trim` every 20 s, and the four bounds above | 6.6 | 4.6 | 565 |
+
+At the fixed cadence, all nodes had 1,133, 1,346 and 1,443 MB after 60, 180 and 270 s before, and 919, 1,094 and
+1,125 MB after. That run and the table's last row had an earlier balance limit (60 s of changes) and unboxed streams.
+The four bounds were not measured one by one: their gain is the growth in the table of structures.
+
+The remaining growth was not profiled again. The likely cause is that
+`malloc_trim` does not shrink the top of an arena other than the main one, so each arena keeps its highest burst. On
+15 chains, one disk stall raised all nodes from 315 to 411 MB for good. With one arena that was 275 to 310, and with
+a trim threshold of 128 KiB (mmap threshold 32 MiB) 276 to 319. Neither was adopted: the first puts a busy
+sequencer's threads behind one lock, the second makes it fault each epoch's buffers in again, and neither could be
+timed at the highest rate.
+
+## Other allocators
+
+12 chains after 120 s, all at the same time, with Debian's libraries preloaded. CPU time was 85 to 88 s in each.
+
+| Allocator | Sequencer | Follower | All | Page faults |
+|---|---|---|---|---|
+| **glibc with `malloc_trim`** | 6.6 | 4.6 | 261 | 221,000 |
+| mimalloc 2 | 8.1 | 6.1 | 361 | 589,000 |
+| mimalloc 2, purging at once | 6.4 | 4.8 | 292 | 756,000 |
+| jemalloc | 7.1 | 5.4 | 322 | 312,000 |
+| jemalloc, 2 arenas, decay of 1 s | 6.2 | 5.0 | 283 | 331,000 |
+
+Replicas keep glibc. But its arena locks took 45% of a gateway under 240,000 manual claims, and with mimalloc or
+jemalloc preloaded that gateway needed 23 to 24 s of CPU instead of 36. So the executable's allocator forwards to glibc
+until a process selects mimalloc, which only gateways do. That gain was not measured again with the built-in one.
+Linking mimalloc left a replica's memory unchanged (5.3 and 4.0 MB before, 5.2 and 3.9 after). With huge pages, the
+three aggregator replicas took 124 MB instead of 14, so the selection disables them.
+
+## The executable's pages
+
+A follower had 18.6 MB of a 31 MB executable (thin LTO) resident, and referenced 5.5 MB in 10 s. The kernel maps a
+whole page-cache folio at each fault, 64 to 128 KiB on average here, and hot functions are spread over most of them.
+
+| File-backed MB of a chain replica, fat LTO | Mean of 90 replicas |
+|---|---|
+| Before | 16.2 |
+| `MADV_DONTNEED` on the executable once, 7 s after the start | 14.0 |
+| The same every 7 s | 12.0 |
+| **Chosen:** the executable and its libraries, every 20 s (from 15.6) | 11.5 |
+| That, with `opt-level = "s"` for deployment, replication, openraft, transport, api and audit | 10.1 |
+
+This frees no memory, because the pages stay in the page cache, shared by all nodes. It makes RSS show what a node
+uses. A mapping with a private page, such as relocated data or a debugger's breakpoint, is left alone.
+
+- `opt-level = "s"` took 604 s of CPU against 596, and was not timed at the highest rate, so it is not adopted. It
+  would take 1.2 GiB off the sum of RSS.
+- `MADV_RANDOM` does not turn off fault-around: 12.8 MB of code against 13.2.
+- Packed relocations would gain nothing once `.rela.dyn` is unmapped. A non-PIE link would save 348 KB of private
+  pages a process, and give up address randomization on public servers. Neither was built.
+- Ordering functions by a profile could approach the referenced size, but the list of mangled names would be stale
+  after each change. Not tried.
+
+## Cost
+
+In a profile of 18 replicas at the fixed cadence, page faults, `madvise` and reading `smaps` rose from 1.0% to 4.2% of
+the samples. That cadence uses a third of the adaptive one's CPU. Reads of the tables had 155 samples before and 158
+after. A first comparison showed 25% more CPU in all, but it set a build without LTO against one with thin LTO, which
+only the profile revealed. The effect on the highest rate was not measured separately.
