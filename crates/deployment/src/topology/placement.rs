@@ -18,13 +18,16 @@ const SEQUENCER_TRAFFIC_COST: f64 = 10.0;
 /// A sequencer of a weight above 1 that costs this part of an average host's sequencers is placed
 /// before the hub's nodes, which then avoid its host.
 const MIN_HEAVY_SHARE: f64 = 2.0 / 3.0;
+/// What each chain's headers cost an aggregator replica's host. Every transfer waits twice for its
+/// leader, so it also counts as a sequencer, and displaces others.
+const AGGREGATOR_COST_PER_CHAIN: f64 = 0.4;
 
 fn compute_sequencer_cost(weight: f64) -> f64 {
     SEQUENCER_COST + SEQUENCER_TRAFFIC_COST * (weight - 1.0)
 }
 
 /// Returns the rough cost of all nodes of `role`, and of their packets, for each unit of chain weight.
-fn get_hub_cost(role: HostRole) -> f64 {
+fn get_pool_cost(role: HostRole) -> f64 {
     match role {
         HostRole::Gateway => 1.2,
         HostRole::Relayer => 0.9,
@@ -47,7 +50,7 @@ struct Placer<'a> {
     hosts: &'a [HostSpec],
     /// The cost of each host's nodes.
     loads: Vec<f64>,
-    /// The part of `loads` that is due to sequencers.
+    /// The part of `loads` that is due to sequencers and the aggregator.
     sequencer_loads: Vec<f64>,
     host_indexes: BTreeMap<NodeId, usize>,
 }
@@ -78,12 +81,15 @@ impl Placer<'_> {
         self.loads[host] += cost;
     }
 
-    fn place_hub_role(&mut self, nodes: &[NodeId], total_cost: f64) {
-        let (mut peers, cost) = (Vec::new(), total_cost / nodes.len() as f64);
+    fn place_hub_role(&mut self, nodes: &[NodeId], cost: f64) {
+        let mut peers = Vec::new();
         for &node in nodes {
             let role = HostRole::from_node(node);
             let host = self.choose_host(role, &peers, |host| self.loads[host] + cost);
             self.assign_node(node, host, cost);
+            if role == HostRole::Aggregator {
+                self.sequencer_loads[host] += cost;
+            }
             peers.push(host);
         }
     }
@@ -167,7 +173,12 @@ pub(crate) fn place_nodes(
     placer.place_sequencers(heavy_chains);
     for role in HostRole::ALL.into_iter().filter(|role| *role != HostRole::Chain) {
         let members = nodes.iter().copied().filter(|node| HostRole::from_node(*node) == role);
-        placer.place_hub_role(&Vec::from_iter(members), get_hub_cost(role) * total_weight);
+        let members = Vec::from_iter(members);
+        let cost = match role {
+            HostRole::Aggregator => AGGREGATOR_COST_PER_CHAIN * chains.len() as f64,
+            _ => get_pool_cost(role) * total_weight / members.len() as f64,
+        };
+        placer.place_hub_role(&members, cost);
     }
     placer.place_sequencers(light_chains);
     placer.place_followers(&chains);
@@ -232,11 +243,13 @@ mod tests {
         let mut topology = build_topology(24, 3, 960);
         (topology.spec.relayer_count, topology.spec.gateway_count) = (24, 24);
         let groups = list_groups(&topology);
-        assert_eq!(count_by_host(24, groups.iter().map(|group| group[0])), [40; 24]);
-        // The first three hosts have fewer followers, because they run the aggregator.
+        // The first three hosts run the aggregator, whose cost exceeds a host's sequencers.
+        let counts = count_by_host(24, groups.iter().map(|group| group[0]));
+        assert_eq!(counts[..3], [0; 3]);
+        assert!(counts[3..].iter().all(|count| (45..=46).contains(count)), "{counts:?}");
         let counts = count_by_host(24, groups.iter().flatten().copied());
-        assert!(counts[..3].iter().all(|count| *count < 115), "{counts:?}");
-        assert!(counts[3..].iter().all(|count| (120..=132).contains(count)), "{counts:?}");
+        assert!(counts[..3].iter().all(|count| *count < 10), "{counts:?}");
+        assert!(counts[3..].iter().all(|count| (130..=144).contains(count)), "{counts:?}");
         for lost in 0..24 {
             let successors = groups.iter().filter(|group| group[0] == lost).map(|group| group[1]);
             let counts = count_by_host(24, successors);
@@ -267,7 +280,7 @@ mod tests {
         let groups = list_groups(&topology);
         assert!(!groups.iter().flatten().any(|host| *host == 6));
         let counts = count_by_host(7, groups.iter().map(|group| group[0]));
-        assert_eq!((groups[7][0], counts), (5, vec![24, 24, 24, 24, 24, 1, 0]));
+        assert_eq!((groups[7][0], counts), (5, vec![19, 19, 19, 31, 32, 1, 0]));
 
         topology.hosts.truncate(2);
         let error = place_nodes(&topology.hosts, &topology.spec, &BTreeSet::new()).unwrap_err();
