@@ -11,22 +11,20 @@ not growing with history.
 `peak --scale 0.1` (30 chains, 99 nodes), whose quiet chains have about the traffic of those at full scale. A
 script read `RssAnon` and `RssFile` of each node every 10 s, and heaptrack followed the replicas of chains 0 and 20.
 The nodes saw an empty `/proc/stat`, so they kept their intervals. The machine's load average was 30 to 230, with
-disk stalls of several seconds. Each figure is **one run**, and no latency of these runs means anything.
+disk stalls of several seconds. Each figure is **one run**, and latency is comparable only between simultaneous runs.
 
 ## Result
 
 `long-peak --scale 0.1` with fat LTO, both versions at the same time. "After" is `c97643f`, which also has other
-changes of that hour.
+changes of that hour, and the [unmapping of code](#the-executables-pages) that was dropped afterwards.
 
 | MB | 60 s | 120 s | 180 s | 240 s | 270 s | 300 s |
 |---|---|---|---|---|---|---|
 | Anonymous, all nodes, before | 729 | 793 | 832 | 859 | 872 | 886 |
 | After | 466 | 502 | 519 | 529 | 533 | 548 |
-| File-backed, mean of the chain replicas, before | 15.6 | 15.6 | 15.6 | 15.6 | 15.6 | 15.6 |
-| After | 11.6 | 11.4 | 11.6 | 11.5 | 11.4 | 11.6 |
 
 From minute 2 to minute 5 the growth fell from 93 to 46 MB, so it is **halved, and not zero**. The nodes' CPU time rose from
-578 to 596 s.
+578 to 596 s. Peak PSS was 902 and 556 MiB, and p99 306 and 305 ms.
 
 ## What grew
 
@@ -102,23 +100,25 @@ whole page-cache folio at each fault, 64 to 128 KiB on average here, and hot fun
 | Before | 16.2 |
 | `MADV_DONTNEED` on the executable once, 7 s after the start | 14.0 |
 | The same every 7 s | 12.0 |
-| **Chosen:** the executable and its libraries, every 20 s (from 15.6) | 11.5 |
+| The executable and its libraries, every 20 s (`fc3687a`; from 15.6) | 11.5 |
 | That, with `opt-level = "s"` for deployment, replication, openraft, transport, api and audit | 10.1 |
 
-This frees no memory, because the pages stay in the page cache, shared by all nodes. It makes RSS show what a node
-uses. A mapping with a private page, such as relocated data or a debugger's breakpoint, is left alone.
+**Dropped.** The pages stay in the page cache, shared by all nodes, so unmapping frees no memory. It only lowers
+the RSS figure, and costs faults and unsafe code. It hardly lowered the peak, probably because that precedes the first
+unmapping: 2,084 MiB before and 1,979 after. Its first version also had a race, fixed in `7f1099d`: a temporary file
+mapping that the heap reused between the read of `smaps` and `madvise` would have had live memory zeroed.
 
 - `opt-level = "s"` took 604 s of CPU against 596, and was not timed at the highest rate, so it is not adopted. It
-  would take 1.2 GiB off the sum of RSS.
+  shrinks the executable's code and constants from 19.2 to 17.5 MB.
 - `MADV_RANDOM` does not turn off fault-around: 12.8 MB of code against 13.2.
-- Packed relocations would gain nothing once `.rela.dyn` is unmapped. A non-PIE link would save 348 KB of private
+- Packed relocations would save only shared pages of `.rela.dyn`. A non-PIE link would save 348 KB of private
   pages a process, and give up address randomization on public servers. Neither was built.
 - Ordering functions by a profile could approach the referenced size, but the list of mangled names would be stale
   after each change. Not tried.
 
 ## Cost
 
-In a profile of 18 replicas at the fixed cadence, page faults, `madvise` and reading `smaps` rose from 1.0% to 4.2% of
+With the unmapping, in a profile of 18 replicas at the fixed cadence, page faults, `madvise` and reading `smaps` rose from 1.0% to 4.2% of
 the samples. That cadence uses a third of the adaptive one's CPU. Reads of the tables had 155 samples before and 158
 after. A first comparison showed 25% more CPU in all, but it set a build without LTO against one with thin LTO, which
 only the profile revealed. The effect on the highest rate was not measured separately.
