@@ -17,8 +17,8 @@ const HOT_SENDER_TRANSFERS: u32 = 50_000;
 const HOT_SENDER_DURATION_MS: u32 = 2_000;
 const HOT_RECIPIENT_TRANSFERS_PER_MS: u32 = 5;
 const MAX_RATE: f64 = 200_000.0;
-/// About twice the highest rate that one machine has held.
-const OVERLOAD_RATE: f64 = 300_000.0;
+/// Twice the target for the highest rate.
+const OVERLOAD_RATE: f64 = 2.0 * MAX_RATE;
 /// The rows that each chain of `claim-history` receives, relative to the rate of the workload.
 const HISTORY_CHAIN_SHARE: f64 = 1.0 / 6.0;
 
