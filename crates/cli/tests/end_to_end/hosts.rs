@@ -291,9 +291,11 @@ fn replacing_a_running_host_does_not_shut_it_out() {
 fn supervisor_restarts_adds_and_removes_single_nodes() {
     let mut hosts = Hosts::generate();
     hosts.run("host status --data-directory a1/data").expect_error(1, "HOST_STOPPED", "host run");
-    let node_count = hosts.open_deployment().list_host_nodes("a1").unwrap().len();
+    let nodes = hosts.open_deployment().list_host_nodes("a1").unwrap();
+    let gateway = *nodes.iter().find(|node| matches!(node, NodeId::Gateway(_))).unwrap();
+    let (node_count, name) = (nodes.len(), gateway.to_string());
     let (installed, removed) =
-        (hosts.get_path("a1/bundle/nodes/gateway-0"), hosts.get_path("removed"));
+        (hosts.get_path(&format!("a1/bundle/nodes/{name}")), hosts.get_path("removed"));
     fs::rename(&installed, &removed).unwrap();
     hosts.start_host("a1");
     wait_until("the nodes run", || hosts.get_processes("a1").len() == node_count - 1);
@@ -305,11 +307,11 @@ fn supervisor_restarts_adds_and_removes_single_nodes() {
     let config = fs::read_to_string(removed.join("node.toml")).unwrap();
     fs::write(removed.join("node.toml"), format!("colour = 1\n{config}")).unwrap();
     fs::rename(&removed, &installed).unwrap();
-    let get_gateway = || hosts.get_processes("a1").remove("gateway-0").unwrap_or_default();
+    let get_gateway = || hosts.get_processes("a1").remove(&name).unwrap_or_default();
     wait_until("it has failed twice", || get_gateway()["failure_count"].as_u64() >= Some(2));
     assert!(get_gateway()["last_failure"].as_str().unwrap().contains("colour"));
     fs::write(installed.join("node.toml"), config).unwrap();
-    let address = hosts.open_deployment().get_record(NodeId::Gateway(0)).unwrap().record.address;
+    let address = hosts.open_deployment().get_record(gateway).unwrap().record.address;
     let is_listening = || std::net::TcpStream::connect(&address).is_ok();
     wait_until("the gateway listens", is_listening);
 
