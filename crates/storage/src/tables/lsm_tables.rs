@@ -2,6 +2,7 @@
 //!
 //! An ingestion syncs its table files, then commits them by renaming the synced version pointer.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ use crate::StoreSettings;
 use crate::error::{IoContext, Result, StorageError};
 
 const TABLE_TARGET_BYTES: u64 = 16 << 20;
+const L0_THRESHOLDS: Range<u8> = 4..13;
 const MAX_OPEN_TABLES: usize = 128;
 /// Bounds the duration of one `compact` call. The next call continues the work.
 const MAX_COMPACTION_STEPS: usize = 32;
@@ -31,6 +33,7 @@ pub(super) struct LsmTables {
     tree: AnyTree,
     path: Arc<PathBuf>,
     table_target_bytes: u64,
+    l0_threshold: u8,
 }
 
 pub(super) fn convert_error(path: &Path, error: lsm_tree::Error) -> StorageError {
@@ -91,7 +94,12 @@ impl LsmTables {
             .open()
             .map_err(|error| convert_error(path, error))?;
         sequence.set(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
-        Ok(Self { tree, path: Arc::new(path.to_owned()), table_target_bytes: TABLE_TARGET_BYTES })
+        Ok(Self {
+            tree,
+            path: Arc::new(path.to_owned()),
+            table_target_bytes: TABLE_TARGET_BYTES,
+            l0_threshold: select_l0_threshold(path),
+        })
     }
 
     fn ingest_batch(&self, batch: Batch) -> lsm_tree::Result<()> {
@@ -106,13 +114,23 @@ impl LsmTables {
     }
 }
 
+/// Returns how many flushed tables start a compaction. It differs between stores, because replicas
+/// that start together would otherwise compact together, and saturate the disk that they share.
+fn select_l0_threshold(path: &Path) -> u8 {
+    let hash = xxh3_128(path.as_os_str().as_encoded_bytes());
+    L0_THRESHOLDS.start + (hash % L0_THRESHOLDS.len() as u128) as u8
+}
+
 impl Tables for LsmTables {
     fn write_batch(&mut self, batch: Batch) -> Result<()> {
         self.ingest_batch(batch).map_err(|error| convert_error(&self.path, error))
     }
 
     fn compact(&mut self) -> Result<()> {
-        let strategy = Arc::new(Leveled::default().with_table_target_size(self.table_target_bytes));
+        let strategy = Leveled::default()
+            .with_table_target_size(self.table_target_bytes)
+            .with_l0_threshold(self.l0_threshold);
+        let strategy = Arc::new(strategy);
         for _ in 0..MAX_COMPACTION_STEPS {
             let version_id = self.tree.current_version().id();
             let result = self.tree.compact(strategy.clone(), LATEST);
@@ -131,7 +149,7 @@ impl Tables for LsmTables {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
     use std::ops::Bound;
 
     use buttonwood_runtime::Host;
@@ -144,7 +162,7 @@ mod tests {
 
     fn open_small_tables(path: &Path) -> LsmTables {
         let tables = LsmTables::open(&**Host::real().get_file_system(), path, Default::default());
-        LsmTables { table_target_bytes: 8 << 10, ..tables.unwrap() }
+        LsmTables { table_target_bytes: 8 << 10, l0_threshold: 4, ..tables.unwrap() }
     }
 
     fn check_view(view: &dyn TableView, model: &BTreeMap<[u8; 8], Value>) {
@@ -158,6 +176,13 @@ mod tests {
             let expected = expected.map(|(key, value)| (Value::new(key), value.clone()));
             assert!(view.iterate_range(range, direction).map(Result::unwrap).eq(expected));
         }
+    }
+
+    #[test]
+    fn the_replicas_of_a_network_use_every_l0_threshold() {
+        let paths = (0..100).map(|chain| PathBuf::from(format!("chain-{chain}/tables")));
+        let thresholds = BTreeSet::from_iter(paths.map(|path| select_l0_threshold(&path)));
+        assert!(thresholds.into_iter().eq(L0_THRESHOLDS));
     }
 
     /// With tables of the default size, only a store of 64 MiB reaches an intermediate level.
