@@ -137,10 +137,8 @@ machine time.
   the pairs of chains: each pair's bundle has its own proofs and map updates on six replicas. Longer epochs would
   share them, but two epochs of 500 ms already take most of the 2 s. Signatures cost 19 µs, 11 of them in point
   decompression; caching wallets' decompressed keys needs a batch verifier that `ed25519-zebra` does not offer.
-- **The busiest chain's cycle.** Applying takes 5 to 7 µs an operation under the state's lock: a quarter each in
-  hashing and in the store's overlay, and a tenth in the archive. Filling needs the same lock. The next steps are a
-  fill that takes the lock only for look-ups, two uncommitted epochs, and index writes after the header is
-  known; together about twice the rate.
+- **The busiest chain's cycle, and the disk.** See [busy-chain.md](busy-chain.md). A transfer writes 4.4 kB over all
+  replicas, so this disk's 1,000 MB/s end at about 230,000 a second.
 
 ## One attestation against two
 

@@ -182,7 +182,7 @@ fn native_store_keeps_many_keys_through_compaction_restart_and_import() {
     let mut store = open_native_store(root.path());
     let mut model = Model::default();
     let build_key = |index: u64| (index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 2) | (1 << 62);
-    for round in 0..10u64 {
+    for round in 0..14u64 {
         for index in round * 10_000..(round + 3) * 10_000 {
             let key = build_key(index).to_be_bytes().to_vec();
             if (index + round) % 5 == 0 {
@@ -203,7 +203,7 @@ fn native_store_keeps_many_keys_through_compaction_restart_and_import() {
     assert!(chunks.iter().all(|chunk| chunk.len() < (1 << 16) + 100));
     for store in [import_chunks(&store, &chunks).unwrap().commit(), store] {
         assert!(has_entries(&store, &model));
-        for key in (0..130_000).map(|index| build_key(index).to_be_bytes()) {
+        for key in (0..170_000).map(|index| build_key(index).to_be_bytes()) {
             assert_eq!(store.get(&key).as_deref(), model.entries.get(&key[..]).map(Vec::as_slice));
         }
     }

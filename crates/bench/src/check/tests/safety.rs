@@ -190,3 +190,11 @@ fn a_failed_or_missing_audit_fails() {
         history.0.retain(|event| !matches!(event, Event::Audit { chain: SOURCE, .. }));
     });
 }
+
+#[test]
+fn a_recorded_isolation_violation_fails() {
+    assert_violations(&[Check::Isolation], |history| {
+        let description = "an invalid claim was credited".into();
+        history.0.push(Event::IsolationViolation { description });
+    });
+}
