@@ -57,7 +57,20 @@ rows. Each stalled between seconds 46 and 60. In the two that were watched, a th
 
 Every replica flushes about every 10 s and compacted at its fourth flush. Each store now takes a threshold from 4
 to 12. That spreads the first compactions over two minutes, and halves their number. A look-up of an absent key
-checks more filters. Part of the gain in a 60 s run is that most replicas compact after it.
+checks more filters. In a 60 s run, part of any gain is that most replicas compact after it.
 
-In the worst run, five chains had no certificate for 20 s. Its logs were not kept. The likely cause is that an
-election times out after at most 900 ms, without backoff, while saving a vote took longer.
+| Seed | p99 with one threshold (`3198666`) | With spread thresholds (`7058301`) |
+|---|---|---|
+| 61 | 59.8 s, with missed deadlines | 2.1 s |
+| 62 | 5.4 s | 1.3 s |
+| 63 | 9.0 s | 8.7 s, with the same stall from second 51 |
+
+The runs did not alternate, and other guests' load differed. So the change helps, and is not enough: the nodes must
+write less. A run writes 50 GB, of which the archives are 21. The logs' files hold 14 GB, and a quiet chain writes each
+byte of them twice, first as zeros, until its segments are recycled after 60 s. Sparse segments for smaller batches, and
+a limit on the rate of compaction writes, are untried.
+
+In the worst run, five chains (0, 12, 40, 68 and 132) had no certificate for 20 s, and 46,000 rows were unfinished. No
+answer was wrong. **The cause is not known**, and the logs were not kept. There are two guesses. An election times out
+after at most 900 ms, without backoff, and saving a vote may have taken longer. But all five prefer checker 0, and 20 s
+is twice the timeout of a check; against that, no backlog of epochs was certified at the end.
