@@ -162,3 +162,72 @@ cut off, so its export failed with `UNAVAILABLE`. The machine had other load, so
 A cancelled probe now leaves its replica as the leader hint. With that fix, `partitions` with the same seed passed, and
 the paused chain's p99 was 151.7 s for a pause of 150 s. That run was not independent, and the other four scenarios
 were not repeated.
+
+## Third check
+
+Commit checked: `70583012c371913b1ea6f927b6457e924ca1d46f`, both the nodes and `buttonwood-bench`. The check's
+author wrote none of that code. **No client saw a broken promise. Four runs passed, and `spam-and-random-faults`
+failed `node_exit` and `recovery`**, most likely through a race in the fault harness.
+
+### Method
+
+Five unchanged scenarios ran once each, on one machine, at 300 chains and 15,000 transfers/s. The changes to
+`buttonwood-bench` since `164881a` weaken no check and no fault scenario. Besides its check, two others ran:
+
+- A Python script, not in the repository, compared the CSV outputs with the trace. It failed on each of 7 altered
+  records: a missing epoch, an oversized witness, a repeated position, an uncertified exit, a lost credit, a credit
+  outside its epoch and an overdraft. The first attempt at a repeated position passed, because it used a position that
+  no row has. It was corrected to use a row's.
+- `python-checker` verified the exports of chains 3 and 20, taken after each load. It accepted all 10.
+
+### Runs
+
+| | `spam-and-random-faults` | `sequencer-failover` | `disk-loss` | `process-failures` | `partitions` |
+|---|---|---|---|---|---|
+| Seed | 552801 | 552802 | 552803 | 552804 | 552805 |
+| Faults, none skipped | 118 | 8 | 40 | 111 | 13 |
+| Rows, none unfinished or rejected | 1,800,618 | 900,133 | 1,741,008 | 899,096 | 2,702,124 |
+| Epochs | 214,911 | 177,421 | 299,510 | 130,203 | 506,599 |
+| Credits | 2,262,005 | 931,079 | 1,733,609 | 890,118 | 2,675,135 |
+| Final balances recomputed | 2,887,480 | 2,505,607 | 2,877,820 | 2,504,410 | 3,259,718 |
+| Untargeted chains: longest time without a certificate | 20.0 s | 3.0 s | 8.6 s | 8.7 s | 3.0 s |
+| Untargeted chains: p99 | 18.2 s | 0.25 s | 7.9 s | 7.4 s | 1.4 s |
+| Violations: `buttonwood-bench` | **2** | 0 | 0 | 0 | 0 |
+| Violations: the script | 0 | 0 | 0 | 0 | 0 |
+
+The 20.0 s span two consecutive power losses and several faults on the aggregator. All eight power losses dropped
+unsynced writes. The first run certified 104 million spam exits and had an equivocating chain. The machine had other
+load, so these times are no benchmark.
+
+### Evidence for each promise
+
+| Promise | Checks, which passed in all five runs | Can they fail? |
+|---|---|---|
+| P1 | `single_credit`, `durable_claim`, `balances`; the script's unique positions and final balances. Each of 8 failovers had at least 4,845 unanswered claims. | Yes: unit tests with altered histories, and the altered records |
+| P2 | `audit` of every honest chain, `conservation`, `python-checker`; the script's sum of each token on each chain after every epoch | Yes. `audit` shares `verify_witness` with the nodes, so only the 10 exports had a second implementation. |
+| P3 | `certified_exit`, `retriable_errors`, `isolation`. None of 1,000 forged claims was credited. | Yes, but they do not compare an exit's checkpoint with its credit's. That order rests on the audit. |
+| P4 | `durable_claim`, `status_order`, `height_order` | Yes. The reads are a sample of about 130 a second. |
+| P5 | `deadline`, `completion`, `conservation`, `isolation`. Three chains stalled for 150 s in `partitions`. | Yes, but a fault on the aggregator or on all chains suspends `deadline`, and a fault's target is exempt for the whole run. |
+| P6 | The script's bound on each honest witness: 2 kB, plus 3 kB for each claim and exit | Yes. `buttonwood-bench` has no check for it. |
+
+### Findings
+
+- **`replace_replica` races with the restart after a power loss.** The replacement of `chain-7-replica-0` exited with
+  `Address already in use`, so `node_exit` failed, and `recovery` found only two replicas of chain 7. The cause follows
+  from the code and from file times, and was not reproduced. `issue_replacement` writes the new `node.toml` and later
+  detaches the node's process, without the lock of `NodeControl`. A power loss ended in between, and started the
+  replacement: its data directory appeared 12 ms after `node.toml`. The harness detached that process as the old one,
+  and started a second on the same ports, which exited. The first still wrote `learned.bin` 1.7 s later, and was then
+  killed as the old one. The run was not repeated, so that replica's recovery is unchecked.
+- **`isolation` had no unit test with an altered history.** `390de8c` adds one.
+- In `disk-loss`, the four replicas under `fill_disk` stopped with a panic in their log or store writes, as designed.
+- The second check's slow return after a pause did not recur: the paused chain's p99 was 152.2 s for a pause of 150 s.
+
+### Not checked
+
+- Clusters on several hosts. The power losses were those of a loop device.
+- The fixed cadence, an attestation threshold above 1, registry changes, key rotation, claim policies, backups, local
+  transfers, token issuance, lies other than `equivocate`, and lying relayers.
+- Only `buttonwood-bench` read `history.bin`, and there was no second client. The script trusts the CSV outputs, and
+  leaves out the filler token.
+- P6 beyond witness sizes, and later commits.
