@@ -1,11 +1,12 @@
 //! [`PartialExport`]: an export file that is being written, and that a later run continues.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use buttonwood_client::Client;
 use buttonwood_protocol::{ChainId, Height};
+use buttonwood_runtime::LockedFile;
 
 use crate::download::Download;
 use crate::export::Frame;
@@ -17,8 +18,7 @@ const BUFFER_BYTES: usize = 256 << 10;
 pub struct PartialExport {
     path: PathBuf,
     partial_path: PathBuf,
-    /// Holds the lock.
-    file: File,
+    file: LockedFile,
     pub last_height: Height,
     /// How many epochs an earlier run had written.
     pub reused_epoch_count: u64,
@@ -42,16 +42,17 @@ impl PartialExport {
         let mut partial_path = path.to_owned();
         partial_path.as_mut_os_string().push(".partial");
         let mut options = File::options();
-        let mut file = options.read(true).write(true).create(true).open(&partial_path)?;
-        file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other("another process is writing it"),
-            TryLockError::Error(error) => error,
+        let file = options.read(true).write(true).create(true).open(&partial_path)?;
+        let file = LockedFile::try_lock(file).map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => io::Error::other("another process is writing it"),
+            _ => error,
         })?;
 
         let (reused_epoch_count, reused_bytes) = measure_reusable_prefix(&file, &header)?;
         file.set_len(reused_bytes)?;
-        file.rewind()?;
-        let mut writer = ExportWriter::new(BufWriter::with_capacity(BUFFER_BYTES, &file), &header)?;
+        let mut output = BufWriter::with_capacity(BUFFER_BYTES, &*file);
+        output.rewind()?;
+        let mut writer = ExportWriter::new(output, &header)?;
         writer.output.seek(SeekFrom::End(0))?;
         download.fetched_height.0 += reused_epoch_count;
         let last_height = header.last_height;

@@ -1,12 +1,13 @@
 //! [`Deployment`]: the directory of a generated network, and its public files.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use buttonwood_protocol::{Genesis, NetworkId, NodeId, SecretKey, SignedNodeRecord};
+use buttonwood_runtime::LockedFile;
 use parking_lot::Mutex;
 
 use crate::error::{IoContext, refuse_spec};
@@ -93,13 +94,15 @@ impl Deployment {
 
     /// Excludes the operator's other changes until the file is dropped. Returns the deployment read
     /// anew, because the previous holder of the lock may have changed the records.
-    pub(crate) fn lock_and_reopen(&self) -> Result<(Self, File), DeploymentError> {
+    pub(crate) fn lock_and_reopen(&self) -> Result<(Self, LockedFile), DeploymentError> {
         let path = self.root.join(layout::LOCK_FILE);
-        let lock = File::create(&path).with_path("create", &path)?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => return Err(DeploymentError::Locked(path)),
+        let file = File::create(&path).with_path("create", &path)?;
+        let lock = match LockedFile::try_lock(file) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                return Err(DeploymentError::Locked(path));
+            }
             result => result.with_path("lock", &path)?,
-        }
+        };
         Ok((Self::open(&self.root)?, lock))
     }
 

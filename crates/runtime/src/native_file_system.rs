@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileSystem};
+use crate::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileSystem, LockedFile};
 
 pub(crate) struct NativeFileSystem;
 
@@ -125,9 +125,7 @@ impl FileSystem for NativeFileSystem {
     }
 
     fn lock_directory(&self, directory: &Path) -> io::Result<FileLock> {
-        let handle = fs::File::open(directory)?;
-        handle.try_lock()?;
-        Ok(Box::new(handle))
+        Ok(Box::new(LockedFile::try_lock(fs::File::open(directory)?)?))
     }
 
     fn is_native(&self) -> bool {

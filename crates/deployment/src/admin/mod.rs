@@ -10,7 +10,6 @@ mod publication;
 mod rotation;
 mod tokens;
 
-use std::fs::File;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, GetRegistry, UpdateRegistry};
@@ -19,6 +18,7 @@ use buttonwood_protocol::{
     NodeId, NodeRecord, Registry, RegistryChange, RegistryEntry, RegistryUpdate, RegistryVersion,
     SignedNodeRecord,
 };
+use buttonwood_runtime::LockedFile;
 use buttonwood_transport::Endpoint;
 use tokio::time::Instant;
 
@@ -36,7 +36,7 @@ pub struct RegistryAdmin {
     timeout: Duration,
     /// Whether this value has completed a rotation, its own or an interrupted one.
     has_rotated_operator_key: bool,
-    _lock: File,
+    _lock: LockedFile,
 }
 
 /// Returns the entries above `after`, or why the aggregator did not answer.
