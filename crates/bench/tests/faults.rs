@@ -197,3 +197,19 @@ fn a_chain_settles_while_its_sequencer_stays_paused() {
     workspace.write_file("trace/faults.csv", faults);
     assert_eq!(run_trace(&workspace, "adaptive")["outcome_counts"]["unfinished"], 0);
 }
+
+/// The restart falls among the replacements, which are issued one after another.
+#[test]
+fn a_replacement_starts_once_when_another_fault_restarts_its_replica() {
+    let workspace = generate_trace("peak", 4);
+    let faults = "time_ms,action,target,duration_ms,argument
+        1000,kill_chain,all,1000,
+        1995,replace_replica,all,100,role=follower";
+    workspace.write_file("trace/faults.csv", faults);
+    assert_counts_positive(
+        &run_trace(&workspace, "adaptive"),
+        "replace_",
+        "refusing_peer_count",
+        1,
+    );
+}

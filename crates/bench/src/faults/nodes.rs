@@ -2,7 +2,11 @@
 //! last fault on it is undone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::TcpStream;
+use std::process::Child;
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
 
 use buttonwood_deployment::{DeploymentError, LocalCluster};
 use buttonwood_protocol::{ChainId, NodeId};
@@ -10,6 +14,8 @@ use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
 use crate::history::{Event, Recorder};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Condition {
@@ -35,6 +41,13 @@ fn ignore_missing_process(result: Result<(), DeploymentError>) -> Result<(), Dep
         Err(DeploymentError::NotRunning(_)) => Ok(()),
         result => result,
     }
+}
+
+/// A node listens only after it has read its configuration, credential and records.
+fn is_listening(cluster: &LocalCluster, node: NodeId) -> bool {
+    let record = cluster.get_deployment().get_record(node);
+    let address = record.ok().and_then(|signed| signed.record.address.parse().ok());
+    address.is_some_and(|address| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT).is_ok())
 }
 
 impl NodeControl {
@@ -112,6 +125,24 @@ impl NodeControl {
             };
             paused.iter().try_for_each(|node| ignore_missing_process(cluster.pause_node(*node)))?;
             cluster.kill_nodes(&killed)
+        })
+    }
+
+    /// Adds `Killed` to `node`, but returns its process instead of killing it, so that the caller
+    /// can edit the node's files beside it. Does nothing while that process may still read them.
+    pub fn detach_process(&self, cluster: &LocalCluster, node: NodeId) -> Poll<Option<Child>> {
+        block_in_place(|| {
+            let mut conditions = self.conditions.lock();
+            self.record_exits_under(cluster, &conditions);
+            let added = conditions.entry(node).or_default();
+            // Nothing resumes a detached process.
+            let is_active =
+                cluster.get_process_id(node).is_some() && !added.contains(&Condition::Paused);
+            if is_active && !is_listening(cluster, node) {
+                return Poll::Pending;
+            }
+            added.push(Condition::Killed);
+            Poll::Ready(cluster.detach_node(node))
         })
     }
 

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::process::Child;
+use std::task::Poll;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use buttonwood_deployment::{Deployment, LoadedNode, NodeAddresses, Operator, Role, list_replicas};
 use buttonwood_messages::aggregator::AggregatorService;
 use buttonwood_protocol::NodeId;
@@ -12,15 +13,19 @@ use buttonwood_runtime::Host;
 use buttonwood_transport::{Directory, Endpoint, Refusal, TransportError};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::MutexGuard;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Injection;
+use super::nodes::Condition;
 use super::partition::{Peers, resolve_node, route_through_proxies};
 use super::proxy::Party;
 use crate::trace::{Direction, ReplicaRole};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// For an old process that has just been started to listen.
+const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// For the replacement to pass its gate, which needs both peers.
 const GATE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the old process runs with its connections back: several election timeouts.
@@ -73,11 +78,11 @@ impl Injection<'_> {
 
     async fn replace_replica(&self, node: NodeId) -> anyhow::Result<()> {
         let hold = self.cut_node(node, Peers::All, Direction::Both);
-        let old = {
-            let _guard = self.harness.disk_lock.lock().await;
-            block_in_place(|| self.issue_replacement(node))?
-        };
-        self.restart_node(node).await?;
+        let disk_guard = self.detach_old_process(node).await?;
+        let old = block_in_place(|| self.issue_replacement(node));
+        drop(disk_guard);
+        self.harness.nodes.remove_condition(self.cluster, &[node], Condition::Killed)?;
+        let old = old?;
         self.wait_for_duration().await;
         let passing = timeout(GATE_TIMEOUT, self.wait_until_past_gate(node)).await;
         drop(hold);
@@ -87,6 +92,24 @@ impl Injection<'_> {
         self.harness.replaced_processes.kill_matching(|party| *party == old.party);
         passing
             .with_context(|| format!("the replacement of {node} is gated after {GATE_TIMEOUT:?}"))
+    }
+
+    /// Leaves `node` in the condition `Killed`, so that no other fault starts it from files that are
+    /// half edited. Returns the guard of `disk_lock`.
+    async fn detach_old_process(&self, node: NodeId) -> anyhow::Result<MutexGuard<'_, ()>> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        loop {
+            // Under this lock, a power loss finds the process in the cluster or among the replaced.
+            let disk_guard = self.harness.disk_lock.lock().await;
+            if let Poll::Ready(child) = self.harness.nodes.detach_process(self.cluster, node) {
+                let party = resolve_node(self.cluster.get_deployment(), node).0;
+                self.harness.replaced_processes.0.lock().extend(child.map(|child| (party, child)));
+                return Ok(disk_guard);
+            }
+            drop(disk_guard);
+            ensure!(Instant::now() < deadline, "{node} does not listen after {START_TIMEOUT:?}");
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// The replacement gets new ports and an empty disk. The proxies send connections for the node
@@ -107,8 +130,6 @@ impl Injection<'_> {
         })?;
         let servers = old.loaded.config.address_overrides.keys().copied();
         route_through_proxies(self.get_proxies(), deployment, node, servers)?;
-        let process = self.cluster.detach_node(node).map(|child| (old.party, child));
-        self.harness.replaced_processes.0.lock().extend(process);
         Ok(old)
     }
 

@@ -78,18 +78,34 @@ pub(super) fn record_violation(context: &FaultContext, description: String) {
     context.load.get_recorder().record_event(&Event::IsolationViolation { description });
 }
 
+/// Makes the stopped replica `node` start as a rogue process from now on.
+async fn prepare_rogue_process(
+    FaultContext { cluster, harness, .. }: &FaultContext,
+    chain: ChainId,
+    node: NodeId,
+) -> anyhow::Result<()> {
+    let _guard = harness.disk_lock.lock().await;
+    // A power loss unmounts the cluster's disk while this process is only paused.
+    let log_path = cluster.get_deployment().get_log_path(node);
+    let moved_path = harness.disk.get_parent().join(format!("rogue-chain-{chain}.log"));
+    fs::copy(&log_path, &moved_path)?;
+    fs::remove_file(&log_path)?;
+    symlink(&moved_path, &log_path)?;
+    cluster.set_node_command(node, Some(build_rogue_command()?));
+    harness.nodes.add_rogue_process(node);
+    Ok(())
+}
+
 async fn take_over_chain(context: &FaultContext, chain: ChainId) -> anyhow::Result<RogueChain> {
     let FaultContext { cluster, harness, .. } = context;
     let take_over = || async {
         let (node, other_replicas) = RogueChain::select_follower(cluster, chain).await?;
-        // A power loss unmounts the cluster's disk while this process is only paused.
-        let log_path = cluster.get_deployment().get_log_path(node);
-        let moved_path = harness.disk.get_parent().join(format!("rogue-chain-{chain}.log"));
-        fs::copy(&log_path, &moved_path)?;
-        fs::remove_file(&log_path)?;
-        symlink(&moved_path, &log_path)?;
-        harness.nodes.add_rogue_process(node);
-        let rogue = RogueChain::take_over(cluster, node, build_rogue_command()?).await?;
+        // The rogue process starts only when no other fault keeps the node down or edits its disk.
+        harness.nodes.add_condition(cluster, &[node], Condition::Killed)?;
+        let result = prepare_rogue_process(context, chain, node).await;
+        harness.nodes.remove_condition(cluster, &[node], Condition::Killed)?;
+        result?;
+        let rogue = RogueChain::wait_for_takeover(cluster, node).await?;
         // The condition is never removed, so the end of no other fault restarts them.
         harness.nodes.add_condition(cluster, &other_replicas, Condition::Killed)?;
         anyhow::Ok(rogue)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_deployment::{LocalCluster, NodeCommand, list_replicas, read_log_tail};
+use buttonwood_deployment::{LocalCluster, list_replicas, read_log_tail};
 use buttonwood_protocol::{Address, ChainId, ClaimBundle, GroupId, NodeId, Position, TokenId};
 use buttonwood_transport::{RpcClient, Service};
 use tokio::time::{Instant, sleep};
@@ -76,15 +76,12 @@ impl RogueChain {
         Ok((replicas.remove(usize::from(replicas[0] == leader)), replicas))
     }
 
-    /// Replaces the follower `node` with `command`, which runs [`crate::run_rogue_node`], and returns
-    /// once that process has taken the chain over. The caller then ends the other replicas for good.
-    pub async fn take_over(
+    /// Returns once the follower `node`, which the caller has restarted as [`crate::run_rogue_node`],
+    /// has taken the chain over. The caller then ends the other replicas for good.
+    pub async fn wait_for_takeover(
         cluster: &LocalCluster,
         node: NodeId,
-        command: NodeCommand,
     ) -> Result<Self, RogueError> {
-        cluster.set_node_command(node, Some(command));
-        cluster.restart_node(node)?;
         let rogue = Self(RpcClient::new(cluster.get_operator().get_endpoint(), node));
         let deadline = Instant::now() + TAKEOVER_TIMEOUT;
         while let Err(error) = rogue.get_spam_status().await {
