@@ -6,14 +6,19 @@ use buttonwood_api::field::{decode_field, require_field};
 pub use buttonwood_api::listing::{TransferMatch, UnclaimedTransfer};
 use buttonwood_api::listing::{describe_entry_kind, describe_order, format_page_token};
 use buttonwood_api::proto;
-use buttonwood_messages::ApiError;
 pub use buttonwood_messages::listing::{
     EntryKind, EpochSummary, HistoryEntry, MAX_PAGE_ITEMS, Order, TokenHolding,
 };
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Address, ChainId, Height, TransferId};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
 use crate::failure::{Failure, accept_field, check_match};
+
+/// How often a page is requested while it lacks an `UNAVAILABLE` chain. A gateway waits 3 s for a
+/// chain, so this covers an election, and a chain that stays down does not cost the whole deadline.
+const MAX_PAGE_ATTEMPTS: usize = 3;
 
 /// The default asks for the first 100 items.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -89,6 +94,30 @@ fn parse_page<'a, M, T>(
 }
 
 impl Client {
+    /// Returns the last page that `read_page` gave within `MAX_PAGE_ATTEMPTS` and the deadline.
+    async fn retry_incomplete_page<T, F: Future<Output = Result<Page<T>, ApiError>>>(
+        &self,
+        read_page: impl Fn() -> F,
+    ) -> Result<Page<T>, ApiError> {
+        let (policy, started_at) = (self.caller.policy, Instant::now());
+        let mut page = read_page().await?;
+        for _ in 1..MAX_PAGE_ATTEMPTS {
+            let remaining_time = policy.deadline.saturating_sub(started_at.elapsed());
+            let mut errors = page.unanswered_chains.iter().map(|(_, error)| error.code);
+            if remaining_time <= policy.max_backoff
+                || !errors.any(|code| code == ErrorCode::Unavailable)
+            {
+                break;
+            }
+            sleep(policy.max_backoff).await;
+            match timeout(remaining_time - policy.max_backoff, read_page()).await {
+                Ok(Ok(newer_page)) => page = newer_page,
+                _ => break,
+            }
+        }
+        Ok(page)
+    }
+
     /// Lists what a wallet has sent, received and minted on one chain, in certified epochs.
     pub async fn list_history(
         &self,
@@ -117,27 +146,35 @@ impl Client {
         query: UnclaimedQuery,
         page: &PageRequest,
     ) -> Result<Page<UnclaimedTransfer>, ApiError> {
-        let call = self.caller.call(None, |server| async move {
-            let role = match query.role {
-                WalletRole::Sender => proto::WalletRole::WALLET_ROLE_SENDER,
-                WalletRole::Recipient => proto::WalletRole::WALLET_ROLE_RECIPIENT,
-            };
-            let request = proto::ListUnclaimedTransfersRequest {
-                chain: Some(query.chain.0),
-                wallet: query.wallet.to_string(),
-                role: role.into(),
-                other_chain: query.other_chain.map(|chain| chain.0),
-                page_size: page.size,
-                page_token: page.get_token(),
-            };
-            let proto::ListUnclaimedTransfersResponse {
-                transfers,
-                next_page_token,
-                unanswered_chains,
-            } = server.stub.list_unclaimed_transfers(request).await?.into_owned();
-            parse_page(page, &transfers, TryInto::try_into, &next_page_token, &unanswered_chains)
-        });
-        call.await
+        let read_page = || {
+            self.caller.call(None, move |server| async move {
+                let role = match query.role {
+                    WalletRole::Sender => proto::WalletRole::WALLET_ROLE_SENDER,
+                    WalletRole::Recipient => proto::WalletRole::WALLET_ROLE_RECIPIENT,
+                };
+                let request = proto::ListUnclaimedTransfersRequest {
+                    chain: Some(query.chain.0),
+                    wallet: query.wallet.to_string(),
+                    role: role.into(),
+                    other_chain: query.other_chain.map(|chain| chain.0),
+                    page_size: page.size,
+                    page_token: page.get_token(),
+                };
+                let proto::ListUnclaimedTransfersResponse {
+                    transfers,
+                    next_page_token,
+                    unanswered_chains,
+                } = server.stub.list_unclaimed_transfers(request).await?.into_owned();
+                parse_page(
+                    page,
+                    &transfers,
+                    TryInto::try_into,
+                    &next_page_token,
+                    &unanswered_chains,
+                )
+            })
+        };
+        self.retry_incomplete_page(read_page).await
     }
 
     /// Lists the senders that have used `transfer_id` on `source`, or with `None` on any chain.
@@ -147,18 +184,20 @@ impl Client {
         source: Option<ChainId>,
         page: &PageRequest,
     ) -> Result<Page<TransferMatch>, ApiError> {
-        let call = self.caller.call(source, |server| async move {
-            let request = proto::FindTransfersRequest {
-                transfer_id: transfer_id.to_string(),
-                source: source.map(|chain| chain.0),
-                page_size: page.size,
-                page_token: page.get_token(),
-            };
-            let proto::FindTransfersResponse { matches, next_page_token, unanswered_chains } =
-                server.stub.find_transfers(request).await?.into_owned();
-            parse_page(page, &matches, TryInto::try_into, &next_page_token, &unanswered_chains)
-        });
-        call.await
+        let read_page = || {
+            self.caller.call(source, move |server| async move {
+                let request = proto::FindTransfersRequest {
+                    transfer_id: transfer_id.to_string(),
+                    source: source.map(|chain| chain.0),
+                    page_size: page.size,
+                    page_token: page.get_token(),
+                };
+                let proto::FindTransfersResponse { matches, next_page_token, unanswered_chains } =
+                    server.stub.find_transfers(request).await?.into_owned();
+                parse_page(page, &matches, TryInto::try_into, &next_page_token, &unanswered_chains)
+            })
+        };
+        self.retry_incomplete_page(read_page).await
     }
 
     /// Lists the chains on which `wallet` has a balance or a history. It ignores `page.size`.
@@ -167,17 +206,19 @@ impl Client {
         wallet: Address,
         page: &PageRequest,
     ) -> Result<Page<ChainId>, ApiError> {
-        let call = self.caller.call(None, |server| async move {
-            let request = proto::FindWalletRequest {
-                wallet: wallet.to_string(),
-                page_token: page.get_token(),
-            };
-            let proto::FindWalletResponse { chains, next_page_token, unanswered_chains } =
-                server.stub.find_wallet(request).await?.into_owned();
-            let parse_chain = |chain: &u32| Ok(ChainId(*chain));
-            parse_page(page, &chains, parse_chain, &next_page_token, &unanswered_chains)
-        });
-        call.await
+        let read_page = || {
+            self.caller.call(None, move |server| async move {
+                let request = proto::FindWalletRequest {
+                    wallet: wallet.to_string(),
+                    page_token: page.get_token(),
+                };
+                let proto::FindWalletResponse { chains, next_page_token, unanswered_chains } =
+                    server.stub.find_wallet(request).await?.into_owned();
+                let parse_chain = |chain: &u32| Ok(ChainId(*chain));
+                parse_page(page, &chains, parse_chain, &next_page_token, &unanswered_chains)
+            })
+        };
+        self.retry_incomplete_page(read_page).await
     }
 
     /// Returns 1 to `max_count` consecutive epochs, from `from_height` or else from the newest or

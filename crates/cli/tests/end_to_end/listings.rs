@@ -1,7 +1,7 @@
 //! Wallet history, unclaimed transfers, searches and old proofs, while transfers flow and chains fail.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use buttonwood_client::listings::{
     EntryKind, HistoryEntry, HistoryQuery, Order, Page, PageRequest, UnclaimedQuery, WalletRole,
@@ -34,24 +34,14 @@ async fn start_network() -> Network {
     .await
 }
 
-/// A search skips a chain that is slow or has an election, as on a busy machine. Such a page is read
-/// again.
 async fn read_all<T>(
     size: u32,
     read_page: impl AsyncFn(&PageRequest) -> Result<Page<T>, ApiError>,
 ) -> Vec<T> {
     let (mut items, mut next) = (Vec::new(), Some(PageRequest { size: Some(size), token: None }));
-    let deadline = Instant::now() + TIMEOUT;
-    while let Some(request) = &next {
-        let page = read_page(request).await.unwrap();
+    while let Some(request) = next {
+        let page = read_page(&request).await.unwrap();
         assert!(page.items.len() <= size as usize);
-        let mut codes = page.unanswered_chains.iter().map(|(_, error)| error.code).peekable();
-        if codes.peek().is_some()
-            && codes.all(|code| code == ErrorCode::Unavailable)
-            && Instant::now() < deadline
-        {
-            continue;
-        }
         assert_eq!(page.unanswered_chains, []);
         items.extend(page.items);
         next = page.next;
@@ -310,6 +300,16 @@ async fn searches_find_unclaimed_transfers_and_shared_ids_and_name_a_stalled_cha
     let report = network.run(&command).expect_error(4, "UNAVAILABLE", "chain 0");
     assert_eq!(report["transfers"].as_array().unwrap().len(), 2);
     assert_eq!(report["unanswered_chains"][0]["chain"], 0);
+
+    // The chain returns after the gateway's timeout of 3 s, so only a second attempt finds it.
+    let resume_chain = async {
+        tokio::time::sleep(Duration::from_millis(3_500)).await;
+        list_replicas(GroupId::Chain(ChainId(0)))
+            .for_each(|node| network.cluster.resume_node(node).unwrap());
+    };
+    let search = read_all(100, async |page| client.find_transfers(transfer_id, None, page).await);
+    let (matches, ()) = tokio::join!(search, resume_chain);
+    assert_eq!(Vec::from_iter(matches.iter().map(|found| (found.source, found.sender))), expected);
 }
 
 fn check_commands(network: &Network) {
