@@ -45,12 +45,21 @@ fn claim_once(cluster: &mut Cluster, bundle: &ClaimBundle) -> Result<usize, Erro
     })
 }
 
-fn block_destination(cluster: &mut Cluster, peers: &[NodeId]) {
+/// Which of the links between the destination and its peers are blocked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Direction {
+    /// A relayer keeps delivering over its open subscription.
+    Outbound,
+    Both,
+}
+
+fn block_destination(cluster: &mut Cluster, peers: &[NodeId], direction: Direction) {
     let replicas = cluster.list_machines(&list_replicas(GroupId::Chain(DESTINATION)));
     let peers = cluster.list_machines(peers);
     cluster.simulation.block_links(&replicas, &peers);
-    // A relayer would otherwise keep delivering over its open subscription.
-    cluster.simulation.block_links(&peers, &replicas);
+    if direction == Direction::Both {
+        cluster.simulation.block_links(&peers, &replicas);
+    }
 }
 
 fn build_registry(outcome: &Outcome) -> Registry {
@@ -62,14 +71,18 @@ fn build_registry(outcome: &Outcome) -> Registry {
 }
 
 /// The destination cannot reach `list_blocked_peers` from before the rotation until after it.
-fn rotate_under_load(seed: u64, list_blocked_peers: fn(&Cluster) -> Vec<NodeId>) -> Outcome {
+fn rotate_under_load(
+    seed: u64,
+    direction: Direction,
+    list_blocked_peers: fn(&Cluster) -> Vec<NodeId>,
+) -> Outcome {
     let mut cluster = Cluster::start(Configuration::new(seed));
     let (signed, old_receipt) = withdraw(&mut cluster, ClaimMode::Manual);
     let old_bundle = old_receipt.build_claim_bundle(0).unwrap();
     let workload = Workload::start(&cluster);
     cluster.simulation.run_for(2 * SECOND);
     let peers = list_blocked_peers(&cluster);
-    block_destination(&mut cluster, &peers);
+    block_destination(&mut cluster, &peers, direction);
     withdraw(&mut cluster, ClaimMode::Automatic);
     cluster.simulation.run_for(SECOND / 2);
     rotate_key(&mut cluster);
@@ -115,21 +128,34 @@ fn count_epochs_with_old_claims(outcome: &Outcome, sealed_version: RegistryVersi
 
 #[test]
 fn unattested_epochs_are_certified_after_a_key_rotation() {
-    let outcome = rotate_under_load(1, Cluster::list_checkers);
-    assert!(count_epochs_with_old_claims(&outcome, RegistryVersion(0)) > 0);
+    for direction in [Direction::Outbound, Direction::Both] {
+        let outcome = rotate_under_load(1, direction, Cluster::list_checkers);
+        assert!(count_epochs_with_old_claims(&outcome, RegistryVersion(0)) > 0);
+    }
 }
 
 #[test]
 fn a_chain_that_learns_of_a_key_rotation_after_the_checkers_certifies_its_epochs() {
-    let outcome = rotate_under_load(2, |_| list_replicas(GroupId::Aggregator));
-    assert!(count_epochs_with_old_claims(&outcome, RegistryVersion(0)) > 0);
+    for direction in [Direction::Outbound, Direction::Both] {
+        let outcome = rotate_under_load(2, direction, |_| list_replicas(GroupId::Aggregator));
+        assert!(count_epochs_with_old_claims(&outcome, RegistryVersion(0)) > 0);
+    }
 }
 
 #[test]
 fn undelivered_exits_are_credited_after_a_key_rotation() {
-    let outcome = rotate_under_load(3, |_| vec![NodeId::Relayer(0), NodeId::Relayer(1)]);
+    let outcome =
+        rotate_under_load(3, Direction::Both, |_| vec![NodeId::Relayer(0), NodeId::Relayer(1)]);
     // One of these epochs is for the manual exit.
     assert!(count_epochs_with_old_claims(&outcome, RegistryVersion(1)) > 1);
+}
+
+#[test]
+fn exits_are_credited_across_a_key_rotation_while_the_destination_only_hears_the_relayers() {
+    let outcome =
+        rotate_under_load(3, Direction::Outbound, |_| vec![NodeId::Relayer(0), NodeId::Relayer(1)]);
+    // Only the manual exit is certain to be claimed after the rotation.
+    assert!(count_epochs_with_old_claims(&outcome, RegistryVersion(1)) > 0);
 }
 
 #[test]
@@ -167,8 +193,10 @@ fn a_forged_checkpoint_is_a_final_error_and_an_unreachable_aggregator_a_retriabl
         assert_eq!(claim_once(&mut cluster, &forged), Err(ErrorCode::UncertifiedProof));
     }
 
-    block_destination(&mut cluster, &list_replicas(GroupId::Aggregator));
-    assert_eq!(claim_once(&mut cluster, &bundle), Err(ErrorCode::Unavailable));
+    for direction in [Direction::Outbound, Direction::Both] {
+        block_destination(&mut cluster, &list_replicas(GroupId::Aggregator), direction);
+        assert_eq!(claim_once(&mut cluster, &bundle), Err(ErrorCode::Unavailable));
+    }
     cluster.simulation.heal_network();
     let receipts = cluster
         .run_as_operator("claiming", |client| async move { client.submit_claim(bundle).await });
