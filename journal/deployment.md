@@ -39,8 +39,13 @@ test kills the supervisor while a node is stopped.
 ## Ports
 
 Asking the kernel for a free port gives one from the range of outgoing connections, and a killed node's
-port could be taken before it restarts. Ports therefore come from below 32768, in blocks of 64. A UDP
+port could be taken before it restarts. Ports therefore come from outside that range, in blocks of 64. A UDP
 socket on a block's first port reserves it: unlike a lock file it needs no shared directory or cleanup.
+
+The first version assumed Linux's default range, which starts at 32768. On a machine whose
+`ip_local_port_range` was 16384 to 32767, nodes of the end-to-end tests exited with "Address already in
+use" in the first run. The allocator now reads the range, and takes blocks inside it only when no other
+is left.
 
 ## Audit
 

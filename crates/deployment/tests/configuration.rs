@@ -276,12 +276,17 @@ fn replacement_has_a_higher_incarnation_and_retires_the_old_credential() {
 
 #[test]
 fn concurrent_allocators_never_share_a_port() {
+    let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+    let bounds = text.as_deref().unwrap_or("32768 65535").split_whitespace();
+    let bounds = Vec::from_iter(bounds.map(|bound| bound.parse::<u16>().unwrap()));
+    let ephemeral_ports = bounds[0]..=bounds[1];
     let mut allocators = [(); 3].map(|()| LoopbackPorts::new(PortRange::Temporary));
     let mut addresses = BTreeSet::new();
     for _ in 0..1000 {
         for allocator in &mut allocators {
             let address = allocator.allocate_address().unwrap();
-            assert!(address.strip_prefix("127.0.0.1:").unwrap().parse::<u16>().unwrap() < 32_768);
+            let port = address.strip_prefix("127.0.0.1:").unwrap().parse::<u16>().unwrap();
+            assert!(!ephemeral_ports.contains(&port), "{port} is in {ephemeral_ports:?}");
             assert!(addresses.insert(address));
         }
     }

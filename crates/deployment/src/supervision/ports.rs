@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, UdpSocket};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use buttonwood_protocol::NodeId;
 use buttonwood_runtime::Host;
@@ -18,7 +18,16 @@ use crate::{Deployment, DeploymentError, NodeAddresses};
 
 const BLOCK_SIZE: u16 = 64;
 
-/// Both ranges are below the ports that Linux gives to outgoing connections.
+/// Covers the default ranges of Linux and macOS.
+const DEFAULT_EPHEMERAL_PORTS: RangeInclusive<u16> = 32_768..=u16::MAX;
+
+/// Returns the ports that the kernel gives to outgoing connections, reserved or not.
+fn read_ephemeral_ports() -> Option<RangeInclusive<u16>> {
+    let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let (first, last) = text.trim().split_once('\t')?;
+    Some(first.parse().ok()?..=last.parse().ok()?)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PortRange {
     /// For a network that stops and starts again, so that no temporary one takes its ports.
@@ -30,8 +39,24 @@ impl PortRange {
     fn get_blocks(self) -> Range<u16> {
         match self {
             Self::Persistent => 10_240 / BLOCK_SIZE..17_408 / BLOCK_SIZE,
-            Self::Temporary => 17_408 / BLOCK_SIZE..32_768 / BLOCK_SIZE,
+            Self::Temporary => 17_408 / BLOCK_SIZE..49_152 / BLOCK_SIZE,
         }
+    }
+
+    /// Returns all blocks, the first choice last. Those that overlap `ephemeral_ports` are the last
+    /// resort: an outgoing connection can take a port before its node listens.
+    fn order_blocks(self, ephemeral_ports: &RangeInclusive<u16>, seed: u64) -> Vec<u16> {
+        let ephemeral_blocks =
+            ephemeral_ports.start() / BLOCK_SIZE..=ephemeral_ports.end() / BLOCK_SIZE;
+        let (ephemeral, safe): (Vec<_>, Vec<_>) =
+            self.get_blocks().rev().partition(|block| ephemeral_blocks.contains(block));
+        let mut groups = [ephemeral, safe];
+        for blocks in &mut groups {
+            // A random start makes it unlikely that a new network takes the ports of a stopped one.
+            let offset = seed.checked_rem(blocks.len() as u64).unwrap_or(0);
+            blocks.rotate_left(offset as usize);
+        }
+        groups.concat()
     }
 }
 
@@ -45,10 +70,8 @@ pub struct LoopbackPorts {
 
 impl LoopbackPorts {
     pub fn new(range: PortRange) -> Self {
-        // A random start makes it unlikely that a new network takes the ports of a stopped one.
-        let mut untried_blocks = Vec::from_iter(range.get_blocks().rev());
-        let offset = Host::real().get_random_u64() % untried_blocks.len() as u64;
-        untried_blocks.rotate_left(offset as usize);
+        let ephemeral_ports = read_ephemeral_ports().unwrap_or(DEFAULT_EPHEMERAL_PORTS);
+        let untried_blocks = range.order_blocks(&ephemeral_ports, Host::real().get_random_u64());
         Self { untried_blocks, reserved_blocks: BTreeMap::new(), unused_ports: 0..0 }
     }
 
@@ -109,4 +132,29 @@ fn probe_port(port: u16) -> io::Result<()> {
     let socket = TcpSocket::new_v4()?;
     socket.set_reuseaddr(true)?;
     socket.bind((Ipv4Addr::LOCALHOST, port).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_outside_the_ephemeral_range_are_tried_first() {
+        for (range, ephemeral_ports, safe_ports) in [
+            (PortRange::Temporary, 32_768..=60_999, 17_408..32_768),
+            (PortRange::Temporary, 16_384..=32_767, 32_768..49_152),
+            (PortRange::Persistent, 16_384..=32_767, 10_240..16_384),
+            (PortRange::Persistent, 1_024..=65_535, 0..0),
+        ] {
+            let mut blocks = range.order_blocks(&ephemeral_ports, 1_000);
+            assert_eq!(blocks.len(), range.get_blocks().len());
+            let expected = Vec::from_iter(safe_ports.step_by(BLOCK_SIZE.into()));
+            let mut first_blocks = blocks.split_off(blocks.len() - expected.len());
+            first_blocks.sort();
+            assert_eq!(
+                Vec::from_iter(first_blocks.iter().map(|block| block * BLOCK_SIZE)),
+                expected
+            );
+        }
+    }
 }
