@@ -14,6 +14,7 @@ entry or gave a wrong answer within the fault model.
 | A transfer request drops the lease once. | `disable_lease` in `utime.rs` lasts until the vote changes. Every restarted follower called it, so after a restart of both followers a pause of 0.5 to 0.9 s deposed the leader, instead of 1.4 to 1.8 s. | A restarted follower drops the lease only on a pre-vote from its own leader. | `restarted_followers_still_wait_for_the_lease_of_a_paused_leader` |
 | A store that lacks a file does not open. | Without `state/current` or the tree's `current` (`Tree::open`), it opened empty and deleted the archive. That is a disk loss which no operator chose. | Both are errors that name the file. | `missing_pointer_file_is_corruption_and_deletes_nothing` |
 | openraft validates a peer's request. | Consecutive entries and a committed vote are only `debug_assert`s in `following_handler`. Our log would panic on a gap, and a committed vote for the receiver makes it leader (`become_leader`). No correct peer sends either. | `request_checks.rs` refuses them. | Its unit tests |
+| An election finishes however slow the disks are. | `run_save_vote` blocks the core task while the election timer runs. With syncs of 500 ms, no leader was elected. | See [slow-disks.md](slow-disks.md). | `an_election_takes_three_slow_syncs` |
 
 ## A corrupt archive
 

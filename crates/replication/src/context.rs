@@ -57,8 +57,8 @@ impl ReplicaContext {
         let opened = Log::open(host.clone(), path.clone(), flushed.id).await;
         let (log, writer) = opened.map_err(|cause| ReplicationError::Log { path, cause })?;
 
-        let call_timeout = settings.get_election_timeout() * 2;
-        let peers = Peers::new(endpoint.clone(), log, group, index, call_timeout);
+        let peers =
+            Peers::new(endpoint.clone(), log, group, index, settings.get_election_timeout());
         let incarnation = peers.own_record.record.incarnation;
         let replacement = peers.get_incarnation(index);
         if incarnation < replacement {

@@ -23,6 +23,7 @@ mod messages;
 mod metrics;
 mod network;
 mod peers;
+mod pre_vote_block;
 mod purge;
 mod raft_types;
 mod replica;

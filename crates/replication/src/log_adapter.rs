@@ -2,12 +2,17 @@
 
 use std::io;
 use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 
 use crate::log::Log;
 use crate::messages::MAX_APPEND_BATCH_BYTES;
+use crate::peers::Peers;
 use crate::raft_types::{RaftEntry, RaftLogId, RaftVote, Types};
+use crate::types::Vote;
+
+pub(crate) struct LogStorage(pub Arc<Peers>);
 
 /// Reports a failure if the log drops it because the replica is stopping. A request that waited
 /// for the sync would otherwise keep Raft, and the lock on the data directory, alive.
@@ -59,23 +64,31 @@ impl RaftLogReader<Types> for Log {
     }
 }
 
-impl RaftLogStorage<Types> for Log {
-    type LogReader = Self;
+impl RaftLogStorage<Types> for LogStorage {
+    type LogReader = Log;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
         Ok(LogState {
-            last_purged_log_id: self.get_purged_id().map(Into::into),
-            last_log_id: self.get_last_id().map(Into::into),
+            last_purged_log_id: self.0.log.get_purged_id().map(Into::into),
+            last_log_id: self.0.log.get_last_id().map(Into::into),
         })
     }
 
-    async fn get_log_reader(&mut self) -> Self {
-        self.clone()
+    async fn get_log_reader(&mut self) -> Log {
+        self.0.log.clone()
     }
 
     async fn save_vote(&mut self, vote: &RaftVote) -> io::Result<()> {
-        self.update_hard_state(|state| state.vote = Some((*vote).into()));
-        self.wait_until_synced().await
+        let (Peers { log, pre_vote_block, .. }, vote) = (&*self.0, Vote::from(*vote));
+        let previous_term = log.get_vote().map(|previous| previous.term);
+        log.update_hard_state(|state| state.vote = Some(vote));
+        // openraft sends and answers no heartbeat until this returns, so it does not wait to record
+        // only who won the term. The term, the vote cast in it and all entries are durable since the
+        // previous call or the start, and this record precedes the winner's entries in the log.
+        if vote.is_committed && previous_term == Some(vote.term) {
+            return Ok(());
+        }
+        pre_vote_block.run_vote_sync(log.wait_until_synced()).await
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
@@ -83,17 +96,19 @@ impl RaftLogStorage<Types> for Log {
         I: IntoIterator<Item = RaftEntry> + Send,
     {
         let completion = Completion(Some(callback));
-        self.append_entries(entries.into_iter().map(Into::into), || completion.report_success());
+        self.0
+            .log
+            .append_entries(entries.into_iter().map(Into::into), || completion.report_success());
         Ok(())
     }
 
     async fn truncate_after(&mut self, last_log_id: Option<RaftLogId>) -> io::Result<()> {
-        Log::truncate_after(self, last_log_id.map(Into::into));
+        self.0.log.truncate_after(last_log_id.map(Into::into));
         Ok(())
     }
 
     async fn purge(&mut self, log_id: RaftLogId) -> io::Result<()> {
-        Log::purge(self, log_id.into());
+        self.0.log.purge(log_id.into());
         Ok(())
     }
 }

@@ -111,6 +111,9 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _option: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
+        if self.peers.pre_vote_block.is_active() {
+            return Err(PeerError::PreVoteBlocked.into());
+        }
         self.request_vote(ControlRequest::PreVote(request.into())).await
     }
 

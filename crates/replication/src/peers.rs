@@ -8,8 +8,13 @@ use buttonwood_transport::{Endpoint, RpcClient, TransportError};
 
 use crate::log::Log;
 use crate::messages::{ControlRequest, ControlService, Refusal, Reply, Response};
+use crate::pre_vote_block::PreVoteBlock;
 use crate::purge::LogPins;
 use crate::types::PerReplica;
+
+/// A voter replies after a sync, which may be queued behind another. The transport notices a dead
+/// voter sooner.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum PeerError {
@@ -23,6 +28,8 @@ pub(crate) enum PeerError {
     Replaced(u64),
     #[error("the peer's response does not match the request")]
     UnexpectedResponse,
+    #[error("an election is waiting for a disk")]
+    PreVoteBlocked,
     #[error("the peer did not respond in time")]
     Timeout(#[from] tokio::time::error::Elapsed),
 }
@@ -31,6 +38,7 @@ pub(crate) struct Peers {
     pub endpoint: Endpoint,
     pub log: Log,
     pub log_pins: LogPins,
+    pub pre_vote_block: PreVoteBlock,
     pub own_index: u8,
     pub own_record: SignedNodeRecord,
     group: GroupId,
@@ -53,7 +61,7 @@ impl Peers {
         log: Log,
         group: GroupId,
         own_index: u8,
-        call_timeout: Duration,
+        election_timeout: Duration,
     ) -> Self {
         let control_clients = std::array::from_fn(|index| {
             let node = NodeId::Replica { group, index: index as u8 };
@@ -65,11 +73,12 @@ impl Peers {
             endpoint,
             log,
             log_pins,
+            pre_vote_block: PreVoteBlock::new(election_timeout),
             own_index,
             own_record,
             group,
             control_clients,
-            call_timeout,
+            call_timeout: election_timeout.saturating_mul(2),
         }
     }
 
@@ -138,7 +147,11 @@ impl Peers {
     ) -> Result<Response, PeerError> {
         let client = self.control_clients[usize::from(index)].as_ref();
         let client = client.expect("a replica does not call itself");
-        self.accept_reply(index, client.call(request, self.call_timeout).await?)
+        let timeout = match request {
+            ControlRequest::Vote(_) => self.call_timeout.max(VOTE_TIMEOUT),
+            _ => self.call_timeout,
+        };
+        self.accept_reply(index, client.call(request, timeout).await?)
     }
 }
 

@@ -153,7 +153,8 @@ async fn handle_vote(
     if is_pre_vote {
         drop_lease_if_leader_campaigns(context, raft, request.vote).await;
     }
-    if !context.lock_gate().may_grant_vote(request.vote.term, request.last_log_id) {
+    let is_blocked = is_pre_vote && context.peers.pre_vote_block.is_active();
+    if is_blocked || !context.lock_gate().may_grant_vote(request.vote.term, request.last_log_id) {
         // A rejection, unlike a refusal, tells a candidate with an old term about the newer one.
         let log = &context.peers.log;
         let no_vote = Vote { term: 0, voted_for: context.peers.own_index, is_committed: false };

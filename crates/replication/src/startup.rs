@@ -13,6 +13,7 @@ use crate::context::ReplicaContext;
 use crate::failover::campaign_if_former_leader;
 use crate::gate::Report;
 use crate::leader_placement::follow_leader_preference;
+use crate::log_adapter::LogStorage;
 use crate::messages::{ControlRequest, ProbeResponse, Response};
 use crate::network::Network;
 use crate::peers::{PeerError, Peers};
@@ -120,7 +121,8 @@ async fn start_raft(context: &ReplicaContext, term_floor: u64) -> Raft {
     );
     let config = Arc::new(context.settings.build_raft_config());
     let network = Network(context.peers.clone());
-    let starting = Raft::new(*own_index, config, network, log.clone(), applier);
+    let storage = LogStorage(context.peers.clone());
+    let starting = Raft::new(*own_index, config, network, storage, applier);
     let result = Runtime::scope(host.get_random_u64(), starting).await;
     result.unwrap_or_else(|error| panic!("cannot start Raft from the recovered log: {error}"))
 }

@@ -1,5 +1,6 @@
 //! Collects the attestations of a committed epoch from the pool of checkers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -13,7 +14,10 @@ use buttonwood_protocol::{
 };
 use buttonwood_transport::{RpcClient, race_staggered};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use super::Chain;
 use crate::state::Epoch;
@@ -21,6 +25,10 @@ use crate::state::tables::decode_value;
 
 /// The transport notices a dead checker sooner. This covers the largest witness on a busy one.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A further checker is asked after twice the duration of the last check, within these limits. So a
+/// slow checker is replaced, but a pool in which all are slow gets few duplicates.
+const MIN_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// The pause after every checker has failed once.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Spaces the handovers of a group in which no replica has the key.
@@ -36,11 +44,18 @@ pub struct Refusal {
     pub cause: String,
 }
 
+/// Why a checker has not attested.
+enum Failure {
+    Refused(Refusal),
+    Retriable(String),
+}
+
 pub struct Attester<'a> {
     chain: &'a Chain,
     checkers: Vec<RpcClient<CheckerService>>,
     /// The index of the checker to ask first, modulo their count.
     preferred_index: AtomicUsize,
+    hedge_delay: Mutex<Duration>,
 }
 
 impl<'a> Attester<'a> {
@@ -53,6 +68,7 @@ impl<'a> Attester<'a> {
             chain,
             checkers: checkers.map(|node| RpcClient::new(endpoint, node)).collect(),
             preferred_index: AtomicUsize::new(chain.id.0 as usize),
+            hedge_delay: Mutex::new(MIN_HEDGE_DELAY),
         }
     }
 
@@ -79,7 +95,7 @@ impl<'a> Attester<'a> {
                 "checkers_unavailable",
                 format!("fewer than {threshold} checkers attest: {failure}"),
             );
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            sleep(RETRY_INTERVAL).await;
         }
     }
 
@@ -96,7 +112,7 @@ impl<'a> Attester<'a> {
                 "missing_key",
                 format!("the sequencer lacks the chain's key {public_key}"),
             );
-            tokio::time::sleep(MISSING_KEY_DELAY).await;
+            sleep(MISSING_KEY_DELAY).await;
             context.registry.fetch_latest().await;
             if keys.get_key(public_key).is_none() {
                 replica.transfer_leadership().await;
@@ -115,8 +131,8 @@ impl<'a> Attester<'a> {
         Ok(encode(&witness).into())
     }
 
-    /// Asks each checker at most once, until there are `threshold` attestations. Returns the cause
-    /// of the last failure.
+    /// Asks each checker at most once, until there are `threshold` attestations. A slow call stays
+    /// pending beside the one that hedges it. Returns the cause of the last failure.
     async fn ask_checkers(
         &self,
         request: &CheckWitness,
@@ -127,43 +143,78 @@ impl<'a> Attester<'a> {
         let mut indexes = first_index..first_index + self.checkers.len();
         let mut failure = String::new();
         let get_checker = |index: usize| &self.checkers[index % self.checkers.len()];
-        while attestations.len() < threshold {
-            let attempts = indexes.clone().map(|index| get_checker(index).connect()).collect();
-            match race_staggered(attempts).await {
-                Some(Ok((0, ()))) => {}
-                Some(Ok((skipped_count, ()))) => {
-                    indexes.start += skipped_count;
-                    self.preferred_index.fetch_max(indexes.start, Ordering::Relaxed);
-                }
-                Some(Err(error)) => return Ok(error.to_string()),
-                None => break,
-            }
-            let calls =
-                indexes.by_ref().take(threshold - attestations.len()).map(|index| async move {
-                    (index, get_checker(index).call(request, CHECK_TIMEOUT).await)
-                });
-            for (index, result) in join_all(calls).await {
-                failure = match result {
-                    Ok(Ok(attestation)) => {
-                        attestations.retain(|held| held.checker != attestation.checker);
-                        attestations.push(attestation);
-                        continue;
-                    }
-                    Ok(Err(error @ CheckError::InvalidWitness { registry_version, .. })) => {
-                        if registry_version <= request.minimum_registry_version {
-                            let (reason, cause) = ("invalid_witness", error.to_string());
-                            return Err(Refusal { registry_version, reason, cause });
+        let (mut calls, mut pending_indexes) = (FuturesUnordered::new(), BTreeSet::new());
+        let mut hedge_count = 0;
+        while attestations.len() < threshold && !(calls.is_empty() && indexes.is_empty()) {
+            let needs_call = attestations.len() + calls.len() < threshold + hedge_count;
+            let connect = async {
+                race_staggered(indexes.clone().map(|index| get_checker(index).connect()).collect())
+                    .await
+            };
+            let hedge_delay = *self.hedge_delay.lock();
+            tokio::select! {
+                biased;
+                Some((index, result)) = calls.next() => {
+                    pending_indexes.remove(&index);
+                    match result {
+                        Ok(attestation) => {
+                            let Attestation { checker, .. } = attestation;
+                            attestations.retain(|held| held.checker != checker);
+                            attestations.push(attestation);
                         }
-                        // The checker's later version may require more retirement proofs.
-                        self.chain.context.registry.fetch_version(registry_version).await;
-                        error.to_string()
+                        Err(Failure::Refused(refusal)) => return Err(refusal),
+                        Err(Failure::Retriable(cause)) => {
+                            failure = cause;
+                            self.preferred_index.fetch_max(index + 1, Ordering::Relaxed);
+                        }
                     }
-                    Ok(Err(error)) => error.to_string(),
-                    Err(error) => error.to_string(),
-                };
-                self.preferred_index.fetch_max(index + 1, Ordering::Relaxed);
+                }
+                Some(connected) = connect, if needs_call => match connected {
+                    Ok((skipped_count, ())) => {
+                        let index = indexes.nth(skipped_count).expect("the checker was raced");
+                        if skipped_count > 0 {
+                            self.preferred_index.fetch_max(index, Ordering::Relaxed);
+                        }
+                        pending_indexes.insert(index);
+                        let call = self.call_checker(get_checker(index), request);
+                        calls.push(async move { (index, call.await) });
+                    }
+                    Err(error) => (failure, indexes.start) = (error.to_string(), indexes.end),
+                },
+                () = sleep(hedge_delay), if !needs_call && !indexes.is_empty() => {
+                    hedge_count += 1;
+                    let slow_index = pending_indexes.last().expect("a call is pending");
+                    self.preferred_index.fetch_max(slow_index + 1, Ordering::Relaxed);
+                }
             }
         }
         Ok(failure)
+    }
+
+    async fn call_checker(
+        &self,
+        checker: &RpcClient<CheckerService>,
+        request: &CheckWitness,
+    ) -> Result<Attestation, Failure> {
+        let started_at = Instant::now();
+        let cause = match checker.call(request, CHECK_TIMEOUT).await {
+            Ok(Ok(attestation)) => {
+                let hedge_delay = 2 * started_at.elapsed();
+                *self.hedge_delay.lock() = hedge_delay.clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
+                return Ok(attestation);
+            }
+            Ok(Err(error @ CheckError::InvalidWitness { registry_version, .. })) => {
+                if registry_version <= request.minimum_registry_version {
+                    let (reason, cause) = ("invalid_witness", error.to_string());
+                    return Err(Failure::Refused(Refusal { registry_version, reason, cause }));
+                }
+                // The checker's later version may require more retirement proofs.
+                self.chain.context.registry.fetch_version(registry_version).await;
+                error.to_string()
+            }
+            Ok(Err(error)) => error.to_string(),
+            Err(error) => error.to_string(),
+        };
+        Err(Failure::Retriable(cause))
     }
 }

@@ -7,4 +7,5 @@ mod leadership;
 mod loopback;
 mod random_faults;
 mod restart_gate;
+mod slow_disks;
 mod storage_faults;

@@ -88,6 +88,8 @@ struct Machine {
     status: ProcessStatus,
     disk: SimulatedDisk,
     clock_offset_ms: Arc<AtomicI64>,
+    /// Only the delays of `run_blocking` differ from the simulation's.
+    settings: Arc<Mutex<SimulationSettings>>,
     /// What happens when the disk reaches its scheduled crash.
     scheduled_failure: Failure,
     /// A panic whose message contains this is a process crash.
@@ -127,6 +129,7 @@ impl Simulation {
             status: ProcessStatus::Exited,
             disk: SimulatedDisk::default(),
             clock_offset_ms: Arc::default(),
+            settings: Arc::new(Mutex::new(self.settings.clone())),
             scheduled_failure: Failure::PowerLoss,
             allowed_panic: None,
         });
@@ -196,7 +199,7 @@ impl Simulation {
             name: machine.name.clone(),
             network: self.network.clone(),
             disk: machine.disk.clone(),
-            settings: self.settings.clone(),
+            settings: machine.settings.clone(),
             clock_offset_ms: machine.clock_offset_ms.clone(),
             random: Mutex::new(Random::from_rng(&mut self.random)),
             is_stopped: AtomicBool::new(false),
@@ -233,6 +236,16 @@ impl Simulation {
 
     pub fn set_clock_offset_ms(&mut self, machine: MachineId, offset_ms: i64) {
         self.machines[machine.0].clock_offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+
+    /// Replaces [`SimulationSettings::sync_ms`] for the machine's later syncs.
+    pub fn set_sync_ms(&mut self, machine: MachineId, sync_ms: RangeInclusive<u64>) {
+        self.machines[machine.0].settings.lock().sync_ms = sync_ms;
+    }
+
+    /// Replaces [`SimulationSettings::blocking_delay_ms`] for the machine's later jobs.
+    pub fn set_blocking_delay_ms(&mut self, machine: MachineId, delay_ms: RangeInclusive<u64>) {
+        self.machines[machine.0].settings.lock().blocking_delay_ms = delay_ms;
     }
 
     /// Returns the machine's disk. The handle refers to it only until the next failure or restart.

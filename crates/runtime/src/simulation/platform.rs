@@ -22,7 +22,7 @@ pub(super) struct ProcessContext {
     pub name: Arc<str>,
     pub network: SharedNetwork,
     pub disk: SimulatedDisk,
-    pub settings: SimulationSettings,
+    pub settings: Arc<Mutex<SimulationSettings>>,
     pub clock_offset_ms: Arc<AtomicI64>,
     pub random: Mutex<super::Random>,
     pub is_stopped: AtomicBool,
@@ -48,13 +48,14 @@ impl ProcessContext {
     }
 
     async fn run_blocking(self: Arc<Self>, work: Box<dyn FnOnce() + Send>) {
-        let start_delay_ms = self.settings.blocking_delay_ms.clone();
+        let start_delay_ms = self.settings.lock().blocking_delay_ms.clone();
         sleep_ms(self.use_random(|random| random.random_range(start_delay_ms))).await;
         let previous_sync_count = self.disk.get_sync_count();
         work();
         let sync_count = self.disk.get_sync_count() - previous_sync_count;
         self.use_network(|network| network.record_event(self.machine.0 as u64, sync_count));
-        let sync_ms = self.use_random(|random| random.random_range(self.settings.sync_ms.clone()));
+        let sync_ms = self.settings.lock().sync_ms.clone();
+        let sync_ms = self.use_random(|random| random.random_range(sync_ms));
         sleep_ms(sync_count * sync_ms).await;
     }
 }
@@ -67,7 +68,7 @@ async fn sleep_ms(duration_ms: u64) {
 
 impl Platform for Arc<ProcessContext> {
     fn get_unix_time_ms(&self) -> u64 {
-        let true_time_ms = self.settings.start_unix_time_ms + self.network.lock().now_ms;
+        let true_time_ms = self.settings.lock().start_unix_time_ms + self.network.lock().now_ms;
         true_time_ms.saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed))
     }
 

@@ -1,5 +1,6 @@
 //! Draws faults from the seed, within the fault model, and undoes each after a random time.
 
+mod delays;
 mod disks;
 mod partitions;
 mod processes;
@@ -38,6 +39,7 @@ const FAULTS: &[(&str, usize, Inject)] = &[
     ("blocked pipeline step", 2, |injector| injector.block_pipeline_step()),
     ("connection reset", 1, |injector| injector.reset_connections()),
     ("full disk", 2, |injector| injector.fill_disk()),
+    ("slow syncs in a group", 2, |injector| injector.delay_syncs()),
     ("disk loss", 3, |injector| injector.lose_any_disk()),
     ("disk loss beside a lagging peer", 2, |injector| injector.lose_acknowledged_entries()),
     ("disk loss beside a stale leader", 2, |injector| injector.lose_vote()),

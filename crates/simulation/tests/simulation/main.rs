@@ -7,4 +7,5 @@ mod refusals;
 mod restores;
 mod rotation;
 mod seeds;
+mod slow_nodes;
 mod support;

@@ -1,0 +1,81 @@
+//! Leadership in a group whose syncs take longer than the election timeout. All times are simulated.
+
+use buttonwood_replication::ReplicationSettings;
+use buttonwood_runtime::simulation::Failure;
+
+use crate::cluster::Cluster;
+
+const SYNC_MS: u64 = 3_000;
+/// The longest time until a follower of a silent leader campaigns, with some network delay.
+const DETECTION_MS: u64 = 2_000;
+
+fn start_cluster(seed: u64, slow_replicas: &[usize]) -> Cluster {
+    let mut cluster = Cluster::start_initialized(seed, ReplicationSettings::default());
+    cluster.commit_commands(0, 3);
+    cluster.run_for_ms(100);
+    for index in slow_replicas {
+        cluster.simulation.set_sync_ms(cluster.machines[*index], SYNC_MS..=SYNC_MS);
+    }
+    cluster
+}
+
+#[test]
+fn a_leader_keeps_its_term_while_every_sync_is_slow() {
+    let mut cluster = start_cluster(1, &[0, 1, 2]);
+    let role = cluster.get_role(0);
+    cluster.commit_commands(0, 5);
+    assert_eq!(cluster.get_role(0), role);
+}
+
+#[test]
+fn an_election_takes_three_slow_syncs() {
+    for slow_replicas in [&[1][..], &[1, 2]] {
+        for seed in 0..5 {
+            let mut cluster = start_cluster(seed, slow_replicas);
+            let started_at = cluster.simulation.get_elapsed();
+            cluster.simulation.fail_machine(cluster.machines[0], Failure::PowerLoss);
+            let leader = cluster.wait_for_leader(&[1, 2]);
+            // The candidate's vote, the voter's, and the leader's first entry.
+            let duration_ms = (cluster.simulation.get_elapsed() - started_at).as_millis() as u64;
+            assert!(
+                duration_ms < DETECTION_MS + 3 * SYNC_MS,
+                "{duration_ms} ms with slow replicas {slow_replicas:?}, seed {seed}"
+            );
+            cluster.commit_commands(leader, 2);
+            cluster.assert_converged(&[1, 2]);
+        }
+    }
+}
+
+#[test]
+fn a_replica_whose_vote_never_syncs_does_not_block_the_other_two() {
+    for seed in 0..5 {
+        let mut cluster = start_cluster(seed, &[]);
+        cluster.simulation.set_sync_ms(cluster.machines[1], 600_000..=600_000);
+        cluster.simulation.set_paused(cluster.machines[0], true);
+        cluster.run_for_ms(DETECTION_MS);
+        cluster.simulation.set_paused(cluster.machines[0], false);
+        cluster.run_for_ms(2 * DETECTION_MS);
+        assert!(cluster.is_leader(0) || cluster.is_leader(2), "seed {seed}");
+        cluster.assert_converged(&[0, 2]);
+    }
+}
+
+/// After its sync, the voter's election timer has expired, and the third replica would grant its
+/// pre-vote before the winner's first heartbeat arrives.
+#[test]
+fn a_slow_voter_does_not_depose_the_leader_that_it_has_just_elected() {
+    for seed in 0..10 {
+        let mut cluster = start_cluster(seed, &[0, 1, 2]);
+        let term = cluster.get_status(0).term;
+        cluster.simulation.set_paused(cluster.machines[0], true);
+        cluster.run_for_ms(DETECTION_MS);
+        cluster.simulation.set_paused(cluster.machines[0], false);
+        cluster.run_for_ms(100);
+        let leader = cluster.wait_for_leader(&[0, 1, 2]);
+        cluster.commit_commands(leader, 1);
+        // One more term follows if both followers campaigned at once.
+        let election_count = cluster.get_status(leader).term - term;
+        assert!(election_count <= 2, "{election_count} elections, seed {seed}");
+    }
+}

@@ -1,0 +1,114 @@
+//! Slow disks and slow checkers, on nodes that stay connected. All times are simulated.
+
+use std::ops::RangeInclusive;
+
+use buttonwood_protocol::{ClaimMode, GroupId, NodeId};
+use buttonwood_runtime::simulation::SimulationSettings;
+use buttonwood_simulation::{Cluster, Configuration, Workload};
+use buttonwood_transport::testing::list_replicas;
+
+use crate::support::*;
+
+const SLOW_SYNC_MS: RangeInclusive<u64> = 1_000..=5_000;
+/// A checker verifies a witness with this many exits on a blocking thread.
+const LARGE_OUTPUT_COUNT: usize = 1_000;
+
+fn set_sync_ms(cluster: &mut Cluster, groups: &[GroupId], sync_ms: RangeInclusive<u64>) {
+    for node in groups.iter().flat_map(|group| list_replicas(*group)) {
+        cluster.simulation.set_sync_ms(cluster.get_machine(node), sync_ms.clone());
+    }
+}
+
+/// Pauses the leader of `group` until its followers have started an election.
+fn force_election(cluster: &mut Cluster, group: GroupId) {
+    let leader = cluster.wait_for_leader(group);
+    let machine = cluster.get_machine(leader);
+    cluster.simulation.set_paused(machine, true);
+    cluster.simulation.run_for(2 * SECOND);
+    cluster.simulation.set_paused(machine, false);
+}
+
+/// Returns the time from the submission of a large withdrawal to its receipt.
+fn measure_withdrawal_ms(cluster: &mut Cluster) -> u64 {
+    let started_at = cluster.simulation.get_elapsed();
+    cluster.run_as_operator("withdrawing", |client| async move {
+        let withdrawal = sign_withdrawal(&client, LARGE_OUTPUT_COUNT, ClaimMode::Automatic);
+        client.submit_operations(vec![withdrawal]).await;
+    });
+    (cluster.simulation.get_elapsed() - started_at).as_millis() as u64
+}
+
+fn run_with_slow_disks(slow_groups: &[GroupId]) {
+    let mut cluster = Cluster::start(Configuration::new(1));
+    let workload = Workload::start(&cluster);
+    cluster.simulation.run_for(2 * SECOND);
+    workload.stop();
+    set_sync_ms(&mut cluster, slow_groups, SLOW_SYNC_MS);
+    slow_groups.iter().for_each(|group| force_election(&mut cluster, *group));
+    let slow_ms = measure_withdrawal_ms(&mut cluster);
+    assert!(slow_ms < 60_000, "a withdrawal on slow disks took {slow_ms} ms");
+
+    set_sync_ms(&mut cluster, slow_groups, SimulationSettings::default().sync_ms);
+    let recovery_ms = measure_withdrawal_ms(&mut cluster);
+    // The syncs that have begun are still slow.
+    assert!(recovery_ms < SLOW_SYNC_MS.end() + 2_000, "recovery took {recovery_ms} ms");
+    workload.finish(&mut cluster);
+    settle_and_check(&mut cluster);
+}
+
+#[test]
+fn a_chain_with_slow_disks_elects_a_sequencer_and_certifies_epochs() {
+    run_with_slow_disks(&[GroupId::Chain(SOURCE)]);
+}
+
+#[test]
+fn an_aggregator_with_slow_disks_elects_a_leader_and_certifies_epochs() {
+    run_with_slow_disks(&[GroupId::Aggregator]);
+}
+
+#[test]
+fn a_network_whose_disks_are_all_slow_certifies_epochs() {
+    run_with_slow_disks(&[
+        GroupId::Aggregator,
+        GroupId::Chain(SOURCE),
+        GroupId::Chain(DESTINATION),
+    ]);
+}
+
+/// Starts a network in which the first `slow_count` checkers, which `SOURCE` prefers, answer pings
+/// but delay each large witness by `delay_ms`.
+fn start_with_slow_checkers(
+    configuration: Configuration,
+    slow_count: u16,
+    delay_ms: u64,
+) -> Cluster {
+    let mut cluster = Cluster::start(configuration);
+    for index in 0..slow_count {
+        let machine = cluster.get_machine(NodeId::Checker(index));
+        cluster.simulation.set_blocking_delay_ms(machine, delay_ms..=delay_ms);
+    }
+    cluster
+}
+
+#[test]
+fn a_slow_or_hung_checker_delays_one_epoch_briefly() {
+    for (checker_count, attestation_threshold, slow_count) in [(2, 1, 1), (3, 2, 1), (4, 1, 2)] {
+        for delay_ms in [8_000, 600_000] {
+            let configuration =
+                Configuration { checker_count, attestation_threshold, ..Configuration::new(1) };
+            let mut cluster = start_with_slow_checkers(configuration, slow_count, delay_ms);
+            let durations_ms = [(); 2].map(|()| measure_withdrawal_ms(&mut cluster));
+            assert!(
+                durations_ms[0] < 2_500 * u64::from(slow_count) && durations_ms[1] < 500,
+                "{durations_ms:?} ms with {slow_count} of {checker_count} delayed by {delay_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_first_answer_counts_when_every_checker_is_slow() {
+    let mut cluster = start_with_slow_checkers(Configuration::new(1), 2, 3_000);
+    let duration_ms = measure_withdrawal_ms(&mut cluster);
+    assert!((3_000..3_500).contains(&duration_ms), "{duration_ms} ms");
+}
