@@ -16,7 +16,7 @@ use buttonwood_storage::StoreSnapshot;
 use foldhash::{HashMap, HashSet};
 
 use super::claim_selection::ClaimAdmission;
-use super::job::{ClaimDecisions, ClaimOrigin, Job, OperationJob, VerifiedJob};
+use super::job::{ClaimDecisions, ClaimOrigin, Job, OperationJob, QueuedOperation, VerifiedJob};
 use super::prefetch::prefetch_operations;
 use crate::state::tables::{self, ItemLocation};
 use crate::state::{BalanceCache, DraftLedger, EpochEntry, State};
@@ -198,13 +198,13 @@ impl Draft {
     ) -> Option<OperationJob> {
         while let Some(next) = job.operations.as_slice().first() {
             let output_count =
-                next.as_ref().map_or(0, |signed| signed.operation.get_outputs().len());
+                next.as_ref().map_or(0, |queued| queued.signed.operation.get_outputs().len());
             if !self.has_room(get_operation_bytes(output_count), (2 * output_count).max(1)) {
                 return Some(job);
             }
             let count_before = self.operations.len();
-            let result = job.operations.next()?.and_then(|signed| {
-                let result = self.add_operation(signed, job.absent_from.as_ref(), state, allowance);
+            let result = job.operations.next()?.and_then(|queued| {
+                let result = self.add_operation(queued, job.absent_from.as_ref(), state, allowance);
                 let height = match &result {
                     Ok(location) => location.height,
                     Err(error) if error.is_retriable() => Height(0),
@@ -228,12 +228,12 @@ impl Draft {
     /// Returns the location of the operation that has `signed`'s transfer id, adding it if it is new.
     fn add_operation(
         &mut self,
-        signed: SignedOperation,
+        QueuedOperation { sender, signed }: QueuedOperation,
         absent_from: Option<&StoreSnapshot>,
         state: &State,
         allowance: ExitAllowance,
     ) -> Result<ItemLocation, ApiError> {
-        let (sender, operation) = (signed.compute_sender(), &signed.operation);
+        let operation = &signed.operation;
         let key = (sender, operation.transfer_id);
         if let Some(&index) = self.operation_indexes.get(&key) {
             return Ok(ItemLocation { height: self.height, index });

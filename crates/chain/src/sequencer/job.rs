@@ -2,7 +2,7 @@
 
 use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, DeliveryPath};
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{ClaimBundle, Height, SignedOperation, VerifiedClaims};
+use buttonwood_protocol::{Address, ClaimBundle, Height, SignedOperation, VerifiedClaims};
 use buttonwood_storage::StoreSnapshot;
 use tokio::sync::oneshot;
 
@@ -18,9 +18,15 @@ pub enum Job<B = ClaimBundle> {
 /// A job whose signatures or proofs have been checked.
 pub type VerifiedJob = Job<VerifiedClaims>;
 
+/// An operation with its signer's address, which every later step needs and which costs a hash.
+pub struct QueuedOperation {
+    pub sender: Address,
+    pub signed: SignedOperation,
+}
+
 pub struct OperationJob {
     /// The operations that are not yet decided. An error stands for one that failed a check.
-    pub operations: std::vec::IntoIter<Result<SignedOperation, ApiError>>,
+    pub operations: std::vec::IntoIter<Result<QueuedOperation, ApiError>>,
     /// A flush that holds none of the operations' transfer ids.
     pub absent_from: Option<StoreSnapshot>,
     pub decisions: OperationDecisions,
@@ -55,9 +61,15 @@ pub struct ClaimDecisions {
     pub credited_count: usize,
 }
 
+impl From<SignedOperation> for QueuedOperation {
+    fn from(signed: SignedOperation) -> Self {
+        Self { sender: signed.compute_sender(), signed }
+    }
+}
+
 impl OperationJob {
     pub fn new(
-        operations: Vec<Result<SignedOperation, ApiError>>,
+        operations: Vec<Result<QueuedOperation, ApiError>>,
     ) -> (Self, oneshot::Receiver<OperationDecisions>) {
         let (reply, receiver) = oneshot::channel();
         let decisions = OperationDecisions::default();
@@ -90,7 +102,9 @@ impl Job {
         match self {
             Self::Operations(job) => {
                 let operations = job.operations.as_slice().iter().flatten();
-                operations.map(|signed| signed.operation.get_outputs().len().max(1) as u64).sum()
+                operations
+                    .map(|queued| queued.signed.operation.get_outputs().len().max(1) as u64)
+                    .sum()
             }
             Self::Claims(job) => job.bundle.exits.len() as u64 + BUNDLE_CREDIT_OVERHEAD,
         }

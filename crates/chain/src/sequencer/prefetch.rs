@@ -15,8 +15,8 @@ const LOOKUP_COST: Duration = Duration::from_micros(10);
 
 /// Sets `absent_from` if `flushed` holds none of the job's transfer ids.
 pub fn look_up_transfer_ids(job: &mut OperationJob, flushed: &StoreSnapshot) {
-    let has_repeat = job.operations.as_slice().iter().flatten().any(|signed| {
-        OPERATIONS.is_in_snapshot(flushed, &(signed.compute_sender(), signed.operation.transfer_id))
+    let has_repeat = job.operations.as_slice().iter().flatten().any(|queued| {
+        OPERATIONS.is_in_snapshot(flushed, &(queued.sender, queued.signed.operation.transfer_id))
     });
     job.absent_from = (!has_repeat).then(|| flushed.clone());
 }
@@ -46,9 +46,8 @@ pub fn prefetch_operations(
         if is_outdated(job) {
             look_up_transfer_ids(job, &store.get_flushed_snapshot());
         }
-        let keys = job.operations.as_slice().iter().flatten().flat_map(|signed| {
-            let sender = signed.compute_sender();
-            signed.operation.get_outputs().iter().map(move |output| (sender, output.token))
+        let keys = job.operations.as_slice().iter().flatten().flat_map(|queued| {
+            queued.signed.operation.get_outputs().iter().map(|output| (queued.sender, output.token))
         });
         balances.read_missing(store, keys)
     });

@@ -109,8 +109,8 @@ fn verify_chunk(
         Job::Claims(_) => None,
     });
     let operations = Vec::from_iter(operation_jobs.flatten().filter(|operation| operation.is_ok()));
-    let signed = operations.iter().filter_map(|operation| operation.as_ref().ok());
-    let checks = Vec::from_iter(signed.map(|signed| signed.build_check(network)));
+    let queued = operations.iter().filter_map(|operation| operation.as_ref().ok());
+    let checks = Vec::from_iter(queued.map(|queued| queued.signed.build_check(network)));
     for (operation, is_valid) in operations.into_iter().zip(verify_signatures(&checks, random_seed))
     {
         if !is_valid {

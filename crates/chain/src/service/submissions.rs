@@ -58,7 +58,7 @@ impl Call<'_> {
             }));
             let validated = operations.into_iter().map(|signed| {
                 signed.operation.validate(chain, chain_count)?;
-                Ok(signed)
+                Ok(signed.into())
             });
             (identities, OperationJob::new(validated.collect()))
         });
