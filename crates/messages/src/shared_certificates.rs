@@ -15,14 +15,16 @@ type Results = Vec<Result<OperationReceipt, ApiError>>;
 type Entry<C, I, E> = Result<(Option<C>, I), E>;
 
 pub(crate) fn write_results<W: Write>(results: &Results, writer: &mut W) -> io::Result<()> {
+    // Written as a `Vec` of entries, without building one: a frame is measured and then encoded.
+    u32::try_from(results.len()).map_err(io::Error::other)?.serialize(writer)?;
     let mut previous = None;
-    let entries = results.iter().map(|result| {
+    let mut entries = results.iter().map(|result| {
         let OperationReceipt { certificate, inclusion } = result.as_ref()?;
         let is_repeat =
             previous.replace(certificate).is_some_and(|it| Arc::ptr_eq(it, certificate));
         Ok(((!is_repeat).then_some(certificate), inclusion))
     });
-    Vec::<Entry<_, _, &ApiError>>::from_iter(entries).serialize(writer)
+    entries.try_for_each(|entry: Entry<_, _, &ApiError>| entry.serialize(writer))
 }
 
 pub(crate) fn read_results<R: Read>(reader: &mut R) -> io::Result<Results> {
