@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_messages::chain::{
-    ClientId, MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS, SubmitOperations,
-};
+use buttonwood_messages::chain::{ClientId, SubmitOperations, is_within_batch_limits};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, OperationReceipt, SignedOperation};
 use parking_lot::Mutex;
@@ -80,8 +78,10 @@ impl Route {
 
 impl Batch {
     fn has_capacity(&self, operation_count: usize, item_count: usize) -> bool {
-        self.operations.len() + operation_count <= MAX_BATCH_OPERATIONS
-            && self.item_count + item_count <= MAX_BATCH_OUTPUTS
+        is_within_batch_limits(
+            self.operations.len() + operation_count,
+            self.item_count + item_count,
+        )
     }
 
     fn add_member(&mut self, operations: Vec<SignedOperation>, permit: &Arc<Permit>) -> Departure {

@@ -8,7 +8,7 @@ use buttonwood_api::field::{check_length, refuse_field};
 use buttonwood_api::limits::MAX_REQUEST_OPERATIONS;
 use buttonwood_api::{Detail, proto};
 use buttonwood_messages::ApiError;
-use buttonwood_messages::chain::{ClientId, MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS};
+use buttonwood_messages::chain::{ClientId, is_within_batch_limits};
 use buttonwood_protocol::{ChainId, SignedOperation};
 use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
@@ -94,8 +94,7 @@ impl Dispatch {
         let item_count = count_items(&signed);
         let groups = self.groups.entry((signed.operation.chain, format)).or_default();
         if groups.last().is_none_or(|group| {
-            group.ids.len() == MAX_BATCH_OPERATIONS
-                || group.item_count + item_count > MAX_BATCH_OUTPUTS
+            !is_within_batch_limits(group.ids.len() + 1, group.item_count + item_count)
         }) {
             groups.push(Group::default());
         }

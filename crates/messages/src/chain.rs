@@ -30,6 +30,12 @@ pub const MAX_BATCH_OUTPUTS: usize = 10_000;
 /// at a fixed 10 s cadence.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// Returns whether one [`SubmitOperations`] can hold this many operations and outputs.
+#[inline]
+pub fn is_within_batch_limits(operation_count: usize, output_count: usize) -> bool {
+    operation_count <= MAX_BATCH_OPERATIONS && output_count <= MAX_BATCH_OUTPUTS
+}
+
 pub struct ChainService;
 
 /// Identifies one client of a gateway, for fair queueing.
