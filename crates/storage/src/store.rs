@@ -53,6 +53,12 @@ pub struct Store {
     generation: Arc<Generation>,
 }
 
+impl LowerLayers {
+    fn is_last_flush(&self, snapshot: &StoreSnapshot) -> bool {
+        Arc::ptr_eq(&snapshot.tables, &self.tables)
+    }
+}
+
 impl Store {
     /// Opens the store at its last flush, which is durable when this returns. It may be empty.
     pub fn open(directory: &DataDirectory) -> Result<Self> {
@@ -95,9 +101,7 @@ impl Store {
         let layers = self.lower_layers.read();
         match layers.frozen.as_ref().and_then(|frozen| frozen.get(key)) {
             Some(value) => Ok(value.clone()),
-            None if absent_from.is_some_and(|it| Arc::ptr_eq(&it.tables, &layers.tables)) => {
-                Ok(None)
-            }
+            None if absent_from.is_some_and(|it| layers.is_last_flush(it)) => Ok(None),
             None => layers.tables.get(key),
         }
     }
@@ -205,7 +209,7 @@ impl Store {
     }
 
     pub fn is_last_flush(&self, snapshot: &StoreSnapshot) -> bool {
-        Arc::ptr_eq(&snapshot.tables, &self.lower_layers.read().tables)
+        self.lower_layers.read().is_last_flush(snapshot)
     }
 
     /// Starts to build a replacement for this store, without IO. This store stays usable.
