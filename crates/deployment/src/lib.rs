@@ -36,6 +36,7 @@ pub use addresses::NodeAddresses;
 pub use admin::{Publication, RegistryAdmin};
 pub use backup::{BACKUP_MAGIC, BackupError, BackupSummary};
 pub use buttonwood_chain::{ChainSettings, EpochCadence};
+pub use buttonwood_protocol::list_replicas;
 pub use buttonwood_replication::Role;
 pub use config::NodeConfig;
 pub use deployment::Deployment;
@@ -47,6 +48,6 @@ pub use member::{Admission, AdmissionRequest, Member, ReplicaAddresses, Requeste
 pub use network_health::NodeHealth;
 pub use operator::Operator;
 pub use run::{NodeLifetime, prepare_node_process, run_node};
-pub use spec::{ChainSpec, NetworkSpec, RoleSettings, list_replicas};
+pub use spec::{ChainSpec, NetworkSpec, RoleSettings};
 pub use supervision::*;
 pub use topology::{HostAddresses, HostRole, HostSpec, Topology};

@@ -7,8 +7,8 @@ use buttonwood_chain::{ChainSettings, EpochCadence};
 use buttonwood_checker::CheckerSettings;
 use buttonwood_gateway::GatewaySettings;
 use buttonwood_protocol::{
-    Address, Allocation, Amount, ChainId, GroupId, NodeId, Position, Quota, REPLICA_COUNT, TokenId,
-    TokenListing,
+    Address, Allocation, Amount, ChainId, GroupId, NodeId, Position, Quota, TokenId, TokenListing,
+    list_replicas,
 };
 use buttonwood_relayer::RelayerSettings;
 use serde::Deserialize;
@@ -123,8 +123,4 @@ impl NetworkSpec {
             .chain(chains.flat_map(list_replicas))
             .collect()
     }
-}
-
-pub fn list_replicas(group: GroupId) -> impl Iterator<Item = NodeId> {
-    (0..REPLICA_COUNT).map(move |index| NodeId::Replica { group, index })
 }

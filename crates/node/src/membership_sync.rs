@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    GroupId, KeyHolder, NodeId, NodeRecord, PublicKey, REPLICA_COUNT, RegistryVersion,
-    SignedNodeRecord,
+    GroupId, KeyHolder, NodeId, NodeRecord, PublicKey, RegistryVersion, SignedNodeRecord,
+    list_replicas,
 };
 use buttonwood_runtime::RateLimiter;
 use buttonwood_transport::{Endpoint, RpcClient, Service, TransportError, serve_rpc};
@@ -207,8 +207,7 @@ impl MembershipSync {
 
     async fn run_pulls(&self) {
         let (endpoint, host) = (&self.context.endpoint, self.context.get_host());
-        let replicas =
-            (0..REPLICA_COUNT).map(|index| NodeId::Replica { group: GroupId::Aggregator, index });
+        let replicas = list_replicas(GroupId::Aggregator);
         let replicas =
             Vec::from_iter(replicas.filter(|replica| *replica != endpoint.get_node_id()));
         let first_index = host.get_random_u64() as usize % replicas.len();

@@ -61,7 +61,7 @@ pub use key_holder::KeyHolder;
 pub use keys::{PublicKey, SecretKey, Signature, SignatureCheck, verify_signatures};
 pub use ledger::{Ledger, LedgerBatch, LedgerError, LedgerState};
 pub use node_record::{
-    GroupId, NodeId, NodeRecord, NodeRecordError, REPLICA_COUNT, SignedNodeRecord,
+    GroupId, NodeId, NodeRecord, NodeRecordError, REPLICA_COUNT, SignedNodeRecord, list_replicas,
 };
 pub use nullifier_set::{Gap, NullifierSet};
 pub use operation::{Action, Operation, OperationError, Output, SignedOperation};

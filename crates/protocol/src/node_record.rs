@@ -34,6 +34,10 @@ pub enum NodeId {
     Gateway(u16),
 }
 
+pub fn list_replicas(group: GroupId) -> impl Iterator<Item = NodeId> {
+    (0..REPLICA_COUNT).map(move |index| NodeId::Replica { group, index })
+}
+
 impl NodeId {
     /// Returns the Raft group of which this node is a replica.
     pub fn get_group(self) -> Option<GroupId> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use buttonwood_protocol::{
-    GroupId, NetworkId, NodeId, NodeRecord, REPLICA_COUNT, SecretKey, SignedNodeRecord, encode,
+    GroupId, NetworkId, NodeId, NodeRecord, SecretKey, SignedNodeRecord, encode,
 };
 use buttonwood_runtime::Host;
 
@@ -89,6 +89,7 @@ pub fn derive_credential(node: NodeId, incarnation: u64) -> SecretKey {
     SecretKey::from_seed(seed)
 }
 
+/// [`buttonwood_protocol::list_replicas`] for tests that need a slice.
 pub fn list_replicas(group: GroupId) -> Vec<NodeId> {
-    (0..REPLICA_COUNT).map(|index| NodeId::Replica { group, index }).collect()
+    buttonwood_protocol::list_replicas(group).collect()
 }
