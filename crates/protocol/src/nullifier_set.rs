@@ -19,6 +19,19 @@ pub struct Gap {
 impl Gap {
     /// The end of each source's last gap.
     pub const OPEN_END: Position = Position(u64::MAX);
+
+    /// Returns up to `limit` consecutive gaps of a source. `find_gap` returns the first one that ends
+    /// after a position.
+    pub fn list_consecutive(
+        from: Position,
+        limit: usize,
+        mut find_gap: impl FnMut(Position) -> Self,
+    ) -> Vec<Self> {
+        let gaps = std::iter::successors(Some(find_gap(from)), |gap| {
+            (gap.end != Self::OPEN_END).then(|| find_gap(gap.end))
+        });
+        gaps.take(limit).collect()
+    }
 }
 
 #[derive(Debug, Default)]

@@ -90,11 +90,7 @@ impl ClaimSink for Sequencer {
 
     async fn list_gaps(&self, source: ChainId, from: Position, limit: usize) -> Vec<Gap> {
         let State { machine, store } = &mut *self.chain.replica.lock_state().await;
-        let first = machine.find_gap(store, source, from);
-        let gaps = std::iter::successors(Some(first), |gap| {
-            (gap.end != Gap::OPEN_END).then(|| machine.find_gap(store, source, gap.end))
-        });
-        gaps.take(limit).collect()
+        Gap::list_consecutive(from, limit, |position| machine.find_gap(store, source, position))
     }
 
     fn submit(

@@ -59,10 +59,7 @@ impl ClaimSink for Chain {
 
     async fn list_gaps(&self, source: ChainId, from: Position, limit: usize) -> Vec<Gap> {
         let state = &mut self.sealer.lock().await.state;
-        let gaps = std::iter::successors(Some(state.find_gap(source, from)), |gap| {
-            (gap.end != Gap::OPEN_END).then(|| state.find_gap(source, gap.end))
-        });
-        gaps.take(limit).collect()
+        Gap::list_consecutive(from, limit, |position| state.find_gap(source, position))
     }
 
     fn submit(
