@@ -219,6 +219,9 @@ load, so these times are no benchmark.
   replacement: its data directory appeared 12 ms after `node.toml`. The harness detached that process as the old one,
   and started a second on the same ports, which exited. The first still wrote `learned.bin` 1.7 s later, and was then
   killed as the old one. The run was not repeated, so that replica's recovery is unchecked.
+  Later, `a_replacement_starts_once_when_another_fault_restarts_its_replica` reproduced it in 2 of 3 runs. Taking the
+  lock would not have sufficed, because a process that starts just before the edit also reads the new files. The
+  harness now waits until the old process listens, detaches it, and keeps the node down during the edit.
 - **`isolation` had no unit test with an altered history.** `390de8c` adds one.
 - In `disk-loss`, the four replicas under `fill_disk` stopped with a panic in their log or store writes, as designed.
 - The second check's slow return after a pause did not recur: the paused chain's p99 was 152.2 s for a pause of 150 s.
