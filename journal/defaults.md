@@ -30,15 +30,25 @@ The options below were compared by reasoning, and only the chosen ones were buil
 
 | Option | Why not |
 |---|---|
-| Transfer ids from the payments alone | A single batch takes its id from the name, because a payout of one base unit has no room for a guard |
+| Transfer ids from the payments alone | A single batch took its id from the name, because a payout of one base unit had no room for a guard |
 | One marker for each set of payments | It cannot tell a resumed run from a mistyped one after a kill between the marker and the name's guards, and two concurrent runs both pass |
 | A flag such as `--again` | A monthly script would always pass it, and a typo would pay twice again |
 | Digest guards and `--repeat-of NAME` | Chosen |
 
 Digest guards mirror the name's guards: their ids come from the payments and the repeated name, and their amounts
 encode the new name. So each payout has at most one successor, and a typo in either name pays nothing. They cost one
-more epoch and usually one to three more self-transfers. A payout of exactly one base unit cannot encode a name.
-It is refused if its guard exists, but two concurrent runs of it under different names can both pay.
+more epoch and usually one to three more self-transfers.
+
+The first version had three defects, all fixed in the client:
+
+| Defect | Cause | Fix |
+|---|---|---|
+| Two concurrent names could both pay a payout of one base unit, and a run that was killed after its guard could not resume | A guard's amount was at most the total, so there was one possible guard, which encodes nothing | The limit is at least 2. A wallet that holds only 1 is refused before it pays. |
+| Two concurrent runs could both lose | The guards' ids were fixed, so each run could win some of them | Each id is the hash of the previous guard. Two runs share ids only up to their first differing guard, and that one decides. |
+| After that, a single batch could never be paid | It had no name guards, so `--repeat-of` found no payout | Every payout has name guards, which costs a single batch one more epoch |
+
+Submitting the guards one at a time also yields a winner, but takes up to 128 epochs. Encoding the name in which ids
+exist needs no balance, but relies on reads of absent ids, which no proof covers.
 
 ### Forged node records
 

@@ -20,11 +20,11 @@ These were compared by reasoning; only the last was built.
 | A new operation that only records a hash | Unfunded keys could grow a chain's state, which they cannot today. |
 | Name and digest, with guards | Chosen |
 
-A guard is a transfer from the wallet to itself whose id depends only on the name and whose token and
-amount encode part of the digest. The amount is at most the file's total, so a file with a total of `n`
+A guard is a transfer from the wallet to itself whose token and amount encode part of the digest.
+The first one's id depends only on the name. The amount is at most the file's total, so a file with a total of `n`
 base units needs `64 / log2(n)` guards, usually one to three. No row is sent before all guards have
-receipts, so at most one set of payments ever passes under a name. Two different files that race can both
-lose, which uses up the name and pays nothing. The cost is a few odd self-transfers in the wallet's
+receipts, so at most one set of payments ever passes under a name. Of two different files that race, one
+wins. The cost is a few odd self-transfers in the wallet's
 history.
 
 The default name is a constant. No rule can tell an edited file from a new one, or next month's run from a

@@ -2,12 +2,12 @@
 //!
 //! A chain executes each transfer id once, so every run of one plan, on any machine, pays each row
 //! at most once. The ids of the payments cover the digest of all payments, and so would differ for
-//! an edited file. *Guards* rule that out: they are transfers from the wallet to itself whose ids
-//! depend only on the name, and whose amounts encode the digest. No row is paid until all guards
+//! an edited file. *Guards* rule that out: they are transfers from the wallet to itself whose first
+//! id depends only on the name, and whose amounts encode the digest. No row is paid until all guards
 //! have executed, and those of an edited file conflict with the original's.
 //!
 //! The ids also cover the name, and so would differ for a mistyped one. *Digest guards* rule that
-//! out in the same way: their ids depend on the digest, and their amounts encode the name.
+//! out in the same way: their first id depends on the digest, and their amounts encode the name.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,6 +21,8 @@ use sha2::{Digest, Sha256};
 pub const MAX_BATCH_ROWS: usize = 100;
 /// Two different files have the same guards with a probability of about `2^-GUARD_BITS`.
 const GUARD_BITS: u32 = 64;
+/// A guard with fewer possible amounts encodes nothing.
+const MIN_GUARD_LIMIT: Amount = Amount(2);
 
 /// The payments of one operation: one local transfer, or a withdrawal to one destination.
 pub struct Batch {
@@ -37,13 +39,14 @@ pub struct Plan {
     /// For each payment, its index among the file's rows.
     pub row_indexes: Vec<usize>,
     pub batches: Vec<Batch>,
-    /// Empty for a single batch, which takes the first guard's id and so guards itself.
+    /// They conflict with those of other payments under the same name.
     pub name_guards: Vec<(TransferId, Action)>,
     /// They conflict with those of the same payments under another name.
     pub digest_guards: Vec<(TransferId, Action)>,
+    /// The largest amount that a guard may have, by token. The wallet must hold it.
+    pub guard_limits: BTreeMap<TokenId, Amount>,
     sender: Address,
     digest: Hash,
-    totals: BTreeMap<TokenId, Amount>,
 }
 
 fn hash_parts(domain: &str, name: &str, digest: &Hash, index: usize) -> [u8; 16] {
@@ -51,8 +54,8 @@ fn hash_parts(domain: &str, name: &str, digest: &Hash, index: usize) -> [u8; 16]
     hash[..16].try_into().expect("a hash has 32 bytes")
 }
 
-fn derive_guard_id(name: &str, index: usize) -> TransferId {
-    TransferId(hash_parts("guard-id", name, &Hash::default(), index))
+fn derive_first_guard_id(name: &str) -> TransferId {
+    TransferId(hash_parts("guard-id", name, &Hash::default(), 0))
 }
 
 /// Returns the sum for each token, or a token whose sum overflows.
@@ -93,18 +96,15 @@ impl Plan {
                 start += chunk.len();
             }
         }
-        let name_guards = match &mut batches[..] {
-            [batch] => {
-                batch.transfer_id = derive_guard_id(name, 0);
-                Vec::new()
-            }
-            _ => build_guards(name, sender, &digest, totals, |index| derive_guard_id(name, index)),
-        };
-        let digest_guards = build_guards(name, sender, &digest, totals, |index| {
-            let repeated_name = repeated_name.unwrap_or_default();
-            TransferId(hash_parts("digest-guard-id", repeated_name, &digest, index))
-        });
-        let totals = totals.clone();
+        let mut guard_limits = totals.clone();
+        if count_pairs(totals) < MIN_GUARD_LIMIT.0 {
+            guard_limits.insert(payments[0].token, MIN_GUARD_LIMIT);
+        }
+        let first_digest_guard_id =
+            hash_parts("digest-guard-id", repeated_name.unwrap_or_default(), &digest, 0);
+        let [name_guards, digest_guards] =
+            [derive_first_guard_id(name), TransferId(first_digest_guard_id)]
+                .map(|first_id| build_guards(name, sender, &digest, &guard_limits, first_id));
         Self {
             source,
             payments,
@@ -112,15 +112,10 @@ impl Plan {
             batches,
             name_guards,
             digest_guards,
+            guard_limits,
             sender,
             digest,
-            totals,
         }
-    }
-
-    /// Returns `false` for a payout of one base unit, whose digest guard is the same under any name.
-    pub fn can_encode_name(&self) -> bool {
-        count_pairs(&self.totals) > 1
     }
 
     pub fn build_action(&self, batch: &Batch) -> Action {
@@ -145,42 +140,43 @@ impl Plan {
         (TransferId(hash_parts("naming-marker-id", "", &Hash::default(), 0)), action)
     }
 
-    /// Returns the operations whose ids depend only on `name`, for these payments under that name.
-    pub fn list_named_operations(&self, name: &str) -> Vec<(TransferId, Action)> {
-        let derive_id = |index| derive_guard_id(name, index);
-        match &self.batches[..] {
-            [batch] => vec![(derive_id(0), self.build_action(batch))],
-            _ => build_guards(name, self.sender, &self.digest, &self.totals, derive_id),
-        }
+    /// Returns the name guards of these payments under `name`.
+    pub fn build_name_guards(&self, name: &str) -> Vec<(TransferId, Action)> {
+        let first_id = derive_first_guard_id(name);
+        build_guards(name, self.sender, &self.digest, &self.guard_limits, first_id)
     }
 }
 
-/// Counts the pairs of a token and an amount from 1 to that token's total.
-fn count_pairs(totals: &BTreeMap<TokenId, Amount>) -> u128 {
-    totals.values().fold(0, |sum, total| sum.saturating_add(total.0))
+/// Counts the pairs of a token and an amount from 1 to that token's limit.
+fn count_pairs(limits: &BTreeMap<TokenId, Amount>) -> u128 {
+    limits.values().fold(0, |sum, limit| sum.saturating_add(limit.0))
 }
 
-/// Each guard is one of the pairs of [`count_pairs`], so a wallet that can afford the payout can
-/// afford each guard. Several batches have at least two such pairs.
+/// Each guard is one of the pairs of [`count_pairs`], of which there are at least two.
+///
+/// Each later id is the hash of the previous guard. Two lists with the same `first_id` therefore
+/// conflict in exactly one guard, the first that differs, so one of two concurrent runs always wins.
 fn build_guards(
     name: &str,
     sender: Address,
     digest: &Hash,
-    totals: &BTreeMap<TokenId, Amount>,
-    derive_id: impl Fn(usize) -> TransferId,
+    limits: &BTreeMap<TokenId, Amount>,
+    first_id: TransferId,
 ) -> Vec<(TransferId, Action)> {
-    let pair_count = count_pairs(totals);
+    let (pair_count, mut next_id) = (count_pairs(limits), first_id);
     let build_guard = |index| {
         let mut offset = u128::from_le_bytes(hash_parts("guard", name, digest, index)) % pair_count;
-        let token = totals.iter().find(|(_, total)| {
-            offset.checked_sub(total.0).map(|remainder| offset = remainder).is_none()
+        let token = limits.iter().find(|(_, limit)| {
+            offset.checked_sub(limit.0).map(|remainder| offset = remainder).is_none()
         });
-        let token = *token.expect("the offset is below the sum of the totals").0;
-        let action = Action::Transfer { recipient: sender, token, amount: Amount(offset + 1) };
-        (derive_id(index), action)
+        let token = *token.expect("the offset is below the sum of the limits").0;
+        let amount = Amount(offset + 1);
+        let guard_hash = Sha256::digest(encode(&(next_id, token, amount))).into();
+        let guard = (next_id, Action::Transfer { recipient: sender, token, amount });
+        next_id = TransferId(hash_parts("next-guard-id", "", &guard_hash, 0));
+        guard
     };
-    let guard_count = if pair_count > 1 { GUARD_BITS.div_ceil(pair_count.ilog2()) } else { 1 };
-    (0..guard_count as usize).map(build_guard).collect()
+    (0..GUARD_BITS.div_ceil(pair_count.ilog2()) as usize).map(build_guard).collect()
 }
 
 #[cfg(test)]
@@ -213,11 +209,30 @@ mod tests {
         let other_ids = list_ids(&build_plan("b", &[(0, 0, 5), (1, 0, 7), (0, 0, 5)]));
         assert_eq!(std::collections::BTreeSet::from_iter(ids.iter().chain(&other_ids)).len(), 6);
         // A change of the derivation would pay every unfinished payout again.
-        assert_eq!(derive_guard_id("a", 0).to_string(), "e8e005a8b3aa84e75e2503cd66c185f1");
+        assert_eq!(derive_first_guard_id("a").to_string(), "e8e005a8b3aa84e75e2503cd66c185f1");
+    }
+
+    /// With no conflict two concurrent runs both pay, and with several both can lose.
+    fn check_one_conflict_per_pair(guard_lists: &[Vec<(TransferId, Action)>]) {
+        for (index, left) in guard_lists.iter().enumerate() {
+            for right in &guard_lists[..index] {
+                let conflicts = left.iter().zip(right).filter(|(a, b)| a.0 == b.0 && a.1 != b.1);
+                assert_eq!(conflicts.count(), 1);
+            }
+        }
     }
 
     #[test]
-    fn any_two_different_files_conflict_even_with_the_smallest_amounts() {
+    fn any_two_names_of_one_file_conflict_in_exactly_one_guard() {
+        let files: [&[_]; 4] = [&[(0, 0, 1)], &[(1, 0, 1)], &[(1, 0, 9)], &[(0, 0, 5), (1, 1, 7)]];
+        for rows in files {
+            let plans = ["a", "b", "c", "d"].map(|name| build_plan(name, rows));
+            check_one_conflict_per_pair(&plans.map(|plan| plan.digest_guards));
+        }
+    }
+
+    #[test]
+    fn any_two_files_of_one_name_conflict_in_exactly_one_guard() {
         let files: [&[_]; 8] = [
             &[(0, 0, 1)],
             &[(1, 0, 1)],
@@ -228,11 +243,6 @@ mod tests {
             &[(1, 0, 1), (1, 0, 1)],
             &[(0, 0, u128::MAX), (0, 1, u128::MAX)],
         ];
-        let operations = files.map(|rows| build_plan("a", rows).list_named_operations("a"));
-        for (index, left) in operations.iter().enumerate() {
-            for right in &operations[..index] {
-                assert!(left.iter().zip(right).any(|(a, b)| a.0 == b.0 && a.1 != b.1));
-            }
-        }
+        check_one_conflict_per_pair(&files.map(|rows| build_plan("a", rows).name_guards));
     }
 }

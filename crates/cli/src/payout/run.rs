@@ -71,8 +71,7 @@ impl Payout<'_> {
 
     /// Returns when the first run started, if there was one, and looks up what is paid.
     async fn find_earlier_runs(&self) -> Result<Option<u64>, Failure> {
-        let named_operations = self.plan.list_named_operations(self.name);
-        let start_time_ms = self.execution.find_start_time_ms(named_operations).await;
+        let start_time_ms = self.execution.find_start_time_ms(self.plan.name_guards.clone()).await;
         let Some(time_ms) = start_time_ms.map_err(|error| self.explain_error(error))? else {
             if self.arguments.payout.name.is_none() && self.execution.has_naming_marker().await? {
                 let message = "this wallet has paid files under a --name, and this may be one of \
@@ -90,13 +89,20 @@ impl Payout<'_> {
             return Err(failure.with_note(format!("to resume it, pass --name {DEFAULT_NAME}")));
         }
         self.show_progress("looking up", self.execution.look_up_batches()).await?;
+        if !self.has_paid_rows() {
+            self.check_other_names().await?;
+        }
         Ok(Some(time_ms))
+    }
+
+    fn has_paid_rows(&self) -> bool {
+        self.execution.count_rows(Status::Unpaid) < self.sheet.rows.len()
     }
 
     /// Refuses a new name for payments that another name has started, unless it repeats that one.
     async fn check_other_names(&self) -> Result<(), Failure> {
         if let Some(name) = &self.arguments.payout.repeat_of {
-            match self.execution.find_start_time_ms(self.plan.list_named_operations(name)).await {
+            match self.execution.find_start_time_ms(self.plan.build_name_guards(name)).await {
                 Ok(Some(_)) => {}
                 Err(error) if error.code != ErrorCode::TransferIdConflict => {
                     return Err(error.into());
@@ -110,10 +116,8 @@ impl Payout<'_> {
                 }
             }
         }
-        match self.execution.find_start_time_ms(self.plan.digest_guards.clone()).await {
-            Ok(Some(_)) if !self.plan.can_encode_name() => Err(refuse_other_name()),
-            result => result.map(drop).map_err(explain_digest_error),
-        }
+        let start_time_ms = self.execution.find_start_time_ms(self.plan.digest_guards.clone());
+        start_time_ms.await.map(drop).map_err(explain_digest_error)
     }
 
     fn check_balances(&self, balances: &BTreeMap<TokenId, Amount>) -> Result<(), Failure> {
@@ -129,9 +133,21 @@ impl Payout<'_> {
             })
         }));
         match shortfalls.is_empty() {
-            true => Ok(()),
+            true => self.check_guard_balances(balances),
             false => Err(Failure::from_code(ErrorCode::InsufficientBalance, shortfalls.join("; "))),
         }
+    }
+
+    /// The guards need more than the rows only in a payout of one base unit.
+    fn check_guard_balances(&self, balances: &BTreeMap<TokenId, Amount>) -> Result<(), Failure> {
+        let is_covered = |(token, limit)| balances.get(token) >= Some(limit);
+        if self.has_paid_rows() || self.plan.guard_limits.iter().all(is_covered) {
+            return Ok(());
+        }
+        let message = "a payout of one base unit needs a balance of 2 base units for the \
+                       self-transfers that prevent a second payment, but the wallet holds 1, so \
+                       this run paid nothing; add one base unit to the wallet";
+        Err(Failure::from_code(ErrorCode::InsufficientBalance, message))
     }
 
     async fn check_policies(&self) -> Result<(), Failure> {
@@ -167,7 +183,7 @@ impl Payout<'_> {
             let guarded = self.execution.submit_name_guards(has_explicit_name).await;
             guarded.map_err(|error| self.explain_error(error))?;
             // A paid row shows that they have executed, so a resumption needs no `--repeat-of`.
-            if self.execution.count_rows(Status::Unpaid) == self.sheet.rows.len() {
+            if !self.has_paid_rows() {
                 let guarded = self.execution.submit_guards(&self.plan.digest_guards).await;
                 guarded.map_err(explain_digest_error)?;
             }
@@ -247,15 +263,14 @@ fn refuse_repeat(cause: &str, start_time_ms: u64) -> Failure {
     Failure::new(FailureClass::Duplicate, "PAYOUT_REPEATED", message)
 }
 
-fn refuse_other_name() -> Failure {
+fn explain_digest_error(error: ApiError) -> Failure {
+    if error.code != ErrorCode::TransferIdConflict {
+        return error.into();
+    }
     let message = "this wallet has started the same rows under another name, so this run paid \
                    nothing. To resume that payout, check the spelling of --name. To pay the rows \
                    again, pass --repeat-of with the name of the latest payout that paid them";
     Failure::new(FailureClass::Duplicate, "PAYOUT_REPEATED", message)
-}
-
-fn explain_digest_error(error: ApiError) -> Failure {
-    if error.code == ErrorCode::TransferIdConflict { refuse_other_name() } else { error.into() }
 }
 
 fn format_time(time_ms: u64) -> String {

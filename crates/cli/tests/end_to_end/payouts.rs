@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Stdio;
 
+use buttonwood_client::listings::{EntryKind, HistoryQuery, Order, PageRequest};
 use buttonwood_protocol::{Address, Allocation, Amount, ChainId, GroupId, TokenId};
 use serde_json::{Value, json};
 
@@ -119,7 +120,7 @@ async fn a_payout_is_paid_once_however_its_file_is_saved() {
 async fn a_mistyped_name_pays_nothing() {
     let network = start_usd_network().await;
     let bob = network.bob.get_address();
-    // Several batches, one batch, and a total too small to encode a name.
+    // Several batches, one batch, and one base unit.
     for (file, row_count) in [("a", 150), ("b", 2), ("c", 1)] {
         let rows = format!("1,{bob},USD,1base\n").repeat(row_count);
         write_file(&network, file, format!("{HEADER}\n{rows}"));
@@ -186,8 +187,10 @@ async fn a_killed_payout_resumes_from_a_sorted_copy_without_paying_twice() {
 async fn concurrent_runs_pay_a_name_and_a_file_at_most_once() {
     let network = start_usd_network().await;
     let bob = network.bob.get_address();
-    for (file, amount) in [("a.csv", 10), ("b.csv", 20), ("c.csv", 30), ("d.csv", 40)] {
-        let rows = format!("1,{bob},USD,{amount}\n").repeat(150);
+    let files =
+        [("a", 10, 150), ("b", 20, 150), ("c", 30, 150), ("d", 40, 150), ("e", 1, 2), ("f", 1, 1)];
+    for (file, amount, row_count) in files {
+        let rows = format!("1,{bob},USD,{amount}base\n").repeat(row_count);
         write_file(&network, file, format!("{HEADER}\n{rows}"));
     }
     let run_concurrently = |names: [&str; 2], files: [&str; 2]| {
@@ -202,14 +205,54 @@ async fn concurrent_runs_pay_a_name_and_a_file_at_most_once() {
     let select_paid = |exit_codes: [i32; 2], amounts: [u128; 2]| match exit_codes {
         [0, 7] => amounts[0],
         [7, 0] => amounts[1],
-        [7, 7] => 0,
         exit_codes => panic!("unexpected exit codes {exit_codes:?}"),
     };
-    assert_eq!(run_concurrently(["same"; 2], ["a.csv"; 2]), [0, 0]);
-    let amount = select_paid(run_concurrently(["different"; 2], ["b.csv", "c.csv"]), [20, 30])
-        + select_paid(run_concurrently(["first", "second"], ["d.csv"; 2]), [40; 2]);
-    let total = 150 * 100 * (10 + amount);
+    assert_eq!(run_concurrently(["same"; 2], ["a"; 2]), [0, 0]);
+    let amount = select_paid(run_concurrently(["different"; 2], ["b", "c"]), [20, 30]);
+    for file in ["d", "e", "f"] {
+        let names = [1, 2].map(|index| format!("{file}{index}"));
+        let exit_codes = run_concurrently([&names[0], &names[1]], [file; 2]);
+        let refused_name = &names[select_paid(exit_codes, [1, 0]) as usize];
+        let outcome = network.run(&format!("{PAYOUT} {file} --name {refused_name} --dry-run"));
+        outcome.expect_error(7, "PAYOUT_REPEATED", "under another name");
+    }
+    let total = 150 * (10 + amount + 40) + 2 + 1;
     network.check_balances(total, total).await;
+}
+
+#[tokio::test]
+async fn a_payout_of_one_base_unit_resumes_after_its_guards() {
+    let network = start_usd_network().await;
+    let (client, chain, bob) = (&network.client, ChainId(0), network.bob.get_address());
+    let recipient = Address([7; 20]);
+    write_file(&network, "a.csv", format!("{HEADER}\n1,{recipient},USD,1base"));
+    let run_payout = |key: &str| {
+        network.run(&format!("transfer --key {key}.key --chain 0 --file a.csv --name june"))
+    };
+    let fund_bob = || {
+        let command = format!("transfer --key alice.key --chain 0 --to {bob} --token USD");
+        network.run(&format!("{command} --amount 1base")).expect_json();
+    };
+    run_payout("alice").expect_json();
+    let wallet = network.alice.get_address();
+    let query =
+        HistoryQuery { chain, wallet, kinds: vec![EntryKind::Local], order: Order::OldestFirst };
+    let page = PageRequest { size: Some(200), token: None };
+    let guards = client.list_history(&query, &page).await.unwrap();
+    assert!(guards.next.is_none() && !guards.items.is_empty());
+
+    fund_bob();
+    run_payout("bob").expect_error(3, "INSUFFICIENT_BALANCE", "add one base unit");
+    fund_bob();
+    // Guards do not depend on the sender, so these are what a run that was killed after them leaves.
+    let transfers = guards.items.iter().map(|guard| {
+        client.transfer(&network.bob, chain, guard.transfer_id, bob, guard.token, guard.amount)
+    });
+    futures::future::try_join_all(transfers).await.unwrap();
+    for earlier_count in [0, 1] {
+        assert_eq!(get_counts(&run_payout("bob").expect_json()), [1, 0, earlier_count]);
+    }
+    assert_eq!(client.get_balance(ChainId(1), recipient, TOKEN).await, Ok(Amount(2)));
 }
 
 #[tokio::test]
