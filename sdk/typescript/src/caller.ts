@@ -1,9 +1,10 @@
 // Runs a call as a series of attempts, with timeouts, backoff, failover and a deadline.
 
-import { type Client as ConnectClient, createClient } from "@connectrpc/connect";
+import { type Client as ConnectClient, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { ButtonwoodError, classifyAttemptError, createUnavailableError } from "./error.js";
-import { Buttonwood } from "./proto.js";
+import { LivenessMonitor } from "./liveness.js";
+import { Buttonwood, ErrorSchema } from "./proto.js";
 
 const DEFAULT_TIMEOUT_MS = 60_000;
 /** `setTimeout` fires at once above this. */
@@ -51,8 +52,24 @@ function createService(url: string): Service {
   );
 }
 
+/** A gateway answers an empty batch without asking another node. Its refusal is a response too. */
+async function probeService(service: Service, signal: AbortSignal): Promise<void> {
+  await service.submitBatch({}, { signal }).catch((error: unknown) => {
+    if (ConnectError.from(error).findDetails(ErrorSchema).length === 0) throw error;
+  });
+}
+
+interface Server {
+  url: string;
+  service: Service;
+  monitor: LivenessMonitor;
+}
+
+/** `undefined` stands for a timeout or an abort, and `responsiveIndex` for a silent server. */
+type Outcome<T> = { value: T } | { responsiveIndex: number } | undefined;
+
 export class Caller {
-  readonly #servers: { url: string; service: Service }[];
+  readonly #servers: Server[];
   readonly #timeoutMs: number;
   readonly #onRetry: CallerOptions["onRetry"];
   #serverIndex = 0;
@@ -62,7 +79,11 @@ export class Caller {
       const reason = `timeoutMs is ${timeoutMs}; expected 1 to ${MAX_TIMEOUT_MS}`;
       throw new ButtonwoodError("INVALID_ARGUMENT", reason);
     }
-    this.#servers = urls.map((url) => ({ url, service: createService(url) }));
+    const servers = urls.map((url) => ({ url, service: createService(url) }));
+    const probes = servers.map(({ service }) => probeService.bind(undefined, service));
+    this.#servers = servers.map((server, index) => {
+      return { ...server, monitor: new LivenessMonitor(probes, index) };
+    });
     this.#timeoutMs = timeoutMs;
     this.#onRetry = onRetry;
   }
@@ -71,6 +92,8 @@ export class Caller {
   async call<T>(attempt: Attempt<T>, { signal }: CallOptions = {}): Promise<T> {
     const deadlineMs = performance.now() + this.#timeoutMs;
     let lastError: ButtonwoodError | undefined;
+    // Only once, because a probe can also wait behind the call's own upload.
+    let mayLeaveSilentServer = true;
     for (
       let backoffMs = INITIAL_BACKOFF_MS;
       ;
@@ -82,11 +105,17 @@ export class Caller {
       if (!server) throw new ButtonwoodError("INVALID_ARGUMENT", "urls is empty");
       const timeoutMs = Math.min(ATTEMPT_TIMEOUT_MS, deadlineMs - performance.now());
       let error: ButtonwoodError;
+      let nextIndex = (serverIndex + 1) % this.#servers.length;
       try {
-        const outcome = await runAttempt(attempt, server.service, timeoutMs, signal);
-        if (outcome) return outcome.value;
+        const monitor = mayLeaveSilentServer ? server.monitor : undefined;
+        const outcome = await runAttempt(attempt, server.service, monitor, timeoutMs, signal);
+        if (outcome && "value" in outcome) return outcome.value;
+        if (outcome) {
+          nextIndex = outcome.responsiveIndex;
+          mayLeaveSilentServer = false;
+        }
         // An earlier error explains more than an attempt that the deadline cut short.
-        const earlierError = timeoutMs < ATTEMPT_TIMEOUT_MS ? lastError : undefined;
+        const earlierError = !outcome && timeoutMs < ATTEMPT_TIMEOUT_MS ? lastError : undefined;
         error = earlierError ?? createUnavailableError(`${server.url} did not answer in time`);
       } catch (thrown) {
         error = classifyAttemptError(thrown, server.url);
@@ -94,7 +123,7 @@ export class Caller {
       signal?.throwIfAborted();
       if (!error.retriable) throw error;
       if (this.#serverIndex === serverIndex && error.code !== "NOT_CERTIFIED") {
-        this.#serverIndex = (serverIndex + 1) % this.#servers.length;
+        this.#serverIndex = nextIndex;
       }
       const delayMs = backoffMs * (0.5 + Math.random() / 2);
       if (performance.now() + delayMs >= deadlineMs) {
@@ -108,28 +137,36 @@ export class Caller {
   }
 }
 
-/** Returns `undefined` if `timeoutMs` passes or `signal` aborts first. */
 function runAttempt<T>(
   attempt: Attempt<T>,
   service: Service,
+  monitor: LivenessMonitor | undefined,
   timeoutMs: number,
   signal: AbortSignal | undefined,
-): Promise<{ value: T } | undefined> {
+): Promise<Outcome<T>> {
   const controller = new AbortController();
   let cancelAttempt: () => void;
+  let leaveServer: (responsiveIndex: number) => void;
   let timer: ReturnType<typeof setTimeout>;
-  return new Promise<{ value: T } | undefined>((resolve, reject) => {
+  return new Promise<Outcome<T>>((resolve, reject) => {
     cancelAttempt = () => {
       resolve(undefined);
       controller.abort();
     };
+    leaveServer = (responsiveIndex) => {
+      resolve({ responsiveIndex });
+      controller.abort();
+    };
     timer = setTimeout(cancelAttempt, timeoutMs);
     signal?.addEventListener("abort", cancelAttempt);
+    monitor?.addListener(leaveServer);
     attempt(service, controller.signal).then((value) => {
+      monitor?.removeListener(leaveServer);
       resolve({ value });
     }, reject);
   }).finally(() => {
     clearTimeout(timer);
     signal?.removeEventListener("abort", cancelAttempt);
+    monitor?.removeListener(leaveServer);
   });
 }

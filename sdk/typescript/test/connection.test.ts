@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import type { RequestListener, ServerResponse } from "node:http";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
-import { Caller } from "../src/caller.js";
+import { ATTEMPT_TIMEOUT_MS, Caller } from "../src/caller.js";
 import { startServer } from "./support.js";
 
 /** A stream message without flags or fields. */
@@ -50,4 +51,66 @@ test("a redirect is not followed, and the call moves to the next URL", async (co
   });
   await new Caller({ urls: [redirectingUrl, url] }).call((service) => service.getNetworkInfo({}));
   assert.deepEqual(paths, ["/buttonwood.v1.Buttonwood/GetNetworkInfo"]);
+});
+
+test("a call leaves silent gateways before the attempt timeout", async (context) => {
+  const silentUrls = await Promise.all([0, 1].map(() => startServer(context, () => undefined)));
+  const url = await startServer(context, (_, response) => {
+    response.setHeader("content-type", "application/proto").end();
+  });
+  const failedUrls: string[] = [];
+  const caller = new Caller({
+    urls: [...silentUrls, url],
+    timeoutMs: ATTEMPT_TIMEOUT_MS - 1,
+    onRetry: (_, failedUrl) => failedUrls.push(failedUrl),
+  });
+  await caller.call((service, signal) => service.getNetworkInfo({}, { signal }));
+  assert.deepEqual(failedUrls, [silentUrls[0]]);
+});
+
+for (const [description, answersProbes] of [
+  ["its gateway answers probes", true],
+  ["no gateway answers probes", false],
+] as const) {
+  test(`a slow call is not cancelled while ${description}`, async (context) => {
+    const heldResponses: ServerResponse[] = [];
+    let probeCount = 0;
+    // The call ends at the fourth probe, or without answers at the other gateway's first.
+    const handler: RequestListener = (request, response) => {
+      response.setHeader("content-type", "application/proto");
+      if (request.url?.endsWith("/GetNetworkInfo")) {
+        heldResponses.push(response);
+        return;
+      }
+      if (answersProbes) response.end();
+      if (++probeCount === (answersProbes ? 4 : 2)) heldResponses[0]?.end();
+    };
+    const urls = await Promise.all([0, 1].map(() => startServer(context, handler)));
+    await new Caller({ urls }).call((service, signal) => service.getNetworkInfo({}, { signal }));
+    assert.equal(heldResponses.length, 1);
+  });
+}
+
+test("a call whose requests delay the probes changes its gateway only once", async (context) => {
+  let callCount = 0;
+  const startGateway = () => {
+    let isBusy = false;
+    return startServer(context, (request, response) => {
+      response.setHeader("content-type", "application/proto");
+      if (request.url?.endsWith("/GetNetworkInfo")) {
+        isBusy = true;
+        // Longer than the detection of a silent gateway.
+        const timer = ++callCount > 1 ? setTimeout(() => response.end(), 3500) : undefined;
+        response.on("close", () => {
+          clearTimeout(timer);
+          isBusy = false;
+        });
+      } else if (!isBusy) {
+        response.end();
+      }
+    });
+  };
+  const urls = await Promise.all([startGateway(), startGateway()]);
+  await new Caller({ urls }).call((service, signal) => service.getNetworkInfo({}, { signal }));
+  assert.equal(callCount, 2);
 });
