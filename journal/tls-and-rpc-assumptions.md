@@ -56,23 +56,43 @@ still cut off. If a late answer only clears the mark, the next probe moves the r
 | A request is not inflated past its limit | connectrpc's compression features are off |
 | Small messages do not trip h2's DATA frame budget | h2 `counts.rs`: it scales with the connection window, and is returned as frames are read |
 
+## A slow uplink in the Rust SDK
+
+hyper's keepalive waits for the pong alone, and the ping queued behind the request bytes in the socket. The SDK now
+sets `TCP_NOTSENT_LOWAT` to 16 KiB on Linux, so the backlog stays in h2, which sends a ping before it.
+
+One attempt at 1 MB of operations, on loopback with `tc tbf` towards the server and an MTU of 1,500. Queues of 100 and
+500 ms had the same outcomes, in one run each:
+
+| Uplink | Before | After |
+|---|---|---|
+| 2 Mbit/s | Ping timeout | 4.2 s |
+| 1 Mbit/s | Ping timeout | 8.5 s |
+| 512 kbit/s | Ping timeout | 17 s |
+| 256 kbit/s | Ping timeout | 34 s, with an `attempt_timeout` of 60 s |
+
+With one queue for both directions, 1 Mbit/s passes, but 512 kbit/s fails at the end of the upload, when the receipts
+are sent. In ten alternating runs of the `submit` benchmark on a busy machine, the SDK took 12.9 to 18.1 µs of CPU for
+each operation before, and 12.7 to 18.0 µs after.
+
+Two options were rejected without a build. A timeout that grows with the bytes sent delays the failover of a busy
+client. A probe on a second connection hides a dead connection to a live load balancer.
+
+## A silent gateway in the TypeScript SDK
+
+`fetch` has no ping, and a shorter attempt timeout would cancel calls that wait for an epoch. So waiting calls probe
+with an empty `SubmitBatch`, which a gateway answers alone. A probe can also be late because of the client's own
+uplink, event loop or browser connection limit. A call therefore moves only if another gateway answers first, and only
+once. Leaving two silent gateways took 2.6 s, where each had cost an attempt timeout of 21 s.
+
 ## Limits that stay
 
-- **A slow uplink looks like a silent server.** hyper's keepalive waits for the pong alone, and the ping queues
-  behind the request bytes. 1 MB of operations through a throttling proxy on loopback, one run each:
-
-  | Uplink | Time | Failed attempts of 20 operations |
-  |---|---|---|
-  | 16 Mbit/s | 0.8 s | 0 |
-  | 4 Mbit/s | 4.3 s | 26 |
-  | 1 Mbit/s | 12.5 s | 75 |
-
-  All succeeded. A longer timeout would lengthen every failover, so it stays at 1.5 s.
+- **A link that queues more than 1.5 s looks like a silent server**, and so can a slow downlink, where the pong waits
+  behind responses in the gateway's socket. A longer timeout would lengthen every failover.
 - **Cancelling many calls at once can close the connection.** h2 sends GOAWAY above 20 streams that are reset
   before the server has accepted them ([h2 668](https://github.com/hyperium/h2/pull/668)). connectrpc has no setting
   for it, and the other calls are retried. Not reproduced.
 - **Eight unread `SubmitStream`s fill a connection's window** (2 MiB each, of 16 MiB). That stalls one client, or
   the clients that a proxy multiplexes onto one connection. Not reproduced.
-- **The TypeScript SDK cannot ping, or limit a response's size.** `fetch` has no ping, so a silent gateway costs
-  an attempt timeout of 21 s. connect-web allocates whatever length a stream message declares.
+- **The TypeScript SDK cannot limit a response's size.** connect-web allocates whatever length a stream message declares.
 - **Between nodes, the addresses of a name are tried in turn**, so a silent first one takes the whole handshake timeout.

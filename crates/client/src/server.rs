@@ -13,6 +13,9 @@ use connectrpc::http::uri::{Authority, Scheme};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::GaiResolver;
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpStream;
+use tower::ServiceExt;
 
 use crate::TrustRoots;
 use crate::submit_stream::SubmitStream;
@@ -22,6 +25,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A server that stays silent for the interval plus the timeout, with a call in flight, is given up.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// One HTTP/2 frame.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 16 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// Far above the stream window, so that unread subscriptions do not stall the other calls.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
@@ -69,7 +75,16 @@ fn build_tcp_connector<R>(resolver: R) -> HttpConnector<R> {
     connector
 }
 
-fn add_tls(connector: HttpConnector, trust_roots: &TrustRoots) -> HttpsConnector<HttpConnector> {
+/// A ping overtakes the request bytes that HTTP/2 still holds, but not those in the socket. By
+/// default these are megabytes, which a slow uplink does not send within [`KEEPALIVE_TIMEOUT`].
+fn limit_unsent_bytes(stream: TokioIo<TcpStream>) -> TokioIo<TcpStream> {
+    // Bytes in flight do not count, so this does not limit throughput.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream.inner()).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
+    stream
+}
+
+fn add_tls<C>(connector: C, trust_roots: &TrustRoots) -> HttpsConnector<C> {
     let builder = HttpsConnectorBuilder::new().with_tls_config(trust_roots.get_config().clone());
     builder.https_only().enable_http2().wrap_connector(connector)
 }
@@ -88,7 +103,7 @@ impl Server {
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         let is_tls = uri.scheme() == Some(&Scheme::HTTPS);
-        let connector = build_tcp_connector(GaiResolver::new());
+        let connector = build_tcp_connector(GaiResolver::new()).map_response(limit_unsent_bytes);
         let connection = match is_tls {
             true => builder.lazy_with_connector(add_tls(connector, trust_roots), uri.clone()),
             false => builder.lazy_with_connector(connector, uri.clone()),
@@ -105,8 +120,8 @@ mod tests {
     use std::io;
     use std::net::SocketAddr;
 
-    use tokio::net::{TcpListener, TcpSocket, TcpStream};
-    use tower::{ServiceExt, service_fn};
+    use tokio::net::{TcpListener, TcpSocket};
+    use tower::service_fn;
 
     use super::*;
 

@@ -1,4 +1,4 @@
-//! Hosts that do not answer, and calls that share a connection with a cancelled one.
+//! Hosts that do not answer, a slow uplink, and calls that share a connection with a cancelled one.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use buttonwood_client::protocol::*;
 use buttonwood_client::*;
 use buttonwood_gateway::GatewaySettings;
 use futures::FutureExt;
-use tokio::io::copy_bidirectional;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::mock_server::*;
@@ -41,6 +41,46 @@ impl SilentHost {
             let mut server = TcpStream::connect(&server_address).await.unwrap();
             tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await });
         }
+    }
+}
+
+/// Forwards one connection, with at most 250 kB/s towards the server. Returns its address.
+#[cfg(target_os = "linux")]
+async fn start_slow_uplink(server_address: &str) -> String {
+    let (socket, address) = reserve_port();
+    // With the kernel's doubling, the link queues 128 KiB, or half a second.
+    socket.set_recv_buffer_size(64 << 10).unwrap();
+    let listener = socket.listen(1).unwrap();
+    let server = TcpStream::connect(server_address).await.unwrap();
+    tokio::spawn(async move {
+        let (mut client_reader, mut client_writer) = listener.accept().await?.0.into_split();
+        let (mut server_reader, mut server_writer) = server.into_split();
+        tokio::spawn(async move { copy(&mut server_reader, &mut client_writer).await });
+        let (mut buffer, mut ticks) =
+            ([0; 5_000], tokio::time::interval(Duration::from_millis(20)));
+        while let byte_count @ 1.. = client_reader.read(&mut buffer).await? {
+            server_writer.write_all(&buffer[..byte_count]).await?;
+            ticks.tick().await;
+        }
+        std::io::Result::Ok(())
+    });
+    address
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn upload_that_outlasts_the_ping_timeout_succeeds() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    // About 1 MB, which takes 4 s.
+    let mut operations = Vec::new();
+    for _ in 0..20 {
+        operations.push(sign_withdrawal(&client, 0, &[build_output(2, 1); 1_000]).await);
+    }
+    let client = client.with_urls(&[start_slow_uplink(&server.address).await]).unwrap();
+    let policy = RetryPolicy { attempt_timeout: Duration::from_secs(60), ..RetryPolicy::none() };
+    for result in client.with_retry_policy(policy).submit_batch(operations).await {
+        result.unwrap();
     }
 }
 
