@@ -71,6 +71,5 @@ byte of them twice, first as zeros, until its segments are recycled after 60 s. 
 a limit on the rate of compaction writes, are untried.
 
 In the worst run, five chains (0, 12, 40, 68 and 132) had no certificate for 20 s, and 46,000 rows were unfinished. No
-answer was wrong. **The cause is not known**, and the logs were not kept. There are two guesses. An election times out
-after at most 900 ms, without backoff, and saving a vote may have taken longer. But all five prefer checker 0, and 20 s
-is twice the timeout of a check; against that, no backlog of epochs was certified at the end.
+answer was wrong. The logs were not kept. The likely cause is that no election could finish while syncs were slow:
+see [slow-disks.md](slow-disks.md).

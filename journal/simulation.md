@@ -21,7 +21,7 @@ each seed below comes with its commit.
 1. Draw the settings: 2 or 3 chains, cadence, flush interval, retained log, quota, attestation
    threshold, delays. One seed in 25 sends 8,000 exits at once, which fills an epoch.
 2. Two clients send about 40 requests/s for 15 s, to the leader or to a chosen replica, while about half
-   of the 19 kinds of fault are drawn. A group loses a second disk only after the operator has seen the
+   of the 20 kinds of fault are drawn. A group loses a second disk only after the operator has seen the
    first replica catch up.
 3. Heal. Every request must get a final answer, every exit a credit, and the replicas of each group
    the same state, each within 120 s.
