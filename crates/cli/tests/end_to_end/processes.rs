@@ -27,6 +27,12 @@ fn list_processes(directory: &Path) -> Vec<Pid> {
     processes.collect()
 }
 
+/// An exiting process loses its arguments before its last thread releases its locks and ports.
+fn has_exited(pid: &Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
+    status.ok().is_none_or(|text| text.contains("State:\tZ") && text.contains("Threads:\t1\n"))
+}
+
 pub fn create_directory() -> TempDir {
     tempfile::tempdir_in(std::env::temp_dir().canonicalize().unwrap()).unwrap()
 }
@@ -65,6 +71,14 @@ impl Devnet {
 
     fn list_processes(&self) -> Vec<Pid> {
         list_processes(self.0.path())
+    }
+
+    /// Waits until `processes` have exited, and no other process of the devnet is left.
+    #[track_caller]
+    fn wait_for_exit(&self, description: &str, processes: &[Pid]) {
+        wait_until(description, || {
+            processes.iter().all(has_exited) && self.list_processes().is_empty()
+        });
     }
 
     fn find_node(&self, node: NodeId) -> Option<Pid> {
@@ -120,8 +134,9 @@ fn devnet_keeps_its_data_restarts_nodes_and_leaves_no_orphan() {
 
     kill_process(devnet.find_node(node).unwrap(), Signal::STOP).unwrap();
     let supervisor = Pid::from_raw(second["supervisor_pid"].as_i64().unwrap() as i32).unwrap();
+    let processes = devnet.list_processes();
     kill_process(supervisor, Signal::KILL).unwrap();
-    wait_until("the killed supervisor's nodes are gone", || devnet.list_processes().is_empty());
+    devnet.wait_for_exit("the killed supervisor's nodes are gone", &processes);
     check_interrupted_start(&devnet);
 }
 
@@ -137,11 +152,14 @@ fn check_interrupted_start(devnet: &Devnet) {
         deployment.edit_config(replica, |config| config.address_overrides = overrides).unwrap();
     }
     for (signal, exit_code) in [(Signal::INT, Some(130)), (Signal::KILL, None)] {
-        let mut launcher =
-            build_command(devnet.0.path(), "devnet up").stderr(Stdio::null()).spawn().unwrap();
-        wait_until("every node runs", || devnet.list_processes().len() == DEVNET_NODE_COUNT + 1);
+        let mut launcher = build_command(devnet.0.path(), "devnet up").spawn().unwrap();
+        wait_until("every node runs", || {
+            assert_eq!(launcher.try_wait().unwrap(), None, "`devnet up` exited before {signal:?}");
+            devnet.list_processes().len() == DEVNET_NODE_COUNT + 1
+        });
+        let processes = devnet.list_processes();
         kill_process(Pid::from_child(&launcher), signal).unwrap();
         assert_eq!(launcher.wait().unwrap().code(), exit_code);
-        wait_until("every process is gone", || devnet.list_processes().is_empty());
+        devnet.wait_for_exit("every process is gone", &processes);
     }
 }
