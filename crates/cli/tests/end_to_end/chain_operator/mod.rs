@@ -9,7 +9,7 @@ use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
-use crate::harness::Network;
+use crate::harness::{Network, withdraw_unchecked};
 
 fn get_replica(chain: u32, index: u8) -> NodeId {
     NodeId::Replica { group: GroupId::Chain(ChainId(chain)), index }
@@ -23,18 +23,27 @@ struct Payments {
 
 impl Payments {
     fn start(network: &Network) -> Self {
+        Self::spawn_task(network, true)
+    }
+
+    /// Also pays while the destination's policy holds the exits, which the SDK would refuse.
+    fn start_unchecked(network: &Network) -> Self {
+        Self::spawn_task(network, false)
+    }
+
+    fn spawn_task(network: &Network, checks_destination: bool) -> Self {
         let (client, alice) = (network.client.clone(), network.alice.clone());
         let output = network.build_output(10, ClaimMode::Automatic);
         let (is_running, receiver) = watch::channel(true);
         let task = tokio::spawn(async move {
             let mut receipts = Vec::new();
             while *receiver.borrow() || receipts.is_empty() {
-                receipts.push(
-                    client
-                        .withdraw(&alice, ChainId(0), generate_transfer_id(), vec![output; 20])
-                        .await
-                        .unwrap(),
-                );
+                let (chain, outputs) = (ChainId(0), vec![output; 20]);
+                receipts.push(if checks_destination {
+                    client.withdraw(&alice, chain, generate_transfer_id(), outputs).await.unwrap()
+                } else {
+                    withdraw_unchecked(&client, &alice, chain, outputs).await
+                });
             }
             for receipt in &receipts {
                 client.wait_for_settlement(receipt).await.unwrap();

@@ -31,7 +31,7 @@ async fn policy_needs_the_authority_survives_restarts_and_releases_held_exits() 
         (replication.flush_interval_bytes, replication.min_flush_interval_ms) = (16 << 10, 0);
     });
     let network = network.await;
-    let (client, payments) = (&network.client, Payments::start(&network));
+    let (client, payments) = (&network.client, Payments::start_unchecked(&network));
     let outcome = network.run("policy set --chain 1 --key bob.key --block 0");
     outcome.expect_error(3, "PERMISSION_DENIED", "is not the token authority");
     network.run(&format!("{SET} --block 9")).expect_error(3, "UNKNOWN_CHAIN", "chain 9");
