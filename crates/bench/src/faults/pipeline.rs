@@ -169,11 +169,20 @@ impl Injection<'_> {
             let leader = self.select_replica(GroupId::Chain(chain), ReplicaRole::Sequencer).await;
             let get_role = || async { self.cluster.get_operator().get_role(leader).await.ok() };
             let initial_role = get_role().await;
-            let hold = self.cut_node(leader, peers, direction);
-            let claims = self.send_claims(std::mem::take(&mut bundles));
             let endpoint = self.cluster.get_operator().get_endpoint();
             let (sequencer, aggregator) =
                 (RpcClient::new(endpoint, leader), AggregatorClient::new(endpoint));
+            // A new sequencer answers only once it has certified the epochs that it inherited. The
+            // hold would prevent that, and it passes nothing without an answer.
+            let exit = bundles[0].iterate_exits().next().expect("a bundle has an exit");
+            while fetch_exit_status(&sequencer, exit).await.is_none()
+                && Instant::now() < deadline
+                && matches!(get_role().await, Some(Role::Leader { .. }))
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+            let hold = self.cut_node(leader, peers, direction);
+            let claims = self.send_claims(std::mem::take(&mut bundles));
             let observer =
                 Observer { injection: self, chain, leader, claims: &claims, sequencer, aggregator };
             if let Ok(Some((name, count @ 1..))) =
@@ -190,6 +199,15 @@ impl Injection<'_> {
             self.add_note(format!("the claims did not stop at the step on {leader}"));
         }
         bail!("the claims did not stop at step {step} in {MAX_ATTEMPTS} attempts")
+    }
+}
+
+/// Returns `None` if `sequencer` does not answer.
+async fn fetch_exit_status(sequencer: &RpcClient<ChainService>, exit: Exit) -> Option<ExitStatus> {
+    let request = ClientRequest { client: ClientId(0), request: GetExitStatus { exit }.into() };
+    match sequencer.call(&request, STATUS_TIMEOUT).await.ok()?.ok()? {
+        ChainReply::GetExitStatus(status) => Some(status),
+        _ => None,
     }
 }
 
@@ -239,7 +257,12 @@ impl Observer<'_> {
                 }
                 committed_count
             }
-            PipelineStep::AfterCertification => self.count_certified_samples().await?,
+            PipelineStep::AfterCertification => loop {
+                if let Some(count) = self.count_certified_samples().await {
+                    break count;
+                }
+                self.wait_for_next_poll().await?;
+            },
         };
         Some(("percent_at_step", (100 * sample_count / self.claims.samples.len()) as u64))
     }
@@ -265,10 +288,8 @@ impl Observer<'_> {
     /// certified, or `None` if it does not answer.
     async fn list_committed_heights(&self) -> Option<Vec<Height>> {
         let fetch_height = |&exit: &Exit| async move {
-            let request =
-                ClientRequest { client: ClientId(0), request: GetExitStatus { exit }.into() };
-            match self.sequencer.call(&request, STATUS_TIMEOUT).await.ok()?.ok()? {
-                ChainReply::GetExitStatus(ExitStatus::Committed { height }) => Some(Some(height)),
+            match fetch_exit_status(&self.sequencer, exit).await? {
+                ExitStatus::Committed { height } => Some(Some(height)),
                 _ => Some(None),
             }
         };
@@ -281,12 +302,13 @@ impl Observer<'_> {
         Some(self.list_committed_heights().await?.len())
     }
 
-    /// Returns how many samples are committed.
+    /// Returns how many samples are committed. An unanswered poll says nothing about them.
     async fn wait_for_stragglers(&self) -> Option<usize> {
         let deadline = Instant::now() + STRAGGLER_TIMEOUT;
         loop {
             let count = self.count_committed_samples().await;
-            if count == Some(self.claims.samples.len()) || Instant::now() >= deadline {
+            let is_overdue = Instant::now() >= deadline;
+            if count.is_some_and(|count| count == self.claims.samples.len() || is_overdue) {
                 return count;
             }
             self.wait_for_next_poll().await?;
