@@ -9,9 +9,17 @@ Most failures below needed overload: several executables at once, with load aver
 | The policy test's payments get `REFUSED_BY_POLICY` | They continue while their source is blocked, which the SDK allows only while its cached policy is under 10 s old | They skip the SDK's check |
 | `devnet up` never starts all nodes after a SIGKILL (once) | Inferred, since the test discarded the launcher's errors: a process loses its arguments in `/proc` before it releases its locks and ports | The test waits for the last thread, and shows those errors |
 | "The claims did not stop at step", early | One unanswered status poll ended the attempt while the claims were still held | Polling continues until the same deadline |
-| The same message after 45 s | Inferred from the code: a new sequencer needs the aggregator before it answers, and the hold passes nothing without an answer | The hold begins after the sequencer's first answer |
+| The policy test finds no sequencer for 60 s | It killed the sequencer while a restarted replica was still behind the restart gate | It waits until all three vote; not yet repeated under overload |
 
 With four `sequencer-failover` runs and the end-to-end tests on each of three machines, 13 of 32 runs
-failed before the last two changes, and 0 of 35 after them. The first series had more background load, and
-the two changes were not measured separately. `before_commit`, at which three injections failed in the first
-series, still gives up after one unanswered status call.
+failed before the change to the polls, and 3 of 118 after it. The first series had more background load.
+
+## Still open
+
+The three remaining failures gave the same message after 45 s, at `after_certification`. The sequencer's
+connection to the aggregator missed a ping under the hold, and every later handshake timed out until the
+hold ended. Why the hold passed too little is not known. The first guess was a new sequencer, which needs the
+aggregator before it answers a status call, while the hold passes nothing without an answer. The hold now
+begins after the sequencer's first answer, but the stall remains. No run without overload showed it.
+
+`before_commit` still gives up after one unanswered status call.

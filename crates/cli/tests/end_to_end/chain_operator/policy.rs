@@ -3,11 +3,13 @@
 use buttonwood_client::{
     ClaimWait, ErrorCode, OutputStatus, PolicyHold, TransferQuery, TransferStatus,
 };
-use buttonwood_protocol::{ChainId, ClaimMode, OperationReceipt, VersionedPolicy};
+use buttonwood_protocol::{ChainId, ClaimMode, NodeId, OperationReceipt, VersionedPolicy};
+use buttonwood_replication::Role;
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 
 use super::{Payments, get_replica};
-use crate::harness::{Network, TOKEN, withdraw_unchecked};
+use crate::harness::{Network, TIMEOUT, TOKEN, withdraw_unchecked};
 
 const SET: &str = "policy set --chain 1 --key alice.key";
 
@@ -21,6 +23,19 @@ async fn withdraw_held(network: &Network, amount: u128, expected: PolicyHold) ->
     let TransferStatus::Certified { outputs, .. } = status else { panic!("{status:?}") };
     assert_eq!(outputs, [OutputStatus::ExitCertified(ClaimWait::DestinationPolicy(expected))]);
     receipt
+}
+
+/// A restarted replica cannot elect a successor before it has passed the restart gate and caught up.
+async fn wait_until_voting(network: &Network, replica: NodeId) {
+    let poll = async {
+        while !matches!(
+            network.cluster.get_operator().get_role(replica).await,
+            Ok(Role::Follower { leader: Some(_) } | Role::Leader { .. })
+        ) {
+            sleep(TIMEOUT / 1000).await;
+        }
+    };
+    timeout(TIMEOUT, poll).await.unwrap_or_else(|_| panic!("{replica} does not vote"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -61,6 +76,9 @@ async fn policy_needs_the_authority_survives_restarts_and_releases_held_exits() 
     replicas.iter().for_each(|node| network.cluster.start_node(*node).unwrap());
     assert_eq!(network.run("policy show --chain 1").expect_json(), expected);
     network.cluster.wait_until_ready().await.unwrap();
+    for replica in replicas {
+        wait_until_voting(&network, replica).await;
+    }
     let sequencer = client.get_replica_status(ChainId(1), None).await.unwrap().node;
     network.cluster.kill_node(sequencer).unwrap();
     assert_eq!(network.run("policy show --chain 1").expect_json(), expected);
