@@ -113,8 +113,9 @@ impl Applier {
         self.applied_id = Some(entry.id);
         self.unflushed_log_bytes += entry.get_size_bytes() as u64;
         let Payload::Command(command) = entry.payload else { return None };
-        let cost = Duration::from_nanos(command.len() as u64 * APPLY_COST_NS_PER_BYTE);
         let mut state = self.state.lock_state().await;
+        let command_bytes = state.measure_command(&command) as u64;
+        let cost = Duration::from_nanos(command_bytes * APPLY_COST_NS_PER_BYTE);
         let apply =
             move || (state.apply_command(&command), state.get_store().get_unflushed_bytes());
         let (output, unflushed_store_bytes) = self.host.run_computation(cost, apply).await;
@@ -128,7 +129,7 @@ impl Applier {
 
     async fn flush_if_due(&mut self, applied_id: LogId) -> io::Result<()> {
         let unflushed_bytes = self.unflushed_log_bytes.max(self.unflushed_store_bytes);
-        if !self.flush_schedule.is_due(unflushed_bytes) {
+        if !self.flush_schedule.poll_due(unflushed_bytes, self.log.get_last_write_duration()) {
             return Ok(());
         }
         if let Some(result) = self.running_flush.try_join_next() {

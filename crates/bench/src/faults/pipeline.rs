@@ -39,8 +39,10 @@ const MAX_ATTEMPTS: u32 = 3;
 const SAMPLE_COUNT: usize = 32;
 /// Without a step, the claims get this long to leave the client's buffers.
 const TRANSIT_TIME: Duration = Duration::from_millis(20);
-/// A claim takes more than this in a log entry, whatever it shares with other claims.
-const MIN_CLAIM_BYTES: usize = 128;
+/// A claim takes more than this in a compressed log entry, whatever it shares with other claims.
+const MIN_CLAIM_BYTES: usize = 8;
+/// Below the size of an entry with one claim.
+const MIN_ENTRY_THRESHOLD_BYTES: usize = 128;
 /// Far above a heartbeat, and below what one read of a large entry returns.
 const MAX_ENTRY_THRESHOLD_BYTES: usize = 8 << 10;
 
@@ -268,8 +270,8 @@ impl Observer<'_> {
     }
 
     fn is_entry_held(&self, hold: &Hold) -> bool {
-        let threshold_bytes =
-            (self.claims.claim_count * MIN_CLAIM_BYTES).min(MAX_ENTRY_THRESHOLD_BYTES);
+        let threshold_bytes = (self.claims.claim_count * MIN_CLAIM_BYTES)
+            .clamp(MIN_ENTRY_THRESHOLD_BYTES, MAX_ENTRY_THRESHOLD_BYTES);
         hold.list_held_sizes().into_iter().any(|size_bytes| size_bytes >= threshold_bytes)
     }
 

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_protocol::{Height, encode};
+use buttonwood_protocol::Height;
 use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -167,19 +167,18 @@ async fn commit_draft(
         (certification.get_committed_header().clone(), certification.list_unstored_inclusions())
     };
     let (parent_hash, exit_count) = (parent.compute_hash(), draft.exit_count);
-    let cost = Duration::from_nanos(draft.byte_count as u64 / 2);
+    let cost = Duration::from_nanos(draft.byte_count as u64 * 2);
     let sealed = chain.context.get_host().run_computation(cost, move || {
         let SealedDraft { entry, answers, balances, as_parent } =
             draft.seal(parent_hash, registry_version, inclusions);
-        (encode(&Command::Epoch(entry)), answers, balances, as_parent)
+        (Command::Epoch(entry).compress(), answers, balances, as_parent)
     });
     let (command, answers);
     (command, answers, workspace.balances, workspace.sealed_parent) = sealed.await;
 
     let (commit_guard, commit_end) = oneshot::channel();
     let commit = async {
-        let epoch =
-            chain.replica.propose(command.into()).await?.ok_or_else(report_foreign_epoch)?;
+        let epoch = chain.replica.propose(command).await?.ok_or_else(report_foreign_epoch)?;
         chain.metrics.record_commit(&epoch);
         sequencer.certification.send_modify(|certification| certification.add_committed(epoch));
         answers.into_iter().for_each(Answer::send);

@@ -2,7 +2,7 @@
 
 use buttonwood_messages::chain::SetClaimPolicy;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{PolicyUpdate, VersionedPolicy, encode};
+use buttonwood_protocol::{PolicyUpdate, VersionedPolicy};
 
 use super::Call;
 use crate::handle::report_not_sequencer;
@@ -22,8 +22,8 @@ impl Call<'_> {
         let next = self.authorize_update(call.update).await?;
         let chain = &self.sequencer.chain;
         if self.get_claim_policy().await?.version.checked_add(1) == Some(next.version) {
-            let command = encode(&Command::SetPolicy(next.clone()));
-            let result = chain.replica.propose(command.into()).await;
+            let command = Command::SetPolicy(next.clone()).compress();
+            let result = chain.replica.propose(command).await;
             result.map_err(|error| report_not_sequencer(chain.id, error, error.leader))?;
         }
         let current = self.sequencer.get_policy();

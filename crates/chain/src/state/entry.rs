@@ -3,16 +3,36 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     ChainId, CheckpointClaims, CheckpointInclusion, Hash, Position, RegistryVersion,
-    SignedOperation, VersionedPolicy,
+    SignedOperation, VersionedPolicy, encode,
 };
+use bytes::Bytes;
+use lz4_flex::block::{compress_prepend_size, decompress_size_prepended, uncompressed_size};
 
 use super::ledger::LedgerChanges;
+use super::tables::decode_value;
+
+const IS_COMPRESSED: &str = "a checksummed command has the format in which it was proposed";
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Command {
     Epoch(EpochEntry),
     /// A no-op unless its version follows the current one.
     SetPolicy(VersionedPolicy),
+}
+
+impl Command {
+    /// Returns the form in the Raft log: the length of the Borsh encoding, and its LZ4 block.
+    pub fn compress(&self) -> Bytes {
+        compress_prepend_size(&encode(self)).into()
+    }
+
+    pub fn decompress(compressed: &[u8]) -> Self {
+        decode_value(&decompress_size_prepended(compressed).expect(IS_COMPRESSED))
+    }
+
+    pub fn read_uncompressed_size(compressed: &[u8]) -> usize {
+        uncompressed_size(compressed).expect(IS_COMPRESSED).0
+    }
 }
 
 /// All that a replica needs to build the same header and witness as every other.

@@ -17,7 +17,7 @@ use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
 use super::archived_epoch::{EncodedOperations, archive_epoch};
-use super::tables::{self, ClaimRun, ItemLocation, StoredNodes, decode_value};
+use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
 use super::{Command, DraftLedger, Epoch, EpochEntry, WalletIndex};
 
 /// A Merkle map with more nodes than this in memory drops its idle ones at the next flush. A node
@@ -234,7 +234,7 @@ impl StateMachine for ChainMachine {
     type Output = Option<Arc<Epoch>>;
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output {
-        match decode_value(command) {
+        match Command::decompress(command) {
             Command::Epoch(entry) => {
                 (entry.parent_hash == self.header_hash).then(|| self.apply_entry(store, entry))
             }
@@ -246,6 +246,10 @@ impl StateMachine for ChainMachine {
                 None
             }
         }
+    }
+
+    fn measure_command(command: &[u8]) -> usize {
+        Command::read_uncompressed_size(command)
     }
 
     fn prepare_flush(&mut self, store: &mut Store) {

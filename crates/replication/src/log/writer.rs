@@ -18,7 +18,7 @@ const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 /// A segment is sized to last about this long at the rate at which the previous one filled.
 const SEGMENT_LIFETIME: Duration = Duration::from_secs(10);
 /// From this average batch size on, writing zeros costs the disk more than the metadata that it saves.
-const MIN_SPARSE_BATCH_BYTES: u64 = 64 << 10;
+const MIN_SPARSE_BATCH_BYTES: u64 = 16 << 10;
 /// Purged segments wait to be recycled up to this total. The rest are deleted.
 const MAX_SPARE_BYTES: u64 = 4 << 20;
 
@@ -107,10 +107,12 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
             }
             let records = batch.records;
             let write = move || (appender.append_records(&records), records, appender);
+            let started_at = Instant::now();
             let (result, records, returned) = pool.host.run_blocking(write).await;
             appender = returned;
             let locations = result.unwrap_or_else(|error| report_failure(&pool, error));
             let mut state = log.lock_state();
+            state.last_write_duration = started_at.elapsed();
             for (record, location) in records.iter().zip(locations) {
                 if let Record::Entry { entry, .. } = record {
                     end_index = end_index.max(entry.id.index + 1);
