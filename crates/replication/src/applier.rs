@@ -129,7 +129,7 @@ impl Applier {
 
     async fn flush_if_due(&mut self, applied_id: LogId) -> io::Result<()> {
         let unflushed_bytes = self.unflushed_log_bytes.max(self.unflushed_store_bytes);
-        if !self.flush_schedule.poll_due(unflushed_bytes, self.log.get_last_write_duration()) {
+        if !self.flush_schedule.is_due(unflushed_bytes) {
             return Ok(());
         }
         if let Some(result) = self.running_flush.try_join_next() {

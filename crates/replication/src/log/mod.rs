@@ -18,7 +18,6 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use buttonwood_runtime::Host;
 use parking_lot::{Mutex, MutexGuard};
@@ -45,7 +44,6 @@ struct State {
     hard_state: HardState,
     batch: Batch,
     has_writer: bool,
-    last_write_duration: Duration,
 }
 
 struct Shared {
@@ -94,7 +92,6 @@ impl Log {
             hard_state: recovered.hard_state,
             batch: Batch::default(),
             has_writer: true,
-            last_write_duration: Duration::ZERO,
         });
         let log = Self(Arc::new(Shared { host, state, batch_queued: Notify::new() }));
         let guard = WriterGuard(log.clone());
@@ -129,11 +126,6 @@ impl Log {
 
     pub fn get_purged_id(&self) -> Option<LogId> {
         self.lock_state().index.get_purged_id()
-    }
-
-    /// Returns how long the last batch took to write and sync.
-    pub fn get_last_write_duration(&self) -> Duration {
-        self.lock_state().last_write_duration
     }
 
     /// Changes the hard state, and queues it for writing if it differs.

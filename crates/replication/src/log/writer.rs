@@ -107,12 +107,10 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
             }
             let records = batch.records;
             let write = move || (appender.append_records(&records), records, appender);
-            let started_at = Instant::now();
             let (result, records, returned) = pool.host.run_blocking(write).await;
             appender = returned;
             let locations = result.unwrap_or_else(|error| report_failure(&pool, error));
             let mut state = log.lock_state();
-            state.last_write_duration = started_at.elapsed();
             for (record, location) in records.iter().zip(locations) {
                 if let Record::Entry { entry, .. } = record {
                     end_index = end_index.max(entry.id.index + 1);
