@@ -51,7 +51,7 @@ rows. Each stalled between seconds 46 and 60. In the two that were watched, a th
 
 | Guess | Test | Verdict |
 |---|---|---|
-| The disk throttles after 40 GB | 50 GB of direct writes at 840 MB/s | No stall |
+| The disk throttles after 40 GB | 50 GB of direct writes at 840 MB/s | No stall, but [a later test](disk-writes.md) shows that it does |
 | Deleting tables blocks it with discards | 2,000 files of 2 MiB deleted at once | The slowest sync took 76 ms |
 | All replicas compact together | The disk's counters every 2 s | **Yes.** Discards of deleted files rose from about 60 to 300 to 500 MB/s after second 44, and writes from 800 MB/s to the disk's 1,000. |
 
@@ -67,8 +67,8 @@ checks more filters. In a 60 s run, part of any gain is that most replicas compa
 
 The runs did not alternate, and other guests' load differed. So the change helps, and is not enough: the nodes must
 write less. A run writes 50 GB, of which the archives are 21. The logs' files hold 14 GB, and a quiet chain writes each
-byte of them twice, first as zeros, until its segments are recycled after 60 s. Sparse segments for smaller batches, and
-a limit on the rate of compaction writes, are untried.
+byte of them twice, first as zeros, until its segments are recycled after 60 s. [disk-writes.md](disk-writes.md) continues from
+here.
 
 In the worst run, five chains (0, 12, 40, 68 and 132) had no certificate for 20 s, and 46,000 rows were unfinished. No
 answer was wrong. The logs were not kept. The likely cause is that no election could finish while syncs were slow:

@@ -41,7 +41,7 @@ The alternatives below were rejected by reasoning, not by measurement.
 
 ## Log
 
-- Segments are zero-filled or recycled in the background and written with `O_DIRECT`: a batch is
+- Segments are zero-filled, [sparse](disk-writes.md) or recycled in the background and written with `O_DIRECT`: a batch is
   one write and one `fdatasync`. They start at 256 KiB and at most double, up to 16 MiB, to last
   about 10 s. A batch that does not fit while no segment is ready extends the file.
 - Each entry record names its predecessor, so truncations and purges write nothing, and whatever
