@@ -50,7 +50,7 @@ The three changes together, against `c78529f`, alternately on the second machine
 | 63 | 46,178 | 38,327 | 250,430 rows unfinished | 33 s |
 
 That is 14 to 17% less. By the table above LZ4 gives 6 of those points, and sparse segments the rest. **No version holds
-200,000/s on that machine's disk**: it needs about 650 MB/s, and got 340 to 460 for a third of each run or more.
+200,000/s on that machine's disk**: it needs about 650 MB/s, and got 330 to 460 for a quarter of each run or more.
 
 One chain that is offered 130,000 withdrawals a second sent 129,000 and 128,000 without compression (fat LTO), and 133,000
 and 118,000 with it (thin LTO). The runs do not resolve a cost.
