@@ -62,4 +62,5 @@ signing the trace took 19 s, against 12 s. The nodes fell behind, 360,000 rows w
 6.6 s late. Its lanes send before they read, and it ended with 28 GB of memory and 2 million credited transfers whose receipts
 it had not recorded. `certified_exit`, `single_execution`, `balances` and `conservation` take debits from the
 receipts, so they all reported violations. Every chain's audit passed, and `single_credit` and `durable_claim` reported nothing.
-That the receipts were queued in the generator follows from these figures and the code; the history was not kept.
+Its history was not kept. To test that reading, 30 chains ran 100,000/s on idle CPUs with the generator limited to one
+shared core. It was 6.8 s late, and the same five checks failed, and no other.
