@@ -234,3 +234,95 @@ load, so these times are no benchmark.
 - Only `buttonwood-bench` read `history.bin`, and there was no second client. The script trusts the CSV outputs, and
   leaves out the filler token.
 - P6 beyond witness sizes, and later commits.
+
+## Fourth check
+
+Commit checked: `4f8e36d`, both the nodes and `buttonwood-bench`. The check's author wrote none of that code.
+**All six runs passed, and no client saw a broken promise.** One of them is the trace that failed in the third check.
+
+### Review of the changes since `c78529f`
+
+These verdicts come from reading the changes and openraft 0.10.2.
+
+| Change | Verdict |
+|---|---|
+| A committed vote of the current term does not wait for its sync (`6b4c223`) | Safe. The term is durable since the previous `save_vote` or the start, and openraft appends no entry between that sync and the committed vote. An acknowledgement of entries still waits for their sync. A restarted winner campaigns only in a new term, and reads use no lease. |
+| Pre-votes are refused while a vote is synced (`6b4c223`) | Safe. A refusal grants nothing, and openraft adopts its vote only as uncommitted. |
+| A second checker is asked (`6b4c223`) | Safe. Each checker counts once towards the threshold. |
+| Compressed log entries (`86498b9`) | No sync or acknowledgement changes its order. `flush_interval_bytes` now counts compressed log bytes, so a restart can replay more. |
+| Chained payout guards (`700bc17`) | No interleaving or interruption pays a row twice, barring equal guards, with a probability of about 2^-64. Two runs submit the same id with different actions at their first differing guard, and a row is sent only after all guards have receipts. `--repeat-of` also accepts a name that lost that race and paid nothing. |
+| Replacement and takeover in the fault harness (`403fb5f`) | As strict, with one more test |
+| The listing, key rotation, payout and devnet tests | Stricter. The slow upload has a new test, and the port test now reads the machine's ephemeral range. |
+| The pipeline fault waits for the sequencer's first answer, and continues after an unanswered poll (`f0b2996`) | As strict: both are within the same 45 s, and a stall under one leader still fails. |
+| `before_commit` assumes 8 bytes for each claim instead of 128 | As strict from 1,024 claims on, where the threshold is still 8 KiB. `sequencer-failover` uses 5,000. A trace with fewer claims has a lower threshold than before. |
+| The policy test waits until all three replicas vote, and its payments skip the SDK's policy check | The old test was wrong: it could kill a replica while another was behind the [restart gate](../docs/architecture.md#restart-gate), and it relied on a stale cached policy. Its assertions are unchanged. |
+
+### Method
+
+Six unchanged scenarios ran once each, on one 32-core machine, at 300 chains and 15,000 transfers/s. The trace of seed
+552801 was byte for byte that of the third check. Besides the check of `buttonwood-bench`, four others ran. The three
+scripts are not in the repository.
+
+- The second check's script decoded `history.bin` for all 300 chains. It failed on each of 15 altered copies of this
+  check's `process-failures` record.
+- The third check's script compared the CSV outputs with the trace.
+- The second check's JSON client repeated `IsClaimed` and the claims of credited exits during each run, and required the
+  first receipt's bytes.
+- `python-checker` accepted all 23 exports, with 12,091 epochs: chains 2 and 5 during each load, and 3 and 20 after it.
+  In `partitions`, chain 2 was cut off, so its export failed with `UNAVAILABLE`.
+
+### Runs
+
+| | `spam-and-random-faults` | `spam-and-random-faults` | `process-failures` | `partitions` | `disk-loss` | `sequencer-failover` |
+|---|---|---|---|---|---|---|
+| Seed | 552801 | 664901 | 664902 | 664903 | 664904 | 664905 |
+| Faults, none skipped | 118 | 123 | 111 | 13 | 40 | 8 |
+| Rows, none unfinished or rejected | 1,800,618 | 1,800,458 | 900,282 | 2,701,229 | 1,738,407 | 900,641 |
+| Epochs | 180,925 | 157,239 | 127,484 | 504,217 | 298,093 | 179,103 |
+| Credits | 2,380,337 | 2,371,359 | 891,354 | 2,674,294 | 1,731,032 | 931,517 |
+| Claim receipts found in their epochs | 190,311 | 111,338 | 82,646 | 112,865 | 84,708 | 77,426 |
+| `IsClaimed` after an acknowledgement: history | 1,097 | 1,129 | 767 | 2,468 | 1,404 | 870 |
+| The same: JSON client | 3,093 | 2,636 | 2,809 | 7,644 | 5,537 | 4,273 |
+| Final balances recomputed | 2,887,778 | 2,880,929 | 2,507,178 | 3,262,239 | 2,875,215 | 2,509,841 |
+| Untargeted chains: longest time without a certificate | 21.2 s | 13.0 s | 8.7 s | 3.0 s | 9.0 s | 3.0 s |
+| The same, outside faults on the aggregator or on all chains | 3.6 s | 5.5 s | 3.1 s | 3.0 s | 3.0 s | 3.0 s |
+| Untargeted chains: p99 | 19.4 s | 11.6 s | 7.3 s | 1.7 s | 8.3 s | 0.26 s |
+| Violations, in all five checks | 0 | 0 | 0 | 0 | 0 | 0 |
+
+Each of the first two runs certified 104 million spam exits and had six power losses. One had an equivocating chain, and
+the other a chain that withheld its exits' data. All 14 power losses dropped unsynced writes. The scripts ran beside the
+loads, so these times are no benchmark.
+
+### Evidence for each promise
+
+P1 to P5 are the brief's promises, and P6 is its requirement on cost; see [Promises](../docs/promises.md).
+
+| Promise | Evidence, from all six runs |
+|---|---|
+| P1: a saved claim survives, and is credited once | Every claim receipt is in its epoch, no position repeats among 11 million credits, and every honest final balance is exact. Each of 8 failovers had 5,000 unanswered claims. |
+| P2: every epoch passes an external check | The audit of every honest chain, and `python-checker`. No honest chain's sum of a token is negative after any epoch, and every credit of an honest source equals its exit. |
+| P3: certified roots, and retriable refusals | No valid request to an honest chain got a final error, among 13.8 million errors. None of 2,015 forged claims was credited. That an exit's checkpoint precedes its credit rests on the audit. |
+| P4: a claim stays claimed, and epochs advance in order | All 33,727 `IsClaimed` answers after an acknowledgement were true, 1,973 of them directly from a replica. All 25,919 repeated claims that were answered got the first receipt. No header forked, and no height or status regressed. |
+| P5: a stalled or lying chain delays only itself | Every row between honest chains completed. While three chains stalled for 150 s, every untargeted chain had a certificate within 3.1 s. |
+| P6: cost follows a chain's own work | Every honest witness is at most 2 kB, plus 3 kB for each claim and exit, also under spam. |
+| README: a rogue chain can slow or drain no one else | The balances above are exact beside the spamming and lying chains. These runs cannot separate the spam's delay from that of the other faults. |
+
+### Findings
+
+- **The 10 s epoch is missed when all machines lose power or the aggregator fails repeatedly.** The 21.2 s and 13.0 s overlap
+  such faults, which suspend `deadline`. The third check had 20.0 s on the same trace.
+- In seed 552801, the replacement of chain 7's replica again overlapped a power loss, and this time it recovered. The race
+  depends on timing, so one pass is weaker evidence than its regression test.
+- `percent_at_step` was 28 and 53 at `after_certification`, and 100 at `after_commit` and `after_attestation`.
+- The replicas under `fill_disk` stopped with a panic in their log or store writes, as designed.
+
+### Not checked
+
+- Slow syncs and slow checkers, which `6b4c223` is for. No scenario injects them, so only the review and the simulation cover them.
+- Payouts, which were only read. The README's figures, rates above 15,000 transfers/s, and
+  [the run at 200,000/s that failed its checks](disk-writes.md#a-run-that-failed-its-checks), whose history was not kept.
+- Clusters on several hosts. The power losses were those of a loop device.
+- The fixed cadence, an attestation threshold above 1, registry changes, key rotation, claim policies, backups, local
+  transfers, token issuance, other lies, and lying relayers.
+- The history has no signatures or proofs. Apart from the exports, only the Rust SDK and the audit verified them.
+- P6 beyond witness sizes, and later commits.
