@@ -55,6 +55,18 @@ That is 14 to 17% less. By the table above LZ4 gives 6 of those points, and spar
 One chain that is offered 130,000 withdrawals a second sent 129,000 and 128,000 without compression (fat LTO), and 133,000
 and 118,000 with it (thin LTO). The runs do not resolve a cost.
 
+### On the first machine
+
+`5c5458b` met no slow period of the disk there, but the host's CPUs had become slower. Hours earlier `7058301` had taken 117 to
+129 µs a transfer, so it ran again as a control, 35 minutes after the new build:
+
+| Seed 82, 200,000/s, one run each | µs a transfer | MiB written | p99 |
+|---|---|---|---|
+| `7058301` | 149 | 46,900 | 7.1 s |
+| `5c5458b` | 148 | 40,355 | 4.2 s |
+
+So compression costs no CPU that these runs resolve, and the rate is now limited by CPU first. The chains take 106 of the 148 µs.
+
 ## A run that failed its checks
 
 The run that was to separate the postponement's gain (200,000/s for 70 s, without it) met a slow host instead: even
@@ -64,3 +76,5 @@ it had not recorded. `certified_exit`, `single_execution`, `balances` and `conse
 receipts, so they all reported violations. Every chain's audit passed, and `single_credit` and `durable_claim` reported nothing.
 Its history was not kept. To test that reading, 30 chains ran 100,000/s on idle CPUs with the generator limited to one
 shared core. It was 6.8 s late, and the same five checks failed, and no other.
+A later run that lost up to 24% of its CPU time failed in the same way. The checks would have to take a cancelled
+withdrawal's outcome from its source's epochs to judge such a run.
