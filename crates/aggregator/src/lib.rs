@@ -6,6 +6,7 @@
 
 mod clock;
 mod clock_service;
+mod health;
 mod limiters;
 mod machine;
 mod metrics;

@@ -13,7 +13,7 @@ use crate::state::AggregatorState;
 pub struct Machine {
     pub state: AggregatorState,
     /// When this process applied the latest checkpoint. Not replicated.
-    applied_at: Option<Instant>,
+    pub applied_at: Option<Instant>,
     /// The copy that the node authenticates peers with, and serves to other nodes.
     node_registry: RegistryCache,
     /// Not replicated.

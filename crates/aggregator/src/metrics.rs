@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use buttonwood_messages::health::NetworkProblemKind;
 use buttonwood_metrics::{Monitored, Scrape, build_label};
 use buttonwood_protocol::ChainId;
 use buttonwood_replication::Role;
@@ -60,6 +61,10 @@ impl Monitored for AggregatorHandle {
             status.collect_metrics(scrape);
             let help = "Submissions of headers that this replica refused";
             scrape.add_labeled_counter("buttonwood_aggregator_errors", help, &self.0.errors);
+            let problems = self.0.list_problems().await.into_iter();
+            let samples = problems.map(|problem| (build_label("reason", problem.kind), 1.0));
+            let help = "1 while the aggregator has a problem, with the reason";
+            scrape.add_gauges("buttonwood_aggregator_problem", help, samples);
             let machine = &self.0.replica.lock_state().await.machine;
             let state = &machine.state;
             let sequence = state.get_latest_checkpoint().map_or(0, |latest| latest.sequence);
@@ -81,7 +86,13 @@ impl Monitored for AggregatorHandle {
     }
 
     fn check_readiness(&self) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async { self.0.replica.get_status().check_readiness() })
+        Box::pin(async {
+            self.0.replica.get_status().check_readiness()?;
+            let mut problems = self.0.list_problems().await.into_iter();
+            // Transfers settle while the time is wrong.
+            let problem = problems.find(|problem| problem.kind != NetworkProblemKind::TimeLag);
+            problem.map_or(Ok(()), |problem| Err(problem.cause))
+        })
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use buttonwood_messages::aggregator::{
     AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService, AttestedHeader,
-    Certifications, ForwardHeaders,
+    Certifications, ForwardHeaders, NetworkStatus,
 };
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_node::{Keyring, NodeContext};
@@ -153,13 +153,19 @@ impl Aggregator {
                 self.read_state(caller, read, AggregatorReply::GetRetirementProof).await
             }
             AggregatorRequest::GetNetworkStatus(_) => {
-                let read = |view: &StateView| Ok(view.build_network_status(&self.lock_refusals()));
+                let problems = self.list_problems().await;
+                let read = |view: &StateView| {
+                    Ok(NetworkStatus {
+                        problems,
+                        ..view.build_network_status(&self.lock_refusals())
+                    })
+                };
                 self.read_state(caller, read, AggregatorReply::GetNetworkStatus).await
             }
         }
     }
 
-    fn check_role(&self) -> Result<(), AggregatorError> {
+    pub fn check_role(&self) -> Result<(), AggregatorError> {
         match *self.role.borrow() {
             Role::Leader { .. } => Ok(()),
             Role::Follower { leader } => Err(AggregatorError::NotLeader { leader }),

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use buttonwood_messages::aggregator::{ACTIVITY_WINDOW_SECONDS, ChainStatus, NetworkStatus};
 use buttonwood_messages::chain::ReplicaStatus;
+use buttonwood_messages::health::{DeliverySurvey, MAX_HEALTHY_LAG_MS, NetworkProblem};
 use buttonwood_protocol::ChainId;
 
-/// The 10 s deadline, plus the time to certify an epoch that is sealed once in each 10 s slot.
-const MAX_HEALTHY_LAG_MS: u64 = 12_000;
 /// A chain is at its quota while its bucket is less than one part in this many full.
 const LOW_BUCKET_DIVISOR: u64 = 10;
 
@@ -19,6 +18,7 @@ pub type ReplicaReports = Vec<Result<ReplicaStatus, String>>;
 pub struct NetworkHealth {
     pub status: NetworkStatus,
     pub replicas: BTreeMap<ChainId, ReplicaReports>,
+    pub survey: DeliverySurvey,
 }
 
 /// The most severe first.
@@ -27,6 +27,7 @@ pub enum ProblemKind {
     Equivocated,
     Refused,
     Behind,
+    NoRelayer,
     OverQuota,
     Degraded,
     AtQuota,
@@ -45,6 +46,7 @@ impl ProblemKind {
             Self::Equivocated => "equivocated",
             Self::Refused => "refused",
             Self::Behind => "behind",
+            Self::NoRelayer => "no_relayer",
             Self::OverQuota => "over_quota",
             Self::Degraded => "degraded",
             Self::AtQuota => "at_quota",
@@ -55,7 +57,7 @@ impl ProblemKind {
 
 impl From<NetworkStatus> for NetworkHealth {
     fn from(status: NetworkStatus) -> Self {
-        Self { status, replicas: BTreeMap::new() }
+        Self { status, replicas: BTreeMap::new(), survey: DeliverySurvey::default() }
     }
 }
 
@@ -68,6 +70,16 @@ impl NetworkHealth {
     /// Returns whether an active chain is refused or has missed its deadline.
     pub fn is_stalled(&self, chain: &ChainStatus) -> bool {
         chain.is_active && (chain.refusal.is_some() || self.get_lag_ms(chain) > MAX_HEALTHY_LAG_MS)
+    }
+
+    /// Returns the problems that belong to no single chain. An undelivered exit is one, because its
+    /// source, its destination or the relayers may be at fault, and each can blame the others.
+    pub fn list_network_problems(&self) -> Vec<NetworkProblem> {
+        let is_certifying = |chain: ChainId| {
+            let status = self.status.chains.get(chain.0 as usize);
+            status.is_some_and(|status| status.is_active && !self.is_stalled(status))
+        };
+        [self.status.problems.clone(), self.survey.list_problems(is_certifying)].concat()
     }
 
     /// Returns the problems of `chain`, the most severe first.
@@ -83,7 +95,13 @@ impl NetworkHealth {
         let pause = (!chain.is_active)
             .then(|| (ProblemKind::Paused, "the operator has paused it".to_owned()));
         let progress = self.diagnose_progress(chain, reports);
-        let problems = [equivocation, progress, self.diagnose_quota(chain), pause];
+        let relayer = (chain.is_active
+            && self.survey.chains_without_relayer.contains(&chain.header.chain))
+        .then(|| {
+            let cause = "its sequencer reaches no relayer, so it receives no automatic transfer";
+            (ProblemKind::NoRelayer, cause.to_owned())
+        });
+        let problems = [equivocation, progress, relayer, self.diagnose_quota(chain), pause];
         let problems = problems.into_iter().flatten();
         let mut problems =
             Vec::from_iter(problems.map(|(kind, cause)| ChainProblem { kind, cause }));

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::{ChainStatus, NetworkStatus, TransferCounts};
 use buttonwood_messages::chain::ReplicaStatus;
-use buttonwood_protocol::{Height, Quota};
+use buttonwood_messages::health::{
+    DeliverySurvey, NetworkProblem, NetworkProblemKind, UndeliveredExit,
+};
+use buttonwood_protocol::{ChainId, Height, Position, Quota};
 
 use crate::field::{
     decode_field, decode_optional_field, encode_field, parse_text, refuse_field, require_field,
@@ -83,9 +86,39 @@ fn parse_chain_status(
     Ok((status, reports.collect::<Result<_, _>>()?))
 }
 
+fn describe_undelivered_exit(exit: &UndeliveredExit) -> proto::UndeliveredExit {
+    proto::UndeliveredExit {
+        source: Some(exit.source.0),
+        destination: Some(exit.destination.0),
+        position: Some(exit.position.0),
+        age_ms: Some(exit.age_ms),
+    }
+}
+
+fn parse_undelivered_exit(exit: proto::UndeliveredExit) -> Result<UndeliveredExit, ApiError> {
+    Ok(UndeliveredExit {
+        source: ChainId(require_field("source", exit.source)?),
+        destination: ChainId(require_field("destination", exit.destination)?),
+        position: Position(require_field("position", exit.position)?),
+        age_ms: require_field("age_ms", exit.age_ms)?,
+    })
+}
+
+/// Returns `None` for a problem that [`NetworkHealth`] derives from the survey.
+fn parse_aggregator_problem(problem: proto::NetworkProblem) -> Option<NetworkProblem> {
+    match problem.kind.parse().unwrap_or(NetworkProblemKind::Other) {
+        NetworkProblemKind::ExitsUndelivered | NetworkProblemKind::ChainsUnreachable => None,
+        kind => Some(NetworkProblem { kind, cause: problem.cause }),
+    }
+}
+
 impl From<&NetworkHealth> for proto::GetNetworkStatusResponse {
     fn from(health: &NetworkHealth) -> Self {
-        let status = &health.status;
+        let NetworkHealth { status, survey, .. } = health;
+        let problems = health.list_network_problems().into_iter().map(|problem| {
+            proto::NetworkProblem { kind: problem.kind.to_string(), cause: problem.cause }
+        });
+        let list_ids = |chains: &[ChainId]| chains.iter().map(|chain| chain.0).collect();
         let [exits_per_second, claims_per_second] = status.sum_recent_counts().compute_rates();
         Self {
             checkpoint: proto::Checkpoint::from(&status.checkpoint.checkpoint).into(),
@@ -97,6 +130,14 @@ impl From<&NetworkHealth> for proto::GetNetworkStatusResponse {
             encoded_checkpoint: encode_field(&status.checkpoint),
             exits_per_second: Some(exits_per_second),
             claims_per_second: Some(claims_per_second),
+            problems: problems.collect(),
+            undelivered_exits: survey
+                .undelivered_exits
+                .iter()
+                .map(describe_undelivered_exit)
+                .collect(),
+            unreachable_chains: list_ids(&survey.unreachable_chains),
+            chains_without_relayer: list_ids(&survey.chains_without_relayer),
         }
     }
 }
@@ -114,7 +155,15 @@ impl TryFrom<proto::GetNetworkStatusResponse> for NetworkHealth {
             chains.push(status);
         }
         let checkpoint = decode_field("encoded_checkpoint", &response.encoded_checkpoint)?;
-        Ok(Self { status: NetworkStatus { checkpoint, chains }, replicas })
+        let problems = response.problems.into_iter().filter_map(parse_aggregator_problem).collect();
+        let exits = response.undelivered_exits.into_iter().map(parse_undelivered_exit);
+        let list_chains = |ids: Vec<u32>| ids.into_iter().map(ChainId).collect();
+        let survey = DeliverySurvey {
+            undelivered_exits: exits.collect::<Result<_, _>>()?,
+            unreachable_chains: list_chains(response.unreachable_chains),
+            chains_without_relayer: list_chains(response.chains_without_relayer),
+        };
+        Ok(Self { status: NetworkStatus { checkpoint, chains, problems }, replicas, survey })
     }
 }
 

@@ -7,6 +7,7 @@ use buttonwood_protocol::{
 };
 
 use crate::call::define_calls;
+use crate::health::NetworkProblem;
 
 pub struct AggregatorService;
 
@@ -97,6 +98,8 @@ pub struct NetworkStatus {
     pub checkpoint: SignedCheckpoint,
     /// By chain id. The headers are the leaves of the checkpoint's `network_root`.
     pub chains: Vec<ChainStatus>,
+    /// The aggregator's own.
+    pub problems: Vec<NetworkProblem>,
 }
 
 /// The checkpoint time over which a chain's rates are averaged.

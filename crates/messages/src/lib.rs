@@ -5,6 +5,7 @@ mod call;
 pub mod chain;
 pub mod checker;
 mod error;
+pub mod health;
 pub mod listing;
 #[cfg(feature = "transport")]
 mod services;

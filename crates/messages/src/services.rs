@@ -7,6 +7,7 @@ use buttonwood_transport::{LeaderService, Redirect, Service};
 use crate::aggregator::{AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService};
 use crate::chain::{ChainReply, ChainService, ClientRequest};
 use crate::checker::{CheckError, CheckWitness, CheckerService, ForwardedCheckerService};
+use crate::health::{HealthService, NodeReport};
 use crate::{ApiError, ErrorCode};
 
 impl Service for CheckerService {
@@ -74,5 +75,18 @@ impl LeaderService for ChainService {
     fn get_redirect(response: &Self::Response) -> Option<Redirect> {
         let error = response.as_ref().err()?;
         (error.code == ErrorCode::NotSequencer).then_some(Redirect { leader: error.sequencer })
+    }
+}
+
+impl Service for HealthService {
+    const ID: u8 = 40;
+    const NAME: &str = "health";
+    type Request = ();
+    type Response = NodeReport;
+    const MAX_REQUEST_BYTES: usize = 64;
+    const MAX_RESPONSE_BYTES: usize = 1 << 20;
+
+    fn is_allowed(client: NodeId, _: NodeId) -> bool {
+        client == NodeId::Operator
     }
 }

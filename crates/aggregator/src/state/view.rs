@@ -82,7 +82,7 @@ impl StateView<'_> {
             }
         };
         let chains = self.state.chains.iter().map(build_status).collect();
-        NetworkStatus { checkpoint: self.checkpoint, chains }
+        NetworkStatus { checkpoint: self.checkpoint, chains, problems: Vec::new() }
     }
 
     fn read_checkpoint(&self, sequence: u64) -> SignedCheckpoint {

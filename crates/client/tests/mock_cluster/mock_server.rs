@@ -104,7 +104,7 @@ impl Backend for MockBackend {
             });
             let checkpoint =
                 checkpoint.sign(network.registry.get_network(), &network.aggregator_key);
-            Ok(NetworkStatus { checkpoint, chains: chains.collect() })
+            Ok(NetworkStatus { checkpoint, chains: chains.collect(), problems: Vec::new() })
         })
     }
 

@@ -1,0 +1,25 @@
+//! The problems that the aggregator's leader reports in its status, readiness and metrics.
+
+use std::time::Duration;
+
+use buttonwood_messages::health::{MAX_HEALTHY_LAG_MS, NetworkProblem, NetworkProblemKind};
+
+use crate::service::Aggregator;
+
+impl Aggregator {
+    /// Returns none on a replica that does not lead. It locks the state.
+    pub async fn list_problems(&self) -> Vec<NetworkProblem> {
+        let mut problems = Vec::new();
+        if self.check_role().is_err() {
+            return problems;
+        }
+        let machine = &self.replica.lock_state().await.machine;
+        // The chains' lag is in checkpoint time, which stands still without checkpoints.
+        let age = machine.applied_at.map_or(Duration::ZERO, |time| time.elapsed());
+        if age > Duration::from_millis(MAX_HEALTHY_LAG_MS) {
+            let cause = format!("the aggregator has made no checkpoint for {} s", age.as_secs());
+            problems.push(NetworkProblem { kind: NetworkProblemKind::CheckpointsStopped, cause });
+        }
+        problems
+    }
+}

@@ -1,0 +1,116 @@
+//! What nodes report about settlement: the network's problems, and the exits that wait.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{ChainId, Gap, Position};
+
+/// The 10 s deadline, plus the time to certify an epoch that is sealed once in each 10 s slot.
+pub const MAX_HEALTHY_LAG_MS: u64 = 12_000;
+
+/// A problem that belongs to no single chain.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NetworkProblem {
+    pub kind: NetworkProblemKind,
+    pub cause: String,
+}
+
+/// Its text form is the stable name that the API and metrics use.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::Display,
+    strum::EnumString,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum NetworkProblemKind {
+    AggregatorHalted,
+    AggregatorRestored,
+    CheckpointsStopped,
+    TimeLag,
+    ExitsUndelivered,
+    ChainsUnreachable,
+    /// A kind that a later release has added.
+    Other,
+}
+
+/// Asks a sequencer how far delivery has come in both directions. It reads no stored data.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetDeliveryReport;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct DeliveryReport {
+    /// By source, the position up to which deliveries are committed. [`Gap::OPEN_END`] for a
+    /// blocked source.
+    pub cursors: Vec<Position>,
+    pub policy_version: u64,
+    pub lacks_relayer: bool,
+    /// By destination, a position at or after which no automatic exit within quota is more than a
+    /// few seconds old. [`Gap::OPEN_END`] if the sequencer does not know one.
+    pub exit_ends: Vec<Position>,
+    /// For some destinations, the latest range in which their filter has refused every exit.
+    pub held_ranges: Vec<(ChainId, Gap)>,
+}
+
+/// An automatic exit within quota that its destination accepts, but has not committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UndeliveredExit {
+    pub source: ChainId,
+    pub destination: ChainId,
+    pub position: Position,
+    /// The checkpoint time since its certificate.
+    pub age_ms: u64,
+}
+
+/// What a gateway has learned by asking every chain's sequencer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeliverySurvey {
+    /// The oldest first, and at most one for each pair of chains.
+    pub undelivered_exits: Vec<UndeliveredExit>,
+    pub unreachable_chains: Vec<ChainId>,
+    pub chains_without_relayer: Vec<ChainId>,
+}
+
+impl DeliverySurvey {
+    /// Returns the problems that involve only chains for which `is_relevant` holds.
+    pub fn list_problems(&self, is_relevant: impl Fn(ChainId) -> bool) -> Vec<NetworkProblem> {
+        let mut overdue = self.undelivered_exits.iter().filter(|exit| {
+            exit.age_ms > MAX_HEALTHY_LAG_MS
+                && is_relevant(exit.source)
+                && is_relevant(exit.destination)
+        });
+        let undelivered = overdue.next().map(|exit| {
+            let UndeliveredExit { source, destination, position, age_ms } = exit;
+            let cause = format!(
+                "exit {position} of chain {source} has waited {} s for its credit on chain \
+                 {destination}; pairs of chains found overdue: {}",
+                age_ms / 1000,
+                1 + overdue.count()
+            );
+            NetworkProblem { kind: NetworkProblemKind::ExitsUndelivered, cause }
+        });
+        let mut chains = self.unreachable_chains.iter().filter(|chain| is_relevant(**chain));
+        let unreachable = chains.next().map(|chain| {
+            let cause = format!(
+                "no sequencer of chain {chain} serves this gateway; unreachable chains: {}",
+                1 + chains.count()
+            );
+            NetworkProblem { kind: NetworkProblemKind::ChainsUnreachable, cause }
+        });
+        undelivered.into_iter().chain(unreachable).collect()
+    }
+}
+
+/// Lets the operator ask any node for its [`NodeReport`].
+pub struct HealthService;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct NodeReport {
+    /// What `/readyz` answers.
+    pub readiness: Result<(), String>,
+    /// A gateway's latest survey.
+    pub survey: Option<DeliverySurvey>,
+}
