@@ -26,11 +26,12 @@ use crate::{
     create_key_file,
 };
 
-struct SigningKeys {
-    operator: SecretKey,
-    aggregator: SecretKey,
-    checkers: Vec<SecretKey>,
-    chains: Vec<SecretKey>,
+#[derive(Clone, Debug)]
+pub struct SigningKeys {
+    pub operator: SecretKey,
+    pub aggregator: SecretKey,
+    pub checkers: Vec<SecretKey>,
+    pub chains: Vec<SecretKey>,
 }
 
 impl SigningKeys {
@@ -55,7 +56,7 @@ impl SigningKeys {
     }
 }
 
-pub(crate) struct NodeLocation {
+pub struct NodeLocation {
     pub addresses: NodeAddresses,
     /// `None` puts the node in no bundle.
     pub host: Option<String>,
@@ -80,7 +81,8 @@ pub fn generate_network(
     })
 }
 
-pub(crate) fn generate_files(
+/// As [`generate_network`], with each node in the bundle that `locate_node` names.
+pub fn generate_files(
     root: &Path,
     mut spec: NetworkSpec,
     token_authority_key: Option<SecretKey>,
@@ -95,7 +97,7 @@ pub(crate) fn generate_files(
     if spec.relayer_count == 0 || spec.gateway_count == 0 {
         return Err(refuse_spec("relayer_count and gateway_count must be at least 1"));
     }
-    let keys = SigningKeys::generate(&spec);
+    let keys = spec.signing_keys.take().unwrap_or_else(|| SigningKeys::generate(&spec));
     let (genesis, chains) = build_genesis(&mut spec, &keys)?;
     let network = Registry::from_genesis(&genesis).map_err(refuse_spec)?.get_network();
 

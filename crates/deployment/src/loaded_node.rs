@@ -195,7 +195,7 @@ impl LoadedNode {
     }
 
     /// Returns the node's signing keys, which it reads again when it is asked for one that it lacks.
-    pub(crate) fn build_keyring(&self) -> Keyring {
+    pub fn build_keyring(&self) -> Keyring {
         let file = self.file.clone();
         Keyring::new(self.signing_keys.clone(), move || {
             let keys = NodeConfig::read(&file.0).and_then(|config| file.read_signing_keys(&config));
@@ -204,7 +204,7 @@ impl LoadedNode {
     }
 
     /// Keeps the registry and the node records of `context` current, and saves their changes.
-    pub(crate) fn start_membership_sync(&self, context: &NodeContext, keyring: Keyring) {
+    pub fn start_membership_sync(&self, context: &NodeContext, keyring: Keyring) {
         let (host, network) = (context.get_host().clone(), self.config.network);
         let path = self.resolve_state_path(Path::new(LEARNED_FILE));
         start_membership_sync(context, keyring, move |learned| {

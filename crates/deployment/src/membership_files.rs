@@ -45,7 +45,8 @@ impl Deployment {
 
 /// Returns nothing for a missing or damaged file: the node pulls its contents again.
 pub(crate) fn read_learned(path: &Path, network: NetworkId) -> MembershipUpdate {
-    LEARNED.read(path, Some(network)).map(|(_, learned)| learned).unwrap_or_default()
+    let bytes = Host::real().get_file_system().read_file(path).ok().flatten().unwrap_or_default();
+    LEARNED.decode(path, &bytes, Some(network)).map(|(_, learned)| learned).unwrap_or_default()
 }
 
 pub(crate) fn write_learned(

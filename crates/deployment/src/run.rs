@@ -41,7 +41,7 @@ pub enum NodeLifetime {
     BoundToParent,
 }
 
-enum RunningRole {
+pub enum RunningRole {
     Chain(ChainHandle),
     Aggregator(AggregatorHandle),
     Gateway(Arc<ApiServer>),
@@ -137,7 +137,8 @@ fn bind_to_parent(runtime: &Runtime) -> io::Result<()> {
     Ok(())
 }
 
-async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, DeploymentError> {
+/// Starts `node` on the current runtime.
+pub async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, DeploymentError> {
     let (config, context) = (&node.config, node.create_context(host.clone()).await?);
     let keys = node.build_keyring();
     node.start_membership_sync(&context, keys.clone());
@@ -228,7 +229,8 @@ fn refuse_start(config: &NodeConfig, cause: impl ToString) -> DeploymentError {
 }
 
 impl RunningRole {
-    async fn stop(self) {
+    /// Hands over leadership, or drains the clients' calls.
+    pub async fn stop(self) {
         match self {
             Self::Chain(handle) => handle.stop().await,
             Self::Aggregator(handle) => handle.stop().await,

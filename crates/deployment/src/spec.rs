@@ -13,6 +13,8 @@ use buttonwood_protocol::{
 use buttonwood_relayer::RelayerSettings;
 use serde::Deserialize;
 
+use crate::SigningKeys;
+
 /// Every pool survives the loss of one node.
 const MIN_POOL_SIZE: usize = 2;
 const CHAINS_PER_CHECKER: usize = 75;
@@ -92,6 +94,8 @@ pub struct NetworkSpec {
     pub gateway_count: u16,
     pub attestation_threshold: u8,
     pub settings: RoleSettings,
+    /// One for each checker and chain. `None` generates them.
+    pub signing_keys: Option<SigningKeys>,
 }
 
 impl NetworkSpec {
@@ -109,6 +113,7 @@ impl NetworkSpec {
             gateway_count: compute_pool_size(CHAINS_PER_GATEWAY),
             attestation_threshold: 1,
             settings: RoleSettings::default(),
+            signing_keys: None,
             chains,
         }
     }

@@ -90,8 +90,13 @@ impl Host {
         Self { platform, file_system, clock_offset_ms: 0 }
     }
 
-    /// Returns the host of the machine that this process runs on.
+    /// Returns the host of the machine that this process runs on. That of a simulated process is
+    /// simulated.
     pub fn real() -> Self {
+        #[cfg(feature = "simulation")]
+        if let Some(host) = crate::simulation::get_running_host() {
+            return host;
+        }
         Self::new(
             Arc::new(NativePlatform::new()),
             Arc::new(crate::native_file_system::NativeFileSystem),

@@ -62,7 +62,7 @@ impl FileKind {
         Ok(self.decode(path, &bytes, Some(network))?.1)
     }
 
-    fn decode<T: BorshDeserialize>(
+    pub fn decode<T: BorshDeserialize>(
         self,
         path: &Path,
         bytes: &[u8],

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use platform::ProcessContext;
 use process::{Process, Program};
 use rand::{RngExt, SeedableRng};
+pub(crate) use running::get_running_host;
 pub use running::{RunningProcess, get_running_process};
 
 use crate::Host;
@@ -279,6 +280,17 @@ impl Simulation {
 
     pub fn heal_network(&mut self) {
         self.network.lock().blocked_links.clear();
+    }
+
+    /// Holds for `duration` what `source` sends to `destination` on the connections that exist now.
+    /// Later connections are not affected, so a resent request overtakes the first one.
+    pub fn delay_connections(
+        &mut self,
+        source: MachineId,
+        destination: MachineId,
+        duration: Duration,
+    ) {
+        self.network.lock().delay_connections(source, destination, duration.as_millis() as u64);
     }
 
     pub fn reset_connections(&mut self, machine: MachineId) {

@@ -34,6 +34,8 @@ struct SocketState {
     machine: MachineId,
     /// Segments that this socket sent, in order, with their earliest delivery times.
     in_flight: VecDeque<(u64, Segment)>,
+    /// None of them is delivered before this time.
+    held_until_ms: u64,
     unacknowledged_bytes: usize,
     received: VecDeque<u8>,
     is_established: bool,
@@ -251,6 +253,14 @@ impl Network {
         }
     }
 
+    pub fn delay_connections(&mut self, source: MachineId, destination: MachineId, delay_ms: u64) {
+        for socket in self.list_sockets(source) {
+            if self.get_socket(get_peer(socket)).machine == destination {
+                self.get_socket(socket).held_until_ms = self.now_ms + delay_ms;
+            }
+        }
+    }
+
     pub fn deliver_due_segments(&mut self) {
         for sender in std::mem::take(&mut self.sending_sockets) {
             while let Some(segment) = self.take_due_segment(sender) {
@@ -265,7 +275,7 @@ impl Network {
     fn take_due_segment(&mut self, sender: SocketId) -> Option<Segment> {
         let destination = self.sockets.get(&get_peer(sender))?.machine;
         let state = self.sockets.get_mut(&sender)?;
-        let is_deliverable = state.in_flight.front()?.0 <= self.now_ms
+        let is_deliverable = state.in_flight.front()?.0.max(state.held_until_ms) <= self.now_ms
             && !self.blocked_links.contains(&(state.machine, destination))
             && !self.powered_off_machines.contains(&destination);
         is_deliverable.then(|| state.in_flight.pop_front()).flatten().map(|(_, segment)| segment)

@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::network::{Network, SocketId};
 use super::{MachineId, SharedNetwork, SimulatedDisk, SimulationSettings};
-use crate::{Acceptor, BoxFuture, Listener, Platform, Socket};
+use crate::{Acceptor, BoxFuture, Host, Listener, Platform, Socket};
 
 pub(super) struct ProcessContext {
     pub machine: MachineId,
@@ -31,6 +31,10 @@ pub(super) struct ProcessContext {
 }
 
 impl ProcessContext {
+    pub fn create_host(self: &Arc<Self>) -> Host {
+        Host::new(Arc::new(self.clone()), Arc::new(self.disk.clone()))
+    }
+
     /// Calls `action` unless the process has stopped. Its tasks outlive a scheduled disk crash by
     /// the rest of one tick, and are then dropped in an unspecified order; neither may have an
     /// effect outside the process.

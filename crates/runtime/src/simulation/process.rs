@@ -31,7 +31,7 @@ impl Process {
             .build()
             .expect("a runtime without an IO driver needs no system resources");
         let context = Arc::new(context);
-        let host = Host::new(Arc::new(context.clone()), Arc::new(context.disk.clone()));
+        let host = context.create_host();
         let (main_task, started_at) = {
             let _guard = runtime.enter();
             (tokio::spawn(program(host)), Instant::now())

@@ -7,6 +7,7 @@ use std::sync::{Arc, Once};
 
 use super::MachineId;
 use super::platform::ProcessContext;
+use crate::Host;
 
 thread_local! {
     /// The process, and the simulated time at which its step began.
@@ -23,6 +24,10 @@ pub struct RunningProcess {
 pub fn get_running_process() -> Option<RunningProcess> {
     let (context, elapsed_ms) = RUNNING.with_borrow(Clone::clone)?;
     Some(RunningProcess { machine: context.machine, name: context.name.clone(), elapsed_ms })
+}
+
+pub(crate) fn get_running_host() -> Option<Host> {
+    RUNNING.with_borrow(|running| running.as_ref().map(|(context, _)| context.create_host()))
 }
 
 /// Runs `step`. A panic in it is recorded in `context` and stops the process at once, as the abort
