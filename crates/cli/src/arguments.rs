@@ -94,6 +94,8 @@ pub enum Command {
     Stream(crate::stream::StreamArguments),
     #[command(flatten)]
     Audit(crate::audit::AuditCommand),
+    /// Verify the gateways' self-signed certificates from the network id, and print them as a CA file
+    TlsCertificates,
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
     /// Change the registry of a running network: chains, quotas, tokens, checkers and keys

@@ -41,8 +41,9 @@ pub fn find_trusted_network(options: &GlobalOptions) -> Result<NetworkId, Failur
     Ok(deployment.get_network_id())
 }
 
-pub async fn connect(options: &GlobalOptions) -> Result<Client, Failure> {
-    let (urls, expected_network) = if options.url.is_empty() {
+/// Returns the servers' URLs, and the network that they must be in.
+pub fn find_servers(options: &GlobalOptions) -> Result<(Vec<String>, Option<NetworkId>), Failure> {
+    Ok(if options.url.is_empty() {
         let deployment = open_deployment(options, Devnet::open_running)
             .map_err(|failure| failure.with_note("or name a gateway with --url"))?;
         (deployment.list_gateway_urls(), options.network.or(Some(deployment.get_network_id())))
@@ -50,7 +51,11 @@ pub async fn connect(options: &GlobalOptions) -> Result<Client, Failure> {
         (options.url.clone(), Some(find_trusted_network(options)?))
     } else {
         (options.url.clone(), options.network)
-    };
+    })
+}
+
+pub async fn connect(options: &GlobalOptions) -> Result<Client, Failure> {
+    let (urls, expected_network) = find_servers(options)?;
     let retry = RetryPolicy::from_deadline(options.get_timeout());
     let trust_roots = read_trust_roots(options)?;
     Ok(Client::connect(&urls, ClientSettings { expected_network, retry, trust_roots }).await?)

@@ -26,6 +26,7 @@ mod signer;
 mod status;
 mod stream;
 mod supervisor_lock;
+mod tls_certificates;
 mod tokens;
 mod transfer;
 mod views;
@@ -82,6 +83,9 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         }
         Command::Host(command) => return run_async(host::run_command(command, printer)),
         Command::Completions { shell } => return completions::print_script(shell, printer),
+        Command::TlsCertificates => {
+            return run_async(tls_certificates::print_certificates(options, printer));
+        }
         Command::Status(arguments) => {
             return run_async(status::run_command(arguments, options, printer));
         }

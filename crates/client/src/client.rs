@@ -1,11 +1,10 @@
 //! The `Client` handle: connecting, and deriving handles with other servers or policies.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Genesis, NetworkId, Registry};
+use buttonwood_protocol::{Genesis, NetworkId, Registry, is_loopback};
 use parking_lot::Mutex;
 
 use crate::destinations::PolicyCache;
@@ -31,12 +30,6 @@ pub struct Client {
     pub(crate) policies: Arc<PolicyCache>,
 }
 
-/// `address` is `host:port`.
-fn is_loopback(address: &str) -> bool {
-    address.starts_with("localhost:")
-        || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
-}
-
 impl Client {
     /// Fetches and verifies the genesis and registry. Each URL is the `https://host[:port]`,
     /// `http://host:port` or `host:port` of a gateway or a chain replica; the first is used until it
@@ -45,7 +38,8 @@ impl Client {
         urls: &[impl AsRef<str>],
         settings: ClientSettings,
     ) -> Result<Self, ApiError> {
-        let routes = Arc::new(Routes::new(urls, settings.trust_roots)?);
+        let trust_roots = settings.trust_roots.with_network(settings.expected_network);
+        let routes = Arc::new(Routes::new(urls, trust_roots)?);
         let remote_server =
             routes.get_servers().iter().find(|server| !is_loopback(&server.address));
         if let Some(server) = remote_server.filter(|_| settings.expected_network.is_none()) {

@@ -4,13 +4,20 @@ use std::sync::{Arc, OnceLock};
 
 use buttonwood_api::field::refuse_field;
 use buttonwood_messages::ApiError;
+use buttonwood_protocol::NetworkId;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier};
 
-/// The default is the system's authorities, which are read when the first `https` URL is used.
+/// The default is the system's authorities, which are read when the first `https` URL is used, and
+/// the self-signed certificates of the network's own nodes.
 #[derive(Clone, Debug, Default)]
-pub struct TrustRoots(Arc<OnceLock<ClientConfig>>);
+pub struct TrustRoots {
+    config: Arc<OnceLock<ClientConfig>>,
+    /// Whether nothing but `config` is trusted.
+    pub(crate) is_exclusive: bool,
+    pub(crate) expected_network: Option<NetworkId>,
+}
 
 impl TrustRoots {
     /// Trusts only the certificates in `pem`.
@@ -26,11 +33,16 @@ impl TrustRoots {
         if store.is_empty() {
             return Err(refuse("expected at least one PEM certificate".to_owned()));
         }
-        Ok(Self(Arc::new(build_config(store).into())))
+        let config = Arc::new(build_config(store).into());
+        Ok(Self { config, is_exclusive: true, expected_network: None })
+    }
+
+    pub(crate) fn with_network(self, expected_network: Option<NetworkId>) -> Self {
+        Self { expected_network, ..self }
     }
 
     pub(crate) fn get_config(&self) -> &ClientConfig {
-        self.0.get_or_init(|| {
+        self.config.get_or_init(|| {
             let mut store = RootCertStore::empty();
             store.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
             build_config(store)
@@ -42,12 +54,14 @@ impl TrustRoots {
     deprecated,
     reason = "the post-quantum provider is a large C library that every node would map"
 )]
-fn build_config(store: RootCertStore) -> ClientConfig {
+pub(crate) fn start_config() -> ConfigBuilder<ClientConfig, WantsVerifier> {
     ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions")
-        .with_root_certificates(store)
-        .with_no_client_auth()
+}
+
+pub(crate) fn build_config(store: RootCertStore) -> ClientConfig {
+    start_config().with_root_certificates(store).with_no_client_auth()
 }
 
 #[cfg(test)]

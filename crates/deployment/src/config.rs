@@ -7,7 +7,7 @@ use buttonwood_aggregator::AggregatorSettings;
 use buttonwood_chain::ChainSettings;
 use buttonwood_checker::CheckerSettings;
 use buttonwood_gateway::GatewaySettings;
-use buttonwood_protocol::{GroupId, NetworkId, NodeId};
+use buttonwood_protocol::{GroupId, NetworkId, NodeId, is_loopback};
 use buttonwood_relayer::RelayerSettings;
 use serde::{Deserialize, Serialize};
 use serde_with::{As, DisplayFromStr, Same};
@@ -125,6 +125,18 @@ impl NodeConfig {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether other machines can reach the node's public API.
+    pub(crate) fn has_exposed_api(&self) -> bool {
+        self.public_listen_address.as_deref().is_some_and(|address| !is_loopback(address))
+    }
+
+    /// Makes an exposed API serve TLS, unless the settings choose otherwise.
+    pub(crate) fn enable_default_tls(&mut self) {
+        if self.has_exposed_api() {
+            self.gateway.get_or_insert_default().self_signed_tls.get_or_insert(true);
+        }
     }
 
     pub(crate) fn parse_log_filter(&self) -> Result<Option<Targets>, String> {

@@ -140,12 +140,13 @@ impl Deployment {
     }
 
     /// Returns the URL of the public API of a gateway or chain replica. Its scheme is `https` if the
-    /// node's configuration file in this deployment names a certificate.
+    /// node's configuration file in this deployment enables TLS.
     pub fn get_public_url(&self, node: NodeId) -> Option<String> {
         let address = self.get_record(node).ok()?.record.public_address?;
         let config = NodeConfig::read(&self.get_config_path(node)).ok();
-        let certificate_file = config.and_then(|config| config.gateway?.tls_certificate_file);
-        let scheme = if certificate_file.is_some() { "https" } else { "http" };
+        let serves_tls =
+            config.and_then(|config| config.gateway).is_some_and(|api| api.serves_tls());
+        let scheme = if serves_tls { "https" } else { "http" };
         Some(format!("{scheme}://{address}"))
     }
 

@@ -218,7 +218,7 @@ pub(crate) fn build_config(
 ) -> NodeConfig {
     let root = Path::new(layout::ROOT_FROM_NODE_DIRECTORY);
     let is_aggregator = matches!(node, NodeId::Replica { group: GroupId::Aggregator, .. });
-    NodeConfig {
+    let mut config = NodeConfig {
         node,
         network,
         listen_address: addresses.listen_address.clone(),
@@ -238,7 +238,9 @@ pub(crate) fn build_config(
         checker: matches!(node, NodeId::Checker(_)).then(|| settings.checker.clone()),
         relayer: matches!(node, NodeId::Relayer(_)).then(|| settings.relayer.clone()),
         gateway: matches!(node, NodeId::Gateway(_)).then(|| settings.gateway.clone()),
-    }
+    };
+    config.enable_default_tls();
+    config
 }
 
 fn write_node(

@@ -92,9 +92,14 @@ impl Deployment {
             addresses.validate(node).map_err(refuse_spec)?;
             (record.address, record.public_address) = (addresses.address, addresses.public_address);
             self.edit_config(node, |config| {
+                let was_exposed = config.has_exposed_api();
                 config.listen_address = addresses.listen_address;
                 config.public_listen_address = addresses.public_listen_address;
                 config.monitoring_listen_address = addresses.monitoring_address;
+                // The clients of an exposed port keep the scheme of their URLs.
+                if !was_exposed {
+                    config.enable_default_tls();
+                }
             })?;
         }
         let path = self.get_node_directory(node).join(layout::CREDENTIAL_FILE);

@@ -91,11 +91,11 @@ fn only_gateways_use_the_public_address() {
         let listen_address = deployment.load_node(node).unwrap().config.public_listen_address;
         format!("{} {}", deployment.get_public_url(node).unwrap(), listen_address.unwrap())
     };
-    assert_eq!(get_addresses("a1", true), "http://api.example:10000 0.0.0.0:10000");
-    assert_eq!(get_addresses("a1", false), "http://a1.example:10001 10.0.0.1:10001");
-    assert_eq!(get_addresses("b1", true), "http://10.0.0.2:10000 10.0.0.2:10000");
-    assert_eq!(get_addresses("c1", true), "http://[fd00::3]:10000 [fd00::3]:10000");
-    assert_eq!(get_addresses("b1", false), "http://10.0.0.2:10001 10.0.0.2:10001");
+    assert_eq!(get_addresses("a1", true), "https://api.example:10000 0.0.0.0:10000");
+    assert_eq!(get_addresses("a1", false), "https://a1.example:10001 10.0.0.1:10001");
+    assert_eq!(get_addresses("b1", true), "https://10.0.0.2:10000 10.0.0.2:10000");
+    assert_eq!(get_addresses("c1", true), "https://[fd00::3]:10000 [fd00::3]:10000");
+    assert_eq!(get_addresses("b1", false), "https://10.0.0.2:10001 10.0.0.2:10001");
 }
 
 #[test]

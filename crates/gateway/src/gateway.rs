@@ -1,12 +1,12 @@
 //! The state that all calls share, and the path of every call to a chain.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use buttonwood_api::proto;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, ClientRequest};
 use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_metrics::LabeledCounter;
-use buttonwood_protocol::{ChainId, GroupId, NodeId};
+use buttonwood_protocol::{ChainId, GroupId, NodeId, SignedTlsCertificate};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -39,6 +39,8 @@ pub(crate) struct Gateway {
     pub last_status: tokio::sync::Mutex<Option<StatusFetch>>,
     pub replica_reports: ReplicaReportCache,
     pub hub: Hub,
+    /// Set before the first call, if the port has a self-signed certificate.
+    pub tls_certificate: OnceLock<SignedTlsCertificate>,
 }
 
 /// The error for a reply that does not match its request.
@@ -61,6 +63,7 @@ impl Gateway {
             last_status: Default::default(),
             replica_reports: ReplicaReportCache::default(),
             hub: Hub::default(),
+            tls_certificate: OnceLock::new(),
         }
     }
 

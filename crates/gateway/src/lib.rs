@@ -24,6 +24,7 @@ mod reads;
 mod receipts;
 mod replica_reports;
 mod search_budget;
+mod self_signed;
 mod server;
 mod service;
 mod settings;
@@ -81,21 +82,31 @@ async fn start_server(
 ) -> Result<Arc<ApiServer>, ApiStartError> {
     settings.validate().map_err(ApiStartError::Settings)?;
     let files = settings.tls_certificate_file.clone().zip(settings.tls_key_file.clone());
-    let tls = files.map(|(certificate_file, key_file)| Tls::load(certificate_file, key_file));
-    let tls = tls.transpose().map_err(ApiStartError::Settings)?;
     let host = context.get_host().clone();
+    let (tls, certificate) = match files {
+        Some((certificate_file, key_file)) => {
+            (Some(Tls::follow_files(certificate_file, key_file, host.clone())), None)
+        }
+        None if settings.serves_tls() => {
+            let (signed, key) = self_signed::derive_certificate(&context.endpoint)
+                .map_err(ApiStartError::Settings)?;
+            (Some(Tls::new(vec![signed.certificate.clone().into()], key)), Some(signed))
+        }
+        None => (None, None),
+    };
+    let tls = tls.transpose().map_err(ApiStartError::Settings)?;
     let listener = host.listen(address).await;
     let listener =
         listener.map_err(|error| ApiStartError::Listen { address: address.to_owned(), error })?;
-    if let Some(tls) = &tls {
-        tokio::spawn(tls.clone().follow_files(host));
-    }
     let is_replica = replica.is_some();
     let backend = match replica {
         Some((chain, call)) => NodeBackend::new_local(context, chain, call),
         None => NodeBackend::new_routed(context),
     };
     let server = ApiServer::new(Arc::new(backend), settings, tls, is_replica);
+    if let Some(certificate) = certificate {
+        server.gateway.tls_certificate.get_or_init(|| certificate);
+    }
     tokio::spawn(server.clone().accept_connections(listener));
     Ok(server)
 }

@@ -122,6 +122,8 @@ impl proto::Buttonwood for ApiService {
         check_witness(HubRequest) -> HubResponse = check_witness;
         submit_headers(HubRequest) -> HubResponse = submit_headers;
         get_retirement_proof(HubRequest) -> HubResponse = get_retirement_proof;
+        get_tls_certificate(GetTlsCertificateRequest) -> GetTlsCertificateResponse
+            = get_tls_certificate;
         get_network_info(GetNetworkInfoRequest) -> GetNetworkInfoResponse = get_network_info;
         get_network_status(GetNetworkStatusRequest) -> GetNetworkStatusResponse
             = get_network_status;

@@ -17,6 +17,9 @@ pub struct GatewaySettings {
     /// PEM. With both files, the port serves only TLS.
     pub tls_certificate_file: Option<PathBuf>,
     pub tls_key_file: Option<PathBuf>,
+    /// Whether a port without those files serves TLS with a certificate that clients verify from
+    /// the network id. Generating a node sets it for a port that is not on a loopback address.
+    pub self_signed_tls: Option<bool>,
     /// The origins whose pages may call the API, or `*` for all.
     pub allowed_origins: Vec<String>,
     /// The addresses and networks whose `X-Forwarded-For` header names the client.
@@ -39,6 +42,7 @@ impl Default for GatewaySettings {
         Self {
             tls_certificate_file: None,
             tls_key_file: None,
+            self_signed_tls: None,
             allowed_origins: Vec::new(),
             trusted_proxies: Vec::new(),
             ipv6_prefix_length: 56,
@@ -78,6 +82,10 @@ impl GatewaySettings {
         }
         self.parse_trusted_proxies()?;
         crate::cors::build_cors_layer(&self.allowed_origins).map(drop)
+    }
+
+    pub fn serves_tls(&self) -> bool {
+        self.tls_certificate_file.is_some() || self.self_signed_tls == Some(true)
     }
 
     pub(crate) fn parse_trusted_proxies(&self) -> Result<Vec<IpNet>, String> {

@@ -1,4 +1,4 @@
-//! The public port's TLS: a certificate that follows its files, and the handshake.
+//! The public port's TLS: its certificate, which may follow files, and the handshake.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,13 +20,10 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 type Contents = [Vec<u8>; 2];
 
 pub(crate) struct Tls {
-    certificate_file: PathBuf,
-    key_file: PathBuf,
     state: Mutex<State>,
 }
 
 struct State {
-    contents: Contents,
     config: Arc<ServerConfig>,
     /// Why the files are not in use.
     reload_error: Option<String>,
@@ -41,17 +38,24 @@ fn read_files(certificate_file: &Path, key_file: &Path) -> Result<Contents, Stri
     Ok([read_file("tls_certificate_file", certificate_file)?, read_file("tls_key_file", key_file)?])
 }
 
-#[allow(
-    deprecated,
-    reason = "the post-quantum provider is a large C library that every node would map"
-)]
-fn build_config([certificates, key]: &Contents) -> Result<Arc<ServerConfig>, String> {
+fn parse_files([certificates, key]: &Contents) -> Result<Arc<ServerConfig>, String> {
     let certificates = CertificateDer::pem_slice_iter(certificates).collect::<Result<Vec<_>, _>>();
     let certificates = certificates.ok().filter(|certificates| !certificates.is_empty());
     let certificates =
         certificates.ok_or("tls_certificate_file is not a chain of PEM certificates")?;
     let key = PrivateKeyDer::from_pem_slice(key)
         .map_err(|_| "tls_key_file holds no unencrypted PEM private key")?;
+    build_config(certificates, key)
+}
+
+#[allow(
+    deprecated,
+    reason = "the post-quantum provider is a large C library that every node would map"
+)]
+fn build_config(
+    certificates: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<Arc<ServerConfig>, String> {
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let builder =
         ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
@@ -64,34 +68,52 @@ fn build_config([certificates, key]: &Contents) -> Result<Arc<ServerConfig>, Str
 }
 
 impl Tls {
-    pub fn load(certificate_file: PathBuf, key_file: PathBuf) -> Result<Arc<Self>, String> {
-        let contents = read_files(&certificate_file, &key_file)?;
-        let state = State { config: build_config(&contents)?, contents, reload_error: None };
-        Ok(Arc::new(Self { certificate_file, key_file, state: Mutex::new(state) }))
+    pub fn new(
+        certificates: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Arc<Self>, String> {
+        build_config(certificates, key).map(Self::from_config)
     }
 
-    pub async fn follow_files(self: Arc<Self>, host: Host) {
-        loop {
-            tokio::time::sleep(RELOAD_INTERVAL).await;
-            let tls = self.clone();
-            let reload_error = host.run_blocking(move || tls.reload_files()).await.err();
-            let mut state = self.state.lock();
-            if reload_error.is_some() && reload_error != state.reload_error {
-                tracing::warn!(error = reload_error, "keeping the previous TLS certificate");
+    fn from_config(config: Arc<ServerConfig>) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::new(State { config, reload_error: None }) })
+    }
+
+    /// Reads the files now, and again in the background.
+    pub fn follow_files(
+        certificate_file: PathBuf,
+        key_file: PathBuf,
+        host: Host,
+    ) -> Result<Arc<Self>, String> {
+        let read_contents = move || read_files(&certificate_file, &key_file);
+        let mut loaded_contents = read_contents()?;
+        let tls = Self::from_config(parse_files(&loaded_contents)?);
+        let follower = tls.clone();
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(RELOAD_INTERVAL).await;
+                let contents = host.run_blocking(read_contents.clone()).await;
+                // A renewal replaces the files one after the other, so a mismatched pair is ignored.
+                let reload = contents.and_then(|contents| {
+                    if contents != loaded_contents {
+                        follower.state.lock().config = parse_files(&contents)?;
+                        loaded_contents = contents;
+                        tracing::info!("loaded a new TLS certificate");
+                    }
+                    Ok(())
+                });
+                follower.set_reload_error(reload.err());
             }
-            state.reload_error = reload_error;
-        }
+        });
+        Ok(tls)
     }
 
-    /// A renewal replaces the files one after the other, so a pair that does not match is ignored.
-    fn reload_files(&self) -> Result<(), String> {
-        let contents = read_files(&self.certificate_file, &self.key_file)?;
-        if contents != self.state.lock().contents {
-            let config = build_config(&contents)?;
-            *self.state.lock() = State { contents, config, reload_error: None };
-            tracing::info!("loaded a new TLS certificate");
+    fn set_reload_error(&self, reload_error: Option<String>) {
+        let mut state = self.state.lock();
+        if reload_error.is_some() && reload_error != state.reload_error {
+            tracing::warn!(error = reload_error, "keeping the previous TLS certificate");
         }
-        Ok(())
+        state.reload_error = reload_error;
     }
 
     pub fn has_reload_error(&self) -> bool {

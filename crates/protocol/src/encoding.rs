@@ -56,6 +56,8 @@ pub(crate) enum Domain {
     HubRequest = 0x25,
     HubAuthorization = 0x26,
     PolicyUpdate = 0x27,
+    TlsCertificate = 0x30,
+    TlsKey = 0x31,
 }
 
 struct HashWriter(Sha256);

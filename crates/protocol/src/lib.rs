@@ -30,6 +30,7 @@ mod record;
 mod registry;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod tls_certificate;
 mod token_listing;
 mod units;
 mod witness;
@@ -61,7 +62,8 @@ pub use key_holder::KeyHolder;
 pub use keys::{PublicKey, SecretKey, Signature, SignatureCheck, verify_signatures};
 pub use ledger::{Ledger, LedgerBatch, LedgerError, LedgerState};
 pub use node_record::{
-    GroupId, NodeId, NodeRecord, NodeRecordError, REPLICA_COUNT, SignedNodeRecord, list_replicas,
+    GroupId, NodeId, NodeRecord, NodeRecordError, REPLICA_COUNT, SignedNodeRecord, is_loopback,
+    list_replicas,
 };
 pub use nullifier_set::{Gap, NullifierSet};
 pub use operation::{Action, Operation, OperationError, Output, SignedOperation};
@@ -73,6 +75,7 @@ pub use registry::{
     ChainRecord, CheckerRecord, KeyRetirement, Quota, Registry, RegistryChange, RegistryEntry,
     RegistryError, RegistryUpdate,
 };
+pub use tls_certificate::{SignedTlsCertificate, TlsCertificateError, derive_tls_seed};
 pub use token_listing::TokenListing;
 pub use units::{
     Amount, ChainId, CheckerId, Height, NetworkId, ParseError, Position, RegistryVersion, TokenId,

@@ -1,6 +1,7 @@
 //! Node identities, and the operator-signed record that binds one to an address and a credential.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,6 +33,12 @@ pub enum NodeId {
     Checker(u16),
     Relayer(u16),
     Gateway(u16),
+}
+
+/// `address` is `host:port`.
+pub fn is_loopback(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
 }
 
 pub fn list_replicas(group: GroupId) -> impl Iterator<Item = NodeId> {

@@ -22,6 +22,8 @@ export interface CallerOptions {
   urls: string[];
   /** How long each call is retried. Default: 60,000. */
   timeoutMs?: number;
+  /** Default: the global one. `@buttonwood/sdk/node` has one for self-signed certificates. */
+  fetch?: typeof fetch;
   /** Sees every failed attempt that will be retried. */
   onRetry?: (error: ButtonwoodError, url: string) => void;
 }
@@ -34,18 +36,15 @@ export interface CallOptions {
 /** `signal` aborts when the attempt is given up, but never after it has succeeded. */
 export type Attempt<T> = (service: Service, signal: AbortSignal) => Promise<T>;
 
-/**
- * Connect asks for `redirect: "error"`, with which Node.js ignores the abort signal after a garbage
- * collection, and leaks the connection. With "manual", a redirect fails by its status instead.
- */
-const fetchWithoutRedirects: typeof fetch = (input, options) =>
-  fetch(input, { ...options, redirect: "manual" });
-
-function createService(url: string): Service {
+export function createService(url: string, fetchResponse: CallerOptions["fetch"]): Service {
   if (!/^https?:\/\//i.test(url) || !URL.canParse(url)) {
     const reason = `url ${JSON.stringify(url)} is not an absolute http or https URL`;
     throw new ButtonwoodError("INVALID_ARGUMENT", reason);
   }
+  // Connect asks for `redirect: "error"`, with which Node.js ignores the abort signal after a garbage
+  // collection, and leaks the connection. With "manual", a redirect fails by its status instead.
+  const fetchWithoutRedirects: typeof fetch = (input, options) =>
+    (fetchResponse ?? fetch)(input, { ...options, redirect: "manual" });
   return createClient(
     Buttonwood,
     createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: fetchWithoutRedirects }),
@@ -74,12 +73,12 @@ export class Caller {
   readonly #onRetry: CallerOptions["onRetry"];
   #serverIndex = 0;
 
-  constructor({ urls, timeoutMs = DEFAULT_TIMEOUT_MS, onRetry }: CallerOptions) {
+  constructor({ urls, timeoutMs = DEFAULT_TIMEOUT_MS, onRetry, fetch }: CallerOptions) {
     if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
       const reason = `timeoutMs is ${timeoutMs}; expected 1 to ${MAX_TIMEOUT_MS}`;
       throw new ButtonwoodError("INVALID_ARGUMENT", reason);
     }
-    const servers = urls.map((url) => ({ url, service: createService(url) }));
+    const servers = urls.map((url) => ({ url, service: createService(url, fetch) }));
     const probes = servers.map(({ service }) => probeService.bind(undefined, service));
     this.#servers = servers.map((server, index) => {
       return { ...server, monitor: new LivenessMonitor(probes, index) };

@@ -23,6 +23,8 @@ mod payouts;
 #[cfg(target_os = "linux")]
 mod processes;
 mod public_port;
+#[cfg(target_os = "linux")]
+mod self_signed_tls;
 mod stopped_chains;
 mod three_chains;
 mod wallets;

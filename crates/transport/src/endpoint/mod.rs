@@ -32,6 +32,7 @@ struct Shared {
     host: Host,
     network: NetworkId,
     node: NodeId,
+    credential: SecretKey,
     tls: Tls,
     directory: Directory,
     record: SignedNodeRecord,
@@ -59,6 +60,7 @@ impl Endpoint {
             network,
             node: record.record.node,
             tls: Tls::new(&credential),
+            credential,
             directory,
             record,
             operator_key: watch::Sender::new((operator_key, 0)),
@@ -82,6 +84,10 @@ impl Endpoint {
 
     pub fn get_directory(&self) -> &Directory {
         &self.0.directory
+    }
+
+    pub fn get_credential(&self) -> &SecretKey {
+        &self.0.credential
     }
 
     pub fn get_record(&self) -> SignedNodeRecord {

@@ -32,10 +32,12 @@ export const Domain = {
   operation: 0x1b,
   ledger: 0x1c,
   chainGenesis: 0x1d,
+  nodeRecord: 0x1f,
   keyRetirement: 0x20,
   ledgerOperation: 0x21,
   authorization: 0x22,
   ledgerAuthorizations: 0x23,
+  tlsCertificate: 0x30,
 } as const;
 type Domain = (typeof Domain)[keyof typeof Domain];
 

@@ -46,6 +46,7 @@ export class Registry {
   readonly #networkId: Uint8Array;
   readonly #encodedEntries: Uint8Array[] = [];
   #operatorKey: Uint8Array;
+  readonly #retiredOperatorKeys: Uint8Array[] = [];
   readonly #retiredPeriods: KeyPeriod[] = [];
   #currentPeriod: KeyPeriod;
   /** The `ledger_hash` of each chain's first header, by chain id. */
@@ -84,6 +85,11 @@ export class Registry {
   /** With `encodedGenesis`, all that is needed to construct this registry again. */
   get encodedEntries(): Uint8Array[] {
     return [...this.#encodedEntries];
+  }
+
+  /** Every key that the operator has had, the current one last. */
+  get operatorKeys(): Uint8Array[] {
+    return [...this.#retiredOperatorKeys, this.#operatorKey];
   }
 
   /** The listed tokens, by token id. */
@@ -132,7 +138,10 @@ export class Registry {
       return;
     }
     checkProof(!retirement, `registry entry ${version} has a retirement but rotates no key`);
-    if (change.kind === "rotateOperatorKey") this.#operatorKey = change.key;
+    if (change.kind === "rotateOperatorKey") {
+      this.#retiredOperatorKeys.push(this.#operatorKey);
+      this.#operatorKey = change.key;
+    }
     if (change.kind === "admitChain") this.#chainGenesisHashes.push(change.ledgerHash);
     if (change.kind === "listToken") this.#tokens.set(change.listing.token, change.listing);
   }
