@@ -1,0 +1,59 @@
+# Sourced from the repository's root. Puts the programs that the tests need on the PATH. A missing or
+# outdated one is installed from conda-forge into target/ if micromamba or conda is there, which needs
+# no root, and otherwise with apt-get.
+
+tools_directory=$PWD/target/tools
+
+install_debian_packages() {
+  if ! command -v apt-get >/dev/null; then
+    echo "cannot install $*: install that, or micromamba, and run this again" >&2
+    return 1
+  fi
+  local as_root=(env DEBIAN_FRONTEND=noninteractive)
+  [[ $EUID == 0 ]] || as_root=(sudo "${as_root[@]}")
+  "${as_root[@]}" apt-get update -qq
+  "${as_root[@]}" apt-get install -y -qq --no-install-recommends "$@" >/dev/null
+}
+
+# Usage: install_tool CONDA_PACKAGE DEBIAN_COMMAND CHECK_COMMAND...
+install_tool() {
+  local package=$1 debian_command=$2 prefix=$tools_directory/${1%%=*} conda
+  shift 2
+  export PATH=$prefix/bin:$PATH
+  "$@" &>/dev/null && return
+  echo "installing $package" >&2
+  if conda=$(command -v micromamba || command -v conda); then
+    "$conda" create --quiet --yes --prefix "$prefix" --override-channels --channel conda-forge "$package"
+  else
+    $debian_command
+  fi
+  hash -r
+  "$@" >/dev/null || { echo "the system's version is too old: install $package" >&2 && return 1; }
+}
+
+# Debian 12 has Node.js 18, whose npm can install a later one.
+install_debian_node() {
+  install_debian_packages npm
+  npm install --global --prefix "$tools_directory/nodejs" --loglevel error node@22 npm@11
+}
+
+install_tool curl "install_debian_packages curl" curl --version
+install_tool xz "install_debian_packages xz-utils" xz --version
+install_tool python=3.12 "install_debian_packages python3 python3-venv" \
+  python3 -c 'import ensurepip, sys; sys.exit(sys.version_info < (3, 11))'
+install_tool nodejs=22 install_debian_node \
+  node -e 'process.exit(+(process.version.localeCompare("v20.19.3", "en", { numeric: true }) < 0))'
+
+scripts/install-node-tools
+
+# conda-forge has no Chromium. Playwright's own build needs no root.
+if [[ -z ${CHROMIUM:-} ]] && ! CHROMIUM=$(command -v chromium); then
+  if [[ $EUID == 0 ]]; then
+    install_debian_packages chromium
+    CHROMIUM=$(command -v chromium)
+  else
+    npx playwright-core install --no-shell chromium
+    CHROMIUM=$(node --print 'require("playwright-core").chromium.executablePath()')
+  fi
+fi
+export CHROMIUM
