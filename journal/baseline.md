@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `8bdf2a96d88600f6b2f62089dc01cce523978a1f`, tagged `baseline`, is the first that was run from start to
+Commit `8bdf2a96d88600f6b2f62089dc01cce523978a1f` is the first that was run from start to
 finish: the demo from a fresh clone, and the customer's peak.
 
     buttonwood-bench generate --scenario peak --seed 1 --output-directory peak
