@@ -31,7 +31,8 @@ impl From<proto::Error> for ApiError {
             return Self::new(code, format_args!("{}: {}", error.code, error.message));
         };
         let sequencer = error.sequencer_index.and_then(|index| index.try_into().ok());
-        Self { code, message: error.message, sequencer }
+        let is_undecided = error.retriable == Some(true) && !code.is_retriable();
+        Self { code, message: error.message, sequencer, is_undecided }
     }
 }
 

@@ -140,7 +140,7 @@ fn operation_with_two_forms_or_trailing_bytes_is_refused() {
 #[test]
 fn every_error_code_survives_a_call_and_is_readable_in_json() {
     for &code in ErrorCode::ALL {
-        let error = ApiError { code, message: "cause".into(), sequencer: Some(0) };
+        let error = ApiError { sequencer: Some(0), ..ApiError::new(code, "cause") };
         let sent = to_connect_error(error.clone().into());
         assert_eq!(read_connect_error(&sent).map(ApiError::from), Some(error));
         let json: Value = serde_json::from_slice(&sent.to_json()).unwrap();

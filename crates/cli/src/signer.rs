@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use buttonwood_client::{
-    ApiError, Client, DEFAULT_OPERATION_LIFETIME, ErrorCode, OutputStatus, TransferQuery,
-    TransferStatus, Wallet, generate_transfer_id,
+    ApiError, Client, ErrorCode, OutputStatus, TransferQuery, TransferStatus, Wallet,
+    generate_transfer_id,
 };
 use buttonwood_protocol::{
     Action, ChainId, Operation, OperationReceipt, SignedOperation, TokenId, TransferId,
@@ -70,7 +70,7 @@ impl Signer {
         transfer_id: TransferId,
         action: Action,
     ) -> Result<SignedOperation, ApiError> {
-        let valid_until_ms = self.client.compute_valid_until_ms(DEFAULT_OPERATION_LIFETIME).await?;
+        let valid_until_ms = self.client.choose_valid_until_ms(transfer_id).await?;
         let operation = Operation { chain: self.chain, transfer_id, valid_until_ms, action };
         Ok(self.wallet.sign_operation(self.client.get_network_id(), operation))
     }

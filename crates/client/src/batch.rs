@@ -1,6 +1,6 @@
 //! Submits many operations. Only one whose first attempt fails gets a future and timers of its own.
 
-use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_messages::ApiError;
 use buttonwood_protocol::{OperationReceipt, SignedOperation};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -51,11 +51,9 @@ impl Client {
         Attempt { operation, server, started_at, .. }: Attempt<usize>,
         failure: Failure,
     ) -> Result<OperationReceipt, ApiError> {
-        let is_unresolved =
-            matches!(failure.error.code, ErrorCode::Unavailable | ErrorCode::InvalidResponse);
         let mut retry =
             Retry::from_start_time(&self.caller, Some(operation.operation.chain), started_at);
         retry.wait_for_retry(&server, failure).await?;
-        self.continue_submission(&operation, &mut retry, is_unresolved.into()).await
+        self.run_submission(&operation, &mut retry).await
     }
 }

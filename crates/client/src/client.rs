@@ -12,6 +12,7 @@ use crate::failure::Failure;
 use crate::retry::Caller;
 use crate::routes::Routes;
 use crate::verifier::{Verifier, fetch_network_info};
+use crate::wallet::SigningTimes;
 use crate::{FailedAttempt, RetryPolicy, TrustRoots};
 
 #[derive(Clone, Debug, Default)]
@@ -28,6 +29,7 @@ pub struct Client {
     pub(crate) caller: Caller,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) policies: Arc<PolicyCache>,
+    pub(crate) signing_times: Arc<SigningTimes>,
 }
 
 impl Client {
@@ -74,7 +76,7 @@ impl Client {
             Verifier::new(&info)
         });
         let verifier = Arc::new(verifier.await?);
-        Ok(Self { caller, verifier, policies: Arc::default() })
+        Ok(Self { caller, verifier, policies: Arc::default(), signing_times: Arc::default() })
     }
 
     /// Returns a client with its own connections, to `urls`, that shares the verified registry and

@@ -1,12 +1,10 @@
 //! Submits wallet operations and follows their status.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 
 use buttonwood_api::field::{check_length, encode_field};
 use buttonwood_api::{OutputStatus, TransferQuery, TransferStatus};
-use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_messages::ApiError;
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{
     Action, Address, Amount, ChainId, Exit, OperationReceipt, Output, SignedOperation, TokenId,
@@ -25,70 +23,24 @@ pub(crate) fn encode_operation(signed: &SignedOperation) -> Result<Bytes, ApiErr
     Ok(encode_field(signed))
 }
 
-/// A chain does not record a refusal, so an unanswered attempt can execute once its cause is gone.
-fn withhold_refusal(error: ApiError, signed: &SignedOperation) -> ApiError {
-    use ErrorCode::{InsufficientBalance, InvalidDestination, UnknownToken};
-    if !matches!(error.code, InsufficientBalance | InvalidDestination | UnknownToken) {
-        return error;
-    }
-    let message = format!(
-        "an unanswered attempt can still execute until valid_until_ms {}; the last attempt got {error}",
-        signed.operation.valid_until_ms
-    );
-    ApiError::new(ErrorCode::Unavailable, message)
-}
-
 impl Client {
     /// Returns the operation's verified receipt, once its epoch is certified. Every attempt sends
     /// the same bytes. Concurrent calls are batched onto one stream.
     ///
-    /// A refusal that follows an unanswered attempt, which may still execute, is `UNAVAILABLE`.
+    /// After an error that is not retriable, this signing never executes.
     pub async fn submit(&self, operation: SignedOperation) -> Result<OperationReceipt, ApiError> {
         let mut retry = Retry::new(&self.caller, Some(operation.operation.chain));
-        self.continue_submission(&operation, &mut retry, 0).await
+        self.run_submission(&operation, &mut retry).await
     }
 
-    /// As [`Self::submit`], but returns every refusal as it is. For a caller that never repeats a
-    /// refused payment under another transfer id.
-    pub async fn submit_raw(
-        &self,
-        operation: SignedOperation,
-    ) -> Result<OperationReceipt, ApiError> {
-        let mut retry = Retry::new(&self.caller, Some(operation.operation.chain));
-        self.run_submission(&operation, &mut retry, &AtomicU32::new(0)).await
-    }
-
-    /// [`Self::submit`], after `unresolved_count` attempts that no server has refused.
-    pub(crate) async fn continue_submission(
+    pub(crate) async fn run_submission(
         &self,
         operation: &SignedOperation,
         retry: &mut Retry<'_>,
-        unresolved_count: u32,
-    ) -> Result<OperationReceipt, ApiError> {
-        let unresolved_count = AtomicU32::new(unresolved_count);
-        let result = self.run_submission(operation, retry, &unresolved_count).await;
-        result.map_err(|error| match unresolved_count.into_inner() {
-            0 => error,
-            _ => withhold_refusal(error, operation),
-        })
-    }
-
-    /// `unresolved_count` counts the attempts that no server has refused.
-    async fn run_submission(
-        &self,
-        operation: &SignedOperation,
-        retry: &mut Retry<'_>,
-        unresolved_count: &AtomicU32,
     ) -> Result<OperationReceipt, ApiError> {
         let encoded = &encode_operation(operation)?;
         let attempt = |server: Arc<Server>| async move {
-            unresolved_count.fetch_add(1, Relaxed);
-            let receipt = server.submit_stream.submit(encoded.clone()).await;
-            let receipt = receipt.inspect_err(|failure| {
-                if failure.error.code != ErrorCode::Unavailable {
-                    unresolved_count.fetch_sub(1, Relaxed);
-                }
-            })?;
+            let receipt = server.submit_stream.submit(encoded.clone()).await?;
             receipt.verify(operation, &self.verifier, &server).await
         };
         retry.repeat_attempts(&attempt).await

@@ -211,7 +211,7 @@ impl<'a> Retry<'a> {
             if is_new {
                 return Ok(());
             }
-        } else if !error.is_retriable() {
+        } else if !error.code.is_retriable() {
             return Err(error);
         }
         if routes.needs_probe(error.code) {

@@ -1,11 +1,14 @@
 //! A wallet's key and address, and the signing of its operations.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
     Action, Address, ChainId, NetworkId, Operation, SecretKey, SignedOperation, TransferId,
 };
+use foldhash::HashMap;
+use parking_lot::Mutex;
 
 use crate::{Client, TransferQuery, TransferStatus};
 
@@ -14,6 +17,25 @@ pub const DEFAULT_OPERATION_LIFETIME: Duration = Duration::from_secs(300);
 
 pub fn generate_transfer_id() -> TransferId {
     TransferId(rand::random())
+}
+
+/// The last `valid_until_ms` that a client chose, by a 16-bit hash of the transfer id. Ids that share
+/// a hash only add a millisecond to each other's time.
+#[derive(Default)]
+pub(crate) struct SigningTimes(Mutex<HashMap<u16, u64>>);
+
+impl Client {
+    /// Returns the time until which a new signing of `transfer_id` is valid:
+    /// [`DEFAULT_OPERATION_LIFETIME`] from now, and strictly later than this client's last choice.
+    /// A chain's refusal covers every signing of the id up to the refused one's time.
+    pub async fn choose_valid_until_ms(&self, transfer_id: TransferId) -> Result<u64, ApiError> {
+        let default_ms = self.compute_valid_until_ms(DEFAULT_OPERATION_LIFETIME).await?;
+        let mut times = self.signing_times.0.lock();
+        let hash = times.hasher().hash_one(transfer_id) as u16;
+        let last_ms = times.entry(hash).or_default();
+        *last_ms = default_ms.max(last_ms.saturating_add(1));
+        Ok(*last_ms)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -69,7 +91,7 @@ impl Wallet {
                 return Err(error);
             }
         }
-        let valid_until_ms = client.compute_valid_until_ms(DEFAULT_OPERATION_LIFETIME).await?;
+        let valid_until_ms = client.choose_valid_until_ms(transfer_id).await?;
         let operation = Operation { chain, transfer_id, valid_until_ms, action };
         Ok(self.sign_operation(client.get_network_id(), operation))
     }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_api::proto;
 use buttonwood_messages::chain::{ClientId, SubmitOperations, is_within_batch_limits};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, OperationReceipt, SignedOperation};
@@ -94,11 +95,22 @@ impl Batch {
     }
 }
 
+/// Makes the errors retriable that say that a call has not reached its chain. Another server may
+/// reach it, and an unknown chain may be admitted, so the operations can still execute.
+fn mark_undecided(mut error: proto::Error) -> proto::Error {
+    let codes = [ErrorCode::UnknownChain, ErrorCode::WrongChain, ErrorCode::NotFound];
+    if codes.iter().any(|code| code.get_name() == error.code) {
+        error.retriable = Some(true);
+    }
+    error
+}
+
 impl CallGuard {
     async fn send_operations(self, operations: Vec<SignedOperation>) -> CallResult<Results> {
         let ((client, chain), operation_count) = (self.key, operations.len());
         let call = SubmitOperations { operations };
-        let results = self.gateway.forward_call(client, chain, None, call).await?;
+        let results =
+            self.gateway.forward_call(client, chain, None, call).await.map_err(mark_undecided)?;
         if results.len() == operation_count { Ok(results) } else { Err(refuse_reply(chain)) }
     }
 

@@ -9,7 +9,7 @@ use buttonwood_protocol::{
 
 macro_rules! define_error_codes {
     ($($(#[$doc:meta])* $variant:ident = $name:literal, retriable: $is_retriable:literal;)*) => {
-        /// New codes go at the end: the order is part of the encoding between nodes.
+        /// New codes go at the end: the order is part of the encoding of stored refusals.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(BorshSerialize, BorshDeserialize)]
         pub enum ErrorCode {
@@ -96,15 +96,19 @@ pub struct ApiError {
     pub message: String,
     /// With [`ErrorCode::NotSequencer`], the index of the replica that is believed to lead.
     pub sequencer: Option<u8>,
+    /// Set by a server that could not pass an operation to its chain. No chain has recorded that
+    /// refusal, so it is retriable whatever its code.
+    #[borsh(skip)]
+    pub is_undecided: bool,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
-        Self { code, message: message.to_string(), sequencer: None }
+        Self { code, message: message.to_string(), sequencer: None, is_undecided: false }
     }
 
     pub fn is_retriable(&self) -> bool {
-        self.code.is_retriable()
+        self.is_undecided || self.code.is_retriable()
     }
 }
 

@@ -31,6 +31,17 @@ pub enum LedgerError {
     Supply(#[from] SupplyError),
 }
 
+impl Operation {
+    /// Checks that the operation may still execute in an epoch with `timestamp_ms`.
+    pub fn check_expiry(&self, timestamp_ms: u64) -> Result<(), LedgerError> {
+        let valid_until_ms = self.valid_until_ms;
+        if valid_until_ms < timestamp_ms {
+            return Err(LedgerError::Expired { valid_until_ms, timestamp_ms });
+        }
+        Ok(())
+    }
+}
+
 /// In an epoch, all credits apply first, then the operations in order.
 pub struct Ledger<S> {
     pub chain: ChainId,
@@ -65,10 +76,7 @@ impl<S: LedgerState> Ledger<S> {
         operation: &Operation,
         timestamp_ms: u64,
     ) -> Result<(), LedgerError> {
-        let valid_until_ms = operation.valid_until_ms;
-        if valid_until_ms < timestamp_ms {
-            return Err(LedgerError::Expired { valid_until_ms, timestamp_ms });
-        }
+        operation.check_expiry(timestamp_ms)?;
         match operation.action {
             Action::Withdraw { ref outputs } => {
                 let mut debits =

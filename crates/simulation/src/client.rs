@@ -23,7 +23,7 @@ use buttonwood_transport::{Endpoint, GroupClient, RpcClient, Service};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::history::{Call, CheckpointRead, History};
+use crate::history::{Call, CheckpointRead, History, get_operation_key};
 use crate::network::Network;
 
 const MIN_RETRY_DELAY_MS: u64 = 50;
@@ -109,6 +109,15 @@ impl Client {
     ) -> Result<ChainReply, ApiError> {
         let request = ClientRequest { client: ClientId(self.draw_below(CLIENT_ID_COUNT)), request };
         let preceding_count = self.history.lock().calls.len();
+        if let ChainRequest::SubmitOperations(call) = &request.request {
+            for signed in &call.operations {
+                let mut history = self.history.lock();
+                let signings = history.signings.entry(get_operation_key(signed)).or_default();
+                if signings.iter().all(|(other, _)| other != signed) {
+                    signings.push((signed.clone(), preceding_count));
+                }
+            }
+        }
         let connections = &self.chains[chain.0 as usize];
         let result = match target {
             Target::Leader => connections.group.call(&request, CALL_TIMEOUT).await,

@@ -1,13 +1,22 @@
 //! What the checks judge: every answer that a client received, and the network's final state.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_protocol::{
-    Certificate, CertifiedEpoch, ChainGenesis, ChainId, Checkpoint, ClaimReceipt, Genesis, NodeId,
-    OperationReceipt, RegistryEntry, SignedOperation,
+    Address, Certificate, CertifiedEpoch, ChainGenesis, ChainId, Checkpoint, ClaimReceipt, Genesis,
+    NodeId, OperationReceipt, RegistryEntry, SignedOperation, TransferId,
 };
+
+pub(crate) type OperationKey = (ChainId, Address, TransferId);
+/// Each signing of a transfer id, with the `preceding_count` of the first call that sent it.
+pub type Signings = BTreeMap<OperationKey, Vec<(SignedOperation, usize)>>;
+
+pub(crate) fn get_operation_key(signed: &SignedOperation) -> OperationKey {
+    (signed.operation.chain, signed.compute_sender(), signed.operation.transfer_id)
+}
 
 /// One answered call.
 #[derive(Clone, Debug)]
@@ -33,6 +42,7 @@ pub struct CheckpointRead {
 pub(crate) struct History {
     /// In the order of their answers.
     pub calls: Vec<Call>,
+    pub signings: Signings,
     pub checkpoints: Vec<CheckpointRead>,
 }
 
@@ -43,6 +53,7 @@ pub struct Outcome {
     pub registry_entries: Vec<RegistryEntry>,
     /// In the order of their answers. The last ones read every wallet's balances.
     pub calls: Vec<Call>,
+    pub signings: Signings,
     pub checkpoints: Vec<CheckpointRead>,
     /// By chain id: every epoch, as exported at the end.
     pub epochs: Vec<Vec<CertifiedEpoch>>,

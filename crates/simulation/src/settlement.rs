@@ -64,6 +64,7 @@ fn export_outcome(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
         (record.node, record.incarnation, term)
     });
     Outcome {
+        signings: cluster.history.lock().signings.clone(),
         genesis: cluster.network.genesis.clone(),
         chain_geneses: cluster.network.chain_geneses.clone(),
         registry_entries,

@@ -13,6 +13,8 @@ const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 export const ATTEMPT_TIMEOUT_MS = 21_000;
 const INITIAL_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 250;
+/** Retriable for an operation, which can still execute elsewhere or later, but not worth a wait. */
+const UNSERVED_CHAIN_CODES = ["UNKNOWN_CHAIN", "WRONG_CHAIN", "NOT_FOUND"];
 
 /** The generated client of one server. It neither retries nor verifies. */
 export type Service = ConnectClient<typeof Buttonwood>;
@@ -120,7 +122,7 @@ export class Caller {
         error = classifyAttemptError(thrown, server.url);
       }
       signal?.throwIfAborted();
-      if (!error.retriable) throw error;
+      if (!error.retriable || UNSERVED_CHAIN_CODES.includes(error.code)) throw error;
       if (this.#serverIndex === serverIndex && error.code !== "NOT_CERTIFIED") {
         this.#serverIndex = nextIndex;
       }

@@ -9,7 +9,7 @@ import {
   type Service,
 } from "./caller.js";
 import { DestinationChecker } from "./destinations.js";
-import { ButtonwoodError, checkProof, createUnavailableError, readErrorMessage } from "./error.js";
+import { ButtonwoodError, checkProof, readErrorMessage } from "./error.js";
 import * as listings from "./listings.js";
 import { Stage, WaitingFor } from "./proto.js";
 import {
@@ -35,6 +35,7 @@ import {
   normalizeToken,
   parseHex,
 } from "./protocol/values.js";
+import { SigningTimes } from "./signing-times.js";
 import { type TransferQuery, type TransferStatus, verifyTransferStatus } from "./status.js";
 import { type EpochDeposits, EpochReader, type SubscribeOptions } from "./streams.js";
 import { SubmitQueue } from "./submit-queue.js";
@@ -50,8 +51,6 @@ import {
 const DEFAULT_LIFETIME_MS = 300_000;
 /** For each chain. An operation's timeout starts only when it enters this window. */
 const MAX_BATCH_OPERATIONS_IN_FLIGHT = 4000;
-/** A chain does not record these, so an unanswered attempt can execute once their cause is gone. */
-const REVERSIBLE_REFUSALS = ["INSUFFICIENT_BALANCE", "INVALID_DESTINATION", "UNKNOWN_TOKEN"];
 
 export interface ClientOptions extends CallerOptions {
   /** The hash of the genesis. Get it from the operator, never from the server that it is to check. */
@@ -82,6 +81,7 @@ export class Client {
   readonly #verifier: Verifier;
   readonly #epochReader: EpochReader;
   readonly #destinationChecker: DestinationChecker;
+  readonly #signingTimes = new SigningTimes();
   readonly #submitQueues = new Map<Service, Map<number, SubmitQueue>>();
 
   private constructor(caller: Caller, verifier: Verifier) {
@@ -152,40 +152,32 @@ export class Client {
     const timeMs =
       this.#verifier.estimateTimeMs() ??
       (await this.#caller.call((service) => this.#verifier.fetchTimeMs(service), options));
-    const operation = { chain, transferId, validUntilMs: timeMs + BigInt(lifetimeMs), action };
+    parseHex("transferId", transferId, 16);
+    const requestedMs = timeMs + BigInt(lifetimeMs);
+    const validUntilMs = this.#signingTimes.chooseValidUntilMs(transferId, requestedMs);
+    const operation = { chain, transferId, validUntilMs, action };
     return signOperation(this.registry.networkId, wallet, operation);
   }
 
   /**
    * Returns the verified receipt once the operation's epoch is certified. Every attempt sends the
-   * same bytes. Concurrent calls share requests.
+   * same bytes. Concurrent calls share requests. After an error that is not retriable, this
+   * signing never executes.
    */
   async submit(signed: SignedOperation, options?: CallOptions): Promise<OperationReceipt> {
     const encoded = encodeSignedOperation(signed);
-    // The attempts that no server has refused.
-    let unresolvedCount = 0;
     return this.#callVerified(
       async (service, signal) => {
-        unresolvedCount += 1;
         const queue = this.#getSubmitQueue(service, signed.operation.chain);
         const result = await queue.submit(encoded, signal);
-        if (result?.error) {
-          if (result.error.code !== "UNAVAILABLE") unresolvedCount -= 1;
-          throw readErrorMessage(result.error);
-        }
+        if (result?.error) throw readErrorMessage(result.error);
         checkProof(result?.receipt !== undefined, "the result has neither a receipt nor an error");
         // A copy, so that a stored receipt does not keep its whole response in memory.
         return result.receipt.encoded.slice();
       },
       (registry, receipt) => verifyOperationReceipt(registry, receipt, signed),
       options,
-    ).catch((error: unknown) => {
-      const isReversible =
-        error instanceof ButtonwoodError && REVERSIBLE_REFUSALS.includes(error.code);
-      if (!isReversible || unresolvedCount === 0) throw error;
-      const reason = `an unanswered attempt can still execute until validUntilMs ${signed.operation.validUntilMs}`;
-      throw createUnavailableError(`${reason}; the last attempt got ${error.message}`, error);
-    });
+    );
   }
 
   #getSubmitQueue(service: Service, chain: number): SubmitQueue {

@@ -1,6 +1,7 @@
 // Combines concurrent submissions for one chain and server into SubmitBatch requests.
 
 import { ATTEMPT_TIMEOUT_MS, type Service } from "./caller.js";
+import { classifyAttemptError, createUnavailableError } from "./error.js";
 import type { OperationResult } from "./proto.js";
 
 const MAX_BATCH_OPERATIONS = 1000;
@@ -68,7 +69,10 @@ export class SubmitQueue {
       );
       for (const [index, { resolve }] of batch.entries()) resolve(results[index]);
     } catch (error) {
-      for (const { reject } of batch) reject(error);
+      // The refusal of a whole request says nothing about the outcome of any one operation.
+      const { retriable, message } = classifyAttemptError(error, "the server");
+      const failure = retriable ? error : createUnavailableError(message, error);
+      for (const { reject } of batch) reject(failure);
     } finally {
       this.#requestCount--;
       this.#scheduleFlush();

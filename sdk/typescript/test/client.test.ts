@@ -8,6 +8,7 @@ import {
   ButtonwoodError,
   Client,
   EntryKind,
+  generateSecretKey,
   generateTransferId,
   Order,
   parseAmount,
@@ -180,7 +181,7 @@ test("a lost response is retried on the next server without a second payment", a
   assert.equal(await client.getBalance(0, recipient, "0:0"), 9n);
 });
 
-test("a refusal after an unanswered attempt is an unknown outcome", async (context) => {
+test("a refusal after an unanswered attempt is final", async (context) => {
   const url = await startServer(
     context,
     createProxyHandler(devnet, () => ({
@@ -192,8 +193,29 @@ test("a refusal after an unanswered attempt is an unknown outcome", async (conte
   const overdraft = buildTransfer(await generateAddress(), 2n ** 100n);
   const signed = await client.signAction(alice, 0, overdraft);
   const failingOver = await Client.connect({ ...devnet, urls: [url, ...devnet.urls] });
-  const expected = { code: "UNAVAILABLE", retriable: true, message: /INSUFFICIENT_BALANCE/ };
+  const expected = { code: "INSUFFICIENT_BALANCE", retriable: false };
   await assert.rejects(failingOver.submit(signed), expected);
+});
+
+test("a refused payment never executes, and its id pays once when it is signed again", async () => {
+  const payer = await Wallet.fromSecretKey(generateSecretKey());
+  const recipient = await generateAddress();
+  const payment = buildTransfer(recipient, 50n);
+  const refused = await client.signAction(payer, 0, payment);
+  const expected = { code: "INSUFFICIENT_BALANCE", retriable: false };
+  await assert.rejects(client.submit(refused), expected);
+  await executeAction(buildTransfer(payer.address, 100n));
+  await assert.rejects(client.submit(refused), expected);
+  const { transferId } = refused.operation;
+  await client.submit(await client.signAction(payer, 0, payment, { transferId, lifetimeMs: 9000 }));
+  await client.submit(refused);
+  assert.equal(await client.getBalance(0, recipient, "0:0"), 50n);
+});
+
+test("an operation for an unknown chain fails at once, but not for good", async () => {
+  const strict = await Client.connect({ ...devnet, onRetry: (error) => assert.fail(error) });
+  const signed = await strict.signAction(alice, 99, buildTransfer(alice.address, 1n));
+  await assert.rejects(strict.submit(signed), { code: "UNKNOWN_CHAIN", retriable: true });
 });
 
 test("a withdrawal that its destination would refuse is not signed", async (context) => {

@@ -20,8 +20,7 @@ impl RecordingClient {
         let request = Request::Withdraw(first_index);
         let client = self.observe_retries(self.get_unrecorded_client(chain), chain, request);
         let sent_us = recorder.get_time_us();
-        let receipt =
-            client.submit_raw(table.build_signed_batch(first_index, output_count)).await?;
+        let receipt = client.submit(table.build_signed_batch(first_index, output_count)).await?;
         let (received_us, header) = (recorder.get_time_us(), (&receipt.certificate.header).into());
         table.locate_batch(first_index, receipt.get_exits()[0].position, output_count);
         for (index, exit) in (first_index..).zip(receipt.get_exits()) {

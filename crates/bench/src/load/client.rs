@@ -165,7 +165,7 @@ impl RecordingClient {
     ) -> Result<OperationReceipt, ApiError> {
         let transfer = self.table.get_transfer(index);
         let send = |client: Client| async move {
-            client.submit_raw(self.table.build_signed_operation(index)).await
+            client.submit(self.table.build_signed_operation(index)).await
         };
         let build_reply = |receipt: &_| self.build_withdrawal_reply(receipt);
         let result = self

@@ -3,14 +3,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::{
     MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_TOKEN_OPERATIONS,
     MAX_MAP_UPDATE_BYTES, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
 };
 use buttonwood_protocol::{
-    Action, Address, ChainId, Checkpoint, CheckpointInclusion, EpochHeader, Hash, Height, Position,
-    RegistryVersion, SignedOperation, TokenId, TransferId, VerifiedClaims, merge_claims,
+    Action, Address, ChainId, Checkpoint, CheckpointInclusion, EpochHeader, Hash, Height,
+    Operation, Position, Registry, RegistryVersion, SignedOperation, TokenId, TransferId,
+    VerifiedClaims, merge_claims,
 };
 use buttonwood_storage::StoreSnapshot;
 use foldhash::{HashMap, HashSet};
@@ -18,6 +20,7 @@ use foldhash::{HashMap, HashSet};
 use super::claim_selection::ClaimAdmission;
 use super::job::{ClaimDecisions, ClaimOrigin, Job, OperationJob, QueuedOperation, VerifiedJob};
 use super::prefetch::prefetch_operations;
+use super::refusal_table::RefusalTable;
 use crate::state::tables::{self, ItemLocation};
 use crate::state::{BalanceCache, DraftLedger, EpochEntry, State};
 
@@ -31,6 +34,7 @@ const MAX_MAP_UPDATES: usize = 3_300;
 // changes, an entry is at most half as large again.
 const OPERATION_BYTES: usize = 200;
 const OUTPUT_BYTES: usize = 150;
+const REFUSAL_BYTES: usize = 45;
 pub(super) const BUNDLE_BYTES: usize = 320;
 pub(super) const CLAIM_BYTES: usize = 97;
 /// The header, the frontier and the lengths of a witness.
@@ -51,6 +55,13 @@ const _: () = {
 pub struct ExitAllowance {
     pub available_exits: u64,
     pub burst_exits: u64,
+}
+
+/// What decides about a new operation, beside the ledger.
+pub struct OperationAdmission<'a> {
+    pub allowance: ExitAllowance,
+    pub registry: &'a Registry,
+    pub refusals: &'a mut RefusalTable,
 }
 
 /// What a draft needs to know of its parent while the state does not have that yet.
@@ -160,7 +171,7 @@ impl Draft {
         &mut self,
         jobs: &mut VecDeque<VerifiedJob>,
         state: &mut State,
-        allowance: ExitAllowance,
+        operation_admission: &mut OperationAdmission,
         admission: &mut ClaimAdmission,
     ) {
         let room = self.max_bytes.saturating_sub(self.byte_count) / get_operation_bytes(1);
@@ -168,7 +179,7 @@ impl Draft {
         while let Some(job) = jobs.pop_front() {
             let remainder = match job {
                 Job::Operations(job) => {
-                    self.add_operations(job, state, allowance).map(Job::Operations)
+                    self.add_operations(job, state, operation_admission).map(Job::Operations)
                 }
                 Job::Claims(job) => self.add_claims(job, state, admission).map(Job::Claims),
             };
@@ -194,7 +205,7 @@ impl Draft {
         &mut self,
         mut job: OperationJob,
         state: &State,
-        allowance: ExitAllowance,
+        admission: &mut OperationAdmission,
     ) -> Option<OperationJob> {
         while let Some(next) = job.operations.as_slice().first() {
             let output_count =
@@ -204,7 +215,13 @@ impl Draft {
             }
             let count_before = self.operations.len();
             let result = job.operations.next()?.and_then(|queued| {
-                let result = self.add_operation(queued, job.absent_from.as_ref(), state, allowance);
+                let result = self.add_operation(
+                    job.client,
+                    queued,
+                    job.absent_from.as_ref(),
+                    state,
+                    admission,
+                );
                 let height = match &result {
                     Ok(location) => location.height,
                     Err(error) if error.is_retriable() => Height(0),
@@ -228,10 +245,11 @@ impl Draft {
     /// Returns the location of the operation that has `signed`'s transfer id, adding it if it is new.
     fn add_operation(
         &mut self,
+        client: ClientId,
         QueuedOperation { sender, signed }: QueuedOperation,
         absent_from: Option<&StoreSnapshot>,
         state: &State,
-        allowance: ExitAllowance,
+        admission: &mut OperationAdmission,
     ) -> Result<ItemLocation, ApiError> {
         let operation = &signed.operation;
         let key = (sender, operation.transfer_id);
@@ -244,11 +262,19 @@ impl Draft {
         if let Some(location) = tables::OPERATIONS.get_since(&state.store, &key, absent_from) {
             return Ok(location);
         }
-        let outputs = operation.get_outputs();
-        self.check_quota(outputs.len() as u64, allowance)?;
-        let mut ledger = state.machine.open_ledger(self.ledger.overlay_store(&state.store));
-        ledger.apply_operation(sender, operation, self.timestamp_ms)?;
+        // Timestamps never decrease, so an expiry is final without a record.
+        operation.check_expiry(self.timestamp_ms)?;
+        admission.refusals.check_signing(&key, operation.valid_until_ms)?;
+        self.execute_operation(sender, operation, state, admission).map_err(|error| {
+            if error.is_retriable() {
+                return error;
+            }
+            self.byte_count += REFUSAL_BYTES;
+            let signing = (key, operation.valid_until_ms);
+            admission.refusals.record_refusal(client, signing, error, self.timestamp_ms)
+        })?;
 
+        let outputs = operation.get_outputs();
         if let Action::Issue { operation: issue, .. } = &operation.action {
             self.token_operation_count += 1;
             self.tokens.insert(TokenId { issuer: operation.chain, index: issue.get_issuance().0 });
@@ -261,6 +287,20 @@ impl Draft {
         self.operation_indexes.insert(key, index);
         self.operations.push(signed);
         Ok(ItemLocation { height: self.height, index })
+    }
+
+    /// Every check here depends on state that can change.
+    fn execute_operation(
+        &mut self,
+        sender: Address,
+        operation: &Operation,
+        state: &State,
+        admission: &OperationAdmission,
+    ) -> Result<(), ApiError> {
+        operation.validate(operation.chain, admission.registry.get_chain_count())?;
+        self.check_quota(operation.get_outputs().len() as u64, admission.allowance)?;
+        let mut ledger = state.machine.open_ledger(self.ledger.overlay_store(&state.store));
+        Ok(ledger.apply_operation(sender, operation, self.timestamp_ms)?)
     }
 
     fn check_quota(&mut self, output_count: u64, allowance: ExitAllowance) -> Result<(), ApiError> {

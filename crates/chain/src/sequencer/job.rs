@@ -2,6 +2,7 @@
 
 use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, DeliveryPath};
 use buttonwood_messages::ApiError;
+use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::{Address, ClaimBundle, Height, SignedOperation, VerifiedClaims};
 use buttonwood_storage::StoreSnapshot;
 use tokio::sync::oneshot;
@@ -25,6 +26,7 @@ pub struct QueuedOperation {
 }
 
 pub struct OperationJob {
+    pub client: ClientId,
     /// The operations that are not yet decided. An error stands for one that failed a check.
     pub operations: std::vec::IntoIter<Result<QueuedOperation, ApiError>>,
     /// A flush that holds none of the operations' transfer ids.
@@ -69,11 +71,21 @@ impl From<SignedOperation> for QueuedOperation {
 
 impl OperationJob {
     pub fn new(
+        client: ClientId,
         operations: Vec<Result<QueuedOperation, ApiError>>,
     ) -> (Self, oneshot::Receiver<OperationDecisions>) {
         let (reply, receiver) = oneshot::channel();
         let decisions = OperationDecisions::default();
-        (Self { operations: operations.into_iter(), absent_from: None, decisions, reply }, receiver)
+        (
+            Self {
+                client,
+                operations: operations.into_iter(),
+                absent_from: None,
+                decisions,
+                reply,
+            },
+            receiver,
+        )
     }
 
     pub fn send_answer(self) {

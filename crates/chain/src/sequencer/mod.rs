@@ -19,6 +19,7 @@ mod intake;
 mod job;
 mod prefetch;
 mod recovery;
+mod refusal_table;
 mod retirement;
 mod schedule;
 mod sealer;

@@ -16,16 +16,19 @@ use tokio::time::{Instant, sleep_until};
 
 use super::claim_budget::ClaimBudgets;
 use super::claim_selection::ClaimAdmission;
-use super::draft::{Answer, Draft, ExitAllowance, SealedDraft, SealedParent};
+use super::draft::{Answer, Draft, ExitAllowance, OperationAdmission, SealedDraft, SealedParent};
 use super::job::{Job, VerifiedJob};
+use super::refusal_table::RefusalTable;
 use super::schedule::Schedule;
 use super::{Interruption, Sequencer};
-use crate::state::{BalanceCache, Command};
+use crate::state::{BalanceCache, Command, list_refusals};
 
 /// How often deliveries that wait for their source's budget are tried again.
 const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The time to decide about one operation or exit.
 const ITEM_COST: Duration = Duration::from_micros(3);
+/// The time to load a large table of refusals.
+const REFUSAL_LOAD_COST: Duration = Duration::from_millis(100);
 
 /// The draft and what waits to join it.
 #[derive(Default)]
@@ -34,6 +37,7 @@ struct Workspace {
     draft: Option<Draft>,
     jobs: VecDeque<VerifiedJob>,
     budgets: ClaimBudgets,
+    refusals: RefusalTable,
     /// The draft holds it while there is one.
     balances: BalanceCache,
     /// Set while its epoch is being committed, until a draft takes it.
@@ -58,7 +62,11 @@ pub async fn run_sealer(
     let mut certification = sequencer.certification.subscribe();
     let checkpoint_time_ms = certification.borrow().quota.time_ms;
     let mut schedule = Schedule::new(&chain.settings, chain.id, checkpoint_time_ms, Instant::now());
-    let mut workspace = Box::<Workspace>::default();
+    let refusals = chain.access_state(REFUSAL_LOAD_COST, move |state| {
+        RefusalTable::new(list_refusals(&state.store, None, usize::MAX), checkpoint_time_ms)
+    });
+    let refusals = refusals.await;
+    let mut workspace = Box::new(Workspace { refusals, ..Workspace::default() });
     let mut budget_retry_at = Instant::now();
     loop {
         let now = Instant::now();
@@ -130,7 +138,7 @@ async fn fill_at_height(
         if state.machine.get_header().height != height {
             return Err(workspace);
         }
-        let Workspace { draft, jobs, budgets, balances, sealed_parent } = &mut *workspace;
+        let Workspace { draft, jobs, budgets, refusals, balances, sealed_parent } = &mut *workspace;
         let max_bytes = chain.settings.max_epoch_bytes;
         let draft = draft.get_or_insert_with(|| {
             Draft::new(
@@ -143,7 +151,9 @@ async fn fill_at_height(
         });
         let mut admission =
             ClaimAdmission { policy: &current.policy, registry: &registry, budgets, now };
-        draft.add_jobs(jobs, state, allowance, &mut admission);
+        let mut operation_admission =
+            OperationAdmission { allowance, registry: &registry, refusals };
+        draft.add_jobs(jobs, state, &mut operation_admission, &mut admission);
         Ok((workspace, state.store.get_flushed_snapshot()))
     });
     let (workspace, flushed) = filled.await?;
@@ -166,12 +176,15 @@ async fn commit_draft(
         let certification = sequencer.certification.borrow();
         (certification.get_committed_header().clone(), certification.list_unstored_inclusions())
     };
+    let certified_timestamp_ms =
+        sequencer.certification.borrow().get_certified_header().timestamp_ms;
+    let refusals = workspace.refusals.take_changes(certified_timestamp_ms);
     let (parent_hash, exit_count) = (parent.compute_hash(), draft.exit_count);
     let cost = Duration::from_nanos(draft.byte_count as u64 * 2);
     let sealed = chain.context.get_host().run_computation(cost, move || {
         let SealedDraft { entry, answers, balances, as_parent } =
             draft.seal(parent_hash, registry_version, inclusions);
-        (Command::Epoch(entry).compress(), answers, balances, as_parent)
+        (Command::SealedEpoch { entry, refusals }.compress(), answers, balances, as_parent)
     });
     let (command, answers);
     (command, answers, workspace.balances, workspace.sealed_parent) = sealed.await;

@@ -10,7 +10,7 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
-    Certificate, ClaimReceipt, Exit, Height, OperationReceipt, Registry, SignedOperation,
+    Certificate, ClaimReceipt, Exit, Height, OperationReceipt, SignedOperation,
 };
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
@@ -48,8 +48,8 @@ impl Call<'_> {
         let output_count =
             operations.iter().map(|signed| signed.operation.get_outputs().len()).sum();
         check_length("outputs", output_count, MAX_BATCH_OUTPUTS)?;
-        let registry = self.get_registry_for(&operations).await?;
-        let (chain, chain_count) = (self.sequencer.chain.id, registry.get_chain_count());
+        self.fetch_destinations(&operations).await?;
+        let (chain, client) = (self.sequencer.chain.id, self.client);
         let cost = CONTENT_HASH_COST * operations.len() as u32;
         let host = self.sequencer.chain.context.get_host();
         let prepared = host.run_computation(cost, move || {
@@ -57,10 +57,11 @@ impl Call<'_> {
                 (signed.signer, signed.operation.transfer_id, signed.compute_content_hash())
             }));
             let validated = operations.into_iter().map(|signed| {
-                signed.operation.validate(chain, chain_count)?;
+                // The registry can grow, so the draft decides about unknown destinations.
+                signed.operation.validate(chain, u32::MAX)?;
                 Ok(signed.into())
             });
-            (identities, OperationJob::new(validated.collect()))
+            (identities, OperationJob::new(client, validated.collect()))
         });
         let (identities, (job, decisions)) = prepared.await;
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
@@ -83,19 +84,16 @@ impl Call<'_> {
         .await
     }
 
-    /// Returns a registry that is recent enough to call a destination of `operations` unknown.
-    async fn get_registry_for(
-        &self,
-        operations: &[SignedOperation],
-    ) -> Result<Arc<Registry>, ApiError> {
+    /// Makes the cached registry recent enough to call a destination of `operations` unknown.
+    async fn fetch_destinations(&self, operations: &[SignedOperation]) -> Result<(), ApiError> {
         let cache = &self.sequencer.chain.context.registry;
         let registry = cache.get();
         let mut outputs = operations.iter().flat_map(|signed| signed.operation.get_outputs());
         let Some(output) = outputs.find(|output| registry.get_chain(output.destination).is_none())
         else {
-            return Ok(registry);
+            return Ok(());
         };
-        cache.fetch_latest().await.ok_or_else(|| {
+        cache.fetch_latest().await.map(drop).ok_or_else(|| {
             let message =
                 format!("cannot ask the aggregator whether chain {} exists", output.destination);
             ApiError::new(ErrorCode::Unavailable, message)
@@ -126,9 +124,16 @@ impl Call<'_> {
                 let location = tables::find_claim(&state.store, exit.source, exit.position);
                 Ok((location.ok_or_else(|| report_spent_range(&exit))?, exit))
             };
-            Vec::from_iter(decisions.into_iter().zip(exits).map(find_credit))
+            let locations = Vec::from_iter(decisions.into_iter().zip(exits).map(find_credit));
+            (locations, state.machine.get_header().height)
         });
-        self.build_receipts(locations.await?, |epoch, certificate, index, exit| {
+        let (locations, height) = locations.await?;
+        let is_spent_range = |error: &ApiError| error.code == ErrorCode::InvalidProof;
+        if locations.iter().any(|location| location.as_ref().is_err_and(is_spent_range)) {
+            // An uncertified epoch that has spent the range may yet be abandoned.
+            self.sequencer.wait_until_certified(height).await;
+        }
+        self.build_receipts(locations, |epoch, certificate, index, exit| {
             let receipt = epoch.build_claim_receipt(index, certificate);
             if receipt.exit == exit { Ok(receipt) } else { Err(report_spent_range(&exit)) }
         })

@@ -8,6 +8,7 @@ use buttonwood_protocol::{
 use bytes::Bytes;
 use lz4_flex::block::{compress_prepend_size, decompress_size_prepended, uncompressed_size};
 
+use super::RefusalChanges;
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
 
@@ -15,9 +16,14 @@ const IS_COMPRESSED: &str = "a checksummed command has the format in which it wa
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Command {
+    /// An epoch as release 0.1.0 proposed it.
     Epoch(EpochEntry),
     /// A no-op unless its version follows the current one.
     SetPolicy(VersionedPolicy),
+    SealedEpoch {
+        entry: EpochEntry,
+        refusals: RefusalChanges,
+    },
 }
 
 impl Command {

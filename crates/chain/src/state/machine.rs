@@ -238,6 +238,11 @@ impl StateMachine for ChainMachine {
             Command::Epoch(entry) => {
                 (entry.parent_hash == self.header_hash).then(|| self.apply_entry(store, entry))
             }
+            Command::SealedEpoch { entry, refusals } => (entry.parent_hash == self.header_hash)
+                .then(|| {
+                    refusals.write_to(store);
+                    self.apply_entry(store, entry)
+                }),
             Command::SetPolicy(next) => {
                 if self.policy.borrow().version.checked_add(1) == Some(next.version) {
                     tables::POLICY.put(store, &(), &next);

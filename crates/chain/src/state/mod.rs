@@ -8,6 +8,7 @@ mod epoch;
 mod epoch_reader;
 mod ledger;
 mod machine;
+mod refusal;
 pub mod tables;
 mod wallet_index;
 
@@ -18,6 +19,7 @@ pub use epoch::Epoch;
 pub use epoch_reader::EpochReader;
 pub use ledger::DraftLedger;
 pub use machine::ChainMachine;
+pub use refusal::{Refusal, RefusalChanges, list_refusals};
 pub use wallet_index::{EntryLocation, WalletIndex};
 
 pub type State = buttonwood_replication::ReplicatedState<ChainMachine>;

@@ -62,6 +62,21 @@ async fn transfer_expires_only_after_a_certified_timestamp_passes_valid_until() 
 }
 
 #[tokio::test]
+async fn each_signing_of_a_transfer_id_has_a_strictly_later_time() {
+    let server = MockServer::start().await;
+    let (client, transfer_id) = (server.connect().await, buttonwood_client::generate_transfer_id());
+    let mut previous_ms = 0;
+    for index in 0..1_000 {
+        if index == 500 {
+            // The same checkpoint is read again, which sets the estimated time back.
+            client.get_network_info().await.unwrap();
+        }
+        let valid_until_ms = client.choose_valid_until_ms(transfer_id).await.unwrap();
+        assert!(valid_until_ms > std::mem::replace(&mut previous_ms, valid_until_ms));
+    }
+}
+
+#[tokio::test]
 async fn valid_until_follows_checkpoint_time_and_not_the_local_clock() {
     let server = MockServer::start().await;
     let time_ms = 1_000;
@@ -94,6 +109,10 @@ async fn concurrent_operations_are_batched_within_limits_and_fail_alone() {
     assert!(results[..2_400].iter().all(Result::is_ok));
     let codes = results[2_400..].iter().map(|result| result.as_ref().unwrap_err().code);
     assert!(codes.eq(refused.map(|case| case.2)));
+    for error in results.iter().filter_map(|result| result.as_ref().err()) {
+        // An unknown chain records nothing, and may be admitted later.
+        assert_eq!(error.is_retriable(), error.code == ErrorCode::UnknownChain, "{error}");
+    }
     let requests = &server.lock_state().requests;
     assert!(requests.len() < 2_400);
     for request in requests {

@@ -27,7 +27,7 @@ async fn stall_calls(server: &MockServer, calls: &mut JoinSet<()>) -> Client {
     for _ in 0..STALLED_CALL_COUNT {
         let operation = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
         let (client, request_count) = (client.clone(), server.lock_state().requests.len());
-        calls.spawn(async move { drop(client.submit_raw(operation).await) });
+        calls.spawn(async move { drop(client.submit(operation).await) });
         server.wait_for_requests(request_count + 1).await;
     }
     server.lock_state().stalled_chains.clear();
@@ -46,7 +46,7 @@ async fn submit_at_intervals(
     server.lock_state().requests.clear();
     let submissions = (0..).zip(&operations).map(async |(index, operation)| {
         tokio::time::sleep(SUBMISSION_INTERVAL * index).await;
-        client.submit_raw(operation.clone()).await
+        client.submit(operation.clone()).await
     });
     let results = join_all(submissions).await;
     for (result, operation) in results.iter().zip(&operations) {

@@ -70,14 +70,15 @@ async fn follower_redirects_to_the_sequencer_unless_the_client_makes_single_atte
 }
 
 #[tokio::test]
-async fn wrong_chain_is_final_only_when_no_url_serves_the_chain() {
+async fn wrong_chain_ends_a_submission_only_when_no_url_serves_the_chain() {
     let gateway = MockServer::start().await;
     let follower = gateway.start_peer(GatewaySettings::default()).await;
     let sequencer = gateway.start_peer(GatewaySettings::default()).await;
     redirect_calls(&follower, &sequencer);
     sequencer.rewrite_replies(|_, _| refuse_call(WrongChain));
     let client = follower.connect().await;
-    assert_eq!(withdraw_once(&client, 0).await.unwrap_err().code, WrongChain);
+    let error = withdraw_once(&client, 0).await.unwrap_err();
+    assert_eq!((error.code, error.is_retriable()), (WrongChain, true), "a gateway can execute it");
     let urls = [&follower.address, &sequencer.address, &gateway.address];
     withdraw_once(&client.with_urls(&urls).unwrap(), 0).await.unwrap();
 }
@@ -301,15 +302,14 @@ async fn stream_refuses_a_skipped_epoch() {
 }
 
 #[tokio::test]
-async fn refusal_after_an_unanswered_attempt_is_an_unknown_outcome() {
+async fn refusal_after_an_unanswered_attempt_is_final() {
     let server = MockServer::start().await;
     let client = server.connect().await;
-    for (first_code, expected) in [(Unavailable, Unavailable), (Overloaded, InsufficientBalance)] {
+    for first_code in [Unavailable, Overloaded] {
         let mut codes = [first_code, InsufficientBalance].into_iter();
         server.rewrite_replies(move |_, _| refuse_call(codes.next().unwrap()));
         let error = withdraw_once(&client, 0).await.unwrap_err();
-        assert_eq!(error.code, expected);
-        assert!(error.to_string().contains("INSUFFICIENT_BALANCE"), "{error}");
+        assert_eq!((error.code, error.is_retriable()), (InsufficientBalance, false));
     }
 }
 

@@ -97,14 +97,14 @@ async fn batch_retries_a_failed_attempt_while_another_chain_stalls_until_the_dea
 }
 
 #[tokio::test]
-async fn batch_withholds_a_refusal_that_follows_an_unanswered_first_attempt() {
+async fn batch_returns_a_refusal_that_follows_a_failed_first_attempt() {
     use ErrorCode::{InsufficientBalance, Overloaded, Unavailable};
     let server = MockServer::start().await;
     let client = server.connect().await;
-    for (first_code, expected) in [(Unavailable, Unavailable), (Overloaded, InsufficientBalance)] {
+    for first_code in [Unavailable, Overloaded] {
         let mut codes = [first_code, InsufficientBalance].into_iter();
         server.rewrite_replies(move |_, _| refuse_call(codes.next().unwrap()));
-        assert_eq!(submit_batch(&client, &[0]).await, [Some(expected)]);
+        assert_eq!(submit_batch(&client, &[0]).await, [Some(InsufficientBalance)]);
     }
 }
 

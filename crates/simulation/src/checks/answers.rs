@@ -2,7 +2,9 @@
 
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{CheckpointCache, Registry, SignedOperation};
+use buttonwood_protocol::{
+    Action, CheckpointCache, Height, Registry, SignedOperation, TokenOperation,
+};
 
 use super::model::{get_operation_key, list_debits};
 use super::{Model, Verdict, check_calls, ensure};
@@ -41,13 +43,36 @@ fn is_justified(model: &Model, call: &Call, signed: &SignedOperation, error: &Ap
                 last.certificate.header.timestamp_ms > signed.operation.valid_until_ms
             })
         }
-        ErrorCode::InsufficientBalance => list_debits(signed).into_iter().any(|(token, debit)| {
-            let key = (call.chain, signed.compute_sender(), token);
-            let balances = model.list_balances_from(key, model.get_acknowledged_height(call));
-            balances.iter().any(|(_, balance)| *balance < debit)
-        }),
+        // The refusal may be the recorded one of an earlier call, even of an unanswered one.
+        ErrorCode::InsufficientBalance => {
+            model.list_covering_signings(signed).any(|(refused, height)| {
+                list_debits(refused).into_iter().any(|(token, debit)| {
+                    let key = (call.chain, signed.compute_sender(), token);
+                    model
+                        .list_balances_from(key, height)
+                        .iter()
+                        .any(|(_, balance)| *balance < debit)
+                })
+            })
+        }
+        ErrorCode::UnknownToken => model
+            .list_covering_signings(signed)
+            .any(|(refused, height)| is_mint_of_unknown_token(model, refused, height)),
         _ => false,
     }
+}
+
+fn is_mint_of_unknown_token(model: &Model, signed: &SignedOperation, height: Height) -> bool {
+    let Action::Issue { operation: TokenOperation::Mint { index, .. }, .. } =
+        signed.operation.action
+    else {
+        return false;
+    };
+    let chain = signed.operation.chain.0 as usize;
+    let epochs = model.outcome.epochs[chain].iter().take(height.0 as usize);
+    let mut issues = epochs.flat_map(|epoch| &epoch.record.witness.input.token_operations);
+    model.outcome.chain_geneses[chain].tokens.iter().all(|token| token.index != index)
+        && issues.all(|issue| issue.get_issuance().0 != index)
 }
 
 /// An answer that predates a key rotation has no retirement proof, so the registry from before the

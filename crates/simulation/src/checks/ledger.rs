@@ -36,8 +36,10 @@ pub(super) fn check_balances(model: &Model) -> Verdict {
             return Ok(());
         };
         let expected = Vec::from_iter(request.wallets.iter().map(|&wallet| {
-            let tokens = model.outcome.genesis.listed_tokens.iter().map(|listing| listing.token);
-            let tokens = tokens.filter(|token| request.token.is_none_or(|only| only == *token));
+            let keys = model.balances.keys().filter(|key| (key.0, key.1) == (call.chain, wallet));
+            let tokens = keys
+                .map(|key| key.2)
+                .filter(|token| request.token.is_none_or(|only| only == *token));
             let balances = tokens.map(|token| {
                 let balance =
                     model.list_balances_from((call.chain, wallet, token), reply.height)[0].1;

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use buttonwood_messages::chain::ChainReply;
 use buttonwood_protocol::{
     Action, Address, CertifiedEpoch, ChainId, Exit, Height, Position, Registry, SignedOperation,
-    TokenId, TransferId,
+    TokenId,
 };
 
+pub(super) use crate::history::{OperationKey, get_operation_key};
 use crate::{Call, Outcome};
 
-pub(super) type OperationKey = (ChainId, Address, TransferId);
 pub(super) type ExitKey = (ChainId, Position);
 
 pub(super) struct Model<'a> {
@@ -26,10 +26,6 @@ pub(super) struct Model<'a> {
     pub balances: BTreeMap<(ChainId, Address, TokenId), Vec<(Height, i128)>>,
     /// By chain id, then by a count of calls: the highest height that those calls saw certified.
     acknowledged_heights: Vec<Vec<Height>>,
-}
-
-pub(super) fn get_operation_key(signed: &SignedOperation) -> OperationKey {
-    (signed.operation.chain, signed.compute_sender(), signed.operation.transfer_id)
 }
 
 /// Lists the exits of a chain's `epochs`, which start at height 1.
@@ -136,7 +132,7 @@ impl<'a> Model<'a> {
     }
 
     fn change_balance(&mut self, key: (ChainId, Address, TokenId), height: Height, change: i128) {
-        let balances = self.balances.entry(key).or_default();
+        let balances = self.balances.entry(key).or_insert_with(|| vec![(Height(0), 0)]);
         balances.push((height, balances.last().map_or(0, |last| last.1).saturating_add(change)));
     }
 
@@ -146,7 +142,7 @@ impl<'a> Model<'a> {
         key: (ChainId, Address, TokenId),
         height: Height,
     ) -> &[(Height, i128)] {
-        let balances = &self.balances[&key];
+        let Some(balances) = self.balances.get(&key) else { return &[(Height(0), 0)] };
         &balances[balances.partition_point(|(changed_at, _)| *changed_at <= height) - 1..]
     }
 
@@ -157,6 +153,19 @@ impl<'a> Model<'a> {
     /// Returns the highest height of its chain that any client saw certified before `call` began.
     pub fn get_acknowledged_height(&self, call: &Call) -> Height {
         self.acknowledged_heights[call.chain.0 as usize][call.preceding_count]
+    }
+
+    /// Lists the signings whose refusal would cover `signed`, each with the highest height that any
+    /// client saw certified before it was first sent.
+    pub fn list_covering_signings(
+        &self,
+        signed: &SignedOperation,
+    ) -> impl Iterator<Item = (&SignedOperation, Height)> {
+        let heights = &self.acknowledged_heights[signed.operation.chain.0 as usize];
+        self.outcome.signings[&get_operation_key(signed)]
+            .iter()
+            .filter(|(other, _)| other.operation.valid_until_ms >= signed.operation.valid_until_ms)
+            .map(|(other, preceding_count)| (other, heights[*preceding_count]))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the whole system in the simulation. They share one binary, which links once.
 
 mod checks;
+mod final_errors;
 mod partitions;
 mod pipeline;
 mod refusals;

@@ -12,6 +12,7 @@ use buttonwood_storage::{RecordLocation, Store};
 
 pub use self::table::decode_value;
 use self::table::{Buffer, OrderedKey, Table};
+use super::Refusal;
 use super::machine::MachineSnapshot;
 
 pub const SNAPSHOT: Table<(), MachineSnapshot> = Table::new(1);
@@ -37,9 +38,10 @@ pub const ENTRY_INDEX_PREFIX: u8 = 11;
 pub const RECIPIENT_INDEX_PREFIX: u8 = 12;
 /// Absent until the policy is first set.
 pub const POLICY: Table<(), VersionedPolicy> = Table::new(20);
+pub const REFUSALS: Table<OperationKey, Refusal> = Table::new(21);
 
 /// Stored with the transfer id first, so that one range holds every sender of an id.
-type OperationKey = (Address, TransferId);
+pub type OperationKey = (Address, TransferId);
 
 /// An operation or a credit, by its epoch and its index there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -58,6 +58,15 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         store.delete(&self.build_key(key));
     }
 
+    /// Returns the values of up to `limit` keys above `after`, in key order.
+    pub fn list_after(&self, store: &Store, after: Option<&K>, limit: usize) -> Vec<V> {
+        let mut start = after.map_or(Buffer::from_slice(&[self.prefix]), |key| self.build_key(key));
+        // A key followed by a zero byte is its successor.
+        start.extend(after.map(|_| 0));
+        let rows = store.scan(&start, &[self.prefix + 1], limit);
+        rows.iter().map(|(_, value)| decode_value(value)).collect()
+    }
+
     /// Returns the value of the smallest key from `start` up to, but not including, `end`.
     pub fn find_first(&self, store: &Store, start: &K, end: &K) -> Option<V> {
         let rows = store.scan(&self.build_key(start), &self.build_key(end), 1);

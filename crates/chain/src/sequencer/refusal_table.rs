@@ -1,0 +1,215 @@
+//! [`RefusalTable`]: a sequencer's copy of the chain's refusal records, with their budgets.
+//!
+//! It includes the records of the draft and of every unapplied epoch. If one of those fails to
+//! commit, the sequencer ends, and its successor loads the table again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::{ApiError, ErrorCode};
+use foldhash::HashMap;
+
+use crate::state::tables::OperationKey;
+use crate::state::{Refusal, RefusalChanges};
+
+/// A record that lives longer than this counts toward the long-lived pool.
+const MAX_SHORT_LIFETIME_MS: u64 = 3_600_000;
+/// A record takes about 150 bytes of the sequencer's memory.
+const MAX_SHORT_LIVED_RECORDS: usize = 500_000;
+const MAX_LONG_LIVED_RECORDS: usize = 100_000;
+/// A client may hold one record of a pool for this many that are free. So one client can take a
+/// fifth of a pool, and each further one less.
+const FREE_RECORDS_PER_HELD_RECORD: usize = 4;
+const MAX_EPOCH_EXPIRIES: usize = 4_096;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Pool {
+    ShortLived,
+    LongLived,
+}
+
+struct Record {
+    valid_until_ms: u64,
+    code: ErrorCode,
+    pool: Pool,
+    /// `None` for a record of an earlier sequencer.
+    client: Option<ClientId>,
+}
+
+#[derive(Default)]
+pub struct RefusalTable {
+    records: HashMap<OperationKey, Record>,
+    /// Each record's `valid_until_ms` and key.
+    expiry_order: BTreeSet<(u64, OperationKey)>,
+    /// The number of records, by pool, and by pool and client. The latter holds no zero.
+    pool_counts: [usize; 2],
+    client_counts: BTreeMap<(Pool, Option<ClientId>), usize>,
+    /// Since the last [`Self::take_changes`].
+    recorded: Vec<Refusal>,
+}
+
+impl Pool {
+    fn from_times(valid_until_ms: u64, time_ms: u64) -> Self {
+        match valid_until_ms.saturating_sub(time_ms) <= MAX_SHORT_LIFETIME_MS {
+            true => Self::ShortLived,
+            false => Self::LongLived,
+        }
+    }
+}
+
+impl RefusalTable {
+    /// Starts from the `stored` records at the checkpoint time `time_ms`.
+    pub fn new(stored: Vec<Refusal>, time_ms: u64) -> Self {
+        let mut table = Self::default();
+        for refusal in stored {
+            table.insert_record(refusal, Pool::from_times(refusal.valid_until_ms, time_ms), None);
+        }
+        table
+    }
+
+    /// Fails with the recorded code if a record covers the signing of `key` with `valid_until_ms`.
+    pub fn check_signing(&self, key: &OperationKey, valid_until_ms: u64) -> Result<(), ApiError> {
+        match self.records.get(key) {
+            Some(record) if valid_until_ms <= record.valid_until_ms => {
+                let message = format!(
+                    "the chain has refused this transfer id for good up to valid_until_ms={}; to \
+                     try again, sign it with a later time",
+                    record.valid_until_ms
+                );
+                Err(ApiError::new(record.code, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Records the final `error` of a verified signing that has passed [`Self::check_signing`], and
+    /// returns it. If `client` has no budget left, it returns a retriable error instead.
+    pub fn record_refusal(
+        &mut self,
+        client: ClientId,
+        (key, valid_until_ms): (OperationKey, u64),
+        error: ApiError,
+        time_ms: u64,
+    ) -> ApiError {
+        let pool = Pool::from_times(valid_until_ms, time_ms);
+        let (capacity, advice) = match pool {
+            Pool::ShortLived => (MAX_SHORT_LIVED_RECORDS, ""),
+            Pool::LongLived => (MAX_LONG_LIVED_RECORDS, " that are valid for over an hour"),
+        };
+        let held_count = self.client_counts.get(&(pool, Some(client))).copied().unwrap_or(0);
+        let free_count = capacity.saturating_sub(self.pool_counts[pool as usize]);
+        if held_count * FREE_RECORDS_PER_HELD_RECORD >= free_count {
+            let message = format!(
+                "the chain cannot record more refusals of this client's operations{advice}, so \
+                 this one can still execute if it is sent again; it would get {error}"
+            );
+            return ApiError::new(ErrorCode::Overloaded, message);
+        }
+        let refusal = Refusal { key, valid_until_ms, code: error.code };
+        self.remove_record(key);
+        self.insert_record(refusal, pool, Some(client));
+        self.recorded.push(refusal);
+        error
+    }
+
+    /// Returns the changes for the epoch that is being sealed. `certified_timestamp_ms` is that of a
+    /// certified header, so every later epoch refuses an earlier `valid_until_ms` as expired.
+    pub fn take_changes(&mut self, certified_timestamp_ms: u64) -> RefusalChanges {
+        let expired = self.expiry_order.iter().take_while(|entry| entry.0 < certified_timestamp_ms);
+        let expired = Vec::from_iter(expired.take(MAX_EPOCH_EXPIRIES).map(|entry| entry.1));
+        expired.iter().for_each(|key| self.remove_record(*key));
+        if self.records.len() < self.records.capacity() / 8 {
+            self.records.shrink_to_fit();
+        }
+        RefusalChanges { expired, recorded: std::mem::take(&mut self.recorded) }
+    }
+
+    fn insert_record(&mut self, refusal: Refusal, pool: Pool, client: Option<ClientId>) {
+        let Refusal { key, valid_until_ms, code } = refusal;
+        self.records.insert(key, Record { valid_until_ms, code, pool, client });
+        self.expiry_order.insert((valid_until_ms, key));
+        self.pool_counts[pool as usize] += 1;
+        *self.client_counts.entry((pool, client)).or_default() += 1;
+    }
+
+    fn remove_record(&mut self, key: OperationKey) {
+        let Some(Record { valid_until_ms, pool, client, .. }) = self.records.remove(&key) else {
+            return;
+        };
+        self.expiry_order.remove(&(valid_until_ms, key));
+        self.pool_counts[pool as usize] -= 1;
+        let count = self.client_counts.get_mut(&(pool, client)).expect("each record is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.client_counts.remove(&(pool, client));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::{Address, TransferId};
+
+    use super::*;
+
+    fn build_key(client: u8, index: u128) -> OperationKey {
+        (Address([client; 20]), TransferId(index.to_be_bytes()))
+    }
+
+    /// Records refusals at time 0 until one is retriable, and returns how many were final.
+    fn exhaust_budget(table: &mut RefusalTable, client: u8, valid_until_ms: u64) -> usize {
+        let is_recorded = |index: &u128| {
+            let key = build_key(client, u128::from(valid_until_ms) << 64 | index);
+            let error = ApiError::new(ErrorCode::InsufficientBalance, "");
+            let error =
+                table.record_refusal(ClientId(client.into()), (key, valid_until_ms), error, 0);
+            assert_eq!(table.check_signing(&key, valid_until_ms).is_ok(), error.is_retriable());
+            !error.is_retriable()
+        };
+        (0..).take_while(is_recorded).count()
+    }
+
+    #[test]
+    fn client_over_its_budget_gets_retriable_errors_and_leaves_capacity_to_others() {
+        let table = &mut RefusalTable::default();
+        assert_eq!(exhaust_budget(table, 1, u64::MAX), 20_000);
+        assert_eq!(exhaust_budget(table, 2, MAX_SHORT_LIFETIME_MS + 1), 16_000);
+        assert_eq!(exhaust_budget(table, 1, MAX_SHORT_LIFETIME_MS), 100_000);
+    }
+
+    #[test]
+    fn full_long_lived_pool_stays_full_after_a_failover_and_spares_the_other_pool() {
+        let stored = (0..MAX_LONG_LIVED_RECORDS as u128).map(|index| Refusal {
+            key: build_key(0, index),
+            valid_until_ms: u64::MAX,
+            code: ErrorCode::UnknownToken,
+        });
+        let table = &mut RefusalTable::new(stored.collect(), 0);
+        assert_eq!(exhaust_budget(table, 1, u64::MAX), 0);
+        assert_eq!(exhaust_budget(table, 1, 1_000), 100_000);
+    }
+
+    #[test]
+    fn records_expire_in_bounded_steps_after_their_time_and_return_their_budget() {
+        let (table, valid_until_ms) = (&mut RefusalTable::default(), 2 * MAX_SHORT_LIFETIME_MS);
+        let count = exhaust_budget(table, 1, valid_until_ms);
+        let changes = table.take_changes(valid_until_ms);
+        assert_eq!((changes.recorded.len(), changes.expired.len()), (count, 0));
+        let counts = [(); 6].map(|()| table.take_changes(valid_until_ms + 1).expired.len());
+        assert_eq!(counts, [4_096, 4_096, 4_096, 4_096, 3_616, 0]);
+        assert_eq!(exhaust_budget(table, 1, u64::MAX), count);
+    }
+
+    #[test]
+    fn later_refusal_of_an_id_outlives_the_expiry_of_the_earlier_one() {
+        let (mut table, key) = (RefusalTable::default(), build_key(1, 1));
+        for valid_until_ms in [100, 200] {
+            assert_eq!(table.check_signing(&key, valid_until_ms), Ok(()));
+            let error = ApiError::new(ErrorCode::InsufficientBalance, "");
+            table.record_refusal(ClientId(1), (key, valid_until_ms), error, 0);
+        }
+        assert_eq!(table.take_changes(150).expired, []);
+        assert!(table.check_signing(&key, 200).is_err());
+        assert_eq!(table.take_changes(201).expired, [key]);
+    }
+}

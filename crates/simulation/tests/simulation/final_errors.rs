@@ -1,0 +1,127 @@
+//! A signed operation that got a final error never executes, although its cause has gone.
+
+use buttonwood_messages::ErrorCode;
+use buttonwood_messages::chain::SubmitOperations;
+use buttonwood_protocol::testing::derive_key;
+use buttonwood_protocol::{
+    Action, Amount, ClaimMode, GroupId, Operation, Quota, RegistryChange, RegistryVersion,
+    SignedOperation, TokenId, TokenOperation,
+};
+use buttonwood_runtime::simulation::Failure;
+use buttonwood_simulation::{Cluster, Configuration};
+use buttonwood_transport::testing::list_replicas;
+
+use crate::support::*;
+
+const GROUP: GroupId = GroupId::Chain(SOURCE);
+const TOKEN: TokenId = TokenId { issuer: SOURCE, index: 7 };
+
+/// Returns the final error of `signed`, or `None` for a receipt.
+fn submit_operation(cluster: &mut Cluster, signed: &SignedOperation) -> Option<ErrorCode> {
+    let call = SubmitOperations { operations: vec![signed.clone()] };
+    cluster.run_as_operator("submitting", |client| async move {
+        loop {
+            match client.retry_call(SOURCE, call.clone()).await.unwrap().remove(0) {
+                Err(error) if error.is_retriable() => tokio::time::sleep(SECOND).await,
+                result => return result.err().map(|error| error.code),
+            }
+        }
+    })
+}
+
+/// Signs an operation of wallet 0 again, with `offset_ms` added to its `valid_until_ms`.
+fn sign_again(cluster: &mut Cluster, signed: &SignedOperation, offset_ms: i64) -> SignedOperation {
+    let valid_until_ms = signed.operation.valid_until_ms.checked_add_signed(offset_ms).unwrap();
+    let operation = Operation { valid_until_ms, ..signed.operation.clone() };
+    cluster.run_as_operator("signing", |client| async move {
+        operation.sign(client.endpoint.get_network_id(), &derive_key("wallet", 0))
+    })
+}
+
+/// Returns a payment and a mint of `TOKEN`, and the creation of that token, which both need.
+fn sign_token_operations(cluster: &mut Cluster, lifetime_ms: u64) -> [SignedOperation; 3] {
+    cluster.run_as_operator("signing", move |client| async move {
+        let valid_until_ms = client.endpoint.get_host().get_unix_time_ms() + lifetime_ms;
+        let (index, amount, recipient) = (TOKEN.index, Amount(50), client.get_wallet(0));
+        let creation = TokenOperation::Create { index, amount: Amount(100), cap: Amount(1_000) };
+        [
+            Action::Transfer { recipient: client.get_wallet(1), token: TOKEN, amount },
+            Action::Issue { recipient, operation: TokenOperation::Mint { index, amount } },
+            Action::Issue { recipient, operation: creation },
+        ]
+        .map(|action| client.sign_action(SOURCE, 0, valid_until_ms, action))
+    })
+}
+
+#[test]
+fn a_refusal_outlasts_its_cause_a_failover_and_a_power_loss() {
+    for lifetime_ms in [600_000, 1 << 50] {
+        let cluster = &mut Cluster::start(Configuration::new(1));
+        let [payment, mint, creation] = &sign_token_operations(cluster, lifetime_ms);
+        let assert_refused = |cluster: &mut Cluster| {
+            assert_eq!(submit_operation(cluster, payment), Some(ErrorCode::InsufficientBalance));
+            assert_eq!(submit_operation(cluster, mint), Some(ErrorCode::UnknownToken));
+        };
+        assert_refused(cluster);
+        assert_eq!(submit_operation(cluster, creation), None);
+        assert_refused(cluster);
+
+        let sequencer = cluster.wait_for_leader(GROUP);
+        cluster.simulation.fail_machine(cluster.get_machine(sequencer), Failure::PowerLoss);
+        assert_refused(cluster);
+        for machine in cluster.list_machines(&list_replicas(GROUP)) {
+            cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+            cluster.restart_machine(machine);
+        }
+        assert_refused(cluster);
+
+        let [earlier, later] = [-1, 1].map(|offset_ms| sign_again(cluster, payment, offset_ms));
+        assert_eq!(submit_operation(cluster, &earlier), Some(ErrorCode::InsufficientBalance));
+        assert_eq!(submit_operation(cluster, &later), None);
+        assert_eq!(submit_operation(cluster, payment), None, "an executed id gets its receipt");
+        let outcome = settle_and_check(cluster);
+        let executed = outcome.epochs[0].iter().flat_map(|epoch| &epoch.record.operations);
+        assert_eq!(Vec::from_iter(executed), [creation, &later]);
+    }
+}
+
+#[test]
+fn a_refusal_becomes_an_expiry_once_its_time_has_passed() {
+    let cluster = &mut Cluster::start(Configuration::new(2));
+    let [payment, _, creation] = &sign_token_operations(cluster, 20_000);
+    assert_eq!(submit_operation(cluster, payment), Some(ErrorCode::InsufficientBalance));
+    assert_eq!(submit_operation(cluster, creation), None);
+    let mut codes = Vec::from_iter((0..30).map(|_| {
+        cluster.simulation.run_for(SECOND);
+        submit_operation(cluster, payment)
+    }));
+    codes.dedup();
+    assert_eq!(codes, [Some(ErrorCode::InsufficientBalance), Some(ErrorCode::Expired)]);
+}
+
+#[test]
+fn an_invalid_signature_does_not_block_the_transfer_id() {
+    let cluster = &mut Cluster::start(Configuration::new(3));
+    let [payment, _, creation] = &sign_token_operations(cluster, 600_000);
+    let forged = SignedOperation { signature: creation.signature, ..payment.clone() };
+    assert_eq!(submit_operation(cluster, &forged), Some(ErrorCode::InvalidSignature));
+    assert_eq!(submit_operation(cluster, creation), None);
+    assert_eq!(submit_operation(cluster, payment), None);
+}
+
+#[test]
+fn a_withdrawal_above_the_burst_stays_refused_after_the_quota_is_raised() {
+    let cluster = &mut Cluster::start(Configuration::new(4));
+    let withdrawal = cluster.run_as_operator("signing", |client| async move {
+        sign_withdrawal(&client, 20, ClaimMode::Automatic)
+    });
+    for (version, exits_per_second) in [(1, 10), (2, 1_000)] {
+        cluster.run_as_operator("setting the quota", move |client| async move {
+            let quota = Quota { exits_per_second, burst_seconds: 1 };
+            let change = RegistryChange::SetChainQuota { chain: SOURCE, quota };
+            client.update_registry(RegistryVersion(version), change).await;
+        });
+        cluster.simulation.run_for(5 * SECOND);
+        assert_eq!(submit_operation(cluster, &withdrawal), Some(ErrorCode::RequestTooLarge));
+    }
+}

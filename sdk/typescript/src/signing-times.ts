@@ -1,0 +1,23 @@
+// Gives each signing of a transfer id a strictly later time than the one before it. A chain's refusal
+// covers every signing of the id up to the refused one's time.
+
+/** Between one and two times this many of the latest signings are remembered. */
+const MAX_GENERATION_SIZE = 32_768;
+
+export class SigningTimes {
+  #current = new Map<string, bigint>();
+  #previous = new Map<string, bigint>();
+
+  /** Returns `requestedMs`, unless `transferId` has been signed with that time or a later one. */
+  chooseValidUntilMs(transferId: string, requestedMs: bigint): bigint {
+    const key = transferId.trim().toLowerCase();
+    const lastMs = this.#current.get(key) ?? this.#previous.get(key) ?? -1n;
+    const validUntilMs = requestedMs > lastMs ? requestedMs : lastMs + 1n;
+    if (this.#current.size >= MAX_GENERATION_SIZE) {
+      this.#previous = this.#current;
+      this.#current = new Map();
+    }
+    this.#current.set(key, validUntilMs);
+    return validUntilMs;
+  }
+}
