@@ -5,11 +5,11 @@ use std::path::PathBuf;
 
 use buttonwood_client::listings::PageRequest;
 use buttonwood_client::{ApiError, Client, ErrorCode};
+use buttonwood_input::{format_token, parse_amount, parse_token, refuse_value};
 use buttonwood_protocol::{ChainId, ClaimPolicy, Registry, TokenId, VersionedPolicy};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
-use crate::amounts::{format_token, parse_amount, parse_token, refuse_value};
 use crate::arguments::GlobalOptions;
 use crate::connection::connect;
 use crate::failure::Failure;
@@ -102,10 +102,14 @@ impl PolicyChanges {
             tokens.retain(|token| !refused.contains(token));
         }
 
+        let mut minimum_tokens = BTreeSet::new();
         for text in &self.minimum {
             let refuse_format = || refuse_value("minimum", text, "is not TOKEN=AMOUNT");
             let (token, amount) = text.split_once('=').ok_or_else(refuse_format)?;
             let token = parse_token(token, registry)?;
+            if !minimum_tokens.insert(token) {
+                return Err(refuse_value("minimum", text, "is the second for its token"));
+            }
             named_tokens.insert(token);
             policy.minimum_amounts.insert(token, parse_amount(amount, token, registry)?);
         }

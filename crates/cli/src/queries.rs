@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use buttonwood_client::{Client, TransferQuery};
+use buttonwood_input::parse_token;
 use buttonwood_protocol::{Address, Amount, ChainId, Height, TransferId, encode};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
-use crate::amounts::parse_token;
 use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
 use crate::connection::connect;
 use crate::failure::Failure;

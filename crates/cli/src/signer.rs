@@ -4,12 +4,9 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use buttonwood_client::{
-    ApiError, Client, ErrorCode, OutputStatus, TransferQuery, TransferStatus, Wallet,
-    generate_transfer_id,
+    Client, ErrorCode, OutputStatus, TransferQuery, TransferStatus, Wallet, generate_transfer_id,
 };
-use buttonwood_protocol::{
-    Action, ChainId, Operation, OperationReceipt, SignedOperation, TokenId, TransferId,
-};
+use buttonwood_protocol::{Action, ChainId, OperationReceipt, TokenId, TransferId};
 use clap::Args;
 use serde_json::Value;
 
@@ -62,17 +59,6 @@ impl Signer {
         }
         warn_if_paused(&client, chain);
         Ok(Self { client, wallet, chain })
-    }
-
-    /// Does not check the destinations' policies.
-    pub async fn sign_action(
-        &self,
-        transfer_id: TransferId,
-        action: Action,
-    ) -> Result<SignedOperation, ApiError> {
-        let valid_until_ms = self.client.choose_valid_until_ms(transfer_id).await?;
-        let operation = Operation { chain: self.chain, transfer_id, valid_until_ms, action };
-        Ok(self.wallet.sign_operation(self.client.get_network_id(), operation))
     }
 
     pub fn build_query(&self, transfer_id: TransferId) -> TransferQuery {

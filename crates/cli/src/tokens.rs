@@ -1,10 +1,10 @@
 //! `token list`, `token create` and `token mint`.
 
+use buttonwood_input::parse_amount;
 use buttonwood_protocol::{Action, Address, TokenId, TokenOperation};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
-use crate::amounts::parse_amount;
 use crate::arguments::{GlobalOptions, parse_address};
 use crate::connection::connect;
 use crate::failure::Failure;

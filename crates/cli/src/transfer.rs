@@ -3,13 +3,13 @@
 use buttonwood_client::{
     ApiError, ClaimWait, DESTINATION_TIMEOUT, ErrorCode, OutputStatus, RetryPolicy, TransferStatus,
 };
+use buttonwood_input::{parse_amount, parse_token, refuse_value};
 use buttonwood_protocol::{
     Action, Address, ChainId, ClaimMode, OperationReceipt, Output, Registry, TransferId,
 };
 use clap::{ArgGroup, Args};
 use serde_json::{Value, json};
 
-use crate::amounts::{parse_amount, parse_token, refuse_value};
 use crate::arguments::{GlobalOptions, parse_address};
 use crate::failure::Failure;
 use crate::payout::{PayoutArguments, run_payout};

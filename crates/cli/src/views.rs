@@ -1,12 +1,11 @@
 //! The JSON form of protocol values. Amounts and positions are strings, since they may pass 2^53.
 
 use buttonwood_client::{OutputStatus, TransferQuery, TransferStatus};
+use buttonwood_input::format_decimal;
 use buttonwood_protocol::{
     Amount, Certificate, ClaimMode, ClaimReceipt, Exit, Registry, TokenId, TokenListing,
 };
 use serde_json::{Value, json};
-
-use crate::amounts::format_decimal;
 
 /// Adds `token` and its symbol to the object `view`.
 pub fn add_token(mut view: Value, token: TokenId, registry: &Registry) -> Value {

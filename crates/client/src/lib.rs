@@ -32,6 +32,7 @@ mod hub;
 pub mod listings;
 mod network;
 mod operations;
+pub mod payout;
 mod policy;
 mod reachability;
 mod reads;

@@ -152,10 +152,43 @@ fn allocations_are_read_as_spreadsheets_save_them() {
 }
 
 #[test]
+fn allocations_accept_the_forms_that_payouts_accept() {
+    let saved =
+        "sep=,\nFirst balances\nChain,Address,Token,Base Units\n5.0,WALLET,gold,\"1,000,000\"";
+    let chains = read_topology(TOPOLOGY, saved).unwrap().spec.chains;
+    let allocation = chains[5].allocations[0];
+    assert_eq!((allocation.token, allocation.amount), ("0:0".parse().unwrap(), Amount(1_000_000)));
+}
+
+#[test]
+fn an_allocation_that_a_comma_may_have_split_is_refused() {
+    let allocations = "chain,address,token,base_units,note\n0,WALLET,0:0,2,500\n";
+    let error = read_topology(TOPOLOGY, allocations).map(drop).unwrap_err().to_string();
+    assert!(error.contains("row 2") && error.contains("ambiguous"), "{error}");
+}
+
+#[test]
+fn a_topology_value_with_two_readings_is_refused() {
+    let second_listing = "tokens.\"0:00\" = { symbol = \"TIN\", decimals = 2 }\nquota.burst";
+    let cases = [
+        ("quota.burst", second_listing, "duplicate"),
+        ("quota.burst", "chains.01.weight = 2\nquota.burst", "duplicate"),
+        ("10.0.0.2", "10.0.0.010", "IP address"),
+        ("10.0.0.2", "10.0.2", "IP address"),
+        ("zone = \"b\"", "zone = \"A\"", "differ only in case"),
+    ];
+    let misread = cases.iter().filter(|(old, new, cause)| {
+        let result = read_topology(&TOPOLOGY.replace(old, new), ALLOCATIONS);
+        !result.is_err_and(|error| error.to_string().contains(cause))
+    });
+    assert_eq!(Vec::from_iter(misread.map(|case| case.1)), [""; 0]);
+}
+
+#[test]
 fn bad_input_is_refused_with_its_cause() {
     for (old, new, cause) in [
         ("chain_count = 6", "chain_count = 0", "key `chain_count`: it is 0"),
-        ("chain_count = 6", "chain_count = 5", "line 3: column chain is 5, but chain_count"),
+        ("chain_count = 6", "chain_count = 5", "row 3: column chain is 5, but chain_count"),
         ("chain_count = 6", "chain_count = 4000", "ports from first_public_port = 10000 overlap"),
         ("chains.1.", "chains.6.", "key `chains.6`: chain_count is only 6"),
         ("_ms = 50", "_ms = 5", "key `settings.chain`: min_epoch_interval_ms is 5"),
@@ -166,8 +199,12 @@ fn bad_input_is_refused_with_its_cause() {
         ("10.0.0.2", "10.0.0.2:7000", "without a port"),
         ("10.0.0.2\"", "10.0.0.2\", roles = [\"chain\"]", "2 hosts have the role \"aggregator\""),
         ("tokens.\"0:0\"", "tokens.\"0:1\"", "key `tokens.\"0:0\"`"),
-        (",30\n", ",1,000\n", "line 3: 5 fields, but 4 columns"),
-        ("500\n5,WALLET,0:0,30", "500\r\n\r\n5,WALLET,0:0,2.5", "line 4: column base_units"),
+        (",30\n", ",1,000\n", "row 3: the text \"1,000\" is ambiguous"),
+        (
+            "500\n5,WALLET,0:0,30",
+            "500\r\n\r\n5,WALLET,0:0,2.5",
+            "row 4: base_units \"2.5\" has more",
+        ),
         ("base_units\n", "amount\n", "must name the column \"base_units\""),
     ] {
         let result = read_topology(&TOPOLOGY.replace(old, new), &ALLOCATIONS.replace(old, new));

@@ -76,7 +76,7 @@ pub use registry::{
     RegistryError, RegistryUpdate,
 };
 pub use tls_certificate::{SignedTlsCertificate, TlsCertificateError, derive_tls_seed};
-pub use token_listing::TokenListing;
+pub use token_listing::{TokenList, TokenListing};
 pub use units::{
     Amount, ChainId, CheckerId, Height, NetworkId, ParseError, Position, RegistryVersion, TokenId,
     TransferId,

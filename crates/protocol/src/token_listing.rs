@@ -32,13 +32,29 @@ impl TokenListing {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct TokenList {
-    pub tokens: BTreeSet<TokenId>,
-    pub listings: BTreeMap<TokenId, TokenListing>,
-    pub tokens_by_symbol: BTreeMap<String, TokenId>,
+pub struct TokenList {
+    tokens: BTreeSet<TokenId>,
+    listings: BTreeMap<TokenId, TokenListing>,
+    tokens_by_symbol: BTreeMap<String, TokenId>,
 }
 
 impl TokenList {
+    pub fn get_tokens(&self) -> &BTreeSet<TokenId> {
+        &self.tokens
+    }
+
+    pub fn get_listing(&self, token: TokenId) -> Option<&TokenListing> {
+        self.listings.get(&token)
+    }
+
+    pub fn find_listing(&self, symbol: &str) -> Option<&TokenListing> {
+        self.get_listing(*self.tokens_by_symbol.get(symbol)?)
+    }
+
+    pub fn iterate_listings(&self) -> impl Iterator<Item = &TokenListing> {
+        self.listings.values()
+    }
+
     /// An error changes nothing.
     pub fn add_listing(&mut self, listing: &TokenListing) -> Result<(), RegistryError> {
         if !listing.has_valid_symbol() {

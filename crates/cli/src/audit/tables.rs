@@ -3,10 +3,10 @@
 use std::path::Path;
 
 use buttonwood_audit::Total;
+use buttonwood_input::{BASE_UNIT_SUFFIX, insert_decimal_point};
 use buttonwood_protocol::{Registry, TokenId};
 use serde_json::Value;
 
-use crate::amounts::{BASE_UNIT_SUFFIX, insert_decimal_point};
 use crate::failure::{Failure, IoContext};
 use crate::output::{OutputFile, escape_cell};
 

@@ -3,8 +3,12 @@
 use std::fs;
 use std::process::Stdio;
 
-use buttonwood_client::listings::{EntryKind, HistoryQuery, Order, PageRequest};
-use buttonwood_protocol::{Address, Allocation, Amount, ChainId, GroupId, TokenId};
+use buttonwood_client::ErrorCode;
+use buttonwood_client::listings::{EntryKind, HistoryEntry, HistoryQuery, Order, PageRequest};
+use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
+use buttonwood_protocol::{
+    Address, Allocation, Amount, ChainId, ClaimMode, GroupId, Quota, TokenId, TokenListing,
+};
 use serde_json::{Value, json};
 
 use crate::harness::{Network, SUPPLY, TIMEOUT, TOKEN, build_command};
@@ -27,6 +31,34 @@ fn read_column(network: &Network, file: &str, name: &str) -> Vec<String> {
 fn get_counts(report: &Value) -> [u64; 3] {
     ["settled_count", "unpaid_count", "paid_earlier_count"]
         .map(|name| report[name].as_u64().unwrap())
+}
+
+/// Returns Alice's transfers to herself, oldest first.
+async fn list_guards(network: &Network) -> Vec<HistoryEntry> {
+    let (chain, wallet) = (ChainId(0), network.alice.get_address());
+    let query =
+        HistoryQuery { chain, wallet, kinds: vec![EntryKind::Local], order: Order::OldestFirst };
+    let page = PageRequest { size: Some(200), token: None };
+    let mut guards = network.client.list_history(&query, &page).await.unwrap();
+    guards.items.retain(|entry| entry.recipient == wallet);
+    assert!(guards.next.is_none() && !guards.items.is_empty());
+    guards.items
+}
+
+/// Guards do not depend on the sender, so this is what Bob's run leaves if it is killed after them.
+async fn copy_guards_to_bob(network: &Network, guards: &[HistoryEntry]) {
+    let Network { client, bob, .. } = network;
+    let transfers = guards.iter().map(|guard| {
+        client.transfer(
+            bob,
+            ChainId(0),
+            guard.transfer_id,
+            bob.get_address(),
+            guard.token,
+            guard.amount,
+        )
+    });
+    futures::future::try_join_all(transfers).await.unwrap();
 }
 
 #[tokio::test]
@@ -223,7 +255,7 @@ async fn concurrent_runs_pay_a_name_and_a_file_at_most_once() {
 #[tokio::test]
 async fn a_payout_of_one_base_unit_resumes_after_its_guards() {
     let network = start_usd_network().await;
-    let (client, chain, bob) = (&network.client, ChainId(0), network.bob.get_address());
+    let (client, bob) = (&network.client, network.bob.get_address());
     let recipient = Address([7; 20]);
     write_file(&network, "a.csv", format!("{HEADER}\n1,{recipient},USD,1base"));
     let run_payout = |key: &str| {
@@ -234,21 +266,12 @@ async fn a_payout_of_one_base_unit_resumes_after_its_guards() {
         network.run(&format!("{command} --amount 1base")).expect_json();
     };
     run_payout("alice").expect_json();
-    let wallet = network.alice.get_address();
-    let query =
-        HistoryQuery { chain, wallet, kinds: vec![EntryKind::Local], order: Order::OldestFirst };
-    let page = PageRequest { size: Some(200), token: None };
-    let guards = client.list_history(&query, &page).await.unwrap();
-    assert!(guards.next.is_none() && !guards.items.is_empty());
+    let guards = list_guards(&network).await;
 
     fund_bob();
     run_payout("bob").expect_error(3, "INSUFFICIENT_BALANCE", "add one base unit");
     fund_bob();
-    // Guards do not depend on the sender, so these are what a run that was killed after them leaves.
-    let transfers = guards.items.iter().map(|guard| {
-        client.transfer(&network.bob, chain, guard.transfer_id, bob, guard.token, guard.amount)
-    });
-    futures::future::try_join_all(transfers).await.unwrap();
+    copy_guards_to_bob(&network, &guards).await;
     for earlier_count in [0, 1] {
         assert_eq!(get_counts(&run_payout("bob").expect_json()), [1, 0, earlier_count]);
     }
@@ -291,4 +314,128 @@ async fn a_payout_claims_small_rows_itself_and_reports_rows_that_a_policy_refuse
         );
         network.check_balances(23, 23).await;
     }
+}
+
+#[tokio::test]
+async fn an_amount_that_a_comma_may_have_split_is_refused() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    let rows = format!("1,{bob},USD,1,250.50\n1,{bob},USD,80");
+    write_file(&network, "a.csv", format!("{HEADER},invoice\n{rows}"));
+    let report = network.run(&format!("{PAYOUT} a.csv")).expect_error(2, "INVALID_FILE", "1 error");
+    let error = &report["errors"][0];
+    assert!(error["row"] == 2 && error["cause"].as_str().unwrap().contains("ambiguous"), "{error}");
+    network.check_balances(0, 0).await;
+}
+
+#[tokio::test]
+async fn an_unlisted_token_is_never_read_as_a_listed_one() {
+    let [listed, unlisted] = ["0:75", "1:15"].map(|text| text.parse::<TokenId>().unwrap());
+    let network = Network::start_with_spec(|spec| {
+        let allocation = Allocation { token: listed, ..spec.chains[0].allocations[0] };
+        spec.chains[1].allocations.push(allocation);
+        spec.token_listings.push(TokenListing::new_indivisible(listed));
+    });
+    let network = network.await;
+    let bob = network.bob.get_address();
+    network.run("token create --key alice.key --chain 1 --index 15 --amount 9base").expect_json();
+    write_file(&network, "a.csv", format!("{HEADER}\n1,{bob},{unlisted},5base"));
+    let run_payout = || network.run("transfer --key alice.key --chain 1 --file a.csv");
+    let report = run_payout().expect_error(2, "INVALID_FILE", "1 error");
+    assert!(report["errors"][0]["cause"].as_str().unwrap().contains("1:15 or 0:75"), "{report}");
+
+    write_file(&network, "a.csv", format!("{HEADER}\n1,{bob},'{unlisted},5base"));
+    run_payout().expect_json();
+    for (token, expected) in [(listed, 0), (unlisted, 5)] {
+        assert_eq!(network.client.get_balance(ChainId(1), bob, token).await, Ok(Amount(expected)));
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_of_a_payout_that_paid_nothing_admits_no_mistyped_name() {
+    let network = start_usd_network().await;
+    let (bob, recipient) = (network.bob.get_address(), Address([7; 20]));
+    write_file(&network, "a.csv", format!("{HEADER}\n1,{recipient},USD,100000000"));
+    let run_payout = |key: &str, name: &str| {
+        network.run(&format!("transfer --key {key}.key --chain 0 --file a.csv --name {name}"))
+    };
+    let funding = format!("transfer --key alice.key --chain 0 --to {bob} --token USD");
+    network.run(&format!("{funding} --amount 900000000")).expect_json();
+    run_payout("alice", "mar").expect_json();
+    run_payout("alice", "may --repeat-of mar").expect_json();
+    // The naming marker, and then two name guards and two digest guards for each payout.
+    let guards = list_guards(&network).await;
+    assert_eq!(guards.len(), 9);
+    copy_guards_to_bob(&network, &guards[..3]).await;
+
+    run_payout("bob", "apr --repeat-of mar").expect_json();
+    for name in ["arp", "arp --repeat-of mar"] {
+        run_payout("bob", name).expect_error(7, "PAYOUT_REPEATED", "under another name");
+    }
+    // As a successor of "may", "jun" would leave room for a second successor of "apr".
+    copy_guards_to_bob(&network, &guards[5..7]).await;
+    run_payout("bob", "jun --repeat-of may").expect_error(2, "INVALID_ARGUMENT", "has paid no row");
+    run_payout("bob", "mar --repeat-of mar").expect_error(2, "INVALID_ARGUMENT", "itself");
+    let get_balance = || network.client.get_balance(ChainId(0), bob, TOKEN);
+    assert_eq!(get_balance().await, Ok(Amount(80_000_000_000)));
+    for name in ["mar", "may --repeat-of apr", "jun --repeat-of may"] {
+        assert_eq!(get_counts(&run_payout("bob", name).expect_json()), [1, 0, 0]);
+    }
+    assert_eq!(get_balance().await, Ok(Amount(50_000_000_000)));
+}
+
+#[tokio::test]
+async fn a_payout_splits_its_batches_to_fit_the_quota() {
+    let network = Network::start_with_spec(|spec| {
+        spec.chains[0].quota = Quota { exits_per_second: 70, burst_seconds: 1 };
+    });
+    let network = network.await;
+    let bob = network.bob.get_address();
+    let rows = String::from_iter((1..=130).map(|amount| format!("1,{bob},{TOKEN},{amount}\n")));
+    write_file(&network, "a.csv", format!("{HEADER}\n{rows}"));
+    for earlier_count in [0, 130] {
+        let report = network.run(&format!("{PAYOUT} a.csv --name june")).expect_json();
+        assert_eq!(get_counts(&report), [130, 0, earlier_count]);
+        let ids = read_column(&network, "a.june.results.csv", "transfer_id");
+        assert_eq!(Vec::from_iter(ids.chunk_by(String::eq).map(<[_]>::len)), [70, 30, 30]);
+    }
+    network.check_balances(130 * 131 / 2, 130 * 131 / 2).await;
+}
+
+#[tokio::test]
+async fn the_sdk_pays_after_a_final_refusal_and_the_command_finds_its_payout() {
+    let network = start_usd_network().await;
+    let (client, chain, recipient) = (&network.client, ChainId(0), Address([7; 20]));
+    let [alice, bob] = [&network.alice, &network.bob].map(|wallet| wallet.get_address());
+    let move_funds = |key: &str, to: Address| {
+        let command = format!("transfer --key {key}.key --chain 0 --to {to} --token USD");
+        network.run(&format!("{command} --amount 1000000")).expect_json();
+    };
+    let mut payment = network.build_output(50_000_000, ClaimMode::Automatic);
+    payment.recipient = recipient;
+    let options = PayoutOptions { name: "june".parse().ok(), repeat_of: None };
+    let payout =
+        Payout::new(client, &network.bob, chain, &[PayoutRow::from(payment); 2], options).unwrap();
+    assert_eq!(payout.count_rows(PaymentStatus::Unknown), 2);
+
+    move_funds("alice", bob);
+    let run = payout.look_up().await.unwrap();
+    move_funds("bob", alice);
+    let Err(PayoutError::Api(error)) = run.pay().await else { panic!("the wallet is empty") };
+    assert_eq!(
+        (error.code, payout.count_rows(PaymentStatus::Unpaid)),
+        (ErrorCode::InsufficientBalance, 2)
+    );
+    move_funds("alice", bob);
+    let task = tokio::spawn(async move {
+        payout.look_up().await.unwrap().pay_and_settle().await.unwrap();
+        payout.count_rows(PaymentStatus::Settled)
+    });
+    assert_eq!(task.await.unwrap(), 2);
+
+    let rows = format!("1,{recipient},USD,500000\n").repeat(2);
+    write_file(&network, "a.csv", format!("{HEADER}\n{rows}"));
+    let report = network.run("transfer --key bob.key --chain 0 --file a.csv --name june");
+    assert_eq!(get_counts(&report.expect_json()), [2, 0, 2]);
+    assert_eq!(client.get_balance(ChainId(1), recipient, TOKEN).await, Ok(Amount(100_000_000)));
 }

@@ -13,13 +13,25 @@ pub fn remove_byte_order_mark(text: &str) -> &str {
     text.strip_prefix('\u{feff}').unwrap_or(text)
 }
 
+pub(crate) fn read_bounded_file(path: &Path, max_bytes: u64) -> Result<Vec<u8>, ConfigError> {
+    let check_length = |length: u64| {
+        let cause = format!("the file has more than {max_bytes} bytes");
+        (length <= max_bytes).then_some(()).ok_or(ConfigError::new(
+            ConfigErrorCode::Malformed,
+            path,
+            cause,
+        ))
+    };
+    check_length(path.metadata().map_or(0, |metadata| metadata.len()))?;
+    // A pipe has no length.
+    let bytes = read_prefix(path, max_bytes + 1)?;
+    check_length(bytes.len() as u64).map(|()| bytes)
+}
+
 /// Returns UTF-8 text without its byte order mark.
 pub fn read_text_file(path: &Path) -> Result<String, ConfigError> {
     let refuse = |cause: String| ConfigError::new(ConfigErrorCode::Malformed, path, cause);
-    let bytes = read_prefix(path, MAX_TEXT_FILE_BYTES + 1)?;
-    if bytes.len() as u64 > MAX_TEXT_FILE_BYTES {
-        return Err(refuse(format!("the file has more than {MAX_TEXT_FILE_BYTES} bytes")));
-    }
+    let bytes = read_bounded_file(path, MAX_TEXT_FILE_BYTES)?;
     let text = str::from_utf8(&bytes).map_err(|error| refuse(format!("not UTF-8: {error}")))?;
     Ok(remove_byte_order_mark(text).to_owned())
 }

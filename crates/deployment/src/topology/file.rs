@@ -5,9 +5,9 @@ use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 
 use buttonwood_protocol::limits::MAX_CHAINS;
-use buttonwood_protocol::{Address, Amount, ChainId, Quota, TokenId, TokenListing};
+use buttonwood_protocol::{Address, Amount, ChainId, Quota, TokenId, TokenList, TokenListing};
 use serde::Deserialize;
-use serde_with::{As, DisplayFromStr, Same};
+use serde_with::{As, DisplayFromStr, MapPreventDuplicates, Same};
 
 use super::allocations_file::read_allocations;
 use crate::files::{generate_key, read_toml_file};
@@ -23,11 +23,11 @@ struct TopologyFile {
     #[serde(default, with = "As::<Option<DisplayFromStr>>")]
     token_authority: Option<Address>,
     allocations_file: Option<PathBuf>,
-    #[serde(default, with = "As::<BTreeMap<DisplayFromStr, Same>>")]
+    #[serde(default, with = "As::<MapPreventDuplicates<DisplayFromStr, Same>>")]
     tokens: BTreeMap<TokenId, TokenTable>,
     #[serde(default)]
     quota: QuotaTable,
-    #[serde(default, with = "As::<BTreeMap<DisplayFromStr, Same>>")]
+    #[serde(default, with = "As::<MapPreventDuplicates<DisplayFromStr, Same>>")]
     chains: BTreeMap<ChainId, ChainTable>,
     checker_count: Option<NonZeroU16>,
     relayer_count: Option<NonZeroU16>,
@@ -110,9 +110,13 @@ impl Topology {
         topology.token_authority_key = file.token_authority.is_none().then_some(key);
         let spec = &mut topology.spec;
         spec.settings = file.settings;
+        let mut tokens = TokenList::default();
         for (&token, table) in &file.tokens {
             let (symbol, decimals) = (table.symbol.clone(), table.decimals);
-            spec.token_listings.push(TokenListing { token, symbol, decimals });
+            let listing = TokenListing { token, symbol, decimals };
+            let added = tokens.add_listing(&listing);
+            added.map_err(|error| refuse(&format!("tokens.\"{token}\""), error.to_string()))?;
+            spec.token_listings.push(listing);
             spec.supply_caps.extend(table.supply_cap_base_units.map(|cap| (token, cap)));
         }
         replace_if_set(&mut spec.checker_count, file.checker_count);
@@ -122,7 +126,11 @@ impl Topology {
         topology.locate_nodes().map_err(|cause| refuse("hosts", cause))?;
         if let Some(allocations_file) = file.allocations_file {
             let directory = path.parent().unwrap_or(Path::new(""));
-            read_allocations(&directory.join(allocations_file), &mut topology.spec.chains)?;
+            read_allocations(
+                &directory.join(allocations_file),
+                &tokens,
+                &mut topology.spec.chains,
+            )?;
         }
         // A listing cannot be changed, so no token gets a default one.
         let mut allocations = topology.spec.chains.iter().flat_map(|chain| &chain.allocations);

@@ -103,6 +103,11 @@ pub(crate) fn check_name(key: &str, name: &str) -> Result<(), String> {
     })
 }
 
+/// A resolver reads `10.0.0.010` as 10.0.0.8, and `10.0.2` as 10.0.0.2.
+fn is_numeric_name(name: &str) -> bool {
+    name.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.')
+}
+
 /// The addresses of a machine, without ports.
 #[derive(Clone, Debug)]
 pub struct HostAddresses {
@@ -119,7 +124,7 @@ impl HostAddresses {
         for (key, address) in public_address.chain([("address", &self.address)]) {
             let is_valid = match address.parse::<IpAddr>() {
                 Ok(address) => !address.is_unspecified(),
-                Err(_) => check_name(key, address).is_ok(),
+                Err(_) => check_name(key, address).is_ok() && !is_numeric_name(address),
             };
             if !is_valid {
                 return Err(format!(

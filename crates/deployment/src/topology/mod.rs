@@ -94,10 +94,18 @@ impl Topology {
         if host_count > MAX_HOSTS {
             return Err(format!("it has {host_count} hosts; the limit is {MAX_HOSTS}"));
         }
-        let mut owners = BTreeMap::new();
+        let (mut owners, mut zones) = (BTreeMap::new(), BTreeMap::new());
         for host in &self.hosts {
             let name = &host.name;
             host.validate().map_err(|cause| format!("host {name:?}: {cause}"))?;
+            // As two zones, one would get two replicas of a group.
+            let (zone, first_spelling) =
+                (&host.zone, *zones.entry(host.zone.to_lowercase()).or_insert(&host.zone));
+            if zone != first_spelling {
+                return Err(format!(
+                    "the zones {first_spelling:?} and {zone:?} differ only in case"
+                ));
+            }
             for (key, value) in [("name", name), ("address", &host.address)] {
                 if let Some(owner) = owners.insert((key, value.to_lowercase()), name) {
                     return Err(format!("hosts {owner:?} and {name:?} have the {key} {value:?}"));

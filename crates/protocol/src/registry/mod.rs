@@ -169,20 +169,24 @@ impl Registry {
         self.chains.partition_point(|chain| chain.admitted_version <= version) as u32
     }
 
+    pub fn get_token_list(&self) -> &TokenList {
+        &self.token_list
+    }
+
     pub fn get_listed_tokens(&self) -> &BTreeSet<TokenId> {
-        &self.token_list.tokens
+        self.token_list.get_tokens()
     }
 
     pub fn get_token_listing(&self, token: TokenId) -> Option<&TokenListing> {
-        self.token_list.listings.get(&token)
+        self.token_list.get_listing(token)
     }
 
     pub fn find_token_listing(&self, symbol: &str) -> Option<&TokenListing> {
-        self.get_token_listing(*self.token_list.tokens_by_symbol.get(symbol)?)
+        self.token_list.find_listing(symbol)
     }
 
     /// Yields the listings in token order.
     pub fn iterate_token_listings(&self) -> impl Iterator<Item = &TokenListing> {
-        self.token_list.listings.values()
+        self.token_list.iterate_listings()
     }
 }

@@ -52,6 +52,8 @@ async fn policy_needs_the_authority_survives_restarts_and_releases_held_exits() 
     network.run(&format!("{SET} --block 9")).expect_error(3, "UNKNOWN_CHAIN", "chain 9");
     network.run(&format!("{SET} --unblock 9")).expect_error(3, "UNKNOWN_CHAIN", "chain 9");
     network.run(&format!("{SET} --block 1")).expect_error(2, "INVALID_ARGUMENT", "own chain");
+    let minimums = format!("{SET} --minimum {TOKEN}=5base --minimum {TOKEN}=6base");
+    network.run(&minimums).expect_error(2, "INVALID_ARGUMENT", "the second for its token");
     for change in ["--accept 0:7", "--refuse 1:0", "--minimum 0:7=5base"] {
         network.run(&format!("{SET} {change}")).expect_error(3, "UNKNOWN_TOKEN", "has not created");
     }

@@ -19,8 +19,9 @@ const EXCLUDED_MODULES: [&str; 5] = ["fuzzing", "model", "simulation", "testing"
 const CONSTANT_TYPES: [&str; 2] = ["FileKind", "Table<"];
 const CONSTANT_SUFFIXES: [&str; 6] = ["_FORMAT", "_KEY", "_MAGIC", "_PREFIX", "_TAG", "_VERSION"];
 /// By crate, the constants and aliases that shape a format, although no encoded type names them.
-const OTHER_NAMES: [(&str, &[&str]); 4] = [
-    ("cli", &["EncryptedSeed", "MAX_BATCH_ROWS"]),
+const OTHER_NAMES: [(&str, &[&str]); 5] = [
+    ("cli", &["EncryptedSeed"]),
+    ("client", &["MAX_BATCH_ROWS"]),
     ("merkle", &["Hash"]),
     ("storage", &["BATCH_POSTINGS", "BLOCK_BYTES", "BUCKET_BITS"]),
     ("transport", &["ServerHello"]),

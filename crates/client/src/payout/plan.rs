@@ -17,14 +17,23 @@ use buttonwood_protocol::{
 };
 use sha2::{Digest, Sha256};
 
-/// Small enough for any practical exit quota. A change makes unfinished payouts conflict.
+use super::{PayoutName, PayoutRow};
+
+/// A change makes unfinished payouts conflict.
 pub const MAX_BATCH_ROWS: usize = 100;
 /// Two different files have the same guards with a probability of about `2^-GUARD_BITS`.
 const GUARD_BITS: u32 = 64;
 /// A guard with fewer possible amounts encodes nothing.
 const MIN_GUARD_LIMIT: Amount = Amount(2);
 
+/// A transfer from the wallet to itself.
+pub type Guard = (TransferId, Action);
+
 /// The payments of one operation: one local transfer, or a withdrawal to one destination.
+///
+/// A batch that exceeds the chain's quota is paid in *parts*. The first has the batch's id, and each
+/// later one an id that derives from its offset. The operation that executes under one id thus
+/// fixes the next id, so runs that choose different sizes still pay each row once.
 pub struct Batch {
     pub transfer_id: TransferId,
     pub destination: ChainId,
@@ -32,17 +41,36 @@ pub struct Batch {
     pub range: Range<usize>,
 }
 
+impl Batch {
+    pub fn derive_part_id(&self, offset: usize) -> TransferId {
+        match offset {
+            0 => self.transfer_id,
+            _ => TransferId(hash_parts(
+                "part-id",
+                "",
+                &Sha256::digest(self.transfer_id.0).into(),
+                offset,
+            )),
+        }
+    }
+
+    /// Returns up to `max_row_count` payments from `offset`.
+    pub fn build_part(&self, offset: usize, max_row_count: usize) -> Self {
+        let start = self.range.start + offset;
+        let range = start..self.range.end.min(start + max_row_count);
+        Self { transfer_id: self.derive_part_id(offset), destination: self.destination, range }
+    }
+}
+
 pub struct Plan {
+    pub name: PayoutName,
     pub source: ChainId,
     /// In canonical order.
     pub payments: Vec<Output>,
-    /// For each payment, its index among the file's rows.
+    /// For each payment, its index among the rows.
     pub row_indexes: Vec<usize>,
     pub batches: Vec<Batch>,
-    /// They conflict with those of other payments under the same name.
-    pub name_guards: Vec<(TransferId, Action)>,
-    /// They conflict with those of the same payments under another name.
-    pub digest_guards: Vec<(TransferId, Action)>,
+    pub totals: BTreeMap<TokenId, Amount>,
     /// The largest amount that a guard may have, by token. The wallet must hold it.
     pub guard_limits: BTreeMap<TokenId, Amount>,
     sender: Address,
@@ -71,51 +99,53 @@ pub fn sum_payments<'a>(
 }
 
 impl Plan {
-    /// `totals` are the sums of `rows`, which have nonzero amounts. `get_row_text` orders equal
-    /// payments, so that each row keeps its transfer when the file is sorted differently.
-    /// `repeated_name` is an earlier payout of the same payments, which this one pays again.
-    pub fn new<'a>(
-        (name, repeated_name): (&str, Option<&str>),
+    /// `totals` are the sums of `rows`, of which there is at least one, with nonzero amounts.
+    pub fn new(
+        name: PayoutName,
         (source, sender): (ChainId, Address),
-        rows: &[Output],
-        totals: &BTreeMap<TokenId, Amount>,
-        get_row_text: impl Fn(usize) -> &'a str,
+        rows: &[PayoutRow],
+        totals: BTreeMap<TokenId, Amount>,
     ) -> Self {
         let get_key = |row: &Output| (row.destination, row.token, row.recipient, row.amount);
         let mut row_indexes = Vec::from_iter(0..rows.len());
-        row_indexes.sort_by_key(|&index| (get_key(&rows[index]), get_row_text(index)));
-        let payments = Vec::from_iter(row_indexes.iter().map(|&index| rows[index]));
+        row_indexes.sort_by_key(|&index| (get_key(&rows[index].payment), rows[index].label));
+        let payments = Vec::from_iter(row_indexes.iter().map(|&index| rows[index].payment));
         let digest: Hash = Sha256::digest(encode(&(MAX_BATCH_ROWS as u32, &payments))).into();
-
-        let (mut batches, mut start) = (Vec::new(), 0);
-        for group in payments.chunk_by(|left, right| left.destination == right.destination) {
-            let destination = group[0].destination;
-            for chunk in group.chunks(if destination == source { 1 } else { MAX_BATCH_ROWS }) {
-                let transfer_id = TransferId(hash_parts("batch-id", name, &digest, batches.len()));
-                batches.push(Batch { transfer_id, destination, range: start..start + chunk.len() });
-                start += chunk.len();
-            }
-        }
         let mut guard_limits = totals.clone();
-        if count_pairs(totals) < MIN_GUARD_LIMIT.0 {
+        if count_pairs(&totals) < MIN_GUARD_LIMIT.0 {
             guard_limits.insert(payments[0].token, MIN_GUARD_LIMIT);
         }
-        let first_digest_guard_id =
-            hash_parts("digest-guard-id", repeated_name.unwrap_or_default(), &digest, 0);
-        let [name_guards, digest_guards] =
-            [derive_first_guard_id(name), TransferId(first_digest_guard_id)]
-                .map(|first_id| build_guards(name, sender, &digest, &guard_limits, first_id));
-        Self {
+        let batches = Vec::new();
+        let plan = Self {
+            name,
             source,
             payments,
             row_indexes,
             batches,
-            name_guards,
-            digest_guards,
+            totals,
             guard_limits,
             sender,
             digest,
+        };
+        Self { batches: plan.build_batches(), ..plan }
+    }
+
+    fn build_batches(&self) -> Vec<Batch> {
+        let (mut batches, mut start) = (Vec::new(), 0);
+        for group in self.payments.chunk_by(|left, right| left.destination == right.destination) {
+            let destination = group[0].destination;
+            for chunk in group.chunks(if destination == self.source { 1 } else { MAX_BATCH_ROWS }) {
+                let transfer_id = self.derive_batch_id(&self.name, batches.len());
+                batches.push(Batch { transfer_id, destination, range: start..start + chunk.len() });
+                start += chunk.len();
+            }
         }
+        batches
+    }
+
+    /// Returns the id of the batch at `index` of these payments under `name`.
+    pub fn derive_batch_id(&self, name: &PayoutName, index: usize) -> TransferId {
+        TransferId(hash_parts("batch-id", name.as_str(), &self.digest, index))
     }
 
     pub fn build_action(&self, batch: &Batch) -> Action {
@@ -131,7 +161,7 @@ impl Plan {
 
     /// Returns the self-transfer that records that the sender has paid a file under an explicit name.
     /// Its id is a constant, so it executes once for each wallet.
-    pub fn build_naming_marker(&self) -> (TransferId, Action) {
+    pub fn build_naming_marker(&self) -> Guard {
         let action = Action::Transfer {
             recipient: self.sender,
             token: self.payments[0].token,
@@ -140,10 +170,21 @@ impl Plan {
         (TransferId(hash_parts("naming-marker-id", "", &Hash::default(), 0)), action)
     }
 
-    /// Returns the name guards of these payments under `name`.
-    pub fn build_name_guards(&self, name: &str) -> Vec<(TransferId, Action)> {
-        let first_id = derive_first_guard_id(name);
-        build_guards(name, self.sender, &self.digest, &self.guard_limits, first_id)
+    /// They conflict with those of other payments under `name`.
+    pub fn build_name_guards(&self, name: &PayoutName) -> Vec<Guard> {
+        let first_id = derive_first_guard_id(name.as_str());
+        build_guards(name.as_str(), self.sender, &self.digest, &self.guard_limits, first_id)
+    }
+
+    /// They conflict with those of these payments and this `predecessor` under another name.
+    pub fn build_digest_guards(
+        &self,
+        name: &PayoutName,
+        predecessor: Option<&PayoutName>,
+    ) -> Vec<Guard> {
+        let predecessor = predecessor.map_or("", PayoutName::as_str);
+        let first_id = TransferId(hash_parts("digest-guard-id", predecessor, &self.digest, 0));
+        build_guards(name.as_str(), self.sender, &self.digest, &self.guard_limits, first_id)
     }
 }
 
@@ -162,7 +203,7 @@ fn build_guards(
     digest: &Hash,
     limits: &BTreeMap<TokenId, Amount>,
     first_id: TransferId,
-) -> Vec<(TransferId, Action)> {
+) -> Vec<Guard> {
     let (pair_count, mut next_id) = (count_pairs(limits), first_id);
     let build_guard = |index| {
         let mut offset = u128::from_le_bytes(hash_parts("guard", name, digest, index)) % pair_count;
@@ -195,7 +236,8 @@ mod tests {
             claim_mode: ClaimMode::Automatic,
         }));
         let totals = sum_payments(&rows).unwrap();
-        Plan::new((name, None), (ChainId(0), Address([1; 20])), &rows, &totals, |_| "")
+        let rows = Vec::from_iter(rows.into_iter().map(PayoutRow::from));
+        Plan::new(name.parse().unwrap(), (ChainId(0), Address([1; 20])), &rows, totals)
     }
 
     fn list_ids(plan: &Plan) -> Vec<TransferId> {
@@ -213,7 +255,7 @@ mod tests {
     }
 
     /// With no conflict two concurrent runs both pay, and with several both can lose.
-    fn check_one_conflict_per_pair(guard_lists: &[Vec<(TransferId, Action)>]) {
+    fn check_one_conflict_per_pair(guard_lists: &[Vec<Guard>]) {
         for (index, left) in guard_lists.iter().enumerate() {
             for right in &guard_lists[..index] {
                 let conflicts = left.iter().zip(right).filter(|(a, b)| a.0 == b.0 && a.1 != b.1);
@@ -227,7 +269,9 @@ mod tests {
         let files: [&[_]; 4] = [&[(0, 0, 1)], &[(1, 0, 1)], &[(1, 0, 9)], &[(0, 0, 5), (1, 1, 7)]];
         for rows in files {
             let plans = ["a", "b", "c", "d"].map(|name| build_plan(name, rows));
-            check_one_conflict_per_pair(&plans.map(|plan| plan.digest_guards));
+            check_one_conflict_per_pair(
+                &plans.map(|plan| plan.build_digest_guards(&plan.name, None)),
+            );
         }
     }
 
@@ -243,6 +287,7 @@ mod tests {
             &[(1, 0, 1), (1, 0, 1)],
             &[(0, 0, u128::MAX), (0, 1, u128::MAX)],
         ];
-        check_one_conflict_per_pair(&files.map(|rows| build_plan("a", rows).name_guards));
+        let plans = files.map(|rows| build_plan("a", rows));
+        check_one_conflict_per_pair(&plans.map(|plan| plan.build_name_guards(&plan.name)));
     }
 }

@@ -1,0 +1,43 @@
+//! [`PayoutError`]: why a payout was refused or did not finish.
+
+use buttonwood_messages::ApiError;
+
+use super::PayoutName;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowError {
+    /// As a spreadsheet shows it.
+    pub row_number: usize,
+    pub cause: String,
+}
+
+/// After any variant but [`Self::Api`], this run has paid no row.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum PayoutError {
+    /// The file, or the list of rows, is invalid as a whole.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// The file lacks a column that has no default.
+    #[error("{0}")]
+    MissingColumn(String),
+    #[error("its {row_count} rows have {} errors", errors.len())]
+    InvalidRows { row_count: usize, errors: Vec<RowError> },
+    #[error(
+        "this wallet has paid named payouts, and this one, which has no name, may be one of them"
+    )]
+    NameRequired,
+    #[error("this wallet has already started the payout \"{0}\" with other rows")]
+    NameConflict(PayoutName),
+    #[error("this wallet has started the same rows under another name")]
+    RepeatedRows,
+    /// `start_time_ms` is a checkpoint time.
+    #[error(
+        "this wallet started the same rows, without a name, too long ago for this to be a retry"
+    )]
+    StaleUnnamedPayout { start_time_ms: u64 },
+    #[error("cannot repeat the payout \"{name}\": {cause}")]
+    InvalidRepeat { name: PayoutName, cause: &'static str },
+    /// Some rows may be paid. Running the payout again never pays one twice.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+}

@@ -1,0 +1,115 @@
+//! [`PayoutFile`]: a CSV file with the columns `destination`, `recipient`, `token` and `amount`.
+
+use buttonwood_input::{AmountUnit, ColumnNames, Entry, EntryOptions, EntryParser, Row, Sheet};
+use buttonwood_messages::ApiError;
+use buttonwood_protocol::{Amount, ChainId, ClaimMode, Output, Registry};
+
+use super::{PayoutError, PayoutRow, RowError, refuse_argument};
+
+pub const MAX_FILE_ROWS: usize = 1_000_000;
+pub const MAX_FILE_BYTES: usize = 256 << 20;
+const COLUMN_NAMES: ColumnNames = ColumnNames {
+    chain: &["destination", "destination chain"],
+    address: &["recipient", "recipient address", "address", "to"],
+    token: &["token"],
+    amount: &["amount"],
+};
+
+pub struct PayoutFile<'a> {
+    sheet: Sheet<'a>,
+    rows: Vec<Row>,
+}
+
+fn build_payment(entry: Entry, source: ChainId, registry: &Registry) -> Result<Output, ApiError> {
+    let Entry { chain: destination, address: recipient, token, amount } = entry;
+    let cause = if registry.get_chain(destination).is_none() {
+        format!("destination {destination} is not in the registry")
+    } else if destination != source && registry.get_token_listing(token).is_none() {
+        format!("token {token} is not listed, so by default other chains refuse it")
+    } else if amount == Amount::ZERO {
+        "the amount is zero".to_owned()
+    } else {
+        return Ok(Output {
+            destination,
+            recipient,
+            token,
+            amount,
+            claim_mode: ClaimMode::Automatic,
+        });
+    };
+    Err(refuse_argument(cause))
+}
+
+impl<'a> PayoutFile<'a> {
+    /// Finds the header and splits the rows into cells.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, PayoutError> {
+        if bytes.len() > MAX_FILE_BYTES {
+            return Err(PayoutError::InvalidInput(format!(
+                "it has more than {MAX_FILE_BYTES} bytes"
+            )));
+        }
+        let sheet = Sheet::parse(bytes, COLUMN_NAMES).map_err(PayoutError::InvalidInput)?;
+        let rows = Vec::from_iter(sheet.iterate_rows().take(MAX_FILE_ROWS + 1));
+        if rows.len() > MAX_FILE_ROWS {
+            let cause = format!("it has more than {MAX_FILE_ROWS} rows; split it");
+            return Err(PayoutError::InvalidInput(cause));
+        }
+        Ok(Self { sheet, rows })
+    }
+
+    /// Returns one payment for each of [`Self::get_rows`], or the errors of all rows.
+    pub fn parse_rows(
+        &self,
+        source: ChainId,
+        registry: &Registry,
+        options: EntryOptions,
+    ) -> Result<Vec<PayoutRow<'_>>, PayoutError> {
+        let parser =
+            EntryParser::new(&self.sheet, registry.get_token_list(), AmountUnit::Tokens, options);
+        let parser = parser.map_err(PayoutError::MissingColumn)?;
+        let (mut rows, mut errors) = (Vec::with_capacity(self.rows.len()), Vec::new());
+        for row in &self.rows {
+            let to_payment =
+                |entry| build_payment(entry, source, registry).map_err(|error| vec![error]);
+            match parser.parse_row(row).and_then(to_payment) {
+                Ok(payment) => rows.push(PayoutRow { payment, label: row.cells.as_slice() }),
+                Err(causes) => errors.extend(
+                    causes
+                        .into_iter()
+                        .map(|error| RowError { row_number: row.number, cause: error.message }),
+                ),
+            }
+        }
+        let row_count = self.rows.len();
+        if errors.is_empty() {
+            Ok(rows)
+        } else {
+            Err(PayoutError::InvalidRows { row_count, errors })
+        }
+    }
+
+    pub fn get_delimiter(&self) -> u8 {
+        self.sheet.delimiter
+    }
+
+    pub fn list_column_names(&self) -> Vec<&str> {
+        self.sheet.header.iter().collect()
+    }
+
+    /// Returns the nonblank rows below the header.
+    pub fn get_rows(&self) -> &[Row] {
+        &self.rows
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_with_too_many_rows_is_refused() {
+        let text = format!("to,amount\n{}", "x\n".repeat(MAX_FILE_ROWS + 1));
+        let error = PayoutFile::parse(text.as_bytes()).err().unwrap();
+        assert!(error.to_string().contains("more than 1000000 rows"), "{error}");
+    }
+}

@@ -1,0 +1,135 @@
+//! Decides, from the guards on the chain, whether a payout may pay, and executes its own guards.
+//!
+//! The payouts of one set of payments form a list. The first holds the digest guards that follow no
+//! name, and each later one those that follow its predecessor's name. Each position has one holder,
+//! so a mistyped name finds its position taken. That needs every predecessor to be in the list.
+
+use buttonwood_messages::{ApiError, ErrorCode};
+use futures::future::try_join_all;
+
+use super::plan::Guard;
+use super::{Payout, PayoutError, PayoutName};
+
+/// The state of a list of guards on the chain.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum GuardState {
+    Absent,
+    /// At least one has executed, the earliest at this checkpoint time.
+    Started {
+        time_ms: u64,
+    },
+    /// One of their ids has executed another action.
+    Conflicting,
+}
+
+fn is_conflict(error: &ApiError) -> bool {
+    error.code == ErrorCode::TransferIdConflict
+}
+
+impl Payout {
+    pub(super) async fn look_up_guards(&self, guards: Vec<Guard>) -> Result<GuardState, ApiError> {
+        let lookups = guards.into_iter().map(|(transfer_id, action)| async move {
+            let Some((receipt, _)) = self.find_operation(transfer_id).await? else {
+                return Ok(None);
+            };
+            let time_ms = receipt.certificate.header.timestamp_ms;
+            self.check_receipt(&receipt, transfer_id, action).map(|()| Some(time_ms))
+        });
+        match try_join_all(lookups).await.map(|times| times.into_iter().flatten().min()) {
+            Ok(None) => Ok(GuardState::Absent),
+            Ok(Some(time_ms)) => Ok(GuardState::Started { time_ms }),
+            Err(error) if is_conflict(&error) => Ok(GuardState::Conflicting),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns when the first run under this name started, if there was one.
+    pub(super) async fn check_name(&self) -> Result<Option<u64>, PayoutError> {
+        let plan = &self.plan;
+        match self.look_up_guards(plan.build_name_guards(&plan.name)).await? {
+            GuardState::Started { time_ms } => Ok(Some(time_ms)),
+            GuardState::Conflicting => Err(PayoutError::NameConflict(plan.name.clone())),
+            GuardState::Absent
+                if self.options.name.is_none() && self.has_naming_marker().await? =>
+            {
+                Err(PayoutError::NameRequired)
+            }
+            GuardState::Absent => Ok(None),
+        }
+    }
+
+    async fn has_naming_marker(&self) -> Result<bool, ApiError> {
+        Ok(self.look_up_guards(vec![self.plan.build_naming_marker()]).await? != GuardState::Absent)
+    }
+
+    /// For a payout that has paid no row. Returns the lists of guards that must execute, one after
+    /// another, to give it its position.
+    pub(super) async fn check_position(&self) -> Result<Vec<Vec<Guard>>, PayoutError> {
+        let predecessor = self.options.repeat_of.as_ref();
+        let mut guard_lists = match predecessor {
+            Some(name) => self.check_predecessor(name).await?,
+            None => Vec::new(),
+        };
+        let guards = self.plan.build_digest_guards(&self.plan.name, predecessor);
+        if self.look_up_guards(guards.clone()).await? == GuardState::Conflicting {
+            return Err(PayoutError::RepeatedRows);
+        }
+        guard_lists.push(guards);
+        Ok(guard_lists)
+    }
+
+    /// Returns the guards that give `name` the first position, unless another name holds that. A
+    /// run that was killed after its name guards has left that position open to any name.
+    async fn check_predecessor(&self, name: &PayoutName) -> Result<Vec<Vec<Guard>>, PayoutError> {
+        let refuse = |cause| Err(PayoutError::InvalidRepeat { name: name.clone(), cause });
+        if *name == self.plan.name {
+            return refuse("a payout cannot repeat itself");
+        }
+        let name_guards = self.plan.build_name_guards(name);
+        if !matches!(self.look_up_guards(name_guards.clone()).await?, GuardState::Started { .. }) {
+            return refuse("this wallet has no payout of that name with these rows");
+        }
+        let first_guards = self.plan.build_digest_guards(name, None);
+        if self.look_up_guards(first_guards.clone()).await? != GuardState::Conflicting {
+            return Ok(vec![name_guards, first_guards]);
+        }
+        // Its own predecessor is unknown, so only a paid row shows that it holds a position.
+        let ids = (0..self.plan.batches.len()).map(|index| self.plan.derive_batch_id(name, index));
+        match self.has_any_executed(ids.collect()).await? {
+            true => Ok(Vec::new()),
+            false => refuse(
+                "it has paid no row; run it again first, or name the latest payout that paid",
+            ),
+        }
+    }
+
+    /// Executes the name's guards, and then each of `position_guards`.
+    pub(super) async fn execute_guards(
+        &self,
+        position_guards: &[Vec<Guard>],
+    ) -> Result<(), PayoutError> {
+        let plan = &self.plan;
+        if self.options.name.is_some() && !self.has_naming_marker().await? {
+            // After a conflict, a concurrent payout of another token has recorded it.
+            self.submit_guards(vec![plan.build_naming_marker()]).await?;
+        }
+        if !self.submit_guards(plan.build_name_guards(&plan.name)).await? {
+            return Err(PayoutError::NameConflict(plan.name.clone()));
+        }
+        for guards in position_guards {
+            if !self.submit_guards(guards.clone()).await? {
+                return Err(PayoutError::RepeatedRows);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if one of them conflicts.
+    async fn submit_guards(&self, guards: Vec<Guard>) -> Result<bool, ApiError> {
+        let submissions = guards.into_iter().map(|(id, action)| self.submit_action(id, action));
+        match try_join_all(submissions).await {
+            Err(error) if is_conflict(&error) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Pays a list of payments exactly once, however often and on whichever machines it is run.
+//!
+//! A payout has a name, and its transfer ids derive from that name and its payments. Its progress
+//! is therefore on the source chain, and it needs no local state: after an interruption or a
+//! retriable error, run it again.
+//!
+//! ```no_run
+//! use buttonwood_client::payout::{EntryOptions, Payout, PayoutError, PayoutFile, PayoutOptions};
+//! use buttonwood_client::protocol::ChainId;
+//! use buttonwood_client::{Client, Wallet};
+//!
+//! # async fn pay(client: Client, wallet: Wallet, csv: Vec<u8>) -> Result<(), PayoutError> {
+//! let source = ChainId(0);
+//! let file = PayoutFile::parse(&csv)?;
+//! let rows = file.parse_rows(source, &client.get_registry(), EntryOptions::default())?;
+//! let options = PayoutOptions { name: Some("2027-01".parse()?), repeat_of: None };
+//! let payout = Payout::new(&client, &wallet, source, &rows, options)?;
+//!
+//! let run = payout.look_up().await?; // finds what earlier runs have paid, and pays nothing
+//! let result = run.pay_and_settle().await;
+//! for (row, outcome) in file.get_rows().iter().zip(payout.list_outcomes()) {
+//!     println!("row {}: {:?}", row.number, outcome.status);
+//! }
+//! result
+//! # }
+//! ```
+//!
+//! A program that has no file builds each [`PayoutRow`] from an [`Output`].
+
+mod error;
+mod file;
+mod guards;
+mod lookup;
+mod name;
+mod outcome;
+mod plan;
+mod run;
+mod settlement;
+mod submission;
+
+use std::collections::BTreeMap;
+
+pub use buttonwood_input::{DecimalSeparator, EntryOptions, Row};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{Amount, ChainId, ClaimMode, Output, TokenId};
+
+pub use self::error::{PayoutError, RowError};
+pub use self::file::{MAX_FILE_BYTES, MAX_FILE_ROWS, PayoutFile};
+pub use self::name::PayoutName;
+use self::outcome::Outcomes;
+pub use self::outcome::{PaymentOutcome, PaymentStatus};
+use self::plan::{Plan, sum_payments};
+pub use self::run::PayoutRun;
+use crate::{Client, Wallet};
+
+/// Equal rows are separate payments, and the order of the rows does not matter.
+#[derive(Clone, Copy, Debug)]
+pub struct PayoutRow<'a> {
+    /// Its destination may be the source chain. Its claim mode must be automatic.
+    pub payment: Output,
+    /// Tells equal payments apart, so that each keeps its outcome when the rows are reordered. It
+    /// changes no transfer id.
+    pub label: &'a str,
+}
+
+impl From<Output> for PayoutRow<'_> {
+    fn from(payment: Output) -> Self {
+        Self { payment, label: "" }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct PayoutOptions {
+    /// A wallet pays each name once on each chain. Only its first payout may go without one.
+    pub name: Option<PayoutName>,
+    /// The latest payout with the same payments, if this one is meant to pay them again.
+    pub repeat_of: Option<PayoutName>,
+}
+
+/// A payout's payments, and what is known of each. Dropping any of its futures is safe.
+pub struct Payout {
+    client: Client,
+    wallet: Wallet,
+    options: PayoutOptions,
+    plan: Plan,
+    outcomes: Outcomes,
+}
+
+fn refuse_argument(cause: impl std::fmt::Display) -> ApiError {
+    ApiError::new(ErrorCode::InvalidArgument, cause)
+}
+
+impl Payout {
+    /// Derives the payout's operations, and sends nothing. The deadline of `client`'s retry policy
+    /// bounds each call and each wait for a certificate.
+    pub fn new(
+        client: &Client,
+        wallet: &Wallet,
+        source: ChainId,
+        rows: &[PayoutRow],
+        options: PayoutOptions,
+    ) -> Result<Self, PayoutError> {
+        let is_payable = |PayoutRow { payment, .. }: &PayoutRow| {
+            payment.amount != Amount::ZERO && payment.claim_mode == ClaimMode::Automatic
+        };
+        if rows.is_empty() || !rows.iter().all(is_payable) {
+            let cause = "it needs at least one row, and each a nonzero amount and automatic claims";
+            return Err(PayoutError::InvalidInput(cause.to_owned()));
+        }
+        let totals = sum_payments(rows.iter().map(|row| &row.payment)).map_err(|token| {
+            let cause = format!("the amounts of token {token} exceed 2^128 - 1 base units");
+            PayoutError::InvalidInput(cause)
+        })?;
+        let name = options.name.clone().unwrap_or_default();
+        let plan = Plan::new(name, (source, wallet.get_address()), rows, totals);
+        let outcomes = Outcomes::new(&plan);
+        Ok(Self { client: client.clone(), wallet: wallet.clone(), options, plan, outcomes })
+    }
+
+    pub fn get_name(&self) -> &PayoutName {
+        &self.plan.name
+    }
+
+    /// Returns the sum of all rows for each token.
+    pub fn get_totals(&self) -> &BTreeMap<TokenId, Amount> {
+        &self.plan.totals
+    }
+
+    /// May be called during a look-up or a run, to show its progress.
+    pub fn count_rows(&self, status: PaymentStatus) -> usize {
+        self.outcomes.count_matching(|outcome| outcome.status == status)
+    }
+
+    /// Returns one outcome for each row, in the rows' order. They hold after an error too.
+    pub fn list_outcomes(&self) -> Vec<PaymentOutcome> {
+        let mut payment_indexes = vec![0; self.plan.payments.len()];
+        for (payment_index, &row_index) in self.plan.row_indexes.iter().enumerate() {
+            payment_indexes[row_index] = payment_index;
+        }
+        let outcomes = self.outcomes.lock();
+        payment_indexes.into_iter().map(|index| outcomes[index].clone()).collect()
+    }
+}

@@ -1,0 +1,126 @@
+//! What is known of each payment of a payout.
+
+use std::ops::Range;
+
+use buttonwood_messages::ApiError;
+use buttonwood_protocol::{Height, Position, TransferId};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::plan::{Batch, Plan};
+
+/// Ordered by progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PaymentStatus {
+    /// The source chain has no record of it.
+    Unpaid,
+    /// It has not been looked up yet, or was submitted and has no receipt.
+    Unknown,
+    /// The sender is debited, and the credit is not confirmed.
+    Sent,
+    /// The recipient's credit is certified.
+    Settled,
+}
+
+impl PaymentStatus {
+    pub const ALL: [Self; 4] = [Self::Settled, Self::Sent, Self::Unknown, Self::Unpaid];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Unpaid => "unpaid",
+            Self::Unknown => "unknown",
+            Self::Sent => "sent",
+            Self::Settled => "settled",
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct PaymentOutcome {
+    pub status: PaymentStatus,
+    /// Whether the look-up found it paid.
+    pub is_from_earlier_run: bool,
+    /// Of the operation that pays it, and up to 99 other payments to its destination.
+    pub transfer_id: TransferId,
+    /// Of its exit. A payment on the source chain has none.
+    pub position: Option<Position>,
+    /// Of the destination's epoch that credits it.
+    pub credit_height: Option<Height>,
+    /// Why this run did not send or settle it.
+    pub error: Option<Box<ApiError>>,
+}
+
+impl PaymentOutcome {
+    /// Returns whether the sender is debited.
+    pub fn is_paid(&self) -> bool {
+        self.status >= PaymentStatus::Sent
+    }
+
+    pub(super) fn record_credit(&mut self, height: Height) {
+        (self.status, self.credit_height, self.error) =
+            (PaymentStatus::Settled, Some(height), None);
+    }
+}
+
+/// In the order of [`Plan::payments`].
+pub(super) struct Outcomes(Mutex<Vec<PaymentOutcome>>);
+
+impl Outcomes {
+    pub fn new(plan: &Plan) -> Self {
+        let outcomes = plan.batches.iter().flat_map(|batch| {
+            batch.range.clone().map(|_| PaymentOutcome {
+                status: PaymentStatus::Unknown,
+                is_from_earlier_run: false,
+                transfer_id: batch.transfer_id,
+                position: None,
+                credit_height: None,
+                error: None,
+            })
+        });
+        Self(Mutex::new(outcomes.collect()))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Vec<PaymentOutcome>> {
+        self.0.lock()
+    }
+
+    pub fn count_matching(&self, is_match: impl Fn(&PaymentOutcome) -> bool) -> usize {
+        self.lock().iter().filter(|outcome| is_match(outcome)).count()
+    }
+
+    /// Returns the number of paid payments of `batch`. They are its first ones.
+    pub fn count_paid(&self, batch: &Batch) -> usize {
+        self.lock()[batch.range.clone()].iter().take_while(|outcome| outcome.is_paid()).count()
+    }
+
+    /// Sets the status of the payments in `range` that are not known to be paid.
+    pub fn set_unpaid_status(&self, range: Range<usize>, status: PaymentStatus) {
+        for outcome in self.lock()[range].iter_mut().filter(|outcome| !outcome.is_paid()) {
+            outcome.status = status;
+        }
+    }
+
+    /// `batch` has executed at `height`, with one of `positions` for each exit.
+    pub fn record_execution(
+        &self,
+        batch: &Batch,
+        height: Height,
+        positions: impl IntoIterator<Item = Position>,
+    ) {
+        let mut positions = positions.into_iter();
+        for outcome in &mut self.lock()[batch.range.clone()] {
+            (outcome.transfer_id, outcome.position) = (batch.transfer_id, positions.next());
+            (outcome.status, outcome.error) = (outcome.status.max(PaymentStatus::Sent), None);
+            if outcome.position.is_none() {
+                outcome.record_credit(height);
+            }
+        }
+    }
+
+    pub fn record_error(&self, range: Range<usize>, error: &ApiError) {
+        for outcome in &mut self.lock()[range] {
+            if outcome.status != PaymentStatus::Settled {
+                outcome.error = Some(Box::new(error.clone()));
+            }
+        }
+    }
+}

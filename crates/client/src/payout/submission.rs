@@ -1,0 +1,104 @@
+//! Submits a payout's unpaid batches, within its chain's exit quota.
+
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{Action, Operation, OperationReceipt, TransferId};
+use futures::FutureExt;
+use futures::channel::mpsc::UnboundedSender;
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+
+use super::plan::{Batch, MAX_BATCH_ROWS};
+use super::{PaymentStatus, Payout};
+
+const MAX_SUBMITTED_ROWS: usize = 10_000;
+/// The quota refills for all exits in flight within this time, so that none times out.
+const MAX_QUOTA_WAIT_SECONDS: u32 = 10;
+
+impl Payout {
+    /// Signs anew, so that the refusal of an earlier run does not cover this attempt.
+    pub(super) async fn submit_action(
+        &self,
+        transfer_id: TransferId,
+        action: Action,
+    ) -> Result<OperationReceipt, ApiError> {
+        let valid_until_ms = self.client.choose_valid_until_ms(transfer_id).await?;
+        let operation = Operation { chain: self.plan.source, transfer_id, valid_until_ms, action };
+        self.client
+            .submit(self.wallet.sign_operation(self.client.get_network_id(), operation))
+            .await
+    }
+
+    /// Returns the most exits that may be in flight, which is at least 1.
+    fn compute_exit_limit(&self) -> usize {
+        let registry = self.client.get_registry();
+        let mut quota =
+            registry.get_chain(self.plan.source).map(|record| record.quota).unwrap_or_default();
+        quota.burst_seconds = quota.burst_seconds.min(MAX_QUOTA_WAIT_SECONDS);
+        quota.get_burst_exits().clamp(1, MAX_SUBMITTED_ROWS as u64) as usize
+    }
+
+    /// Passes each executed withdrawal to `sent_parts`. It starts no operation after the first error,
+    /// and waits for those in flight.
+    pub(super) async fn submit_unpaid_batches(
+        &self,
+        sent_parts: Option<UnboundedSender<Batch>>,
+    ) -> Result<(), ApiError> {
+        let (batches, exit_limit) = (&self.plan.batches, self.compute_exit_limit());
+        let (first_error, sent_parts) = (&Mutex::new(None), &sent_parts);
+        let submit_batch = |index: usize| async move {
+            let batch = &batches[index];
+            let mut offset = self.outcomes.count_paid(batch);
+            while offset < batch.range.len() && first_error.lock().is_none() {
+                match self.submit_part(batch, offset, exit_limit).await {
+                    Ok(part) => {
+                        offset += part.range.len();
+                        if let Some(sender) = sent_parts
+                            && part.destination != self.plan.source
+                        {
+                            sender.unbounded_send(part).ok();
+                        }
+                    }
+                    Err(error) => _ = first_error.lock().get_or_insert(error),
+                }
+            }
+        };
+        let (local, remote): (Vec<_>, Vec<_>) =
+            (0..batches.len()).partition(|index| batches[*index].destination == self.plan.source);
+        let max_row_count = remote.iter().map(|index| batches[*index].range.len()).max();
+        let batch_limit = (exit_limit / max_row_count.unwrap_or(MAX_BATCH_ROWS)).max(1);
+        // Unless they are boxed, the compiler cannot prove that they are `Send`.
+        tokio::join!(
+            stream::iter(local).for_each_concurrent(MAX_SUBMITTED_ROWS, submit_batch).boxed(),
+            stream::iter(remote).for_each_concurrent(batch_limit, submit_batch).boxed(),
+        );
+        first_error.lock().take().map_or(Ok(()), Err)
+    }
+
+    /// Returns the part of `batch` at `offset` as it has executed, in this run or a concurrent one.
+    async fn submit_part(
+        &self,
+        batch: &Batch,
+        offset: usize,
+        max_row_count: usize,
+    ) -> Result<Batch, ApiError> {
+        let part = batch.build_part(offset, max_row_count);
+        self.outcomes.set_unpaid_status(part.range.clone(), PaymentStatus::Unknown);
+        let error = match self.submit_action(part.transfer_id, self.plan.build_action(&part)).await
+        {
+            Ok(receipt) => {
+                self.record_receipt(&part, &receipt, &[]);
+                return Ok(part);
+            }
+            Err(error) => error,
+        };
+        // A run that saw another quota has paid a part of another size.
+        if error.code == ErrorCode::TransferIdConflict
+            && let Some(executed_part) = self.look_up_part(batch, offset).await?
+        {
+            return Ok(executed_part);
+        }
+        // The status stays unknown after a final error too: it does not cover another run's signing.
+        self.outcomes.record_error(part.range, &error);
+        Err(error)
+    }
+}

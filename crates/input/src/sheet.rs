@@ -1,0 +1,200 @@
+//! Reads a CSV file, as a spreadsheet saves it, into a header and numbered rows of cells.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use csv::StringRecord;
+
+const MAX_LINE_BYTES: usize = 64 << 10;
+/// The header is among this many nonblank rows.
+const MAX_TITLE_ROWS: usize = 20;
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// A word of this length that starts with `bw1` is an address, even if it is mistyped.
+const MIN_ADDRESS_LENGTH: usize = 30;
+
+/// The accepted names of each column. Each list starts with the documented name. Case, spaces and
+/// punctuation are ignored.
+#[derive(Clone, Copy)]
+pub struct ColumnNames {
+    pub chain: &'static [&'static str],
+    pub address: &'static [&'static str],
+    pub token: &'static [&'static str],
+    pub amount: &'static [&'static str],
+}
+
+/// Indexes of cells.
+pub(crate) struct Columns {
+    pub chain: Option<usize>,
+    pub address: usize,
+    pub token: Option<usize>,
+    pub amount: usize,
+}
+
+impl Columns {
+    pub fn contains(&self, index: usize) -> bool {
+        [self.chain, Some(self.address), self.token, Some(self.amount)].contains(&Some(index))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Row {
+    /// As a spreadsheet shows it: from 1, with the header and blank rows counted.
+    pub number: usize,
+    pub cells: StringRecord,
+    /// In the sheet's text.
+    byte_range: Range<usize>,
+}
+
+pub struct Sheet<'a> {
+    pub delimiter: u8,
+    pub header: StringRecord,
+    pub(crate) names: ColumnNames,
+    pub(crate) columns: Columns,
+    /// Its lines end with LF.
+    text: Cow<'a, str>,
+    /// Among the nonblank rows.
+    header_index: usize,
+    has_short_rows: OnceLock<bool>,
+}
+
+pub(crate) fn contains_address(text: &str) -> bool {
+    text.split(|character: char| !character.is_ascii_alphanumeric())
+        .any(|word| word.len() >= MIN_ADDRESS_LENGTH && word[..3].eq_ignore_ascii_case("bw1"))
+}
+
+/// Returns whether a quote that is never closed has made the following rows part of a cell.
+pub(crate) fn contains_other_rows(cells: &StringRecord) -> bool {
+    let mut continuations = cells.iter().filter_map(|cell| cell.split_once('\n'));
+    continuations.any(|(first_line, continuation)| {
+        let is_one_word = first_line.trim().is_empty()
+            && continuation.trim().bytes().all(|byte| byte.is_ascii_alphanumeric());
+        !is_one_word && contains_address(continuation)
+    })
+}
+
+impl<'a> Sheet<'a> {
+    /// Finds the header. An error is a clause about the whole file, such as "line 3 has ...".
+    pub fn parse(bytes: &'a [u8], names: ColumnNames) -> Result<Self, String> {
+        // A byte order mark selects UTF-16. Invalid bytes are replaced, and then fail validation
+        // in every column that an entry depends on.
+        let mut text = encoding_rs::UTF_8.decode(bytes).0;
+        if text.contains('\r') {
+            text = text.replace("\r\n", "\n").replace('\r', "\n").into();
+        }
+        if let Some(index) = text.lines().position(|line| line.len() > MAX_LINE_BYTES) {
+            return Err(format!("line {} has more than {MAX_LINE_BYTES} bytes", index + 1));
+        }
+        let (delimiter, header_index, header) = find_header(&text, names)?;
+        let mut leading_rows = iterate_rows(&text, delimiter).take(header_index + 1);
+        if let Some(row) = leading_rows.find(|row| row.cells.iter().any(contains_address)) {
+            return Err(format!(
+                "row {} has an address, but is not below the header; move it, or close its quotes",
+                row.number
+            ));
+        }
+        drop(leading_rows);
+        let find_column = |names: &[&str]| match find_columns(&header, names)[..] {
+            [first, second, ..] => Err(format!(
+                "the columns {:?} and {:?} could both be the {}; rename one",
+                &header[first], &header[second], names[0]
+            )),
+            ref indexes => Ok(indexes.first().copied()),
+        };
+        let require_column =
+            |names: &[&str]| find_column(names)?.ok_or_else(|| describe_missing_column(names));
+        let columns = Columns {
+            chain: find_column(names.chain)?,
+            address: require_column(names.address)?,
+            token: find_column(names.token)?,
+            amount: require_column(names.amount)?,
+        };
+        // It may mean a payout's destination or its source.
+        if let (None, Some(index)) = (columns.chain, find_column(&["chain"])?) {
+            return Err(format!(
+                "the column {:?} is ambiguous; rename it to {:?} or \"source\"",
+                &header[index], names.chain[0]
+            ));
+        }
+        let has_short_rows = OnceLock::new();
+        let sheet = Self { delimiter, header, names, columns, text, header_index, has_short_rows };
+        let has_rows = sheet.iterate_rows().next().is_some();
+        has_rows.then_some(sheet).ok_or_else(|| "it has no rows below its header".to_owned())
+    }
+
+    /// Yields the nonblank rows below the header, of which there is at least one.
+    pub fn iterate_rows(&self) -> impl Iterator<Item = Row> {
+        iterate_rows(&self.text, self.delimiter).skip(self.header_index + 1)
+    }
+
+    /// Returns `row` as the file has it, with its quotes.
+    pub(crate) fn get_row_text(&self, row: &Row) -> &str {
+        self.text.get(row.byte_range.clone()).unwrap_or_default()
+    }
+
+    /// Returns the number of columns up to the last one that has a name.
+    pub(crate) fn count_named_columns(&self) -> usize {
+        self.header.len() - self.header.iter().rev().take_while(|name| is_blank(name)).count()
+    }
+
+    /// Returns whether some row leaves out its last cells. A row's number of cells then does not
+    /// show that it has no comma too many.
+    pub(crate) fn has_short_rows(&self) -> bool {
+        *self.has_short_rows.get_or_init(|| {
+            let column_count = self.count_named_columns();
+            self.iterate_rows().any(|row| row.cells.len() < column_count)
+        })
+    }
+}
+
+pub(crate) fn is_blank(cell: &str) -> bool {
+    cell.trim().is_empty()
+}
+
+pub(crate) fn describe_missing_column(names: &[&str]) -> String {
+    format!("the header must name the column {:?}", names[0])
+}
+
+pub(crate) fn normalize_name(name: &str) -> String {
+    name.replace(|character: char| !character.is_alphanumeric(), "").to_lowercase()
+}
+
+fn find_columns(header: &StringRecord, names: &[&str]) -> Vec<usize> {
+    let names = Vec::from_iter(names.iter().copied().map(normalize_name));
+    (0..header.len()).filter(|index| names.contains(&normalize_name(&header[*index]))).collect()
+}
+
+/// Returns the first row that names an address and an amount, or else two other columns, with its
+/// delimiter and its index among the nonblank rows.
+fn find_header(text: &str, names: ColumnNames) -> Result<(u8, usize, StringRecord), String> {
+    let lists = [names.chain, names.address, names.token, names.amount];
+    let candidates = DELIMITERS.into_iter().flat_map(|delimiter| {
+        let rows = iterate_rows(text, delimiter).take(MAX_TITLE_ROWS).enumerate();
+        rows.map(move |(index, row)| (delimiter, index, row.cells))
+    });
+    let count_missing = |cells: &StringRecord, lists: &[&[&str]]| {
+        lists.iter().filter(|names| find_columns(cells, names).is_empty()).count()
+    };
+    candidates
+        .filter(|(.., cells)| count_missing(cells, &lists) <= 2)
+        .min_by_key(|(.., cells)| count_missing(cells, &[names.address, names.amount]))
+        .ok_or_else(|| {
+            let example = lists.map(|names| names[0]).join(",");
+            format!("expected CSV text with a header row such as {example}")
+        })
+}
+
+/// Yields the nonblank rows of `text`, whose lines end with LF.
+fn iterate_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
+    let mut builder = csv::ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
+    let (mut records, mut number) = (builder.from_reader(text.as_bytes()).into_records(), 0);
+    let rows = std::iter::from_fn(move || {
+        let start = records.reader().position().byte() as usize;
+        let cells = records.next()?.expect("a flexible reader accepts all valid UTF-8");
+        // The reader skips empty lines, and `start` lies before them.
+        number += 1 + text.as_bytes()[start..].iter().take_while(|byte| **byte == b'\n').count();
+        Some(Row { number, cells, byte_range: start..records.reader().position().byte() as usize })
+    });
+    rows.filter(|row| !row.cells.iter().all(is_blank))
+}

@@ -1,0 +1,171 @@
+//! Whole files: what reads like a clean file, and what is refused.
+
+use buttonwood_protocol::{Address, ChainId, TokenList, TokenListing};
+
+use crate::{AmountUnit, ColumnNames, DecimalSeparator, EntryOptions, EntryParser, Sheet};
+
+const NAMES: ColumnNames = ColumnNames {
+    chain: &["destination"],
+    address: &["to"],
+    token: &["token"],
+    amount: &["amount"],
+};
+
+/// Returns "CHAIN TOKEN BASE_UNITS" for the first row, or its first error. `@` stands for an address.
+/// The defaults are chain 1 and `GOLD`.
+fn read_first_row(
+    text: &str,
+    decimal_separator: Option<DecimalSeparator>,
+) -> Result<String, String> {
+    let mut tokens = TokenList::default();
+    for (token, symbol) in [("0:0", "GOLD"), ("0:75", "TIN"), ("2:10", "ZINC"), ("26:10", "IRON")] {
+        let listing =
+            TokenListing { token: token.parse().unwrap(), symbol: symbol.into(), decimals: 4 };
+        tokens.add_listing(&listing).unwrap();
+    }
+    let (default_chain, default_token) = (Some(ChainId(1)), "0:0".parse().ok());
+    let options = EntryOptions { default_chain, default_token, decimal_separator };
+    let text = text.replace('@', &Address([1; 20]).to_string());
+    let sheet = Sheet::parse(text.as_bytes(), NAMES)?;
+    let parser = EntryParser::new(&sheet, &tokens, AmountUnit::Tokens, options)?;
+    let entry = parser.parse_row(&sheet.iterate_rows().next().unwrap());
+    let entry = entry.map_err(|errors| errors[0].message.clone())?;
+    Ok(format!("{} {} {}", entry.chain, entry.token, entry.amount))
+}
+
+#[track_caller]
+fn check_readings(cases: &[(&str, &str)]) {
+    for (text, expected) in cases {
+        assert_eq!(read_first_row(text, None).as_deref(), Ok(*expected), "{text}");
+    }
+}
+
+#[track_caller]
+fn check_refusals(texts: &[&str], cause: &str) {
+    for text in texts {
+        let result = read_first_row(text, None);
+        assert!(result.as_ref().is_err_and(|error| error.contains(cause)), "{text}: {result:?}");
+    }
+}
+
+#[test]
+fn row_numbers_count_titles_and_blank_rows_but_not_line_breaks_in_cells() {
+    let text = "\r\nJanuary\r\nAMOUNT;Note; To \r\n\r\n1;\"a\r\nb\";x\r\n;;\r\n\r\n2;;y";
+    let utf16 = format!("\u{feff}{text}");
+    let utf16 = Vec::from_iter(utf16.encode_utf16().flat_map(u16::to_le_bytes));
+    for bytes in [text.as_bytes(), &utf16] {
+        let sheet = Sheet::parse(bytes, NAMES).unwrap();
+        assert_eq!((sheet.columns.amount, sheet.columns.address), (0, 2));
+        assert_eq!(Vec::from_iter(sheet.iterate_rows().map(|row| row.number)), [5, 8]);
+    }
+}
+
+#[test]
+fn a_file_that_could_lose_a_row_or_a_column_is_refused() {
+    check_refusals(&["", "@,1"], "header row");
+    check_refusals(&["to,token\n@,GOLD"], "must name the column \"amount\"");
+    check_refusals(&["to,amount\n"], "no rows");
+    check_refusals(&["to,amount,Amount\n@,1,2"], "both be the amount");
+    let unread_rows =
+        ["@,1\nto,amount\n@,1", "@x,1\nto,amount\n@,1", "to,amount,\"a\n@,1,b\"\n@,2"];
+    check_refusals(&unread_rows, "row 1 has an address");
+    check_refusals(
+        &["to,amount,note\n@,1,\"a\n@,2", "to,amount,note\n@,1,\"\n@,2"],
+        "unclosed quote",
+    );
+}
+
+#[test]
+fn a_number_that_a_comma_may_have_split_is_refused() {
+    let texts = [
+        "to,amount\n@,1,250",
+        "to,amount,\n@,1,2505",
+        "to,amount,note\n@,1,250.50",
+        "to,amount,note\n@,1,250.123456",
+        "to,amount,note\n@,1,250 GOLD",
+        "to,amount,note\n@,1,250base",
+        "to,amount,note\n@,12,50€",
+        "to,amount,note\n@,1.250,50",
+        "to,amount,note\n@,1,2505,",
+        "to,amount,note\n@,1,2505\n@,80",
+        "to,amount,invoice,note\n@,1,250,000",
+        "to,amount,destination\n@,1,250",
+        "to,gross,amount,note\n@,1,250.50,80.00\n@,90,70.00",
+    ];
+    check_refusals(&texts, "ambiguous");
+    let point = Some(DecimalSeparator::Point);
+    assert!(read_first_row("to,amount,note\n@,1,250", point).is_err());
+    assert_eq!(read_first_row("to,amount,note\n@,12,50", point).unwrap(), "1 0:0 120000");
+}
+
+#[test]
+fn adjacent_numbers_with_one_reading_are_accepted() {
+    check_readings(&[
+        ("to,amount,invoice\n@,80,1042", "1 0:0 800000"),
+        ("to,amount,invoice\n@,80.00,104", "1 0:0 800000"),
+        ("to,amount,invoice\n@,\"80\",104", "1 0:0 800000"),
+        ("to,amount,invoice\n@,80,\"104\"", "1 0:0 800000"),
+        ("to, amount, invoice\n@, 80, 104", "1 0:0 800000"),
+        ("to;amount;invoice\n@;80;104", "1 0:0 800000"),
+        ("to,amount,date\n@,80,31.01.2027\n@,5", "1 0:0 800000"),
+        ("to,amount,note\n@,80,250 Main Street", "1 0:0 800000"),
+        ("amount,destination,to\n80,104,@", "104 0:0 800000"),
+        ("to,destination,amount,fee\n@,2,100,0.5", "2 0:0 1000000"),
+        ("to,amount,note,day,month,year\n@,80,a,1,2", "1 0:0 800000"),
+    ]);
+}
+
+#[test]
+fn a_time_is_only_the_token_with_its_own_hours_and_minutes() {
+    let read_token = |text| read_first_row(&format!("to,token,amount\n@,{text},1base"), None);
+    for (texts, expected) in [
+        (&["0:0", "0:00", "00:00:00", "12:00:00 AM", "gold"][..], "0:0"),
+        (&["0:75"], "0:75"),
+        (&["'1:15"], "1:15"),
+        (&["1:16"], "1:16"),
+        (&["2:10"], "2:10"),
+    ] {
+        for text in texts {
+            assert_eq!(read_token(text), Ok(format!("1 {expected} 1")));
+        }
+    }
+    for (texts, cause) in [
+        (&["1:15", "01:15:00", "1:15 am"][..], "1:15 or 0:75"),
+        (&["02:10:00"], "2:10 or 26:10"),
+        (&["01:16:00", "1:07 pm"], "not listed"),
+        (&["0:00:30", "24:00 AM"], "not a valid token id"),
+    ] {
+        for text in texts {
+            assert!(read_token(text).unwrap_err().contains(cause), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_chain_may_have_a_zero_fraction() {
+    check_readings(&[
+        ("destination,to,amount\n9.0,@,1", "9 0:0 10000"),
+        ("destination;to;amount\n9,00;@;1", "9 0:0 10000"),
+    ]);
+    check_refusals(
+        &["destination,to,amount\n9.5,@,1", "destination,to,amount\n1.000,@,1"],
+        "chain id",
+    );
+}
+
+#[test]
+fn a_default_never_overrides_a_column_with_another_name() {
+    let texts = [
+        "to,amount,Currency\n@,1,EUR",
+        "to,amount,tokn\n@,1,TIN",
+        "to,Chain ID,note,amount\n@,2,a,1",
+        "to,dest,note,amount\n@,two,a,1",
+    ];
+    check_refusals(&texts, "is not the default");
+    check_readings(&[
+        ("to,amount,Currency\n@,1,gold", "1 0:0 10000"),
+        ("Chain ID,to,amount\n1,@,1", "1 0:0 10000"),
+        ("source chain,to,amount\n0,@,1", "1 0:0 10000"),
+        ("to,token,amount,Currency\n@,TIN,1,EUR", "1 0:75 10000"),
+    ]);
+}
