@@ -64,6 +64,7 @@ pub async fn start(
         publisher,
         checkpoint_cache,
         retirement_cache,
+        height_fetches: Default::default(),
         progress,
         metrics,
     };

@@ -30,7 +30,9 @@ impl CheckerMetrics {
         let result = match result {
             Ok(_) => "attested",
             Err(CheckError::Overloaded) => "overloaded",
-            Err(CheckError::UnknownRegistryVersion(_)) => "unknown_registry_version",
+            Err(
+                CheckError::UnknownRegistryVersion(_) | CheckError::MissingRetirementProof { .. },
+            ) => "unknown_registry_version",
             Err(CheckError::InactiveChecker) => "inactive_checker",
             Err(CheckError::InvalidWitness { .. }) => "invalid_witness",
         };

@@ -182,6 +182,9 @@ impl Checker {
             WitnessError::UnknownRegistryVersion(version) => {
                 CheckError::UnknownRegistryVersion(version)
             }
+            WitnessError::MissingRetirementProof { sequence } => {
+                CheckError::MissingRetirementProof { sequence }
+            }
             error => CheckError::InvalidWitness { registry_version, cause: error.to_string() },
         };
         let witness = Witness::from_bytes(witness).map_err(convert_error)?;

@@ -23,19 +23,15 @@ const CHAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A page covers at most this many chains, and takes no further chain after this time.
 pub(crate) const MAX_PAGE_CHAINS: u32 = 1_024;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A search reads the registry unless one did within this time. It may miss a chain that is newer.
-const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
 
 /// What a gateway's searches share.
 pub(crate) struct Searches {
     budget: Mutex<SearchBudget>,
-    registry_fetched_at: Mutex<Option<Instant>>,
 }
 
 impl Default for Searches {
     fn default() -> Self {
-        let budget = Mutex::new(SearchBudget::new(Instant::now()));
-        Self { budget, registry_fetched_at: Mutex::default() }
+        Self { budget: Mutex::new(SearchBudget::new(Instant::now())) }
     }
 }
 
@@ -82,17 +78,6 @@ impl Gateway {
         answer.map_err(|error| proto::UnansweredChain { chain: Some(chain.0), error: error.into() })
     }
 
-    /// Learns of chains that have joined, if the aggregator answers.
-    async fn refresh_registry(&self) {
-        let (fetched_at, started_at) = (&self.searches.registry_fetched_at, Instant::now());
-        let is_recent = fetched_at.lock().is_some_and(|time| time.elapsed() < MAX_REGISTRY_AGE);
-        if !is_recent
-            && let Ok(Some(_)) = timeout(CHAIN_TIMEOUT, self.backend.fetch_registry()).await
-        {
-            *fetched_at.lock() = Some(started_at);
-        }
-    }
-
     /// `read_page` returns a chain's items after a cursor, each with the cursor that follows it.
     pub async fn search_chains<Item, Cursor: Copy, F>(
         &self,
@@ -122,7 +107,8 @@ impl Gateway {
         };
         let (next_chain, _) = tokio::join!(
             page.collect_answers(chains, &search, query_chain),
-            self.refresh_registry(),
+            // Learns of chains that have joined, if the aggregator answers.
+            timeout(CHAIN_TIMEOUT, self.backend.fetch_registry()),
         );
         if page.next.is_none() && next_chain.0 < self.backend.get_registry().get_chain_count() {
             page.next = Some((next_chain, None));

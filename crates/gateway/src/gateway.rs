@@ -3,10 +3,12 @@
 use std::sync::{Arc, OnceLock};
 
 use buttonwood_api::proto;
+use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, ClientRequest};
 use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, SignedTlsCertificate};
+use buttonwood_runtime::SharedFetch;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -15,7 +17,7 @@ use crate::chain_search::Searches;
 use crate::coalescer::Coalescer;
 use crate::dispatch_clock::DispatchClock;
 use crate::hub::Hub;
-use crate::network::StatusFetch;
+use crate::network::MIN_STATUS_INTERVAL;
 use crate::replica_reports::ReplicaReportCache;
 use crate::subscription::Polls;
 use crate::{Backend, GatewaySettings};
@@ -35,8 +37,7 @@ pub(crate) struct Gateway {
     pub chain_errors: LabeledCounter,
     pub polls: Mutex<Polls>,
     pub searches: Searches,
-    /// Held during a fetch.
-    pub last_status: tokio::sync::Mutex<Option<StatusFetch>>,
+    pub status_fetches: SharedFetch<Result<Arc<NetworkStatus>, ApiError>>,
     pub replica_reports: ReplicaReportCache,
     pub hub: Hub,
     /// Set before the first call, if the port has a self-signed certificate.
@@ -60,7 +61,7 @@ impl Gateway {
             chain_errors: LabeledCounter::new("code", &["UNAVAILABLE"]),
             polls: Mutex::default(),
             searches: Searches::default(),
-            last_status: Default::default(),
+            status_fetches: SharedFetch::new(MIN_STATUS_INTERVAL),
             replica_reports: ReplicaReportCache::default(),
             hub: Hub::default(),
             tls_certificate: OnceLock::new(),

@@ -43,6 +43,8 @@ struct HubCall<'a> {
     context: &'a NodeContext,
     chain: ChainId,
     authorization: HubAuthorization,
+    /// The version under which the call was authenticated.
+    registry: Arc<Registry>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -54,6 +56,33 @@ impl HubCall<'_> {
         let message = format!("chain {} cannot submit an epoch of chain {subject}", self.chain);
         Err(ApiError::new(ErrorCode::PermissionDenied, message))
     }
+
+    /// A checker's refusal is final only if the registry has not changed since the authentication.
+    async fn convert_witness_refusal(&self, refusal: CheckError) -> ApiError {
+        match fetch_latest_registry(self.context, "a refusal of the witness").await {
+            Ok(latest) if latest.get_version() == self.registry.get_version() => {
+                ApiError::new(ErrorCode::InvalidProof, refusal)
+            }
+            Ok(latest) => {
+                let message = format!(
+                    "the registry has changed to version {}: {refusal}",
+                    latest.get_version()
+                );
+                ApiError::new(ErrorCode::UnknownRegistryVersion, message)
+            }
+            Err(error) => error,
+        }
+    }
+}
+
+async fn fetch_latest_registry(
+    context: &NodeContext,
+    subject: &str,
+) -> Result<Arc<Registry>, ApiError> {
+    context.registry.fetch_latest().await.ok_or_else(|| {
+        let message = format!("cannot confirm {subject}: the aggregator is unreachable");
+        ApiError::new(ErrorCode::Unavailable, message)
+    })
 }
 
 fn convert_aggregator_error(error: AggregatorCallError) -> ApiError {
@@ -65,14 +94,16 @@ fn convert_aggregator_error(error: AggregatorCallError) -> ApiError {
         AggregatorCallError::Refused(refusal) => match refusal {
             NotLeader { .. } => ErrorCode::Unavailable,
             Overloaded => ErrorCode::Overloaded,
-            PermissionDenied(_) => ErrorCode::PermissionDenied,
+            // The gateway has authenticated the call, so their registries differ in the chain's key.
+            PermissionDenied(_) => ErrorCode::UnknownRegistryVersion,
+            // A later checkpoint accepts the same header.
+            FutureTimestamp { .. } => ErrorCode::NotCertified,
             UnknownChain(_) => ErrorCode::UnknownChain,
             InactiveChain(_) => ErrorCode::ChainStopped,
             InvalidSignature(_) => ErrorCode::InvalidSignature,
             // The registry has changed since the check, so a new check succeeds.
             InsufficientAttestations(_) => ErrorCode::UnknownRegistryVersion,
             InvalidRequest(_)
-            | FutureTimestamp { .. }
             | NotNextHeader { .. }
             | Equivocation { .. }
             | AlreadyStored { .. } => ErrorCode::InvalidArgument,
@@ -94,12 +125,12 @@ impl Gateway {
             decode_field("authorization", &request.authorization)?;
         let chain = authorization.chain;
         self.check_chain(chain).await?;
-        let find_key = |registry: Arc<Registry>| authorization.find_signer(&registry);
-        let key = match find_key(self.backend.get_registry()) {
-            Some(key) => Some(key),
-            // The key may have been rotated since this node read the registry.
-            None => self.backend.fetch_registry().await.and_then(find_key),
-        };
+        let mut registry = self.backend.get_registry();
+        let mut key = authorization.find_signer(&registry);
+        if key.is_none() {
+            registry = fetch_latest_registry(context, &format!("the key of chain {chain}")).await?;
+            key = authorization.find_signer(&registry);
+        }
         let key = key.ok_or_else(|| {
             let message = format!("authorization: the signer is not the key of chain {chain}");
             ApiError::new(ErrorCode::InvalidSignature, message)
@@ -109,7 +140,7 @@ impl Gateway {
             let message = "authorization: request_hash is not that of this method and payload";
             return Err(ApiError::new(ErrorCode::InvalidSignature, message));
         }
-        Ok(HubCall { context, chain, authorization, _permit: permit })
+        Ok(HubCall { context, chain, authorization, registry, _permit: permit })
     }
 
     pub async fn get_chain_view(
@@ -142,14 +173,19 @@ impl Gateway {
         let limit = AggregatorService::MAX_REQUEST_BYTES - 1 - request.authorization.len();
         check_length("payload", request.payload.len(), limit)?;
         let headers: Vec<AttestedHeader> = decode_field("payload", &request.payload)?;
-        let first = headers.first().ok_or_else(|| refuse_field("payload", "there is no header"))?;
-        // The aggregator requires the other headers to be of the first one's chain.
-        call.check_subject(first.signed.header.chain)?;
+        if headers.is_empty() {
+            return Err(refuse_field("payload", "there is no header").into());
+        }
+        headers.iter().try_for_each(|attested| call.check_subject(attested.signed.header.chain))?;
         let result = call
             .context
             .aggregator
             .call(ForwardHeaders { authorization: call.authorization, headers })
             .await;
+        if let Err(AggregatorCallError::Refused(AggregatorError::PermissionDenied(_))) = result {
+            // The retry is then authenticated under the chain's current key.
+            call.context.registry.fetch_latest().await;
+        }
         Ok(HubResponse { encoded: encode_field(&result.map_err(convert_aggregator_error)?) })
     }
 
@@ -167,7 +203,7 @@ impl Gateway {
         call: &HubCall<'_>,
         witness: Bytes,
     ) -> Result<Vec<Attestation>, ApiError> {
-        let registry = self.backend.get_registry();
+        let registry = &call.registry;
         let mut ids = Vec::from_iter(registry.iterate_active_checkers().map(|(id, _)| id.0));
         // A random first checker, so that a retry does not wait for the same silent one.
         let first_index = call.context.get_host().get_random_u64() as usize % ids.len();
@@ -182,7 +218,10 @@ impl Gateway {
             match checker.call(&request, CHECK_TIMEOUT).await {
                 Ok(Ok(attestation)) => attestations.push(attestation),
                 Ok(Err(error @ CheckError::InvalidWitness { .. })) => {
-                    return Err(ApiError::new(ErrorCode::InvalidProof, error));
+                    return Err(call.convert_witness_refusal(error).await);
+                }
+                Ok(Err(error @ CheckError::MissingRetirementProof { .. })) => {
+                    return Err(ApiError::new(ErrorCode::UnknownRegistryVersion, error));
                 }
                 Ok(Err(error @ CheckError::Overloaded)) => {
                     failure = ApiError::new(ErrorCode::Overloaded, error);

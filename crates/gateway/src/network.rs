@@ -8,37 +8,22 @@ use buttonwood_api::{NetworkHealth, proto};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::ClientId;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 
 use crate::gateway::{CallResult, Gateway};
 
 /// However many clients ask, fetches of the network status are spaced by at least this.
-const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// After this, network information is answered from what the node knows, so that a client can
 /// connect while the aggregator is down.
 const INFO_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(crate) struct StatusFetch {
-    started_at: Instant,
-    /// `None` if the fetch was cancelled.
-    result: Option<Result<Arc<NetworkStatus>, ApiError>>,
-}
 
 impl Gateway {
     /// Callers share a fetch that started after they called, so no gateway shows an earlier state
     /// than a client has already seen.
     async fn fetch_network_status(&self) -> Result<Arc<NetworkStatus>, ApiError> {
-        let called_at = Instant::now();
-        let mut last_status = self.last_status.lock().await;
-        if let Some(fetch) = &*last_status {
-            if let Some(result) = fetch.result.as_ref().filter(|_| fetch.started_at > called_at) {
-                return result.clone();
-            }
-            sleep_until(fetch.started_at + MIN_STATUS_INTERVAL).await;
-        }
-        let fetch = last_status.insert(StatusFetch { started_at: Instant::now(), result: None });
-        let result = self.backend.fetch_network_status().await.map(Arc::new);
-        fetch.result.insert(result).clone()
+        let fetch = async { self.backend.fetch_network_status().await.map(Arc::new) };
+        self.status_fetches.run_fetch(fetch).await
     }
 
     pub async fn fetch_network_health(

@@ -78,6 +78,7 @@ define_calls! {
     GetClaimPolicy -> VersionedPolicy,
     SetClaimPolicy -> VersionedPolicy,
     GetIncomingExits -> Option<ClaimBundle>,
+    GetPendingClaim -> Option<Height>,
 }
 
 /// Answered with one result for each operation, when all have one.
@@ -104,14 +105,15 @@ pub enum OperationStatus {
     Unknown {
         certified_timestamp_ms: u64,
     },
-    /// In a committed epoch that is not known to be certified. It can no longer be lost.
+    /// In a committed epoch that is not certified. It can no longer be lost.
     Committed {
         height: Height,
     },
     Certified(OperationReceipt),
 }
 
-/// Asks the destination where a certified exit stands. Unlike [`GetClaim`], it does not wait.
+/// Asks the destination where a certified exit stands. Unlike [`GetClaim`], it does not wait for
+/// the checkers.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetExitStatus {
     pub exit: Exit,
@@ -123,7 +125,7 @@ pub enum ExitStatus {
     Unclaimed {
         hold: Option<PolicyHold>,
     },
-    /// In a committed epoch that is not known to be certified. It can no longer be lost.
+    /// In a committed epoch that is not certified. It can no longer be lost.
     Committed {
         height: Height,
     },
@@ -176,6 +178,14 @@ pub struct GetIncomingExits {
 /// Asks whether a source position is claimed on this chain.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetClaim {
+    pub source: ChainId,
+    pub position: Position,
+}
+
+/// For diagnosis: asks for the height of a committed claim whose certificate the sequencer lacks.
+/// The aggregator may have certified it, so no public call uses this.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetPendingClaim {
     pub source: ChainId,
     pub position: Position,
 }

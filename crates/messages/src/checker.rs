@@ -28,4 +28,7 @@ pub enum CheckError {
     /// Final under the checker's registry version.
     #[error("the witness is invalid under registry version {registry_version}: {cause}")]
     InvalidWitness { registry_version: RegistryVersion, cause: String },
+    /// The aggregator's key may have been rotated since the witness was built.
+    #[error("the key of checkpoint {sequence} is retired; add its retirement proof to the witness")]
+    MissingRetirementProof { sequence: u64 },
 }

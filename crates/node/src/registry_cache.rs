@@ -7,9 +7,9 @@ use buttonwood_messages::aggregator::GetRegistry;
 use buttonwood_protocol::{
     ChainId, ChainRecord, Registry, RegistryEntry, RegistryError, RegistryVersion,
 };
+use buttonwood_runtime::SharedFetch;
 use buttonwood_transport::Endpoint;
-use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::watch;
 
 use crate::AggregatorClient;
 
@@ -24,21 +24,16 @@ struct Shared {
     /// Authenticates peers under the operator key of `registry`.
     endpoint: Endpoint,
     aggregator: AggregatorClient,
-    /// Held during a fetch.
-    last_fetch: Mutex<Option<Fetch>>,
-}
-
-#[derive(Clone, Copy)]
-struct Fetch {
-    started_at: Instant,
-    has_succeeded: bool,
+    /// Yields whether the fetch succeeded.
+    fetches: SharedFetch<bool>,
 }
 
 impl RegistryCache {
     pub fn new(registry: Registry, endpoint: Endpoint, aggregator: AggregatorClient) -> Self {
         endpoint.set_operator_key(registry.get_operator_key(), registry.get_operator_key_index());
         let registry = watch::Sender::new(Arc::new(registry));
-        Self(Arc::new(Shared { registry, endpoint, aggregator, last_fetch: Mutex::default() }))
+        let fetches = SharedFetch::new(MIN_FETCH_INTERVAL);
+        Self(Arc::new(Shared { registry, endpoint, aggregator, fetches }))
     }
 
     /// Returns the latest version that this node knows.
@@ -89,24 +84,17 @@ impl RegistryCache {
     /// Returns a registry that was the latest at some time after this call began, or `None` if the
     /// aggregator is unreachable. Concurrent callers share a fetch.
     pub async fn fetch_latest(&self) -> Option<Arc<Registry>> {
-        let called_at = Instant::now();
-        let mut last_fetch = self.0.last_fetch.lock().await;
-        if let Some(fetch) = *last_fetch {
-            if fetch.started_at > called_at {
-                return fetch.has_succeeded.then(|| self.get());
-            }
-            sleep_until(fetch.started_at + MIN_FETCH_INTERVAL).await;
-        }
-        let fetch = last_fetch.insert(Fetch { started_at: Instant::now(), has_succeeded: false });
-        let known = self.get();
-        let entries = self.0.aggregator.call(GetRegistry { after: known.get_version() }).await;
-        let entries = entries
-            .inspect_err(|error| tracing::debug!(%error, "cannot fetch the registry"))
-            .ok()?;
-        self.extend(&entries)
-            .inspect_err(|error| tracing::error!(%error, "fetched an invalid registry entry"))
-            .ok()?;
-        fetch.has_succeeded = true;
-        Some(self.get())
+        self.0.fetches.run_fetch(self.fetch_entries()).await.then(|| self.get())
+    }
+
+    async fn fetch_entries(&self) -> bool {
+        let entries = self.0.aggregator.call(GetRegistry { after: self.get().get_version() }).await;
+        let entries =
+            entries.inspect_err(|error| tracing::debug!(%error, "cannot fetch the registry"));
+        entries.is_ok_and(|entries| {
+            self.extend(&entries)
+                .inspect_err(|error| tracing::error!(%error, "fetched an invalid registry entry"))
+                .is_ok()
+        })
     }
 }

@@ -13,6 +13,7 @@ mod native_file_system;
 mod native_platform;
 mod parallel;
 mod rate_limiter;
+mod shared_fetch;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 mod throttle;
@@ -23,4 +24,5 @@ pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket
 pub use locked_file::LockedFile;
 pub use parallel::{join_computations, map_computations};
 pub use rate_limiter::RateLimiter;
+pub use shared_fetch::SharedFetch;
 pub use throttle::Throttle;

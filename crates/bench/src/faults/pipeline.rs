@@ -12,7 +12,7 @@ use anyhow::bail;
 use buttonwood_deployment::list_replicas;
 use buttonwood_messages::aggregator::GetChain;
 use buttonwood_messages::chain::{
-    ChainReply, ChainService, ClientId, ClientRequest, ExitStatus, GetExitStatus,
+    ChainReply, ChainService, ClientId, ClientRequest, GetPendingClaim,
 };
 use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::{ChainId, ClaimBundle, Exit, GroupId, Height, NodeId};
@@ -177,7 +177,7 @@ impl Injection<'_> {
             // A new sequencer answers only once it has certified the epochs that it inherited. The
             // hold would prevent that, and it passes nothing without an answer.
             let exit = bundles[0].iterate_exits().next().expect("a bundle has an exit");
-            while fetch_exit_status(&sequencer, exit).await.is_none()
+            while fetch_pending_height(&sequencer, exit).await.is_none()
                 && Instant::now() < deadline
                 && matches!(get_role().await, Some(Role::Leader { .. }))
             {
@@ -205,10 +205,14 @@ impl Injection<'_> {
 }
 
 /// Returns `None` if `sequencer` does not answer.
-async fn fetch_exit_status(sequencer: &RpcClient<ChainService>, exit: Exit) -> Option<ExitStatus> {
-    let request = ClientRequest { client: ClientId(0), request: GetExitStatus { exit }.into() };
+async fn fetch_pending_height(
+    sequencer: &RpcClient<ChainService>,
+    Exit { source, position, .. }: Exit,
+) -> Option<Option<Height>> {
+    let call = GetPendingClaim { source, position };
+    let request = ClientRequest { client: ClientId(0), request: call.into() };
     match sequencer.call(&request, STATUS_TIMEOUT).await.ok()?.ok()? {
-        ChainReply::GetExitStatus(status) => Some(status),
+        ChainReply::GetPendingClaim(height) => Some(height),
         _ => None,
     }
 }
@@ -289,12 +293,7 @@ impl Observer<'_> {
     /// Returns the heights of the samples that the sequencer has committed and does not know to be
     /// certified, or `None` if it does not answer.
     async fn list_committed_heights(&self) -> Option<Vec<Height>> {
-        let fetch_height = |&exit: &Exit| async move {
-            match fetch_exit_status(&self.sequencer, exit).await? {
-                ExitStatus::Committed { height } => Some(Some(height)),
-                _ => Some(None),
-            }
-        };
+        let fetch_height = |&exit: &Exit| fetch_pending_height(&self.sequencer, exit);
         let heights: Option<Vec<_>> =
             join_all(self.claims.samples.iter().map(fetch_height)).await.into_iter().collect();
         Some(heights?.into_iter().flatten().collect())

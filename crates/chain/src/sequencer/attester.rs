@@ -95,7 +95,8 @@ impl<'a> Attester<'a> {
                 "checkers_unavailable",
                 format!("fewer than {threshold} checkers attest: {failure}"),
             );
-            sleep(RETRY_INTERVAL).await;
+            // A later version may list other checkers, or require more retirement proofs.
+            tokio::join!(sleep(RETRY_INTERVAL), self.chain.context.registry.fetch_latest());
         }
     }
 

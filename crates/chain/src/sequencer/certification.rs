@@ -22,6 +22,9 @@ pub struct Certification {
     /// The committed epochs above `certified_header`, in order.
     uncertified: VecDeque<Arc<Epoch>>,
     stored_height: Height,
+    /// No sequencer of this or an earlier term has sent a higher header to the aggregator. So the
+    /// aggregator's height is from the certified height to this one.
+    pub submitted_height: Height,
     pub quota: QuotaLevel,
 }
 
@@ -34,6 +37,7 @@ impl Certification {
     ) -> Self {
         Self {
             stored_height: stored_header.height,
+            submitted_height: Height(stored_header.height.0 + unstored.len() as u64),
             certified_header: stored_header,
             certificates: VecDeque::new(),
             uncertified: unstored,

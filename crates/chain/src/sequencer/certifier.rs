@@ -62,7 +62,11 @@ async fn certify_epochs(
             attesting.push_back(attester.attest_epoch(epoch.clone()));
         }
         let max_submissions = if has_unsubmitted { MAX_CONCURRENT_SUBMISSIONS } else { 1 };
-        if !attested.is_empty() && submissions.len() < max_submissions {
+        if let Some(last) = attested.back().filter(|_| submissions.len() < max_submissions) {
+            sequencer.certification.send_if_modified(|state| {
+                state.submitted_height = state.submitted_height.max(last.signed.header.height);
+                false
+            });
             submissions.push(submit_headers(chain, attested.iter().cloned().collect()));
             has_unsubmitted = false;
         }

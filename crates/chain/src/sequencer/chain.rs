@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::retirement::RetirementCache;
 use crate::ChainSettings;
 use crate::metrics::ChainMetrics;
+use crate::service::HeightFetches;
 use crate::state::{ChainMachine, State};
 
 /// What lasts as long as the replica's process.
@@ -23,6 +24,7 @@ pub struct Chain {
     pub publisher: Publisher,
     pub checkpoint_cache: CheckpointCache,
     pub retirement_cache: RetirementCache,
+    pub height_fetches: HeightFetches,
     pub progress: Mutex<Progress>,
     pub metrics: ChainMetrics,
 }

@@ -39,10 +39,11 @@ impl Call<'_> {
     ) -> Result<CursorPage<EpochSummary, Height>, ApiError> {
         check_length("certificates", max_count as usize, MAX_PAGE_ITEMS)?;
         self.confirm_recency().await?;
+        let certified_height = self.confirm_certified_height().await?;
         let first_height = match (from_height, order) {
             (Some(height), _) => self.check_height(height).await.map(|()| height)?,
             (None, Order::OldestFirst) => Height(1),
-            (None, Order::NewestFirst) => self.sequencer.get_certified_height().max(Height(1)),
+            (None, Order::NewestFirst) => certified_height.max(Height(1)),
         };
         let mut page = CursorPage { items: Vec::new(), next: Some(first_height) };
         let mut proof_count = 0;

@@ -5,12 +5,14 @@ mod incoming_exits;
 mod listings;
 mod policy;
 mod reads;
+mod recency;
 mod submissions;
 mod wallet_history;
 
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId};
 
+pub use self::recency::HeightFetches;
 use crate::sequencer::Sequencer;
 
 /// A long read releases the state after this many look-ups, so that it delays no epoch.
@@ -65,13 +67,18 @@ impl Call<'_> {
             Request::GetBalanceTree(call) => {
                 self.get_balance_tree(call).await.map(Reply::GetBalanceTree)
             }
-            Request::GetPolicyHolds(call) => self.get_policy_holds(call).map(Reply::GetPolicyHolds),
+            Request::GetPolicyHolds(call) => {
+                self.get_policy_holds(call).await.map(Reply::GetPolicyHolds)
+            }
             Request::GetClaimPolicy(_) => self.get_claim_policy().await.map(Reply::GetClaimPolicy),
             Request::SetClaimPolicy(call) => {
                 self.set_claim_policy(call).await.map(Reply::SetClaimPolicy)
             }
             Request::GetIncomingExits(call) => {
                 self.get_incoming_exits(call).await.map(Reply::GetIncomingExits)
+            }
+            Request::GetPendingClaim(call) => {
+                self.get_pending_claim(call).await.map(Reply::GetPendingClaim)
             }
             Request::GetReplicaStatus(_) => unreachable!("the replica answers this in any role"),
         }

@@ -4,47 +4,37 @@ use std::sync::Arc;
 
 use buttonwood_messages::chain::{
     Balances, ExitStatus, GetBalances, GetCertificate, GetClaim, GetExitStatus, GetOperation,
-    MAX_BATCH_WALLETS, MAX_REPLY_BALANCES, OperationStatus,
+    GetPendingClaim, MAX_BATCH_WALLETS, MAX_REPLY_BALANCES, OperationStatus,
 };
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::{Certificate, ChainId, ClaimReceipt, Height, Position};
 
 use super::Call;
-use crate::handle::report_not_sequencer;
 use crate::sequencer::find_policy_hold;
 use crate::state::tables::{self, ItemLocation};
 
 impl Call<'_> {
-    /// After this, the applied state has every epoch that was committed before the call, and no other
-    /// sequencer has acknowledged an epoch that this one takes for uncertified.
-    pub(super) async fn confirm_recency(&self) -> Result<(), ApiError> {
-        self.confirm_leadership().await?;
-        self.sequencer.wait_until_readable(self.sequencer.inherited_height).await
-    }
-
-    /// After this, the applied state has every entry that was committed before the call.
-    pub(super) async fn confirm_leadership(&self) -> Result<(), ApiError> {
-        let chain = &self.sequencer.chain;
-        // Boxed, because the calls' nested futures would otherwise exceed the compiler's depth limit.
-        let confirmed = Box::pin(chain.replica.confirm_leadership()).await;
-        confirmed
-            .map_err(|error| report_not_sequencer(chain.id, "it has lost its quorum", error.leader))
-    }
-
     pub(super) async fn get_operation(
         &self,
         GetOperation { sender, transfer_id }: GetOperation,
     ) -> Result<OperationStatus, ApiError> {
         self.confirm_recency().await?;
-        // Read before the look-up: an operation that is absent then is absent from this header too.
-        let certified_timestamp_ms =
-            self.sequencer.certification.borrow().get_certified_header().timestamp_ms;
-        let find_operation = move |state: &mut crate::state::State| {
-            tables::OPERATIONS.get(&state.store, &(sender, transfer_id))
+        let find_operation = || {
+            self.sequencer.read_state(self.client, 1, move |state| {
+                tables::OPERATIONS.get(&state.store, &(sender, transfer_id))
+            })
         };
-        Ok(match self.sequencer.read_state(self.client, 1, find_operation).await? {
+        let (mut location, mut certified_timestamp_ms) = (find_operation().await?, 0);
+        if location.is_none() {
+            self.confirm_certified_height().await?;
+            // Read before the look-up: an operation that is absent then is absent from this header.
+            certified_timestamp_ms =
+                self.sequencer.certification.borrow().get_certified_header().timestamp_ms;
+            location = find_operation().await?;
+        }
+        Ok(match location {
             None => OperationStatus::Unknown { certified_timestamp_ms },
-            Some(ItemLocation { height, .. }) if height > self.sequencer.get_certified_height() => {
+            Some(ItemLocation { height, .. }) if !self.is_certified(height).await? => {
                 OperationStatus::Committed { height }
             }
             Some(ItemLocation { height, index }) => {
@@ -66,6 +56,7 @@ impl Call<'_> {
         let chain = &self.sequencer.chain;
         Ok(match self.find_claim(exit.source, exit.position).await? {
             None => {
+                self.confirm_token_listings(&[exit]).await?;
                 let registry = chain.context.registry.get();
                 ExitStatus::Unclaimed {
                     hold: find_policy_hold(
@@ -76,7 +67,7 @@ impl Call<'_> {
                     ),
                 }
             }
-            Some(ItemLocation { height, .. }) if height > self.sequencer.get_certified_height() => {
+            Some(ItemLocation { height, .. }) if !self.is_certified(height).await? => {
                 ExitStatus::Committed { height }
             }
             Some(location) => ExitStatus::Claimed(self.load_claim_receipt(location).await?),
@@ -91,6 +82,14 @@ impl Call<'_> {
             Some(location) => self.load_claim_receipt(location).await.map(Some),
             None => Ok(None),
         }
+    }
+
+    pub(super) async fn get_pending_claim(
+        &self,
+        GetPendingClaim { source, position }: GetPendingClaim,
+    ) -> Result<Option<Height>, ApiError> {
+        let height = self.find_claim(source, position).await?.map(|location| location.height);
+        Ok(height.filter(|height| *height > self.sequencer.get_certified_height()))
     }
 
     async fn find_claim(

@@ -110,6 +110,7 @@ impl Call<'_> {
         self.sequencer.chain.context.registry.fetch_version(registry_version).await;
         self.sequencer.chain.complete_inclusion(self.client, &mut bundle.inclusion).await?;
         let exits = Vec::from_iter(bundle.iterate_exits());
+        self.confirm_token_listings(&exits).await?;
         let (reply, decisions) = oneshot::channel();
         let job = ClaimJob { bundle, origin: ClaimOrigin::Client(reply) };
         self.sequencer.submit_job(self.client, Job::Claims(job))?;

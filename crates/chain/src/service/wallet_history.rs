@@ -83,7 +83,7 @@ impl Call<'_> {
         check_length("entries", max_count as usize, MAX_PAGE_ITEMS)?;
         check_length("kinds", kinds.len(), EntryKind::ALL.len())?;
         self.confirm_recency().await?;
-        let height = self.sequencer.get_certified_height();
+        let height = self.confirm_certified_height().await?;
         let direction = match order {
             Order::NewestFirst => Direction::Descending,
             Order::OldestFirst => Direction::Ascending,
@@ -114,6 +114,7 @@ impl Call<'_> {
         ListExitPositions { destination, recipient, after }: ListExitPositions,
     ) -> Result<CursorPage<Position, Position>, ApiError> {
         self.confirm_recency().await?;
+        self.confirm_certified_height().await?;
         let end = self.sequencer.certification.borrow().get_certified_header().get_next_position();
         let search = move |state: &State, range, max_count| {
             let index = state.machine.get_wallet_index();
@@ -193,6 +194,7 @@ impl Call<'_> {
         ReadExits { positions }: ReadExits,
     ) -> Result<Vec<CertifiedExit>, ApiError> {
         check_length("positions", positions.len(), MAX_PAGE_ITEMS)?;
+        self.confirm_leadership().await?;
         let mut items = Vec::with_capacity(positions.len());
         for chunk in positions.chunks(MAX_TURN_LOOKUPS / 4).map(<[_]>::to_vec) {
             let located = self.sequencer.read_state(self.client, 4 * chunk.len(), move |state| {
@@ -222,11 +224,13 @@ impl Call<'_> {
         Ok(certified)
     }
 
-    pub(super) fn get_policy_holds(
+    pub(super) async fn get_policy_holds(
         &self,
         GetPolicyHolds { exits }: GetPolicyHolds,
     ) -> Result<Vec<Option<PolicyHold>>, ApiError> {
         check_length("exits", exits.len(), MAX_PAGE_ITEMS)?;
+        self.confirm_leadership().await?;
+        self.confirm_token_listings(&exits).await?;
         let chain = &self.sequencer.chain;
         let registry = chain.context.registry.get();
         let current = self.sequencer.get_policy();

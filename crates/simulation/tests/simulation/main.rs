@@ -1,5 +1,6 @@
 //! Tests of the whole system in the simulation. They share one binary, which links once.
 
+mod abandonment;
 mod checks;
 mod final_errors;
 mod partitions;
@@ -9,4 +10,5 @@ mod restores;
 mod rotation;
 mod seeds;
 mod slow_nodes;
+mod stale_reads;
 mod support;

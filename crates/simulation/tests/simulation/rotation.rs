@@ -13,7 +13,7 @@ use buttonwood_transport::testing::list_replicas;
 
 use crate::support::*;
 
-fn rotate_key(cluster: &mut Cluster) {
+pub fn rotate_key(cluster: &mut Cluster) {
     cluster.run_as_operator("rotating the key", |client| async move {
         let key = derive_key("aggregator", 1).get_public_key();
         client
@@ -32,7 +32,7 @@ fn withdraw(cluster: &mut Cluster, claim_mode: ClaimMode) -> (SignedOperation, O
     })
 }
 
-fn create_bundle(cluster: &mut Cluster) -> ClaimBundle {
+pub fn create_bundle(cluster: &mut Cluster) -> ClaimBundle {
     withdraw(cluster, ClaimMode::Manual).1.build_claim_bundle(0).unwrap()
 }
 

@@ -1,0 +1,98 @@
+//! What makes a read linearizable. The chain's log, the aggregator's certificates and the registry
+//! can each be ahead of this sequencer, so a read confirms those on which its answer depends.
+
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::GetChain;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{Exit, Height};
+use buttonwood_runtime::SharedFetch;
+
+use super::Call;
+use crate::handle::report_not_sequencer;
+
+/// A submitted header's certificate usually arrives within this time. Only then does a read ask the
+/// aggregator, and at most once in this time.
+const HEIGHT_FETCH_DELAY: Duration = Duration::from_millis(100);
+
+/// Reads of the height at which the aggregator has the chain.
+pub struct HeightFetches(SharedFetch<Result<Height, ApiError>>);
+
+impl Default for HeightFetches {
+    fn default() -> Self {
+        Self(SharedFetch::new(HEIGHT_FETCH_DELAY))
+    }
+}
+
+impl Call<'_> {
+    /// After this, the applied state has every epoch that was committed before the call, and no other
+    /// sequencer has acknowledged an epoch that this one takes for uncertified.
+    pub(super) async fn confirm_recency(&self) -> Result<(), ApiError> {
+        self.confirm_leadership().await?;
+        self.sequencer.wait_until_readable(self.sequencer.inherited_height).await
+    }
+
+    /// After this, the applied state has every entry that was committed before the call.
+    pub(super) async fn confirm_leadership(&self) -> Result<(), ApiError> {
+        let chain = &self.sequencer.chain;
+        // Boxed, because the calls' nested futures would otherwise exceed the compiler's depth limit.
+        let confirmed = Box::pin(chain.replica.confirm_leadership()).await;
+        confirmed
+            .map_err(|error| report_not_sequencer(chain.id, "it has lost its quorum", error.leader))
+    }
+
+    /// Returns a certified height that is at least the aggregator's at the start of the call. It
+    /// requires [`Self::confirm_leadership`].
+    pub(super) async fn confirm_certified_height(&self) -> Result<Height, ApiError> {
+        let submitted_height = self.sequencer.certification.borrow().submitted_height;
+        self.is_certified(submitted_height).await?;
+        Ok(self.sequencer.get_certified_height())
+    }
+
+    /// Returns `false` only if the aggregator had not certified `height` at the start of the call.
+    /// It requires [`Self::confirm_leadership`].
+    pub(super) async fn is_certified(&self, height: Height) -> Result<bool, ApiError> {
+        let sequencer = self.sequencer;
+        let submitted_height = sequencer.certification.borrow().submitted_height;
+        if sequencer.get_certified_height() < height && height <= submitted_height {
+            tokio::select! {
+                biased;
+                () = sequencer.wait_until_certified(height) => {}
+                // Boxed, because this rare path would otherwise enlarge every call's future.
+                result = Box::pin(self.catch_up_with_aggregator(height)) => result?,
+            }
+        }
+        Ok(height <= sequencer.get_certified_height())
+    }
+
+    async fn catch_up_with_aggregator(&self, max_height: Height) -> Result<(), ApiError> {
+        tokio::time::sleep(HEIGHT_FETCH_DELAY).await;
+        let chain = &self.sequencer.chain;
+        let height = chain.height_fetches.0.run_fetch(async {
+            let view = chain.context.aggregator.call(GetChain { chain: chain.id }).await;
+            view.map(|view| view.header.height).map_err(|error| {
+                let message =
+                    format!("chain {} cannot learn which epochs are certified: {error}", chain.id);
+                ApiError::new(ErrorCode::ChainStopped, message)
+            })
+        });
+        self.sequencer.wait_until_readable(height.await?.min(max_height)).await
+    }
+
+    /// Fetches the latest registry if the policy would refuse one of `exits` for an unlisted token.
+    pub(super) async fn confirm_token_listings(&self, exits: &[Exit]) -> Result<(), ApiError> {
+        let (cache, current) =
+            (&self.sequencer.chain.context.registry, self.sequencer.get_policy());
+        let registry = cache.get();
+        let is_unlisted = |exit: &&Exit| {
+            current.policy.accepted_tokens.is_none()
+                && !registry.get_listed_tokens().contains(&exit.payment.token)
+        };
+        let Some(Exit { payment, .. }) = exits.iter().find(is_unlisted) else { return Ok(()) };
+        Box::pin(cache.fetch_latest()).await.map(drop).ok_or_else(|| {
+            let message =
+                format!("cannot ask the aggregator whether token {} is listed", payment.token);
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
+    }
+}

@@ -1,0 +1,223 @@
+//! A chain commits a claim under a checkpoint that a stolen aggregator key has forged, and the
+//! operator then rotates that key.
+
+use buttonwood_messages::aggregator::GetNetworkStatus;
+use buttonwood_messages::chain::{
+    ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, GetBalances, SubmitClaim,
+    SubmitOperations,
+};
+use buttonwood_messages::listing::{EntryKind, ListHistory, Order};
+use buttonwood_protocol::testing::derive_key;
+use buttonwood_protocol::{
+    Action, Amount, ClaimBundle, ClaimMode, GroupId, Height, NodeId, Output, SignedOperation,
+    hash_checkpoint_leaf,
+};
+use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
+use buttonwood_simulation::{Cluster, Configuration, Task, get_token};
+use buttonwood_transport::RpcClient;
+use buttonwood_transport::testing::list_replicas;
+
+use crate::rotation::{create_bundle, rotate_key};
+use crate::support::*;
+
+const GROUP: GroupId = GroupId::Chain(DESTINATION);
+/// It starts with 100 of each token.
+const THIEF_INDEX: usize = 4;
+const FORGED_AMOUNT: Amount = Amount(1_000);
+
+/// Redirects the only exit of `bundle` to the thief, under a checkpoint with `sequence`.
+fn forge_bundle(cluster: &mut Cluster, mut bundle: ClaimBundle, sequence: u64) -> ClaimBundle {
+    cluster.run_as_operator("forging", move |client| async move {
+        let payment = &mut bundle.exits[0].payment;
+        (payment.recipient, payment.amount) = (client.get_wallet(THIEF_INDEX), FORGED_AMOUNT);
+        let exit = bundle.exits[0].to_exit(SOURCE, DESTINATION);
+        bundle.source.epoch_exit_root = exit.compute_leaf_hash();
+        let mut checkpoint = *bundle.inclusion.get_checkpoint();
+        checkpoint.headers_root = hash_checkpoint_leaf(&bundle.source.compute_header_hash(), false);
+        (checkpoint.sequence, checkpoint.header_count) = (sequence, 1);
+        (bundle.inclusion.leaf_index, bundle.inclusion.proof) = (0, Vec::new());
+        bundle.inclusion.checkpoint =
+            checkpoint.sign(client.endpoint.get_network_id(), &derive_key("aggregator", 0));
+        bundle
+    })
+}
+
+/// Sends `request` once, outside the checked history, and waits until its epoch is committed. The
+/// task returns whether the reply holds a receipt.
+fn commit_request(cluster: &mut Cluster, request: impl Into<ChainRequest>) -> Task<bool> {
+    let sequencer = cluster.wait_for_leader(GROUP);
+    let request = ClientRequest { client: ClientId(0), request: request.into() };
+    let task = cluster.spawn_task(NodeId::Operator, move |client| async move {
+        let sequencer = RpcClient::<ChainService>::new(&client.endpoint, sequencer);
+        match sequencer.call(&request, 20 * SECOND).await {
+            Ok(Ok(ChainReply::SubmitClaim(results))) => results[0].is_ok(),
+            Ok(Ok(ChainReply::SubmitOperations(results))) => results[0].is_ok(),
+            _ => false,
+        }
+    });
+    cluster.simulation.run_for(SECOND / 4);
+    task
+}
+
+fn commit_withdrawal(cluster: &mut Cluster, wallet_index: usize, amount: u128) -> SignedOperation {
+    let signed = cluster.run_as_operator("signing", move |client| async move {
+        let output = Output {
+            destination: SOURCE,
+            recipient: client.get_wallet(2),
+            token: get_token(SOURCE),
+            amount: Amount(amount),
+            claim_mode: ClaimMode::Automatic,
+        };
+        let action = Action::Withdraw { outputs: vec![output] };
+        client.sign_action(DESTINATION, wallet_index, u64::MAX, action)
+    });
+    commit_request(cluster, SubmitOperations { operations: vec![signed.clone()] });
+    signed
+}
+
+fn block_links(cluster: &mut Cluster, sources: &[NodeId], destinations: &[NodeId]) {
+    let (sources, destinations) =
+        (cluster.list_machines(sources), cluster.list_machines(destinations));
+    cluster.simulation.block_links(&sources, &destinations);
+}
+
+/// Returns the thief's balance and the amounts in its history.
+fn read_thief_wallet(cluster: &mut Cluster) -> (Amount, Vec<Amount>) {
+    cluster.run_as_operator("reading the thief's wallet", |client| async move {
+        let (wallet, kinds) = (client.get_wallet(THIEF_INDEX), EntryKind::ALL.to_vec());
+        let call = GetBalances { wallets: vec![wallet], token: Some(get_token(SOURCE)) };
+        let balances = client.retry_call(DESTINATION, call).await.unwrap();
+        let call =
+            ListHistory { wallet, kinds, order: Order::OldestFirst, after: None, max_count: 10 };
+        let entries = client.retry_call(DESTINATION, call).await.unwrap().entries.items;
+        (balances.wallets[0][0].1, entries.iter().map(|entry| entry.amount).collect())
+    })
+}
+
+fn abandon_forged_claim(seed: u64, sequence: u64, inject_fault: impl FnOnce(&mut Cluster)) {
+    let mut configuration = Configuration::new(seed);
+    let replication = &mut configuration.chains[DESTINATION.0 as usize].replication;
+    // The abandoned epochs are flushed, and their entries are purged.
+    (replication.min_flush_interval_ms, replication.flush_interval_bytes) = (0, 2 << 10);
+    replication.retained_log_bytes = 0;
+    let mut cluster = Cluster::start(configuration);
+    let bundles = [(); 2].map(|()| create_bundle(&mut cluster));
+    let checkers = cluster.list_checkers();
+    block_links(&mut cluster, &list_replicas(GROUP), &checkers);
+
+    let mut expected = vec![commit_withdrawal(&mut cluster, 1, 7)];
+    let bundle = forge_bundle(&mut cluster, bundles[0].clone(), sequence);
+    let forged_claim = commit_request(&mut cluster, SubmitClaim { bundle });
+    commit_withdrawal(&mut cluster, THIEF_INDEX, 900);
+    commit_request(&mut cluster, SubmitClaim { bundle: bundles[1].clone() });
+    expected.push(commit_withdrawal(&mut cluster, THIEF_INDEX, 30));
+    expected.push(commit_withdrawal(&mut cluster, 1, 8));
+    let sequencer = cluster.wait_for_leader(GROUP);
+    let committed_height = read_status(&mut cluster, sequencer).committed_height;
+
+    rotate_key(&mut cluster);
+    cluster.simulation.heal_network();
+    inject_fault(&mut cluster);
+    assert_eq!(read_thief_wallet(&mut cluster), (Amount(70), vec![Amount(30)]));
+    assert!(!cluster.wait_for_task("ending the forged claim's call", forged_claim));
+    // This credits the real exit at the forged claim's position, and audits both chains.
+    let outcome = settle_and_check(&mut cluster);
+    let replayed = &outcome.epochs[DESTINATION.0 as usize][..committed_height.0 as usize];
+    let operations = replayed.iter().flat_map(|epoch| epoch.record.operations.clone());
+    assert_eq!(Vec::from_iter(operations), expected);
+    assert_eq!(replayed.iter().map(|epoch| epoch.certificate.header.claim_count).sum::<u32>(), 1);
+    assert_eq!([SOURCE, DESTINATION].map(|chain| count_credits(&outcome, chain)), [3, 2]);
+}
+
+#[test]
+fn a_chain_drops_a_forged_claim_and_keeps_every_operation_that_did_not_spend_it() {
+    // The first sequence is pinned for the retired key, and the second is the new key's.
+    for sequence in [1, 1_000_000] {
+        abandon_forged_claim(1, sequence, |_| {});
+    }
+}
+
+#[test]
+fn abandonment_survives_a_power_loss_of_every_replica() {
+    for step in 0..8 {
+        abandon_forged_claim(step.into(), 1, |cluster| {
+            cluster.simulation.run_for(step * SECOND / 12);
+            for machine in cluster.list_machines(&list_replicas(GROUP)) {
+                cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+                cluster.restart_machine(machine);
+            }
+        });
+    }
+}
+
+#[test]
+fn an_empty_replica_catches_up_past_abandoned_epochs() {
+    abandon_forged_claim(2, 1, |cluster| {
+        cluster.simulation.run_for(5 * SECOND);
+        let sequencer = cluster.wait_for_leader(GROUP);
+        let machine = cluster.get_machine(sequencer);
+        cluster.simulation.replace_disk(machine, &SimulatedDisk::default());
+        cluster.restart_machine(machine);
+    });
+}
+
+/// Returns a cluster whose destination has just certified an epoch, and a forged bundle.
+fn prepare_forgery(seed: u64) -> (Cluster, NodeId, ClaimBundle) {
+    let mut cluster = Cluster::start(Configuration::new(seed));
+    let bundle = create_bundle(&mut cluster);
+    let bundle = forge_bundle(&mut cluster, bundle, 1);
+    commit_withdrawal(&mut cluster, 1, 7);
+    cluster.simulation.run_for(SECOND / 2);
+    let sequencer = cluster.wait_for_leader(GROUP);
+    (cluster, sequencer, bundle)
+}
+
+fn wait_for_certificate_above(cluster: &mut Cluster, height: Height) {
+    let is_certified = (0..60).any(|_| {
+        cluster.simulation.run_for(SECOND / 2);
+        read_certified_height(cluster, DESTINATION) > height
+    });
+    assert!(is_certified, "the chain stays at height {height}");
+}
+
+#[test]
+fn a_delayed_submission_of_an_abandoned_header_is_no_equivocation() {
+    let (mut cluster, sequencer, bundle) = prepare_forgery(3);
+    let height = read_certified_height(&mut cluster, DESTINATION);
+    block_links(&mut cluster, &[sequencer], &list_replicas(GroupId::Aggregator));
+    commit_request(&mut cluster, SubmitClaim { bundle });
+    cluster.simulation.set_paused(cluster.get_machine(sequencer), true);
+    let checkers = cluster.list_machines(&cluster.list_checkers());
+    checkers.iter().for_each(|machine| cluster.simulation.set_paused(*machine, true));
+    rotate_key(&mut cluster);
+    checkers.iter().for_each(|machine| cluster.simulation.set_paused(*machine, false));
+    wait_for_certificate_above(&mut cluster, height);
+
+    cluster.simulation.heal_network();
+    cluster.simulation.run_for(SECOND / 4);
+    let status = cluster.run_as_operator("reading the network status", |client| async move {
+        client.call_aggregator(GetNetworkStatus).await.chains.swap_remove(DESTINATION.0 as usize)
+    });
+    assert!(status.refusal.unwrap().contains("another header is certified"));
+    assert_eq!(status.equivocation, None);
+    cluster.simulation.set_paused(cluster.get_machine(sequencer), false);
+    settle_and_check(&mut cluster);
+}
+
+#[test]
+fn an_epoch_that_was_certified_before_the_rotation_is_kept_although_the_reply_was_lost() {
+    let (mut cluster, sequencer, bundle) = prepare_forgery(4);
+    block_links(&mut cluster, &list_replicas(GroupId::Aggregator), &list_replicas(GROUP));
+    commit_request(&mut cluster, SubmitClaim { bundle });
+    let height = read_status(&mut cluster, sequencer).committed_height;
+    assert_eq!(read_certified_height(&mut cluster, DESTINATION), height);
+    rotate_key(&mut cluster);
+    cluster.simulation.reset_connections(cluster.get_machine(sequencer));
+    // This claim makes the sequencer ask for the registry.
+    let bundle = create_bundle(&mut cluster);
+    commit_request(&mut cluster, SubmitClaim { bundle });
+    cluster.simulation.heal_network();
+    wait_for_certificate_above(&mut cluster, height);
+    assert_eq!(read_thief_wallet(&mut cluster).1, [FORGED_AMOUNT]);
+    assert_eq!(cluster.list_halts(), [""; 0]);
+}
