@@ -9,7 +9,7 @@ use buttonwood_messages::aggregator::{AggregatorError, Certifications};
 use buttonwood_protocol::{ChainId, EpochHeader, Hash, RegistryUpdate, RegistryVersion};
 
 use crate::signer::Signer;
-use crate::state::{AggregatorState, Proposal, StateView};
+use crate::state::{AggregatorState, ChainEntry, Proposal, StateView};
 use crate::submission::{Verdict, VerifiedSubmission};
 
 #[derive(Debug)]
@@ -42,7 +42,7 @@ pub fn plan_proposal(
             let certified = entry.get_certified_header(header.height);
             if certified.is_some_and(|certified| certified.signed.header != *header) {
                 if verdict.is_signed
-                    && entry.equivocation.is_none()
+                    && is_new_evidence(state, entry, header)
                     && equivocating_chains.insert(submission.chain)
                 {
                     proposal.equivocations.push(attested.signed.clone());
@@ -60,6 +60,13 @@ pub fn plan_proposal(
         }
     }
     proposal
+}
+
+/// An honest chain replaces an epoch that it sealed before a rotation of the aggregator's key if that
+/// epoch cites a forged checkpoint. The replaced `conflicting` header may still be in transit.
+fn is_new_evidence(state: &AggregatorState, entry: &ChainEntry, conflicting: &EpochHeader) -> bool {
+    let (_, key_version) = state.get_registry().get_aggregator_key();
+    entry.equivocation.is_none() && conflicting.registry_version >= key_version
 }
 
 fn check_header(
@@ -117,7 +124,7 @@ pub fn decide_submission(
         }
     } else if !verdict.is_signed {
         AggregatorError::InvalidSignature(version)
-    } else if entry.equivocation.is_none() {
+    } else if is_new_evidence(view.state, entry, header) {
         // The evidence is committed before the chain learns of the refusal.
         return Decision::Defer;
     } else {

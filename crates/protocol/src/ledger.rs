@@ -112,6 +112,38 @@ impl<S: LedgerState> Ledger<S> {
         Ok(())
     }
 
+    /// Undoes a credit, after every later operation has been undone.
+    pub fn revert_credit(&mut self, payment: &Payment) {
+        self.revert_addition(payment.recipient, payment.token, payment.amount);
+    }
+
+    /// Undoes the last applied operation. The caller deletes the supply of a token that it created.
+    pub fn revert_operation(&mut self, sender: Address, operation: &Operation) {
+        match operation.action {
+            Action::Withdraw { ref outputs } => {
+                for output in outputs {
+                    self.add_balance(sender, output.token, output.amount);
+                }
+            }
+            Action::Transfer { recipient, token, amount } => {
+                self.revert_addition(recipient, token, amount);
+                self.add_balance(sender, token, amount);
+            }
+            Action::Issue { recipient, operation } => {
+                let (index, amount) = operation.get_issuance();
+                self.revert_addition(recipient, TokenId { issuer: self.chain, index }, amount);
+                let supply = self.state.get_supply(index).expect("the token was issued");
+                let issued = supply.issued.checked_sub(amount).expect("the amount was issued");
+                self.state.set_supply(index, TokenSupply { issued, ..supply });
+            }
+        }
+    }
+
+    fn revert_addition(&mut self, wallet: Address, token: TokenId, amount: Amount) {
+        let balance = self.compute_remainder(wallet, token, amount);
+        self.state.set_balance(wallet, token, balance.expect("the amount was added last"));
+    }
+
     fn compute_remainder(
         &mut self,
         wallet: Address,

@@ -1,7 +1,7 @@
 //! The witness of an epoch, and [`verify_witness`], which stands in for a zero-knowledge proof.
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use buttonwood_merkle::map::{MerkleMap, NoSource, PrunedMap};
+use buttonwood_merkle::map::{MerkleMap, NoSource, NodeSource, PrunedMap};
 
 use crate::limits::{MAX_EPOCH_CHECKPOINTS, MAX_WITNESS_BYTES};
 use crate::{
@@ -92,6 +92,40 @@ impl Witness {
     /// Runs the state transition alone, without checking the claims' proofs or the registry. For a
     /// witness that is already trusted.
     pub fn execute(&self) -> Result<ExecutedEpoch, WitnessError> {
+        let (epoch, visited) = self.open_previous_state()?.execute(&self.input, &NoSource)?;
+        if visited != self.previous {
+            return Err(WitnessError::UnusedNodes);
+        }
+        Ok(epoch)
+    }
+
+    /// Takes `state` from this witness's header back to the previous one, and returns the undone
+    /// epoch. The witness holds every entry that the epoch has changed.
+    pub fn revert(
+        &self,
+        state: &mut ChainState,
+        nodes: &impl NodeSource,
+    ) -> Result<ExecutedEpoch, WitnessError> {
+        let (mut before, mut after) = (self.open_previous_state()?, self.open_previous_state()?);
+        let (epoch, _) = after.execute(&self.input, &NoSource)?;
+        let pruned_maps = before.get_maps().into_iter().zip(after.get_maps());
+        for (map, (before, after)) in state.get_maps().into_iter().zip(pruned_maps) {
+            for (key, _) in after.list_loaded_entries() {
+                map.delete(key, nodes).map_err(EpochError::from)?;
+            }
+            for (key, value) in before.list_loaded_entries() {
+                map.put(key, value, nodes).map_err(EpochError::from)?;
+            }
+            if map.compute_root() != before.compute_root() {
+                return Err(WitnessError::RootMismatch("reverted state"));
+            }
+            std::mem::swap(map, before);
+        }
+        *state = before;
+        Ok(epoch)
+    }
+
+    fn open_previous_state(&self) -> Result<ChainState, WitnessError> {
         let PrunedState { header, frontier, balances, nullifiers, exit_cursors } = &self.previous;
         let mut state = ChainState::open(header.clone(), frontier.clone())
             .ok_or(WitnessError::RootMismatch("exit_root"))?;
@@ -107,11 +141,7 @@ impl Witness {
                 return Err(WitnessError::RootMismatch(name));
             }
         }
-        let (epoch, visited) = state.execute(&self.input, &NoSource)?;
-        if visited != self.previous {
-            return Err(WitnessError::UnusedNodes);
-        }
-        Ok(epoch)
+        Ok(state)
     }
 
     fn verify_chains(&self, registry: &Registry) -> Result<(), WitnessError> {

@@ -22,6 +22,7 @@ const CHUNK_POSTINGS: usize = 256;
 const POSTING_BYTES: usize = 12;
 /// The item in a bucket's row that stands for a key's own row.
 const OWN_ROW_MARKER: u64 = u64::MAX;
+const HAS_OWN_ROW: &str = "a marker and its row are written together";
 /// One search stops after about this many bytes, which take about a millisecond.
 const MAX_SEARCH_BYTES: usize = 256 << 10;
 /// What a row costs a search beside its postings.
@@ -151,13 +152,41 @@ impl PostingIndex {
         rows.iter().flat_map(|(_, row)| decode_postings(row)).collect()
     }
 
-    fn write_batch(&mut self, store: &mut Store) {
+    /// Removes every item from `first_item` on, so that those numbers can be posted again.
+    pub fn truncate_items(&mut self, store: &mut Store, first_item: u64) {
+        let mut postings = self.take_partial_batch(store);
+        for bucket in 0..1 << BUCKET_BITS {
+            let build_key = |last_item| self.build_key(RowKind::Bucket, bucket, last_item);
+            for (key, row) in store.scan(&build_key(first_item), &build_key(u64::MAX), usize::MAX) {
+                store.delete(&key);
+                postings.extend(decode_postings(&row));
+                for marker in decode_postings(&row).filter(|it| it.get_item() == OWN_ROW_MARKER) {
+                    let key =
+                        self.build_key(RowKind::Own, marker.get_tag(), read_trailing_number(&key));
+                    postings.extend(decode_postings(&store.get(&key).expect(HAS_OWN_ROW)));
+                    store.delete(&key);
+                }
+            }
+        }
+        // Those that remain are of one batch.
+        postings.retain(|posting| posting.get_item() < first_item);
+        postings.sort_by_key(|posting| posting.get_item());
+        self.pending = postings;
+    }
+
+    /// Removes the batch that is not full yet from memory and from the store.
+    fn take_partial_batch(&mut self, store: &mut Store) -> Vec<Posting> {
         let mut postings = self.read_chunks(store, self.full_chunk_count);
         postings.append(&mut self.pending);
         for chunk in 0..self.full_chunk_count + self.stored_count.div_ceil(CHUNK_POSTINGS) {
             store.delete(&self.build_chunk_key(chunk));
         }
         (self.full_chunk_count, self.stored_count) = (0, 0);
+        postings
+    }
+
+    fn write_batch(&mut self, store: &mut Store) {
+        let mut postings = self.take_partial_batch(store);
         let last_item = postings.last().expect("the batch is full").get_item();
         postings.sort_by_key(|posting| posting.get_tag());
         let mut row = Vec::new();
@@ -227,7 +256,7 @@ impl PostingIndex {
                 let marker = Posting::new(tag, OWN_ROW_MARKER);
                 if decode_postings(&row).any(|posting| posting.0 == marker.0) {
                     let own_row = store.get(&self.build_key(RowKind::Own, tag, last_item));
-                    let own_row = own_row.expect("a marker and its row are written together");
+                    let own_row = own_row.expect(HAS_OWN_ROW);
                     byte_count += own_row.len();
                     search.add_postings(decode_postings(&own_row));
                 } else {

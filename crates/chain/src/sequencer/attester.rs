@@ -34,7 +34,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Spaces the handovers of a group in which no replica has the key.
 const MISSING_KEY_DELAY: Duration = Duration::from_secs(2);
 /// The attester fetches retirement proofs as a client of its own.
-const ATTESTER_CLIENT: ClientId = ClientId(u64::MAX);
+pub const ATTESTER_CLIENT: ClientId = ClientId(u64::MAX);
 
 /// A refusal that sending the same again cannot change while the registry stays at its version.
 #[derive(Debug)]

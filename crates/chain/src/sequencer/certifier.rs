@@ -14,6 +14,7 @@ use futures::StreamExt;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use tokio::sync::broadcast;
 
+use super::abandonment::abandon_forged_epochs;
 use super::attester::{Attester, Refusal};
 use super::{Chain, Interruption, Progress, Sequencer};
 use crate::state::EpochReader;
@@ -34,6 +35,7 @@ pub async fn run_certifier(
         let Some(Refusal { registry_version, reason, cause }) = refusal else { continue };
         chain.report_refusal(reason, &cause);
         sequencer.refusal.send_replace(Some(cause));
+        abandon_forged_epochs(chain, sequencer.get_certified_height()).await?;
         let next_version = RegistryVersion(registry_version.0 + 1);
         while chain.context.registry.fetch_version(next_version).await.is_none() {
             tokio::time::sleep(REGISTRY_POLL_INTERVAL).await;

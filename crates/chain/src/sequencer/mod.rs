@@ -4,6 +4,7 @@
 //! The [`sealer`] commits the draft, and the [`certifier`] gets it checked and certified. Nothing
 //! here outlives the term, so a request is either in a committed epoch or nowhere.
 
+mod abandonment;
 mod attester;
 mod call_gate;
 mod certification;

@@ -52,7 +52,7 @@ pub async fn recover_certification(chain: &Chain) -> Result<Certification, Inter
 }
 
 /// Retries until the aggregator answers and its registry version is known here.
-async fn fetch_view(chain: &Chain) -> ChainView {
+pub async fn fetch_view(chain: &Chain) -> ChainView {
     loop {
         match chain.context.aggregator.call(GetChain { chain: chain.id }).await {
             Ok(view) => {

@@ -8,7 +8,7 @@ use buttonwood_protocol::{
 use bytes::Bytes;
 use lz4_flex::block::{compress_prepend_size, decompress_size_prepended, uncompressed_size};
 
-use super::RefusalChanges;
+use super::{Abandonment, RefusalChanges};
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
 
@@ -24,6 +24,7 @@ pub enum Command {
         entry: EpochEntry,
         refusals: RefusalChanges,
     },
+    Abandon(Abandonment),
 }
 
 impl Command {

@@ -1,5 +1,8 @@
 //! The chain's state machine: applies each committed entry to the ledger, maps, indexes and archive.
 
+mod abandonment;
+mod rewind;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +19,7 @@ use buttonwood_runtime::join_computations;
 use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
+pub use self::abandonment::Abandonment;
 use super::archived_epoch::{EncodedOperations, archive_epoch};
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
 use super::{Command, DraftLedger, Epoch, EpochEntry, WalletIndex};
@@ -230,7 +234,7 @@ fn index_operations(store: &mut Store, operations: &[SignedOperation], height: H
 }
 
 impl StateMachine for ChainMachine {
-    /// `None` for a policy, and for an epoch that was built on another header.
+    /// `None` for a policy, an abandonment, and for an epoch that was built on another header.
     type Output = Option<Arc<Epoch>>;
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output {
@@ -243,6 +247,10 @@ impl StateMachine for ChainMachine {
                     refusals.write_to(store);
                     self.apply_entry(store, entry)
                 }),
+            Command::Abandon(abandonment) => {
+                self.abandon_epochs(store, &abandonment);
+                None
+            }
             Command::SetPolicy(next) => {
                 if self.policy.borrow().version.checked_add(1) == Some(next.version) {
                     tables::POLICY.put(store, &(), &next);

@@ -18,7 +18,7 @@ pub use entry::{Command, EpochEntry};
 pub use epoch::Epoch;
 pub use epoch_reader::EpochReader;
 pub use ledger::DraftLedger;
-pub use machine::ChainMachine;
+pub use machine::{Abandonment, ChainMachine};
 pub use refusal::{Refusal, RefusalChanges, list_refusals};
 pub use wallet_index::{EntryLocation, WalletIndex};
 

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use buttonwood_messages::listing::{EntryId, EntryKind};
-use buttonwood_protocol::{Action, Address, ChainId, ExecutedEpoch, Exit, Height, SignedOperation};
+use buttonwood_protocol::{
+    Action, Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height, SignedOperation,
+};
 use buttonwood_storage::{Direction, PostingIndex, PostingMatches, PostingQuery, Store};
 
 use super::tables::{ENTRY_INDEX_PREFIX, RECIPIENT_INDEX_PREFIX};
@@ -105,6 +107,12 @@ impl WalletIndex {
             let key = build_recipient_key(exit.destination, exit.payment.recipient);
             self.recipients.add_item(store, exit.position.0, &[&key]);
         }
+    }
+
+    /// Removes the entries and exits of every epoch above `header`.
+    pub fn truncate_epochs(&mut self, store: &mut Store, header: &EpochHeader) {
+        self.entries.truncate_items(store, EntryLocation::compute_id_bound(header.height));
+        self.recipients.truncate_items(store, header.get_next_position().0);
     }
 
     pub fn search_entries(

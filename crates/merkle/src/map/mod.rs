@@ -99,6 +99,19 @@ impl MerkleMap {
         Ok(())
     }
 
+    /// Lists the entries that are in memory.
+    pub fn list_loaded_entries(&self) -> Vec<(u128, u128)> {
+        let (mut entries, mut stack) = (Vec::new(), Vec::from_iter(&self.root));
+        while let Some(node) = stack.pop() {
+            let Node::Loaded(node) = node else { continue };
+            match &node.content {
+                Content::Leaf { key, value } => entries.push((*key, *value)),
+                Content::Branch { children, .. } => stack.extend(children),
+            }
+        }
+        entries
+    }
+
     /// Starts to note the nodes that operations visit.
     pub fn start_recording(&mut self) {
         self.recorded_root = self.root.as_mut().map(Node::compute_hash);

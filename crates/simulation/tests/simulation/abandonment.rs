@@ -120,6 +120,8 @@ fn abandon_forged_claim(seed: u64, sequence: u64, inject_fault: impl FnOnce(&mut
     inject_fault(&mut cluster);
     assert_eq!(read_thief_wallet(&mut cluster), (Amount(70), vec![Amount(30)]));
     assert!(!cluster.wait_for_task("ending the forged claim's call", forged_claim));
+    // The source learns of the rotation with its next certificate.
+    cluster.simulation.run_for(4 * SECOND);
     // This credits the real exit at the forged claim's position, and audits both chains.
     let outcome = settle_and_check(&mut cluster);
     let replayed = &outcome.epochs[DESTINATION.0 as usize][..committed_height.0 as usize];

@@ -87,3 +87,28 @@ fn searches_find_each_posting_once_in_order() {
         assert!(search_count > 1, "the work of one search is bounded");
     }
 }
+
+#[test]
+fn truncation_removes_exactly_the_later_items_across_batches() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open_native_store(directory.path());
+    let (mut index, mut item_count) = (PostingIndex::load(&store, PREFIX), 0);
+    for first_item in [39_999, 32_767, 32_766, 20_000, 300, 0] {
+        add_items(&mut index, &mut store, item_count..40_000);
+        index.prepare_flush(&mut store);
+        index.truncate_items(&mut store, first_item);
+        index.prepare_flush(&mut store);
+        (index, item_count) = (PostingIndex::load(&store, PREFIX), first_item);
+        for key in [0u32, 5, 1_000] {
+            let expected = (0..first_item).filter(|item| list_keys(*item).contains(&key));
+            let query = PostingQuery {
+                key: &key.to_be_bytes(),
+                items: 0..u64::MAX,
+                direction: Direction::Ascending,
+                max_count: 4_000,
+                is_selected: &|_| true,
+            };
+            assert_eq!(search_to_end(&index, &store, query).0, Vec::from_iter(expected));
+        }
+    }
+}

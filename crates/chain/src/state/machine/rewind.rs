@@ -1,0 +1,123 @@
+//! Moves the machine to another height: back by undoing archived epochs, and forward by executing
+//! their records again. Neither changes the claim policy or a recorded refusal.
+
+use std::sync::Arc;
+
+use buttonwood_protocol::{
+    Certificate, CheckpointInclusion, EpochRecord, Gap, Height, Position, TokenOperation,
+};
+use buttonwood_storage::Store;
+
+use super::ChainMachine;
+use crate::state::tables::{self, StoredNodes, decode_value};
+use crate::state::{DraftLedger, Epoch, EpochEntry};
+
+/// An epoch, with the certificates of earlier epochs that its entry stored.
+pub struct ReplayableEpoch {
+    pub record: EpochRecord,
+    pub inclusions: Vec<CheckpointInclusion>,
+}
+
+fn read_record(store: &Store, height: Height) -> Vec<u8> {
+    store.get_archive().read_record(tables::locate_epoch(store, height).record)
+}
+
+impl ChainMachine {
+    /// Undoes every epoch above `height`, and passes each to `keep_epoch`, the latest first. Their
+    /// bytes stay in the archive, where nothing refers to them.
+    pub fn rewind_to(
+        &mut self,
+        store: &mut Store,
+        height: Height,
+        mut keep_epoch: impl FnMut(ReplayableEpoch),
+    ) {
+        while self.get_header().height > height {
+            keep_epoch(self.revert_epoch(store));
+        }
+        self.wallet_index.truncate_epochs(store, self.state.get_header());
+        // A cursor that stayed above a source's last claim would skip that source's next exits.
+        for (source, cursor) in std::mem::take(&mut self.delivery_cursors) {
+            let open_gap = self.find_gap(store, source, Position(Gap::OPEN_END.0 - 1));
+            self.delivery_cursors.insert(source, cursor.min(open_gap.start));
+        }
+    }
+
+    fn revert_epoch(&mut self, store: &mut Store) -> ReplayableEpoch {
+        let record: EpochRecord = decode_value(&read_record(store, self.get_header().height));
+        let reverted = record.witness.revert(&mut self.state, &StoredNodes(store));
+        let reverted = reverted.expect("the archive holds the witness of the applied header");
+        self.header_hash = reverted.header.previous_hash;
+
+        let mut changes = DraftLedger::default();
+        let mut ledger = self.open_ledger(changes.overlay_store(store));
+        for signed in record.operations.iter().rev() {
+            ledger.revert_operation(signed.compute_sender(), &signed.operation);
+        }
+        reverted.credits.iter().for_each(|credit| ledger.revert_credit(&credit.payment));
+        drop(ledger);
+        changes.into_changes().0.write_to(store);
+        for operation in &record.witness.input.token_operations {
+            if let TokenOperation::Create { index, .. } = operation {
+                tables::SUPPLIES.delete(store, index);
+            }
+        }
+
+        for signed in &record.operations {
+            let key = (signed.compute_sender(), signed.operation.transfer_id);
+            tables::OPERATIONS.delete(store, &key);
+        }
+        for credit in &reverted.credits {
+            tables::CLAIM_RUNS.delete(store, &(credit.source, credit.position));
+        }
+        if let Some(exit) = reverted.exits.last() {
+            tables::EXIT_EPOCHS.delete(store, &exit.position);
+        }
+        tables::EPOCHS.delete(store, &reverted.header.height);
+        self.unstored_epochs.pop_back();
+        let heights = self.get_header().stored_height.0 + 1..=reverted.header.stored_height.0;
+        let mut inclusions = Vec::from_iter(
+            heights.rev().map(|height| self.take_certificate(store, Height(height))),
+        );
+        inclusions.reverse();
+        ReplayableEpoch { record, inclusions }
+    }
+
+    /// Undoes the storing of the latest stored certificate, which is at `height`.
+    fn take_certificate(&mut self, store: &mut Store, height: Height) -> CheckpointInclusion {
+        let location = tables::CERTIFICATES.get(store, &height).expect("the height is stored");
+        tables::CERTIFICATES.delete(store, &height);
+        let epoch = Epoch::from_archive(&read_record(store, height));
+        for delivery in epoch.list_deliveries() {
+            tables::DELIVERY_EPOCHS.delete(store, &delivery);
+        }
+        self.unstored_epochs.push_front(Arc::new(epoch));
+        decode_value::<Certificate>(&store.get_archive().read_record(location)).inclusion
+    }
+
+    /// Applies the claims and operations of `epoch`, in their order and with its timestamp, as the
+    /// next epoch. It leaves out each operation that the ledger now refuses.
+    pub fn replay_epoch(&mut self, store: &mut Store, epoch: ReplayableEpoch) -> Arc<Epoch> {
+        let EpochRecord { witness, mut operations } = epoch.record;
+        let (input, mut changes) = (witness.input, DraftLedger::default());
+        let mut ledger = self.open_ledger(changes.overlay_store(store));
+        for claims in input.claims.iter().flat_map(|claims| &claims.sources) {
+            claims.exits.iter().for_each(|exit| ledger.apply_credit(&exit.payment));
+        }
+        operations.retain(|signed| {
+            let sender = signed.compute_sender();
+            ledger.apply_operation(sender, &signed.operation, input.timestamp_ms).is_ok()
+        });
+        drop(ledger);
+        let entry = EpochEntry {
+            parent_hash: self.header_hash,
+            timestamp_ms: input.timestamp_ms,
+            registry_version: input.registry_version,
+            inclusions: epoch.inclusions,
+            delivery_cursors: Vec::new(),
+            claims: input.claims,
+            operations,
+            ledger_changes: changes.into_changes().0,
+        };
+        self.apply_entry(store, entry)
+    }
+}
