@@ -161,7 +161,9 @@ impl From<ClaimError> for ApiError {
     fn from(error: ClaimError) -> Self {
         let code = match error {
             ClaimError::TooManyExits(_) => ErrorCode::RequestTooLarge,
-            ClaimError::ExitsNotIncluded { .. } => ErrorCode::InvalidProof,
+            ClaimError::ExitsNotIncluded { .. } | ClaimError::InvalidRanges => {
+                ErrorCode::InvalidProof
+            }
             ClaimError::Uncertified(CertificateError::UnknownRegistryVersion(_)) => {
                 ErrorCode::UnknownRegistryVersion
             }

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::{PartialLog, compute_root_from_proof};
 
 use crate::limits::MAX_BUNDLE_EXITS;
+use crate::nullifier_set::check_range;
 use crate::{
     CertificateError, ChainId, CheckpointCache, CheckpointInclusion, ExecutedEpoch, Exit,
     ExitSummary, Hash, Height, Payment, Position, Registry,
@@ -55,6 +56,8 @@ pub enum ClaimError {
     TooManyExits(usize),
     #[error("the exits are not included in epoch {height} of chain {chain}")]
     ExitsNotIncluded { chain: ChainId, height: Height },
+    #[error("the ranges of the exits are invalid or overlap")]
+    InvalidRanges,
     #[error("the source epoch is not certified: {0}")]
     Uncertified(#[from] CertificateError),
 }
@@ -113,6 +116,15 @@ impl ClaimBundle {
         let leaves = self.iterate_exits().map(|exit| exit.compute_leaf_hash());
         verify_exit_leaves(&self.source, positions, leaves, &self.exit_proof)?;
         self.inclusion.verify(&self.source.compute_header_hash(), registry, cache)?;
+        // Only a forged checkpoint certifies such ranges, and no replica could apply their claims.
+        let source = self.source.chain;
+        let is_valid =
+            |exit: &ClaimedExit| check_range(source, exit.range_start, exit.position).is_ok();
+        if !self.exits.iter().all(is_valid)
+            || !self.exits.is_sorted_by(|left, right| left.position < right.range_start)
+        {
+            return Err(ClaimError::InvalidRanges);
+        }
         Ok(VerifiedClaims(self))
     }
 }

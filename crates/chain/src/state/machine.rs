@@ -1,7 +1,7 @@
 //! The chain's state machine: applies each committed entry to the ledger, maps, indexes and archive.
 
 mod abandonment;
-mod rewind;
+pub(super) mod rewind;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -10,6 +10,8 @@ mod ledger;
 mod machine;
 mod refusal;
 pub mod tables;
+#[cfg(test)]
+pub mod testing;
 mod wallet_index;
 
 pub use archived_epoch::ArchivedEpoch;

@@ -223,3 +223,13 @@ fn an_epoch_that_was_certified_before_the_rotation_is_kept_although_the_reply_wa
     assert_eq!(read_thief_wallet(&mut cluster).1, [FORGED_AMOUNT]);
     assert_eq!(cluster.list_halts(), [""; 0]);
 }
+
+#[test]
+fn a_forged_exit_with_an_invalid_range_is_refused_and_stops_no_replica() {
+    let (mut cluster, _, mut bundle) = prepare_forgery(5);
+    bundle.exits[0].range_start = bundle.exits[0].position.next();
+    let bundle = forge_bundle(&mut cluster, bundle, 1);
+    let claim = commit_request(&mut cluster, SubmitClaim { bundle });
+    assert!(!cluster.wait_for_task("claiming", claim));
+    assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 1);
+}

@@ -121,3 +121,29 @@ impl ChainMachine {
         self.apply_entry(store, entry)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::testing::TestChain;
+
+    #[test]
+    fn rewinding_restores_every_row_and_replaying_every_header() {
+        let mut chain = TestChain::new();
+        let mut states = vec![(chain.list_rows(), chain.machine.header_hash)];
+        for _ in 0..12 {
+            chain.apply_epoch(3);
+            states.push((chain.list_rows(), chain.machine.header_hash));
+        }
+        let mut epochs = Vec::new();
+        for height in [12, 11, 7, 6, 1, 0] {
+            chain.machine.rewind_to(&mut chain.store, Height(height), |epoch| epochs.push(epoch));
+            let state = (chain.list_rows(), chain.machine.header_hash);
+            assert!(state == states[height as usize], "height {height}");
+        }
+        for (_, header_hash) in &states[1..] {
+            chain.machine.replay_epoch(&mut chain.store, epochs.pop().unwrap());
+            assert_eq!(chain.machine.header_hash, *header_hash);
+        }
+    }
+}

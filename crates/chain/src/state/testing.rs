@@ -1,0 +1,81 @@
+//! A machine on a temporary store, and epochs with every kind of item for it.
+
+use std::sync::Arc;
+
+use buttonwood_protocol::testing::{TOKEN, TestNetwork, build_withdrawal, derive_key};
+use buttonwood_protocol::{
+    Action, Address, Amount, ChainId, ClaimMode, EpochRecord, NodeId, Operation, Output, Position,
+    PrunedState, TokenOperation, TransferId, Witness,
+};
+use buttonwood_replication::StateMachine;
+use buttonwood_runtime::Host;
+use buttonwood_storage::{DataDirectory, DirectoryIdentity, Key, Store, Value};
+
+use super::machine::rewind::ReplayableEpoch;
+use super::{ChainMachine, Epoch};
+
+pub struct TestChain {
+    pub machine: ChainMachine,
+    pub store: Store,
+    network: TestNetwork,
+    _directory: tempfile::TempDir,
+}
+
+impl TestChain {
+    /// Returns chain 0 at its genesis. Chain 1 is the source of its claims.
+    pub fn new() -> Self {
+        let network = TestNetwork::new(3, Amount(1 << 40), Position(7));
+        let identity =
+            DirectoryIdentity { network: network.registry.get_network(), node: NodeId::Operator };
+        let path = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(&Host::real(), path.path(), identity).unwrap();
+        let mut store = Store::open(&directory).unwrap();
+        let machine = ChainMachine::from_genesis(&network.chain_geneses[0], &mut store);
+        Self { machine, store, network, _directory: path }
+    }
+
+    /// Applies an epoch with `count` claims, each after a gap, and as many operations of each kind.
+    /// Every second epoch stores the certificates of those before it.
+    pub fn apply_epoch(&mut self, count: u8) -> Arc<Epoch> {
+        let header = self.machine.get_header().clone();
+        let height = header.height.next().0;
+        let exits = vec![build_withdrawal(0, height.into()); 2 * usize::from(count)];
+        let bundles = self.network.certify_withdrawals(1, exits).into_iter().skip(1).step_by(2);
+        let mut input = self.network.build_input(0, bundles.collect(), Vec::new());
+        input.timestamp_ms += height;
+        let list_actions = |item: u8| {
+            let (recipient, token, amount) = (Address([item; 20]), TOKEN, Amount(height.into()));
+            let (destination, claim_mode) =
+                (ChainId(1 + u32::from(item % 2)), ClaimMode::Automatic);
+            let (index, cap) = ((height as u32) << 8 | u32::from(item), Amount(1 << 40));
+            let output = Output { destination, recipient, token, amount, claim_mode };
+            [
+                Action::Withdraw { outputs: vec![output] },
+                Action::Transfer { recipient, token, amount },
+                Action::Issue {
+                    recipient,
+                    operation: TokenOperation::Create { index, amount, cap },
+                },
+                Action::Issue { recipient, operation: TokenOperation::Mint { index, amount } },
+            ]
+        };
+        let operations = (0..).zip((0..count).flat_map(list_actions)).map(|(index, action)| {
+            let transfer_id = TransferId((u128::from(height) << 64 | index).to_be_bytes());
+            Operation { chain: ChainId(0), transfer_id, valid_until_ms: u64::MAX, action }
+                .sign(self.network.registry.get_network(), &derive_key("wallet", 0))
+        });
+        let operations = operations.collect();
+        let unstored = self.machine.get_unstored_epochs().iter().map(|epoch| epoch.get_header());
+        let headers = Vec::from_iter(unstored.filter(|_| height.is_multiple_of(2)));
+        let inclusions = self.network.certify_headers(&headers);
+        let (frontier, balances, nullifiers, exit_cursors) = Default::default();
+        let previous = PrunedState { header, frontier, balances, nullifiers, exit_cursors };
+        let record = EpochRecord { witness: Witness::new(previous, input), operations };
+        self.machine.replay_epoch(&mut self.store, ReplayableEpoch { record, inclusions })
+    }
+
+    pub fn list_rows(&mut self) -> Vec<(Key, Value)> {
+        self.machine.prepare_flush(&mut self.store);
+        self.store.scan(&[1], &[u8::MAX], usize::MAX)
+    }
+}
