@@ -76,7 +76,14 @@ impl Client {
         let mut reading = PolicyReading { result, finished_at: Instant::now() };
         if check(&reading).is_err() {
             // A token may have been listed since the last fetch of the registry.
-            self.get_network_info().await?;
+            let is_stale = self.get_network_info().await?.checkpoint.is_none();
+            let depends_on_listings = reading.result.as_ref().is_ok_and(|policy| {
+                policy.accepted_tokens.is_none() && !policy.blocked_sources.contains(&source)
+            });
+            if is_stale && depends_on_listings && check(&reading).is_err() {
+                let message = "cannot ask the aggregator whether the token is listed";
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
+            }
             reading.finished_at = Instant::now();
         }
         check(cached.insert(reading))

@@ -56,8 +56,19 @@ export class DestinationChecker {
       if (!check(await this.#readPolicy(destination, MAX_POLICY_AGE_MS))) return undefined;
       const reading = await this.#readPolicy(destination, 0);
       // A token may have been listed since the last fetch of the registry.
-      await this.#caller.call((service) => this.#verifier.refreshNetworkInfo(service), options);
-      return check(reading);
+      const isStale = await this.#caller.call(async (service, signal) => {
+        const info = await service.getNetworkInfo({}, { signal });
+        this.#verifier.acceptNetworkInfo(info);
+        return info.encodedCheckpoint.length === 0;
+      }, options);
+      const dependsOnListings =
+        reading.kind === "policy" &&
+        reading.policy.acceptsListedTokens &&
+        !reading.policy.blockedSources.includes(source);
+      const refusal = check(reading);
+      return refusal && isStale && dependsOnListings
+        ? createUnavailableError("cannot ask the aggregator whether the token is listed")
+        : refusal;
     });
     const refusals = await Promise.all(checks);
     options.signal?.throwIfAborted();

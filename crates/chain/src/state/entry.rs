@@ -8,9 +8,9 @@ use buttonwood_protocol::{
 use bytes::Bytes;
 use lz4_flex::block::{compress_prepend_size, decompress_size_prepended, uncompressed_size};
 
-use super::{Abandonment, RefusalChanges};
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
+use super::{Abandonment, RefusalChanges};
 
 const IS_COMPRESSED: &str = "a checksummed command has the format in which it was proposed";
 

@@ -324,3 +324,17 @@ async fn remote_url_needs_the_network_id() {
     let settings = ClientSettings { expected_network, ..ClientSettings::default() };
     assert!(Client::connect(&urls, settings).await.is_ok());
 }
+
+#[tokio::test]
+async fn an_unlisted_token_is_refused_for_good_only_under_the_latest_registry() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let token = TokenId { issuer: ChainId(0), index: 9 };
+    let output = Output { token, claim_mode: ClaimMode::Automatic, ..build_output(1, 5) };
+    for (is_down, expected) in [(true, ErrorCode::Unavailable), (false, ErrorCode::RefusedByPolicy)]
+    {
+        server.lock_state().is_aggregator_down = is_down;
+        let error = client.check_destinations(ChainId(0), [&output]).await.unwrap_err();
+        assert_eq!(error.code, expected);
+    }
+}

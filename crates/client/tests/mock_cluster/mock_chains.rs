@@ -200,6 +200,7 @@ impl MockChains {
                 header_hash: [9; 32],
                 certified_height: self.get_height(chain),
             }),
+            ChainRequest::GetClaimPolicy(_) => ChainReply::GetClaimPolicy(Default::default()),
             request => panic!("the mock chain does not serve {request:?}"),
         })
     }
