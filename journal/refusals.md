@@ -28,7 +28,7 @@ they get `OVERLOADED` with the cause, and `EXPIRED` later. Owners are not stored
 
 ## The other final errors
 
-Listing every final error found five that were not about the ledger:
+Listing every final error found seven that were not about the ledger:
 
 | Error | Could execute later because | Now |
 |---|---|---|
@@ -37,6 +37,8 @@ Listing every final error found five that were not about the ledger:
 | `WRONG_CHAIN` from another chain's replica | A gateway accepts the same bytes | Retriable |
 | `UNKNOWN_CHAIN`, and `NOT_FOUND` for a chain that runs other software | The chain is admitted, or has its own API | Retriable |
 | The TypeScript SDK gave a whole request's error to each operation in it | The next request succeeds | Retriable |
+| An SDK's own `REFUSED_BY_POLICY`, when it signs an id again after an unknown outcome | The earlier signing is in flight | Retriable until that expires |
+| A signed policy update that skips a version | Its turn comes | Retriable |
 
 A new retriable code would have broken programs that switch servers on `WRONG_CHAIN`, so those errors keep their codes and
 only the `retriable` field changes.
@@ -44,6 +46,5 @@ only the `retriable` field changes.
 ## Strictly later times
 
 An SDK's time estimate can step back when it reads a checkpoint again. One counter for all signings, raised by a millisecond each, would
-run ahead of the clock above 1,000 signings a second. The Rust SDK keeps the last time for each 16-bit hash of an id.
-The TypeScript SDK lets callers choose lifetimes, so a shared slot could lengthen another id's; it keeps exact ids, of the last 32,768 signings at least.
+run ahead of the clock above 1,000 signings a second. Each SDK instead keeps the last time of each id, for at least its last 32,768 signings.
 A new process needs no memory: it reads a checkpoint that is at least as late as the one that certified the refusal.

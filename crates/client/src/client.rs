@@ -29,7 +29,7 @@ pub struct Client {
     pub(crate) caller: Caller,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) policies: Arc<PolicyCache>,
-    pub(crate) signing_times: Arc<SigningTimes>,
+    pub(crate) signing_times: Arc<Mutex<SigningTimes>>,
 }
 
 impl Client {

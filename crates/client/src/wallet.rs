@@ -1,6 +1,5 @@
 //! A wallet's key and address, and the signing of its operations.
 
-use std::hash::BuildHasher;
 use std::time::Duration;
 
 use buttonwood_messages::ApiError;
@@ -8,7 +7,6 @@ use buttonwood_protocol::{
     Action, Address, ChainId, NetworkId, Operation, SecretKey, SignedOperation, TransferId,
 };
 use foldhash::HashMap;
-use parking_lot::Mutex;
 
 use crate::{Client, TransferQuery, TransferStatus};
 
@@ -19,10 +17,29 @@ pub fn generate_transfer_id() -> TransferId {
     TransferId(rand::random())
 }
 
-/// The last `valid_until_ms` that a client chose, by a 16-bit hash of the transfer id. Ids that share
-/// a hash only add a millisecond to each other's time.
+/// Between one and two times this many of a client's latest signings are remembered.
+const MAX_GENERATION_SIGNINGS: usize = 32_768;
+
+/// The last `valid_until_ms` of each transfer id, in the current and in the previous generation.
 #[derive(Default)]
-pub(crate) struct SigningTimes(Mutex<HashMap<u16, u64>>);
+pub(crate) struct SigningTimes([HashMap<TransferId, u64>; 2]);
+
+impl SigningTimes {
+    fn get_last_ms(&self, transfer_id: TransferId) -> Option<u64> {
+        self.0.iter().find_map(|generation| generation.get(&transfer_id).copied())
+    }
+
+    fn choose_next_ms(&mut self, transfer_id: TransferId, default_ms: u64) -> u64 {
+        let last_ms = self.get_last_ms(transfer_id).unwrap_or(0);
+        let valid_until_ms = default_ms.max(last_ms.saturating_add(1));
+        let [current, previous] = &mut self.0;
+        if current.len() >= MAX_GENERATION_SIGNINGS {
+            *previous = std::mem::take(current);
+        }
+        current.insert(transfer_id, valid_until_ms);
+        valid_until_ms
+    }
+}
 
 impl Client {
     /// Returns the time until which a new signing of `transfer_id` is valid:
@@ -30,11 +47,7 @@ impl Client {
     /// A chain's refusal covers every signing of the id up to the refused one's time.
     pub async fn choose_valid_until_ms(&self, transfer_id: TransferId) -> Result<u64, ApiError> {
         let default_ms = self.compute_valid_until_ms(DEFAULT_OPERATION_LIFETIME).await?;
-        let mut times = self.signing_times.0.lock();
-        let hash = times.hasher().hash_one(transfer_id) as u16;
-        let last_ms = times.entry(hash).or_default();
-        *last_ms = default_ms.max(last_ms.saturating_add(1));
-        Ok(*last_ms)
+        Ok(self.signing_times.lock().choose_next_ms(transfer_id, default_ms))
     }
 }
 
@@ -70,7 +83,8 @@ impl Wallet {
     }
 
     /// Signs `action`, valid for [`DEFAULT_OPERATION_LIFETIME`] of checkpoint time. It refuses a
-    /// withdrawal that fails [`Client::check_destinations`], unless `transfer_id` has executed.
+    /// withdrawal that fails [`Client::check_destinations`], unless `transfer_id` has executed. That
+    /// error is retriable until the last signing of the id by `client` has expired.
     pub async fn sign_action(
         &self,
         client: &Client,
@@ -85,10 +99,16 @@ impl Wallet {
                 source: chain,
                 sender: self.address,
                 transfer_id,
-                valid_until_ms: None,
+                valid_until_ms: client.signing_times.lock().get_last_ms(transfer_id),
             };
-            if let TransferStatus::Unknown = client.get_transfer_status(query).await? {
-                return Err(error);
+            match client.get_transfer_status(query).await? {
+                TransferStatus::Unknown if query.valid_until_ms.is_some() => {
+                    let message =
+                        format!("{}; an earlier signing may still execute", error.message);
+                    return Err(ApiError { message, is_undecided: true, ..error });
+                }
+                TransferStatus::Unknown | TransferStatus::Expired => return Err(error),
+                _ => {}
             }
         }
         let valid_until_ms = client.choose_valid_until_ms(transfer_id).await?;

@@ -147,7 +147,14 @@ export class Client {
     const refusal = await this.#destinationChecker.findRefusal(chain, action, options);
     if (refusal) {
       const query = { source: chain, sender: getAddress(wallet.publicKey), transferId };
-      if ((await this.getTransferStatus(query, options)).stage < Stage.COMMITTED) throw refusal;
+      const lastMs = this.#signingTimes.getLastValidUntilMs(transferId);
+      const timedQuery = { ...query, validUntilMs: lastMs ?? 0n };
+      const { stage } = await this.getTransferStatus(timedQuery, options);
+      if (stage === Stage.UNKNOWN && lastMs !== undefined) {
+        const reason = `${refusal.reason}; an earlier signing may still execute`;
+        throw new ButtonwoodError(refusal.code, reason, { retriable: true });
+      }
+      if (stage < Stage.COMMITTED) throw refusal;
     }
     const timeMs =
       this.#verifier.estimateTimeMs() ??

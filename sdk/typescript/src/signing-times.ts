@@ -4,20 +4,26 @@
 /** Between one and two times this many of the latest signings are remembered. */
 const MAX_GENERATION_SIZE = 32_768;
 
+const normalizeId = (transferId: string) => transferId.trim().toLowerCase();
+
 export class SigningTimes {
   #current = new Map<string, bigint>();
   #previous = new Map<string, bigint>();
 
+  getLastValidUntilMs(transferId: string): bigint | undefined {
+    const key = normalizeId(transferId);
+    return this.#current.get(key) ?? this.#previous.get(key);
+  }
+
   /** Returns `requestedMs`, unless `transferId` has been signed with that time or a later one. */
   chooseValidUntilMs(transferId: string, requestedMs: bigint): bigint {
-    const key = transferId.trim().toLowerCase();
-    const lastMs = this.#current.get(key) ?? this.#previous.get(key) ?? -1n;
+    const lastMs = this.getLastValidUntilMs(transferId) ?? -1n;
     const validUntilMs = requestedMs > lastMs ? requestedMs : lastMs + 1n;
     if (this.#current.size >= MAX_GENERATION_SIZE) {
       this.#previous = this.#current;
       this.#current = new Map();
     }
-    this.#current.set(key, validUntilMs);
+    this.#current.set(normalizeId(transferId), validUntilMs);
     return validUntilMs;
   }
 }

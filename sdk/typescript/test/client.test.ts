@@ -236,7 +236,11 @@ test("a withdrawal that its destination would refuse is not signed", async (cont
   const { transferId } = signed.operation;
   const repeated = await fresh.signAction(alice, 0, withdrawal, { transferId });
   assert.deepEqual(await fresh.submit(repeated), receipt);
-  await fresh.signAction(alice, 0, buildWithdrawal(alice.address, [1n], "manual"));
+  const pending = await fresh.signAction(alice, 0, buildWithdrawal(alice.address, [1n], "manual"));
+  await assert.rejects(
+    fresh.signAction(alice, 0, withdrawal, { transferId: pending.operation.transferId }),
+    { code: "REFUSED_BY_POLICY", retriable: true },
+  );
   await setPolicy("--accept-listed");
   await fresh.signAction(alice, 0, withdrawal);
 });

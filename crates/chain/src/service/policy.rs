@@ -34,7 +34,12 @@ impl Call<'_> {
             "the update is for version {}, but the policy of chain {} is at version {}",
             next.version, chain.id, current.version
         );
-        Err(ApiError::new(ErrorCode::InvalidArgument, message))
+        // An update for a later version takes effect if it is sent again in its turn.
+        let is_stale = next.version <= current.version;
+        Err(ApiError::new(
+            if is_stale { ErrorCode::InvalidArgument } else { ErrorCode::Unavailable },
+            message,
+        ))
     }
 
     async fn authorize_update(&self, update: PolicyUpdate) -> Result<VersionedPolicy, ApiError> {

@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Payments, get_replica};
 use crate::harness::{Network, TIMEOUT, TOKEN, withdraw_unchecked};
+use crate::three_chains::build_output;
 
 const SET: &str = "policy set --chain 1 --key alice.key";
 
@@ -64,6 +65,22 @@ async fn policy_needs_the_authority_survives_restarts_and_releases_held_exits() 
     let small = withdraw_held(&network, 3, PolicyHold::BelowMinimum(TOKEN)).await;
     network.run(&format!("{SET} --refuse {TOKEN}")).expect_json();
     let refused = withdraw_held(&network, 7, PolicyHold::UnacceptedToken(TOKEN)).await;
+    let sign_withdrawal = |id| {
+        let outputs = vec![build_output(1, network.alice.get_address(), 1, ClaimMode::Automatic)];
+        let action = buttonwood_protocol::Action::Withdraw { outputs };
+        network.alice.sign_action(client, ChainId(0), id, action)
+    };
+    let [signed_id, new_id] = [(); 2].map(|()| buttonwood_client::generate_transfer_id());
+    client.choose_valid_until_ms(signed_id).await.unwrap();
+    for (id, may_execute) in [(signed_id, true), (new_id, false)] {
+        let error = sign_withdrawal(id).await.unwrap_err();
+        assert_eq!((error.code, error.is_retriable()), (ErrorCode::RefusedByPolicy, may_execute));
+    }
+    let early = VersionedPolicy { version: 99, ..VersionedPolicy::default() };
+    let single_attempt = client.with_retry_policy(buttonwood_client::RetryPolicy::none());
+    let error =
+        single_attempt.set_claim_policy(&network.alice, ChainId(1), early).await.unwrap_err();
+    assert!(error.is_retriable(), "the update becomes valid after version 98: {error}");
     let block = format!("{SET} --accept-listed --block 0");
     let expected = network.run(&block).expect_json();
     assert_eq!(network.run(&block).expect_json(), expected);
