@@ -41,6 +41,62 @@ tests:
             exp_annotations: { summary: The aggregator has signed no checkpoint for over a minute. }
       - { alertname: CheckpointsStopped, eval_time: 10m, exp_alerts: *stopped }
 
+  - name: an undelivered exit alerts once it is overdue at any gateway
+    interval: 1m
+    input_series:
+      - { series: 'buttonwood_delivery_oldest_exit_age_seconds{instance="a"}', values: 10 70 0 }
+      - { series: 'buttonwood_delivery_oldest_exit_age_seconds{instance="b"}', values: 0 0 0 }
+      - { series: 'buttonwood_delivery_chains_without_relayer{instance="a"}', values: 0 2 0 }
+    alert_rule_test:
+      - { alertname: ExitsUndelivered, eval_time: 0m }
+      - { alertname: RelayersUnreachable, eval_time: 0m }
+      - alertname: ExitsUndelivered
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: An automatic exit has waited 1m 10s for its credit. }
+      - alertname: RelayersUnreachable
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "Chains that reach no relayer: 2." }
+      - { alertname: ExitsUndelivered, eval_time: 2m }
+
+  - name: gateways alert when one is cut off from a chain, or when all are down
+    interval: 1m
+    input_series:
+      - { series: 'buttonwood_delivery_unreachable_chains{instance="a"}', values: 3 3 }
+      - { series: 'buttonwood_delivery_unreachable_chains{instance="b"}', values: 0 1 }
+      - { series: 'up{job="buttonwood",role="gateway",instance="a"}', values: 1 1 0 0 }
+      - { series: 'up{job="buttonwood",role="gateway",instance="c"}', values: 0x3 }
+      - { series: 'up{job="buttonwood",role="relayer",instance="d"}', values: 1x3 }
+    alert_rule_test:
+      - alertname: ChainsUnreachable
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "Chains whose sequencer does not serve a: 3." }
+      - { alertname: GatewaysDown, eval_time: 1m }
+      - alertname: GatewaysDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: buttonwood }
+            exp_annotations:
+              summary: No gateway answers, so clients are not served and deliveries are not surveyed.
+
+  - name: a lasting problem of the aggregator alerts with its reason
+    interval: 1m
+    input_series:
+      - { series: 'buttonwood_aggregator_problem{reason="aggregator_restored"}', values: 1 1 }
+      - { series: 'buttonwood_aggregator_problem{reason="checkpoints_stopped"}', values: 1 1 }
+      - { series: 'buttonwood_aggregator_problem{reason="time_lag"}', values: 0 1 }
+    alert_rule_test:
+      - alertname: AggregatorProblem
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, reason: aggregator_restored }
+            exp_annotations: { summary: The aggregator reports aggregator_restored. }
+
   - name: a refusal alerts once with its reason, and a pause or an outage does not
     interval: 15s
     input_series:

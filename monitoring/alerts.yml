@@ -28,6 +28,40 @@ groups:
         annotations:
           summary: The aggregator has signed no checkpoint for over a minute.
 
+      # No chain is named: the source, the destination or the relayers may be at fault.
+      - alert: ExitsUndelivered
+        expr: max by (job) (buttonwood_delivery_oldest_exit_age_seconds) > 12
+        labels: { severity: critical }
+        annotations:
+          summary: An automatic exit has waited {{ $value | humanizeDuration }} for its credit.
+
+      - alert: RelayersUnreachable
+        expr: max by (job) (buttonwood_delivery_chains_without_relayer) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Chains that reach no relayer: {{ $value }}."
+
+      - alert: ChainsUnreachable
+        expr: buttonwood_delivery_unreachable_chains > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Chains whose sequencer does not serve {{ $labels.instance }}: {{ $value }}."
+
+      - alert: GatewaysDown
+        expr: max by (job) (up{job=~"buttonwood.*", role="gateway"}) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: No gateway answers, so clients are not served and deliveries are not surveyed.
+
+      - alert: AggregatorProblem
+        expr: max by (job, reason) (buttonwood_aggregator_problem{reason!="checkpoints_stopped"}) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The aggregator reports {{ $labels.reason }}.
+
       # Only the chain learns of a checker's refusal. A pause is the operator's own decision.
       - alert: EpochRefused
         expr: |

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_messages::health::NetworkProblemKind;
+use buttonwood_messages::health::NetworkProblemKind::{
+    AggregatorHalted, AggregatorRestored, CheckpointsStopped, TimeLag,
+};
 use buttonwood_metrics::{Monitored, Scrape, build_label};
 use buttonwood_protocol::ChainId;
 use buttonwood_replication::Role;
@@ -61,8 +63,14 @@ impl Monitored for AggregatorHandle {
             status.collect_metrics(scrape);
             let help = "Submissions of headers that this replica refused";
             scrape.add_labeled_counter("buttonwood_aggregator_errors", help, &self.0.errors);
-            let problems = self.0.list_problems().await.into_iter();
-            let samples = problems.map(|problem| (build_label("reason", problem.kind), 1.0));
+            let problems = self.0.list_problems().await;
+            let samples =
+                [AggregatorHalted, AggregatorRestored, CheckpointsStopped, TimeLag].map(|kind| {
+                    (
+                        build_label("reason", kind),
+                        problems.iter().any(|problem| problem.kind == kind).into(),
+                    )
+                });
             let help = "1 while the aggregator has a problem, with the reason";
             scrape.add_gauges("buttonwood_aggregator_problem", help, samples);
             let machine = &self.0.replica.lock_state().await.machine;
@@ -90,7 +98,7 @@ impl Monitored for AggregatorHandle {
             self.0.replica.get_status().check_readiness()?;
             let mut problems = self.0.list_problems().await.into_iter();
             // Transfers settle while the time is wrong.
-            let problem = problems.find(|problem| problem.kind != NetworkProblemKind::TimeLag);
+            let problem = problems.find(|problem| problem.kind != TimeLag);
             problem.map_or(Ok(()), |problem| Err(problem.cause))
         })
     }

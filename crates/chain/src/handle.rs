@@ -15,6 +15,7 @@ use buttonwood_runtime::BoxFuture;
 use buttonwood_transport::serve_rpc;
 use tokio::sync::watch;
 
+use crate::health::check_sequencer_readiness;
 use crate::leadership::Phase;
 use crate::metrics::collect_metrics;
 use crate::sequencer::Chain;
@@ -55,12 +56,12 @@ impl Monitored for ChainHandle {
         })
     }
 
-    /// A sequencer that only waits for the hub is ready: restarting it would not help.
     fn check_readiness(&self) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async {
             self.chain.replica.get_status().check_readiness()?;
             match &*self.phase.borrow() {
-                Phase::NotLeading | Phase::Sequencing(_) => Ok(()),
+                Phase::NotLeading => Ok(()),
+                Phase::Sequencing(_) => check_sequencer_readiness(&self.chain),
                 Phase::Recovering => Err("leader: waiting for the aggregator's view".to_owned()),
                 Phase::Halted(cause) => Err(cause.clone()),
             }

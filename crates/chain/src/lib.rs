@@ -6,6 +6,7 @@
 
 mod epoch_cache;
 mod handle;
+mod health;
 mod leadership;
 mod metrics;
 mod sequencer;

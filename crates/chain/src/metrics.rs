@@ -1,22 +1,23 @@
 //! A chain replica's metrics. The counters grow only while the replica is the sequencer.
 
+use std::sync::Arc;
+
+use buttonwood_delivery::DeliveryMonitor;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ReplicaStatus};
 use buttonwood_metrics::{Counter, DurationHistogram, LabeledCounter, Scrape, build_label};
-use buttonwood_protocol::Height;
-use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
+use buttonwood_protocol::Certificate;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::Epoch;
+use crate::health::get_allowed_gap;
 use crate::sequencer::Chain;
-use crate::{Epoch, EpochCadence};
-
-/// At the fixed cadence, two certificates in consecutive 10 s slots are up to twice that apart.
-const DEADLINE_SECONDS: f64 = 10.0;
 
 pub struct ChainMetrics {
-    /// The latest commits, at their height modulo the length.
-    commit_times: Mutex<[Option<(Height, Instant)>; MAX_UNSTORED_EPOCHS as usize]>,
+    pub delivery: Arc<DeliveryMonitor>,
+    /// When this replica last got a certificate as the sequencer.
+    pub certified_at: Mutex<Option<Instant>>,
     certification_time: DurationHistogram,
     epoch_count: Counter,
     operation_count: Counter,
@@ -29,7 +30,8 @@ pub struct ChainMetrics {
 impl Default for ChainMetrics {
     fn default() -> Self {
         Self {
-            commit_times: Mutex::new([None; _]),
+            delivery: Arc::default(),
+            certified_at: Mutex::default(),
             certification_time: DurationHistogram::default(),
             epoch_count: Counter::default(),
             operation_count: Counter::default(),
@@ -41,21 +43,16 @@ impl Default for ChainMetrics {
     }
 }
 
-fn get_slot_index(height: Height) -> usize {
-    (height.0 % MAX_UNSTORED_EPOCHS) as usize
-}
-
 impl ChainMetrics {
     pub fn record_commit(&self, epoch: &Epoch) {
-        let height = epoch.get_header().height;
-        self.commit_times.lock()[get_slot_index(height)] = Some((height, Instant::now()));
+        self.delivery.record_commit(epoch.get_header().height, Instant::now());
     }
 
-    pub fn record_certificate(&self, epoch: &Epoch) {
-        let header = epoch.get_header();
-        let commit = self.commit_times.lock()[get_slot_index(header.height)];
-        if let Some((_, time)) = commit.filter(|(height, _)| *height == header.height) {
-            self.certification_time.observe_duration(time.elapsed());
+    pub fn record_certificate(&self, epoch: &Epoch, certificate: &Certificate) {
+        let (header, now) = (epoch.get_header(), Instant::now());
+        *self.certified_at.lock() = Some(now);
+        if let Some(duration) = self.delivery.record_certificate(certificate, now) {
+            self.certification_time.observe_duration(duration);
         }
         self.epoch_count.inc();
         self.operation_count.inc_by(epoch.batch.content_hashes.len() as u64);
@@ -96,11 +93,9 @@ pub fn collect_metrics(chain: &Chain, status: &ReplicaStatus, scrape: &mut Scrap
     scrape.add_labeled_counter(&build_name("errors"), help, &metrics.errors);
     let help = "Time from an epoch's commit to its certificate";
     scrape.add_histogram(&build_name("certification_seconds"), help, &metrics.certification_time);
+    metrics.delivery.collect_metrics(scrape);
 
-    let max_gap_seconds = match chain.settings.epoch_cadence {
-        EpochCadence::Adaptive => DEADLINE_SECONDS,
-        EpochCadence::Fixed => 2.0 * DEADLINE_SECONDS,
-    };
+    let max_gap_seconds = get_allowed_gap(chain.settings.epoch_cadence).as_secs_f64();
     let chain_label = build_label("chain", chain.id);
     for (name, help, value) in [
         ("is_sequencer", "1 while this replica sequences", f64::from(status.is_sequencer)),

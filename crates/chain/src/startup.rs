@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use crate::handle::get_leader;
 use crate::leadership::{Phase, follow_leadership};
+use crate::metrics::ChainMetrics;
 use crate::sequencer::Chain;
 use crate::state::ChainMachine;
 use crate::{ChainHandle, ChainSettings};
@@ -53,8 +54,10 @@ pub async fn start(
         Replica::start(&context.endpoint, directory, settings.replication.clone(), load_machine)
             .await?;
     let role = replica.watch_role();
-    let publisher = Publisher::start(&context, move || get_leader(&role.borrow()));
-    let (checkpoint_cache, retirement_cache, progress, metrics) = Default::default();
+    let metrics = ChainMetrics::default();
+    let publisher =
+        Publisher::start(&context, metrics.delivery.clone(), move || get_leader(&role.borrow()));
+    let (checkpoint_cache, retirement_cache, progress) = Default::default();
     let chain = Chain {
         id,
         context,

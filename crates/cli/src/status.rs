@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use buttonwood_client::messages::aggregator::ChainStatus;
+use buttonwood_client::messages::health::NetworkProblemKind;
 use buttonwood_client::{
     ApiError, ChainProblem, Client, ErrorCode, NetworkHealth, ProblemKind, ReplicaScope,
     ReplicaStatus, RetryPolicy,
@@ -37,7 +38,7 @@ pub struct StatusArguments {
     /// Ask every chain's replicas, to find dead ones in chains that still settle
     #[arg(long, conflicts_with = "chain")]
     replicas: bool,
-    /// Exit with code 6 if a chain has a problem other than being paused
+    /// Exit with code 6 if the network has a problem, or a chain has one other than being paused
     #[arg(long)]
     check: bool,
 }
@@ -60,7 +61,12 @@ pub async fn run_command(
     printer: Printer,
 ) -> Result<(), Failure> {
     let (client, timeout) = (&connect(options).await?, options.get_timeout());
-    let health = fetch_health(client, &arguments, timeout).await?;
+    let mut health = fetch_health(client, &arguments, timeout).await?;
+    if let Some(chain) = arguments.chain {
+        let survey = &mut health.survey;
+        survey.undelivered_exits.retain(|exit| [exit.source, exit.destination].contains(&chain));
+        survey.unreachable_chains.retain(|unreachable| *unreachable == chain);
+    }
     let statuses = health.status.chains.iter();
     let statuses =
         statuses.filter(|status| arguments.chain.is_none_or(|id| id == status.header.chain));
@@ -75,10 +81,17 @@ pub async fn run_command(
     let is_faulty =
         |row: &&ChainRow| row.get_worst_kind().is_some_and(|kind| kind != ProblemKind::Paused);
     let faulty_count = rows.iter().filter(is_faulty).count();
-    let failure = (arguments.check && faulty_count > 0).then(|| {
-        let message = format!("{faulty_count} of {} chains have a problem", rows.len());
-        Failure::new(FailureClass::Verification, "UNHEALTHY", message)
+    let mut causes = Vec::from_iter(
+        (faulty_count > 0)
+            .then(|| format!("{faulty_count} of {} chains have a problem", rows.len())),
+    );
+    // One chain's check must not depend on what the other chain of a pair does or says.
+    let network_problems = health.list_network_problems().into_iter().filter(|problem| {
+        arguments.chain.is_none() || problem.kind != NetworkProblemKind::ExitsUndelivered
     });
+    causes.extend(network_problems.map(|problem| problem.cause));
+    let failure = (arguments.check && !causes.is_empty())
+        .then(|| Failure::new(FailureClass::Verification, "UNHEALTHY", causes.join("; ")));
     match failure {
         Some(failure) if printer.is_json => Err(failure.with_partial_report(report)),
         failure => {
@@ -174,6 +187,17 @@ fn describe_status(client: &Client, health: &NetworkHealth, rows: &[ChainRow]) -
     };
     let checkpoint = health.status.checkpoint.checkpoint;
     let [exits_per_second, claims_per_second] = health.status.sum_recent_counts().compute_rates();
+    let problems = health.list_network_problems().into_iter();
+    let problems =
+        problems.map(|problem| json!({ "kind": problem.kind.to_string(), "cause": problem.cause }));
+    let exits = health.survey.undelivered_exits.iter().map(|exit| {
+        json!({
+            "source": exit.source.0,
+            "destination": exit.destination.0,
+            "position": exit.position.to_string(),
+            "age_ms": exit.age_ms,
+        })
+    });
     json!({
         "network": client.get_network_id().to_string(),
         "checkpoint_sequence": checkpoint.sequence,
@@ -181,9 +205,16 @@ fn describe_status(client: &Client, health: &NetworkHealth, rows: &[ChainRow]) -
         "registry_version": checkpoint.registry_version.0,
         "exits_per_second": exits_per_second,
         "claims_per_second": claims_per_second,
+        "problems": Vec::from_iter(problems),
+        "oldest_undelivered_exit_age_ms": get_oldest_exit_age_ms(health),
+        "undelivered_exits": Vec::from_iter(exits),
         "chain_counts": Value::from_iter(count_chains(rows)),
         "chains": Vec::from_iter(rows.iter().map(describe_chain)),
     })
+}
+
+fn get_oldest_exit_age_ms(health: &NetworkHealth) -> Option<u64> {
+    health.survey.undelivered_exits.first().map(|exit| exit.age_ms)
 }
 
 fn describe_replica((index, report): (u8, &Result<ReplicaStatus, String>)) -> Value {
@@ -226,9 +257,13 @@ fn render_status(
             checkpoint.registry_version,
             client.get_network_id()
         ),
-        String::new(),
-        format!("chain  {:11}      lag     height   exits/s  claims/s  cause", "state"),
     ];
+    let age_seconds = get_oldest_exit_age_ms(health).map(|age_ms| age_ms as f64 / 1e3);
+    lines.extend(age_seconds.map(|age| format!("oldest undelivered exit: {age:.1} s")));
+    let problems = health.list_network_problems().into_iter();
+    lines.extend(problems.map(|problem| format!("{}: {}", problem.kind, problem.cause)));
+    lines.push(String::new());
+    lines.push(format!("chain  {:11}      lag     height   exits/s  claims/s  cause", "state"));
     let listed_count = if arguments.all { rows.len() } else { rows.len().min(MAX_LISTED_CHAINS) };
     lines.extend(rows[..listed_count].iter().flat_map(render_chain));
     if listed_count < rows.len() {

@@ -6,6 +6,7 @@
 //! delays exits. Nothing here is durable or trusted: the [`ClaimSink`] verifies every bundle.
 
 mod exit_log;
+mod monitor;
 mod ports;
 mod publisher;
 mod shared_state;
@@ -14,7 +15,8 @@ mod subscription;
 pub mod wire;
 
 pub use exit_log::ExitLog;
+pub use monitor::DeliveryMonitor;
 pub use ports::*;
 pub use publisher::Publisher;
-pub use subscriber::run_subscriber;
+pub use subscriber::{MAX_RELAYER_OUTAGE, run_subscriber};
 pub use subscription::{MAX_SUBSCRIPTION_GAPS, Subscription, Violation, compute_bundle_credit};

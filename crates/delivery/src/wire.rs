@@ -139,7 +139,15 @@ pub struct CreditGrant {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Delivery {
     pub subscription_id: u64,
+    pub source_durations: SourceDurations,
     pub bundle: ClaimBundle,
+}
+
+/// How long an epoch's oldest operation took at its source. Unverified, and used only in metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SourceDurations {
+    pub commit_ms: u16,
+    pub certification_ms: u16,
 }
 
 /// From a relayer to a source.
@@ -177,6 +185,7 @@ pub struct EpochExits {
     pub source: ExitSummary,
     pub inclusion: CheckpointInclusion,
     pub path: DeliveryPath,
+    pub source_durations: SourceDurations,
     pub bundles: Vec<PublishedBundle>,
 }
 

@@ -1,10 +1,12 @@
-//! Whether each node runs and has caught up, which decides whether a host may be stopped.
+//! Whether each node runs, has caught up and does its job, which decides whether a host may be stopped.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_messages::health::HealthService;
+use buttonwood_protocol::{CheckerId, GroupId, NodeId};
 use buttonwood_replication::{ReplicaStatus, Role};
+use buttonwood_transport::RpcClient;
 use futures::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
@@ -13,11 +15,13 @@ use crate::{DeploymentError, Operator, list_replicas};
 /// A follower has caught up if it has applied what its group had applied this long before.
 const MAX_LAG: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_REQUESTS: usize = 512;
+/// Exceeds the time after which a node gives up its own readiness check.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NodeHealth {
     Leader,
-    /// A follower that has caught up, or a stateless node that accepts connections.
+    /// A follower that has caught up, or a stateless node that does its job.
     Ready,
     /// Holds the cause.
     NotReady(String),
@@ -49,6 +53,31 @@ async fn map_concurrently<T, F: Future<Output = T>>(
 }
 
 impl Operator {
+    /// Asks the node for its readiness, and a gateway for its survey too. Of that, only the chains
+    /// that the operator hosts count, so that no member can block a rolling restart.
+    async fn check_report(&self, node: NodeId) -> Result<(), String> {
+        // A removed checker has no job.
+        if let NodeId::Checker(id) = node
+            && let Ok(registry) = self.deployment.read_registry()
+            && registry.get_checker_key(CheckerId(id)).is_none()
+        {
+            return Ok(());
+        }
+        let record = self.deployment.get_record(node).map_err(|error| error.to_string())?;
+        self.endpoint.get_directory().insert_record(record);
+        let client = RpcClient::<HealthService>::new(&self.endpoint, node);
+        let report = client.call(&(), REPORT_TIMEOUT).await.map_err(|error| error.to_string())?;
+        report.readiness?;
+        let NodeId::Gateway(_) = node else { return Ok(()) };
+        self.probe_node(node).await?;
+        let survey = report.survey.ok_or("its first survey of the chains has not ended")?;
+        let problems = survey.list_problems(|chain| {
+            let mut replicas = list_replicas(GroupId::Chain(chain));
+            replicas.all(|replica| self.deployment.get_host_name(replica).is_some())
+        });
+        problems.into_iter().next().map_or(Ok(()), |problem| Err(problem.cause))
+    }
+
     pub async fn check_health(&self, nodes: &[NodeId]) -> BTreeMap<NodeId, NodeHealth> {
         let get_status = |replica| self.get_replica_status(replica);
         let mut groups = Vec::from_iter(nodes.iter().copied().filter_map(NodeId::get_group));
@@ -57,17 +86,22 @@ impl Operator {
             &map_concurrently(groups.into_iter().flat_map(list_replicas), get_status).await;
         sleep(MAX_LAG).await;
         let check_node = |node: NodeId| async move {
-            let Some(group) = node.get_group() else {
-                return self
-                    .probe_node(node)
-                    .await
-                    .map_or_else(NodeHealth::NotReady, |()| NodeHealth::Ready);
+            let health = match node.get_group() {
+                Some(group) => {
+                    let status = match &earlier[&node] {
+                        Ok(_) => get_status(node).await,
+                        Err(cause) => Err(cause.clone()),
+                    };
+                    status.map_or_else(NodeHealth::NotReady, |status| {
+                        judge_replica(status, group, earlier)
+                    })
+                }
+                None => NodeHealth::Ready,
             };
-            let status = match &earlier[&node] {
-                Ok(_) => get_status(node).await,
-                Err(cause) => Err(cause.clone()),
-            };
-            status.map_or_else(NodeHealth::NotReady, |status| judge_replica(status, group, earlier))
+            if let NodeHealth::NotReady(_) = health {
+                return health;
+            }
+            self.check_report(node).await.map_or_else(NodeHealth::NotReady, |()| health)
         };
         map_concurrently(nodes.iter().copied(), check_node).await
     }

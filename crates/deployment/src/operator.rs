@@ -25,8 +25,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_GROUPS: usize = 64;
 
 pub struct Operator {
-    deployment: Deployment,
-    endpoint: Endpoint,
+    pub(crate) deployment: Deployment,
+    pub(crate) endpoint: Endpoint,
 }
 
 impl Operator {

@@ -173,6 +173,9 @@ pub async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, Dep
         NodeId::Operator => unreachable!("a validated configuration does not name the operator"),
     };
     monitor.set_sources(sources);
+    let gateway =
+        if let RunningRole::Gateway(server) = &role { Some(server.clone()) } else { None };
+    monitor.start_reporting(gateway);
     Ok(role)
 }
 

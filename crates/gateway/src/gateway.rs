@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use buttonwood_api::proto;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, ClientRequest};
+use buttonwood_messages::health::DeliverySurvey;
 use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, SignedTlsCertificate};
@@ -39,6 +40,8 @@ pub(crate) struct Gateway {
     pub searches: Searches,
     pub status_fetches: SharedFetch<Result<Arc<NetworkStatus>, ApiError>>,
     pub replica_reports: ReplicaReportCache,
+    /// `None` until the first has ended, and on a replica's port.
+    pub survey: tokio::sync::watch::Sender<Option<DeliverySurvey>>,
     pub hub: Hub,
     /// Set before the first call, if the port has a self-signed certificate.
     pub tls_certificate: OnceLock<SignedTlsCertificate>,
@@ -63,6 +66,7 @@ impl Gateway {
             searches: Searches::default(),
             status_fetches: SharedFetch::new(MIN_STATUS_INTERVAL),
             replica_reports: ReplicaReportCache::default(),
+            survey: Default::default(),
             hub: Hub::default(),
             tls_certificate: OnceLock::new(),
         }

@@ -31,6 +31,7 @@ mod settings;
 mod status;
 mod submission;
 mod subscription;
+mod survey;
 mod tls;
 mod unclaimed;
 
@@ -106,6 +107,9 @@ async fn start_server(
     let server = ApiServer::new(Arc::new(backend), settings, tls, is_replica);
     if let Some(certificate) = certificate {
         server.gateway.tls_certificate.get_or_init(|| certificate);
+    }
+    if !is_replica {
+        tokio::spawn(survey::run_surveys(server.gateway.clone()));
     }
     tokio::spawn(server.clone().accept_connections(listener));
     Ok(server)

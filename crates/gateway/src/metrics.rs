@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use buttonwood_messages::health::DeliverySurvey;
 use buttonwood_metrics::{Counter, Monitored, Scrape};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -17,6 +18,35 @@ pub(crate) struct ServerMetrics {
     pub request_count: Counter,
     pub failed_handshake_count: Counter,
     ready_until: Mutex<Option<Instant>>,
+}
+
+impl ApiServer {
+    pub fn get_survey(&self) -> Option<DeliverySurvey> {
+        self.gateway.survey.borrow().clone()
+    }
+}
+
+fn collect_survey_metrics(survey: &DeliverySurvey, scrape: &mut Scrape) {
+    let age_ms = survey.undelivered_exits.first().map_or(0, |exit| exit.age_ms);
+    for (name, help, value) in [
+        (
+            "oldest_exit_age_seconds",
+            "The age of the oldest undelivered automatic exit",
+            age_ms as f64 / 1e3,
+        ),
+        (
+            "unreachable_chains",
+            "Active chains whose sequencer does not serve this gateway",
+            survey.unreachable_chains.len() as f64,
+        ),
+        (
+            "chains_without_relayer",
+            "Active chains whose sequencer reaches no relayer",
+            survey.chains_without_relayer.len() as f64,
+        ),
+    ] {
+        scrape.add_gauge(&format!("buttonwood_delivery_{name}"), help, value);
+    }
 }
 
 impl Monitored for ApiServer {
@@ -36,6 +66,9 @@ impl Monitored for ApiServer {
         scrape.add_labeled_counter("buttonwood_api_refusals", help, admission.get_refusals());
         let help = "Calls to chains that failed as a whole";
         scrape.add_labeled_counter("buttonwood_api_chain_errors", help, &self.gateway.chain_errors);
+        if let Some(survey) = self.get_survey() {
+            collect_survey_metrics(&survey, scrape);
+        }
         if let Some(tls) = &self.tls {
             let (name, help) = ("buttonwood_api_tls_handshake_failures", "Failed TLS handshakes");
             scrape.add_counter(name, help, &metrics.failed_handshake_count);

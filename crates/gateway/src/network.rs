@@ -21,7 +21,7 @@ const INFO_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 impl Gateway {
     /// Callers share a fetch that started after they called, so no gateway shows an earlier state
     /// than a client has already seen.
-    async fn fetch_network_status(&self) -> Result<Arc<NetworkStatus>, ApiError> {
+    pub async fn fetch_network_status(&self) -> Result<Arc<NetworkStatus>, ApiError> {
         let fetch = async { self.backend.fetch_network_status().await.map(Arc::new) };
         self.status_fetches.run_fetch(fetch).await
     }
@@ -33,6 +33,7 @@ impl Gateway {
         let status = Arc::unwrap_or_clone(self.fetch_network_status().await?);
         let mut health = NetworkHealth::from(status);
         self.replica_reports.add_reports(&*self.backend, &mut health, scope).await;
+        health.survey = self.survey.borrow().clone().unwrap_or_default();
         Ok(health)
     }
 

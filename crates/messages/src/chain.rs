@@ -15,6 +15,7 @@ use buttonwood_protocol::{
 use bytes::Bytes;
 
 use crate::call::define_calls;
+use crate::health::{DeliveryReport, GetDeliveryReport};
 use crate::listing::{
     BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, FilterUnclaimed, GetBalanceTree,
     GetPolicyHolds, HistoryPage, ListCertificates, ListExitPositions, ListHistory, ListSenders,
@@ -79,6 +80,7 @@ define_calls! {
     SetClaimPolicy -> VersionedPolicy,
     GetIncomingExits -> Option<ClaimBundle>,
     GetPendingClaim -> Option<Height>,
+    GetDeliveryReport -> DeliveryReport,
 }
 
 /// Answered with one result for each operation, when all have one.

@@ -3,21 +3,22 @@
 //! There is no long-lived registry. Each scrape asks a [`Monitored`] role to add its current values
 //! to a new [`Scrape`], so a value that the role already keeps costs nothing between scrapes.
 
+mod histogram;
+
 use std::fmt::Display;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use buttonwood_runtime::BoxFuture;
 pub use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
+
+pub use crate::histogram::DurationHistogram;
+use crate::histogram::HistogramFamily;
 
 /// The content type of [`Scrape::encode_text`].
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
-const DURATION_BUCKETS_SECONDS: [f64; 12] =
-    [0.001, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
 
 pub trait Monitored: Send + Sync {
     fn collect_metrics<'a>(&'a self, scrape: &'a mut Scrape) -> BoxFuture<'a, ()>;
@@ -45,20 +46,6 @@ impl LabeledCounter {
 
     pub fn add_count(&self, value: &'static str, count: u64) {
         self.counters.get_or_create(&[(self.label, value)]).inc_by(count);
-    }
-}
-
-pub struct DurationHistogram(Histogram);
-
-impl Default for DurationHistogram {
-    fn default() -> Self {
-        Self(Histogram::new(DURATION_BUCKETS_SECONDS))
-    }
-}
-
-impl DurationHistogram {
-    pub fn observe_duration(&self, duration: Duration) {
-        self.0.observe(duration.as_secs_f64());
     }
 }
 
@@ -113,7 +100,19 @@ impl Scrape {
     }
 
     pub fn add_histogram(&mut self, name: &str, help: &str, histogram: &DurationHistogram) {
-        self.0.register(name, help, histogram.0.clone());
+        self.add_histograms(name, help, [(Labels::new(), histogram)]);
+    }
+
+    pub fn add_histograms<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        histograms: impl IntoIterator<Item = (Labels, &'a DurationHistogram)>,
+    ) {
+        let copies = histograms
+            .into_iter()
+            .map(|(labels, histogram)| (labels, histogram.copy_observations()));
+        self.0.register(name, help, HistogramFamily(copies.collect()));
     }
 
     pub fn encode_text(&self) -> String {

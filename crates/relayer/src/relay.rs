@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use buttonwood_metrics::{Monitored, Scrape};
@@ -19,6 +20,7 @@ use crate::source_link::{LinkWakeups, run_source_link};
 pub(crate) struct Relay {
     pub context: NodeContext,
     pub settings: RelayerSettings,
+    pub connected_source_count: AtomicUsize,
     /// Held only for table and queue operations. Decoding, encoding and TLS run outside it.
     state: Mutex<State>,
     linger_wakeup: Notify,
@@ -35,13 +37,30 @@ struct State {
 
 impl Monitored for Relay {
     fn collect_metrics<'a>(&'a self, scrape: &'a mut Scrape) -> BoxFuture<'a, ()> {
+        let count = self.connected_source_count.load(Ordering::Relaxed) as f64;
+        let help = "Chains to whose sequencer the relayer is connected";
+        scrape.add_gauge("buttonwood_relayer_connected_sources", help, count);
         Box::pin(async { self.state.lock().router.collect_metrics(scrape) })
+    }
+
+    /// One unreachable source may be down itself.
+    fn check_readiness(&self) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async {
+            match (
+                self.connected_source_count.load(Ordering::Relaxed),
+                self.state.lock().links.len(),
+            ) {
+                (0, count @ 2..) => Err(format!("it reaches none of {count} chains' sequencers")),
+                _ => Ok(()),
+            }
+        })
     }
 }
 
 impl Relay {
     pub fn new(context: NodeContext, settings: RelayerSettings) -> Self {
-        Self { context, settings, state: Mutex::default(), linger_wakeup: Notify::new() }
+        let (connected_source_count, state, linger_wakeup) = Default::default();
+        Self { context, settings, connected_source_count, state, linger_wakeup }
     }
 
     pub fn modify_router<R>(self: &Arc<Self>, modify: impl FnOnce(&mut Router) -> R) -> R {

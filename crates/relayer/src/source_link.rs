@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use buttonwood_delivery::wire::{
@@ -58,6 +59,7 @@ pub(crate) async fn run_source_link(relay: Arc<Relay>, source: ChainId, wakeups:
     loop {
         let (sender, receiver) = connect_to_sequencer(&relay.context.endpoint, source).await;
         let connected_at = Instant::now();
+        relay.connected_source_count.fetch_add(1, Ordering::Relaxed);
         relay.modify_router(|router| router.resend_subscriptions(source));
         let Err(error) = tokio::select! {
             biased;
@@ -67,6 +69,7 @@ pub(crate) async fn run_source_link(relay: Arc<Relay>, source: ChainId, wakeups:
             result = link.receive_bundles(receiver, &mut throttle) => result,
         };
         drop(sender);
+        relay.connected_source_count.fetch_sub(1, Ordering::Relaxed);
         if let SourceError::Transport(_) = error {
             tracing::debug!(%source, %error, "the connection to a source has ended");
             sleep_until(connected_at + MIN_CONNECTION_INTERVAL).await;
@@ -125,7 +128,7 @@ impl SourceLink<'_> {
 /// a message to a destination exceed its size limit.
 pub(crate) fn build_deliveries(
     authenticated_source: ChainId,
-    EpochExits { source, inclusion, bundles, .. }: EpochExits,
+    EpochExits { source, inclusion, source_durations, bundles, .. }: EpochExits,
 ) -> Result<Vec<SizedDelivery>, SourceError> {
     if source.chain != authenticated_source {
         return Err(SourceError::WrongChain(source.chain));
@@ -143,7 +146,7 @@ pub(crate) fn build_deliveries(
         check_proof_size(exit_proof.len(), exits.len() * MAX_PROOF_HASHES_PER_EXIT)?;
         let inclusion = inclusion.clone();
         let bundle = ClaimBundle { destination, source, inclusion, exits, exit_proof };
-        let delivery = Delivery { subscription_id, bundle };
+        let delivery = Delivery { subscription_id, source_durations, bundle };
         let size_bytes = measure_encoding(&delivery);
         Ok((delivery, size_bytes))
     });

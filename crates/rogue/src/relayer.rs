@@ -117,12 +117,15 @@ struct RelayState {
 }
 
 impl RelayState {
-    fn deliver_exits(&mut self, EpochExits { source, inclusion, path, bundles }: EpochExits) {
+    fn deliver_exits(
+        &mut self,
+        EpochExits { source, inclusion, path, source_durations, bundles }: EpochExits,
+    ) {
         for PublishedBundle { destination, subscription_id, exits, exit_proof } in bundles {
             let Some(session) = self.sessions.get(&(destination, path)) else { continue };
             let inclusion = inclusion.clone();
             let bundle = ClaimBundle { destination, source, inclusion, exits, exit_proof };
-            let mut deliveries = vec![Delivery { subscription_id, bundle }];
+            let mut deliveries = vec![Delivery { subscription_id, source_durations, bundle }];
             let distortion = self.distortion.filter(|_| rand::random());
             match distortion {
                 Some(Distortion::Skip) => deliveries.clear(),

@@ -131,7 +131,7 @@ async fn record_certifications(
         *sequencer.chain.progress.lock() = Progress { certified_height, problem: None };
     });
     for (epoch, certificate) in epochs {
-        sequencer.chain.metrics.record_certificate(&epoch);
+        sequencer.chain.metrics.record_certificate(&epoch, &certificate);
         sequencer.cache_recent_epoch(epoch.clone());
         if !epoch.executed.exits.is_empty() {
             let _ = certified.send(CertifiedExits { certificate, log: epoch.load_exit_log() });

@@ -156,9 +156,10 @@ impl Sequencer {
         let mut policies = self.policy.clone();
         loop {
             let policy = policies.borrow_and_update().policy.clone();
+            let monitor = self.chain.metrics.delivery.clone();
             tokio::select! {
                 biased;
-                () = run_subscriber(&self.chain.context, policy, self.clone()) => {}
+                () = run_subscriber(&self.chain.context, policy, self.clone(), monitor) => {}
                 // Only a snapshot replaces the machine, and a leader installs none.
                 changed = policies.changed() => if changed.is_err() { return },
             }

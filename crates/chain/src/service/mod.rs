@@ -13,6 +13,7 @@ use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId};
 
 pub use self::recency::HeightFetches;
+use crate::health::build_delivery_report;
 use crate::sequencer::Sequencer;
 
 /// A long read releases the state after this many look-ups, so that it delays no epoch.
@@ -79,6 +80,9 @@ impl Call<'_> {
             }
             Request::GetPendingClaim(call) => {
                 self.get_pending_claim(call).await.map(Reply::GetPendingClaim)
+            }
+            Request::GetDeliveryReport(_) => {
+                Ok(Reply::GetDeliveryReport(build_delivery_report(self.sequencer).await))
             }
             Request::GetReplicaStatus(_) => unreachable!("the replica answers this in any role"),
         }

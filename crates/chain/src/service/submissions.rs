@@ -44,6 +44,7 @@ impl Call<'_> {
         &self,
         SubmitOperations { operations }: SubmitOperations,
     ) -> Result<Vec<Result<OperationReceipt, ApiError>>, ApiError> {
+        let received_at = tokio::time::Instant::now();
         check_length("operations", operations.len(), MAX_BATCH_OPERATIONS)?;
         let output_count =
             operations.iter().map(|signed| signed.operation.get_outputs().len()).sum();
@@ -67,6 +68,10 @@ impl Call<'_> {
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let decisions = decisions.await.map_err(report_dropped_job)?;
         self.charge_waste(identities.len(), decisions.executed_count);
+        if decisions.executed_count > 0 {
+            let monitor = &self.sequencer.chain.metrics.delivery;
+            monitor.record_operation(decisions.required_height, received_at);
+        }
 
         self.sequencer.wait_until_certified(decisions.required_height).await;
         let items = decisions.results.into_iter().zip(identities);

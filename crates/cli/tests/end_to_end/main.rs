@@ -11,6 +11,8 @@ mod formats;
 mod guards;
 mod harness;
 #[cfg(target_os = "linux")]
+mod health;
+#[cfg(target_os = "linux")]
 mod hosts;
 mod hub_calls;
 mod input_cases;

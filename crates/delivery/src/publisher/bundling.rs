@@ -95,7 +95,8 @@ pub(super) fn build_messages(
         if messages.last().is_none_or(|(_, size_bytes)| *size_bytes >= TARGET_MESSAGE_BYTES) {
             let source = certified.certificate.header.compute_summary();
             let inclusion = certified.certificate.inclusion.clone();
-            let message = EpochExits { source, inclusion, path, bundles: Vec::new() };
+            let (source_durations, bundles) = Default::default();
+            let message = EpochExits { source, inclusion, path, source_durations, bundles };
             let size_bytes = measure_encoding(&message);
             messages.push((message, size_bytes));
         }

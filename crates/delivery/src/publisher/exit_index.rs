@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_protocol::{ChainId, Position};
+use buttonwood_protocol::{ChainId, Gap, Position};
 use tokio::time::Instant;
 
 use crate::DeliveryPath;
@@ -116,6 +116,14 @@ impl ExitIndex {
             ranges.remove(&shortest_start);
         }
         ranges.insert(start, end);
+    }
+
+    pub fn list_last_empty_ranges(&self) -> Vec<(ChainId, Gap)> {
+        let ranges = self.destinations.iter().filter_map(|(destination, index)| {
+            let (&start, &end) = index.empty_ranges.last_key_value()?;
+            Some((*destination, Gap { start, end }))
+        });
+        ranges.collect()
     }
 
     /// Returns the end of a recorded empty range that contains `position`.

@@ -5,15 +5,16 @@ mod exit_index;
 mod state;
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use buttonwood_node::{NodeContext, RegistryCache};
-use buttonwood_protocol::{ChainId, measure_encoding};
+use buttonwood_protocol::{ChainId, Gap, Position, measure_encoding};
 use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Receiver, Redirect, Sender, TransportError};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -22,7 +23,7 @@ use self::exit_index::MIN_RESCAN_AGE;
 use self::state::{ConnectionId, PublisherState};
 use crate::shared_state::SharedState;
 use crate::wire::{Publication, PublisherRequest, PublisherService};
-use crate::{CertifiedExits, DeliveryPath, ExitHistory};
+use crate::{CertifiedExits, DeliveryMonitor, DeliveryPath, ExitHistory};
 
 /// After a redirect, a connection stays open this long in case its replica wins an election. So a
 /// relayer learns of a new sequencer at once, without repeating TLS handshakes to poll for it.
@@ -49,12 +50,16 @@ type ChannelQueue = mpsc::Sender<Channel>;
 pub struct Publisher {
     registry: RegistryCache,
     queue: watch::Sender<ChannelQueue>,
+    monitor: Arc<DeliveryMonitor>,
+    /// That of the running [`Self::serve`].
+    state: Arc<Mutex<Weak<SharedState<PublisherState>>>>,
 }
 
 impl Publisher {
     /// While no [`Self::serve`] is running, a connection gets a redirect to `get_leader()`.
     pub fn start(
         context: &NodeContext,
+        monitor: Arc<DeliveryMonitor>,
         get_leader: impl Fn() -> Option<u8> + Send + Sync + 'static,
     ) -> Self {
         let mut incoming = context.endpoint.accept::<PublisherService>();
@@ -72,7 +77,19 @@ impl Publisher {
                 }
             }
         });
-        Self { registry: context.registry.clone(), queue }
+        Self { registry: context.registry.clone(), queue, monitor, state: Arc::default() }
+    }
+
+    /// Returns, by destination, a position at or after which no deliverable exit is old enough for
+    /// a rescan, or [`Gap::OPEN_END`]. Then, for some, the last range that their filter has refused.
+    pub fn list_exit_ends(&self) -> (Vec<Position>, Vec<(ChainId, Gap)>) {
+        let Some(state) = self.state.lock().upgrade() else { return Default::default() };
+        let (chains, now) =
+            ((0..self.registry.get().get_chain_count()).map(ChainId), Instant::now());
+        state.read(|PublisherState { index, .. }| {
+            let ends = chains.map(|chain| index.get_exit_end(chain, DeliveryPath::Rescan, now));
+            (ends.map(|end| end.unwrap_or(Gap::OPEN_END)).collect(), index.list_last_empty_ranges())
+        })
     }
 
     /// Runs while the replica is the sequencer, and returns if `epochs` is closed. Dropping the
@@ -85,7 +102,8 @@ impl Publisher {
         history: Arc<impl ExitHistory>,
         epochs: broadcast::Receiver<CertifiedExits>,
     ) {
-        let state = SharedState::new(PublisherState::default());
+        let state = Arc::new(SharedState::new(PublisherState::default()));
+        *self.state.lock() = Arc::downgrade(&state);
         let (queue, mut channels) = mpsc::channel(MAX_PENDING_CONNECTIONS);
         self.queue.send_replace(queue);
         let serve_connections = async {
@@ -96,7 +114,7 @@ impl Publisher {
                     biased;
                     Some(channel) = channels.recv() => {
                         last_id += 1;
-                        connections.push(serve_connection(&state, &self.registry, last_id, channel));
+                        connections.push(serve_connection(self, &state, last_id, channel));
                     }
                     Some(()) = connections.next() => {}
                     // A later call of `serve` has taken over.
@@ -157,15 +175,15 @@ async fn publish_epochs(
 }
 
 async fn serve_connection(
+    Publisher { registry, monitor, .. }: &Publisher,
     state: &SharedState<PublisherState>,
-    registry: &RegistryCache,
     id: ConnectionId,
     (sender, receiver): Channel,
 ) {
     state.modify(|state| state.add_connection(id));
     let Err(error) = tokio::select! {
         biased;
-        result = send_messages(state, id, sender) => result,
+        result = send_messages(state, monitor, id, sender) => result,
         result = receive_requests(state, registry, id, receiver) => result,
     };
     tracing::debug!(%error, "a relayer's connection has ended");
@@ -174,13 +192,15 @@ async fn serve_connection(
 
 async fn send_messages(
     state: &SharedState<PublisherState>,
+    monitor: &DeliveryMonitor,
     id: ConnectionId,
     sender: Sender<Publication>,
 ) -> Result<Infallible, TransportError> {
     sender.send(&Publication::Serving).await?;
     loop {
         state.wait_until(|state| state.has_message(id)).await;
-        if let Some(message) = state.modify(|state| state.take_message(id)) {
+        if let Some(mut message) = state.modify(|state| state.take_message(id)) {
+            message.source_durations = monitor.get_source_durations(message.source.height);
             sender.send(&Publication::Exits(Box::new(message))).await?;
         }
     }

@@ -32,7 +32,7 @@ pub(super) struct Lookup {
 #[derive(Default)]
 pub(super) struct PublisherState {
     connections: BTreeMap<ConnectionId, Connection>,
-    index: ExitIndex,
+    pub index: ExitIndex,
     /// By path, the connection of the last look-up.
     last_connections: [ConnectionId; 2],
     is_busiest_destinations_turn: bool,

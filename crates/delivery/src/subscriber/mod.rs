@@ -16,15 +16,20 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::rescan_planner::{MAX_SWEEP_GAPS, RescanPlanner};
 use self::state::{RelayerFault, SubscriberState};
+use crate::monitor::BundleTimes;
 use crate::shared_state::SharedState;
 use crate::wire::{Delivery, ExitFilter, RelayRequest, RescanService, SubscriptionService};
-use crate::{ClaimSink, DeliveryPath, Subscription, compute_bundle_credit};
+use crate::{
+    ClaimSink, DeliveryMonitor, DeliveryOutcome, DeliveryPath, Subscription, compute_bundle_credit,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The delay before the next relayer doubles until a connection lasts for [`STABLE_DURATION`].
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const STABLE_DURATION: Duration = Duration::from_secs(5);
+/// A longer time without a relayer is a problem, and is logged once.
+pub const MAX_RELAYER_OUTAGE: Duration = Duration::from_secs(5);
 /// With the most gaps and the largest filter, this many still fit in a message.
 const MAX_REQUEST_SUBSCRIPTIONS: usize = 256;
 
@@ -54,6 +59,7 @@ struct Subscriber<'a, S> {
     chain: ChainId,
     policy: ClaimPolicy,
     sink: Arc<S>,
+    monitor: Arc<DeliveryMonitor>,
     state: Arc<SharedState<SubscriberState>>,
     /// The index of the primary relayer in [`Self::list_relayers`], modulo its length.
     primary_index: SharedState<usize>,
@@ -61,11 +67,16 @@ struct Subscriber<'a, S> {
 
 /// Pulls the automatic exits to this replica's chain into `sink`. It runs while the replica is the
 /// sequencer and never returns: drop the future to stop it.
-pub async fn run_subscriber(context: &NodeContext, policy: ClaimPolicy, sink: Arc<impl ClaimSink>) {
+pub async fn run_subscriber(
+    context: &NodeContext,
+    policy: ClaimPolicy,
+    sink: Arc<impl ClaimSink>,
+    monitor: Arc<DeliveryMonitor>,
+) {
     let chain = context.endpoint.get_node_id().get_chain().expect("the node is a chain's replica");
     let state = Arc::new(SharedState::new(SubscriberState::default()));
     let primary_index = SharedState::new(0);
-    let subscriber = Subscriber { context, chain, policy, sink, state, primary_index };
+    let subscriber = Subscriber { context, chain, policy, sink, monitor, state, primary_index };
     subscriber.add_sources(&context.registry.get());
     tokio::join!(biased; subscriber.run_subscriptions(), subscriber.run_rescans());
 }
@@ -119,7 +130,8 @@ impl<S: ClaimSink> Subscriber<'_, S> {
     }
 
     async fn run_subscriptions(&self) {
-        let mut delay = MIN_RECONNECT_DELAY;
+        let (mut delay, mut is_outage_logged) = (MIN_RECONNECT_DELAY, false);
+        self.monitor.set_relayer_lost_at(Some(Instant::now()));
         loop {
             let started_at = Instant::now();
             let relayers = self.list_relayers_from_primary();
@@ -130,13 +142,21 @@ impl<S: ClaimSink> Subscriber<'_, S> {
             if let Some(Ok((skipped_count, channel))) = race_staggered(attempts).await {
                 self.primary_index.modify(|index| *index += skipped_count);
                 let relayer = relayers[skipped_count];
+                self.monitor.set_relayer_lost_at(None);
                 let Err(error) = self.run_primary_connection(channel).await;
+                self.monitor.set_relayer_lost_at(Some(Instant::now()));
+                is_outage_logged = false;
                 match error {
                     RelayerError::Fault(_) => tracing::warn!(%relayer, %error, "leaving a relayer"),
                     RelayerError::Transport(_) => tracing::debug!(%error, "leaving a relayer"),
                 }
                 self.state.modify(|state| state.drop_subscriptions(Instant::now()));
                 self.primary_index.modify(|index| *index += 1);
+            } else if !is_outage_logged
+                && self.monitor.get_relayer_outage() > Some(MAX_RELAYER_OUTAGE)
+            {
+                tracing::warn!(chain = %self.chain, "no relayer answers, so no automatic exit arrives");
+                is_outage_logged = true;
             }
             if started_at.elapsed() >= STABLE_DURATION {
                 delay = MIN_RECONNECT_DELAY;
@@ -212,8 +232,12 @@ impl<S: ClaimSink> Subscriber<'_, S> {
                     overhead_credit += compute_bundle_credit(delivery.bundle.exits.len());
                     continue;
                 };
-                let state = self.state.clone();
+                let (state, monitor) = (self.state.clone(), self.monitor.clone());
+                let times = BundleTimes::new(&delivery, Instant::now());
                 let report = move |outcome| {
+                    if let DeliveryOutcome::Committed { credited_count: count @ 1.. } = outcome {
+                        monitor.record_credits(times, count);
+                    }
                     state.modify(|state| state.record_outcome(queued, outcome, Instant::now()));
                 };
                 self.sink.submit(delivery.bundle, path, Box::new(report));

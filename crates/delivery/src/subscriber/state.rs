@@ -195,7 +195,7 @@ impl SubscriberState {
     pub fn accept_delivery(
         &mut self,
         path: DeliveryPath,
-        Delivery { subscription_id, bundle }: &Delivery,
+        Delivery { subscription_id, bundle, .. }: &Delivery,
     ) -> Result<Option<QueuedBundle>, RelayerFault> {
         let chain = bundle.source.chain;
         let Some(source) = self.sources.get_mut(&chain) else { return Ok(None) };

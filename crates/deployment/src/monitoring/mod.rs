@@ -1,4 +1,4 @@
-//! A node's monitoring port: `/metrics`, `/healthz` and `/readyz`.
+//! A node's monitoring port: `/metrics`, `/healthz` and `/readyz`, and its report to the operator.
 
 mod process;
 mod targets;
@@ -8,10 +8,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use buttonwood_gateway::ApiServer;
+use buttonwood_messages::health::{HealthService, NodeReport};
 use buttonwood_metrics::{CONTENT_TYPE, Monitored, Scrape};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::NodeId;
 use buttonwood_runtime::{Listener, Socket};
+use buttonwood_transport::serve_rpc;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -48,6 +51,16 @@ impl Monitor {
 
     pub fn set_sources(&self, sources: Vec<Arc<dyn Monitored>>) {
         self.sources.get_or_init(|| sources);
+    }
+
+    /// Answers the operator, whether or not the node has a monitoring port.
+    pub fn start_reporting(self: Arc<Self>, gateway: Option<Arc<ApiServer>>) {
+        let endpoint = self.context.endpoint.clone();
+        tokio::spawn(serve_rpc::<HealthService>(&endpoint, move |_, ()| {
+            let (monitor, survey) =
+                (self.clone(), gateway.as_ref().and_then(|server| server.get_survey()));
+            async move { NodeReport { readiness: monitor.check_readiness().await, survey } }
+        }));
     }
 
     pub async fn serve(self: Arc<Self>, listener: Listener) {

@@ -46,7 +46,7 @@ fn forward_exits(
     let exits = positions.map(|at| ClaimedExit { position: Position(at), ..template.exits[0] });
     let (destination, exits) = (ChainId(destination), exits.collect());
     let bundle = ClaimBundle { destination, exits, ..template.clone() };
-    let delivery = Delivery { subscription_id, bundle };
+    let delivery = Delivery { subscription_id, source_durations: Default::default(), bundle };
     let size_bytes = measure_encoding(&delivery);
     router.forward_bundles(SOURCE, PATH, vec![(delivery, size_bytes)])
 }

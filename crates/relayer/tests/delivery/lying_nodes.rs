@@ -38,7 +38,13 @@ async fn run_lying_relayer(context: NodeContext, source: Arc<MockChain>, distort
             let subscription_id = subscription.unwrap().1.id;
             while let Ok(certified) = epochs.recv().await {
                 for bundle in distort(bundle_first_exit(&certified)) {
-                    let _ = sender.send(&vec![Delivery { subscription_id, bundle }]).await;
+                    let _ = sender
+                        .send(&vec![Delivery {
+                            subscription_id,
+                            source_durations: Default::default(),
+                            bundle,
+                        }])
+                        .await;
                 }
             }
         });
@@ -146,7 +152,13 @@ async fn run_lying_source(context: NodeContext, owner: Arc<MockChain>, copy_coun
             let subscription_id = forwarded.subscription.id;
             let bundle = PublishedBundle { destination, subscription_id, exits, exit_proof };
             let (inclusion, bundles) = (inclusion.clone(), vec![bundle; copy_count]);
-            let message = EpochExits { source, inclusion, path: forwarded.path, bundles };
+            let message = EpochExits {
+                source,
+                inclusion,
+                path: forwarded.path,
+                source_durations: Default::default(),
+                bundles,
+            };
             let _ = sender.send(&Publication::Exits(Box::new(message))).await;
         }
     }

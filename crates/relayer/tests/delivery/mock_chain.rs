@@ -61,7 +61,7 @@ impl MockChain {
     pub async fn run_replica(self: Arc<Self>, context: NodeContext, index: u8) {
         let mut leader = self.leader.subscribe();
         let hint = leader.clone();
-        let publisher = Publisher::start(&context, move || *hint.borrow());
+        let publisher = Publisher::start(&context, Arc::default(), move || *hint.borrow());
         loop {
             leader.wait_for(|leader| *leader == Some(index)).await.unwrap();
             self.lock_state().queue.clear();
@@ -69,7 +69,7 @@ impl MockChain {
             tokio::select! {
                 _ = leader.wait_for(|leader| *leader != Some(index)) => {}
                 () = publisher.serve(self.clone(), self.epochs.subscribe()) => unreachable!(),
-                () = run_subscriber(&context, filter, self.clone()) => unreachable!(),
+                () = run_subscriber(&context, filter, self.clone(), Arc::default()) => unreachable!(),
                 () = self.commit_bundles(&context) => unreachable!(),
             }
         }

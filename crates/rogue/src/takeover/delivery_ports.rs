@@ -17,7 +17,7 @@ use crate::run_blocking;
 impl Chain {
     /// Serves relayers, except while the chain withholds its exits.
     pub(super) async fn publish_exits(self: &Arc<Self>) -> Infallible {
-        let publisher = Publisher::start(&self.hub.context, || None);
+        let publisher = Publisher::start(&self.hub.context, Arc::default(), || None);
         let mut is_withholding = self.is_withholding.subscribe();
         loop {
             drop(is_withholding.wait_for(|is_withholding| !is_withholding).await);

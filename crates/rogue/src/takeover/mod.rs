@@ -80,7 +80,7 @@ pub(crate) async fn run_rogue_chain(
     tokio::select! {
         result = chain.run_pipeline() => result,
         never = chain.publish_exits() => Ok(never),
-        () = run_subscriber(&context, ClaimPolicy::default(), chain.clone()) => {
+        () = run_subscriber(&context, ClaimPolicy::default(), chain.clone(), Arc::default()) => {
             unreachable!("the subscriber never returns")
         }
     }

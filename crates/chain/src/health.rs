@@ -1,0 +1,59 @@
+//! Whether a sequencer settles transfers, and its part of a gateway's survey of deliveries.
+
+use std::time::Duration;
+
+use buttonwood_delivery::{ClaimSink, MAX_RELAYER_OUTAGE};
+use buttonwood_messages::health::{DeliveryReport, MAX_HEALTHY_LAG_MS};
+use buttonwood_protocol::{ChainId, Gap};
+
+use crate::EpochCadence;
+use crate::sequencer::{Chain, Sequencer};
+
+const DEADLINE: Duration = Duration::from_secs(10);
+const CERTIFICATION_ALLOWANCE: Duration =
+    Duration::from_millis(MAX_HEALTHY_LAG_MS).saturating_sub(DEADLINE);
+
+/// At the fixed cadence, certificates in consecutive slots are up to two slots apart.
+pub fn get_allowed_gap(cadence: EpochCadence) -> Duration {
+    match cadence {
+        EpochCadence::Adaptive => DEADLINE,
+        EpochCadence::Fixed => 2 * DEADLINE,
+    }
+}
+
+/// A chain that the operator has paused is not expected to settle.
+pub fn check_sequencer_readiness(chain: &Chain) -> Result<(), String> {
+    if chain.context.registry.get().get_chain(chain.id).is_some_and(|record| !record.is_active) {
+        return Ok(());
+    }
+    let max_age = get_allowed_gap(chain.settings.epoch_cadence) + CERTIFICATION_ALLOWANCE;
+    let age = chain.metrics.certified_at.lock().map(|time| time.elapsed());
+    if age.is_none_or(|age| age > max_age) {
+        let duration = age.map_or("yet".to_owned(), |age| format!("for {} s", age.as_secs()));
+        let problem = chain.progress.lock().problem.clone();
+        let cause = problem.map_or_else(String::new, |problem| format!(": {problem}"));
+        return Err(format!("sequencer: no certificate {duration}{cause}"));
+    }
+    match chain.metrics.delivery.get_relayer_outage() {
+        Some(outage) => Err(format!("sequencer: no relayer for {} s", outage.as_secs())),
+        None => Ok(()),
+    }
+}
+
+pub async fn build_delivery_report(sequencer: &Sequencer) -> DeliveryReport {
+    let (chain, current) = (&sequencer.chain, sequencer.get_policy());
+    let cursors = sequencer.get_cursors().await;
+    let sources = (0..chain.context.registry.get().get_chain_count()).map(ChainId);
+    let cursors = sources.map(|source| match current.policy.blocked_sources.contains(&source) {
+        true => Gap::OPEN_END,
+        false => cursors.get(&source).copied().unwrap_or_default(),
+    });
+    let (exit_ends, held_ranges) = chain.publisher.list_exit_ends();
+    DeliveryReport {
+        cursors: cursors.collect(),
+        policy_version: current.version,
+        lacks_relayer: chain.metrics.delivery.get_relayer_outage() > Some(MAX_RELAYER_OUTAGE),
+        exit_ends,
+        held_ranges,
+    }
+}

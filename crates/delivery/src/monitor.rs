@@ -1,0 +1,168 @@
+//! What a replica knows about its own deliveries: whether it has a relayer, and how long the
+//! transfers that it credits have spent in each stage.
+//!
+//! No two machines' clocks are compared. The source reports its own durations, and the time from its
+//! certificate to the destination's is the difference of two checkpoint times.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use buttonwood_metrics::{DurationHistogram, Scrape, build_label};
+use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
+use buttonwood_protocol::{Certificate, Height};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::wire::{Delivery, SourceDurations};
+
+const STAGES: [&str; 5] = [
+    "source_commit",
+    "source_certification",
+    "delivery",
+    "destination_commit",
+    "destination_certification",
+];
+const STAGE_BOUNDS_MS: [u32; 15] =
+    [2, 5, 10, 20, 35, 50, 75, 125, 250, 500, 1_000, 2_500, 5_000, 12_000, 60_000];
+const TOTAL_BOUNDS_MS: [u32; 26] = [
+    20, 40, 60, 80, 100, 120, 150, 200, 250, 300, 400, 500, 700, 1_000, 1_500, 2_000, 2_500, 3_500,
+    5_000, 7_000, 10_000, 15_000, 21_000, 60_000, 600_000, 3_600_000,
+];
+
+pub struct DeliveryMonitor {
+    /// The latest epochs that this replica has committed, by ascending height.
+    epochs: Mutex<VecDeque<EpochTimes>>,
+    /// Since when the running subscriber has had no relayer.
+    relayer_lost_at: Mutex<Option<Instant>>,
+    total_time: DurationHistogram,
+    stage_times: [DurationHistogram; STAGES.len()],
+}
+
+struct EpochTimes {
+    height: Height,
+    /// Of its oldest operation.
+    received_at: Instant,
+    committed_at: Instant,
+    source_durations: SourceDurations,
+    /// Each with its number of first credits. Emptied by the certificate.
+    bundles: Vec<(BundleTimes, usize)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BundleTimes {
+    source_durations: SourceDurations,
+    checkpoint_time_ms: u64,
+    received_at: Instant,
+}
+
+impl BundleTimes {
+    pub fn new(delivery: &Delivery, received_at: Instant) -> Self {
+        let checkpoint_time_ms = delivery.bundle.inclusion.get_checkpoint().time_ms;
+        Self { source_durations: delivery.source_durations, checkpoint_time_ms, received_at }
+    }
+}
+
+impl Default for DeliveryMonitor {
+    fn default() -> Self {
+        Self {
+            epochs: Mutex::default(),
+            relayer_lost_at: Mutex::default(),
+            total_time: DurationHistogram::new(&TOTAL_BOUNDS_MS),
+            stage_times: STAGES.map(|_| DurationHistogram::new(&STAGE_BOUNDS_MS)),
+        }
+    }
+}
+
+impl DeliveryMonitor {
+    /// Call it just before the epoch's bundles are reported as committed.
+    pub fn record_commit(&self, height: Height, now: Instant) {
+        let mut epochs = self.epochs.lock();
+        // A chain that abandons epochs uses their heights again.
+        epochs.retain(|epoch| {
+            epoch.height < height && height.0 - epoch.height.0 < MAX_UNSTORED_EPOCHS
+        });
+        let (source_durations, bundles) = Default::default();
+        epochs.push_back(EpochTimes {
+            height,
+            received_at: now,
+            committed_at: now,
+            source_durations,
+            bundles,
+        });
+    }
+
+    /// Records when the sequencer received an operation that the committed epoch has executed.
+    pub fn record_operation(&self, height: Height, received_at: Instant) {
+        self.modify_epoch(height, |epoch| epoch.received_at = epoch.received_at.min(received_at));
+    }
+
+    /// Call it before the epoch is published. Returns the time since its commit, if this replica
+    /// committed it.
+    pub fn record_certificate(&self, certificate: &Certificate, now: Instant) -> Option<Duration> {
+        let time_ms = certificate.inclusion.get_checkpoint().time_ms;
+        self.modify_epoch(certificate.header.height, |epoch| {
+            let certification = now - epoch.committed_at;
+            let to_ms = |duration: Duration| duration.as_millis().try_into().unwrap_or(u16::MAX);
+            epoch.source_durations = SourceDurations {
+                commit_ms: to_ms(epoch.committed_at - epoch.received_at),
+                certification_ms: to_ms(certification),
+            };
+            for (bundle, credit_count) in std::mem::take(&mut epoch.bundles) {
+                let since_exit =
+                    Duration::from_millis(time_ms.saturating_sub(bundle.checkpoint_time_ms));
+                let durations = [
+                    Duration::from_millis(bundle.source_durations.commit_ms.into()),
+                    Duration::from_millis(bundle.source_durations.certification_ms.into()),
+                    since_exit.saturating_sub(now - bundle.received_at),
+                    epoch.committed_at - bundle.received_at,
+                    certification,
+                ];
+                self.total_time.observe_items(durations.iter().sum(), credit_count as u64);
+                for (histogram, duration) in self.stage_times.iter().zip(durations) {
+                    histogram.observe_items(duration, credit_count as u64);
+                }
+            }
+            certification
+        })
+    }
+
+    /// Returns for how long the subscriber has had no relayer. Meaningful only while one runs.
+    pub fn get_relayer_outage(&self) -> Option<Duration> {
+        self.relayer_lost_at.lock().map(|time| time.elapsed())
+    }
+
+    pub fn collect_metrics(&self, scrape: &mut Scrape) {
+        // Most replicas never sequence, and would only add empty series.
+        if self.epochs.lock().is_empty() {
+            return;
+        }
+        let help =
+            "Time from a withdrawal's arrival at its source to the certificate of its credit";
+        scrape.add_histogram("buttonwood_transfer_settlement_seconds", help, &self.total_time);
+        let stages =
+            STAGES.map(|stage| build_label("stage", stage)).into_iter().zip(&self.stage_times);
+        scrape.add_histograms("buttonwood_transfer_stage_seconds", "That time by stage", stages);
+    }
+
+    pub(crate) fn get_source_durations(&self, height: Height) -> SourceDurations {
+        self.modify_epoch(height, |epoch| epoch.source_durations).unwrap_or_default()
+    }
+
+    pub(crate) fn record_credits(&self, bundle: BundleTimes, credit_count: usize) {
+        if let Some(epoch) = self.epochs.lock().back_mut() {
+            epoch.bundles.push((bundle, credit_count));
+        }
+    }
+
+    pub(crate) fn set_relayer_lost_at(&self, time: Option<Instant>) {
+        *self.relayer_lost_at.lock() = time;
+    }
+
+    fn modify_epoch<R>(
+        &self,
+        height: Height,
+        modify: impl FnOnce(&mut EpochTimes) -> R,
+    ) -> Option<R> {
+        self.epochs.lock().iter_mut().rfind(|epoch| epoch.height == height).map(modify)
+    }
+}

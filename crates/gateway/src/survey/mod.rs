@@ -1,0 +1,181 @@
+//! Finds the automatic exits that wait for their credit, without relying on a relayer.
+//!
+//! An exit counts only with a valid claim proof, and its age is that of its checkpoint, so a source
+//! can invent neither. Whether it is claimed or held is the destination's answer.
+
+mod planner;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_messages::Call;
+use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, GetIncomingExits};
+use buttonwood_messages::health::{DeliverySurvey, GetDeliveryReport, UndeliveredExit};
+use buttonwood_messages::listing::{FilterUnclaimed, GetPolicyHolds};
+use buttonwood_protocol::{
+    ChainId, CheckpointCache, ClaimBundle, ClaimMode, Registry, VerifiedClaims,
+};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use self::planner::{Finding, Planner, Probe, Reports};
+use crate::gateway::Gateway;
+
+/// A survey's interval grows with the network, so a gateway asks for 50 reports a second at most.
+const INTERVAL_PER_CHAIN: Duration = Duration::from_millis(20);
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+/// Covers a failover.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_LOG_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(crate) async fn run_surveys(gateway: Arc<Gateway>) {
+    let (mut planner, cache) = (Planner::default(), CheckpointCache::default());
+    let mut log_times = Vec::new();
+    loop {
+        let started_at = Instant::now();
+        let survey = gateway.survey_deliveries(&mut planner, &cache).await;
+        log_times.retain(|(_, time)| *time + MIN_LOG_INTERVAL > started_at);
+        for problem in survey.list_problems(|_| true) {
+            if log_times.iter().all(|(kind, _)| *kind != problem.kind) {
+                tracing::warn!(reason = %problem.kind, cause = problem.cause, "transfers are not settling");
+                log_times.push((problem.kind, started_at));
+            }
+        }
+        gateway.survey.send_replace(Some(survey));
+        let interval = INTERVAL_PER_CHAIN * gateway.backend.get_registry().get_chain_count();
+        sleep_until(started_at + interval.max(MIN_INTERVAL)).await;
+    }
+}
+
+impl Gateway {
+    async fn survey_deliveries(
+        &self,
+        planner: &mut Planner,
+        cache: &CheckpointCache,
+    ) -> DeliverySurvey {
+        let registry = self.backend.get_registry();
+        let chain_count = registry.get_chain_count();
+        let chains = Vec::from_iter((0..chain_count).map(ChainId).filter(|chain| {
+            !registry.lacks_replicas(*chain)
+                && registry.get_chain(*chain).is_some_and(|record| record.is_active)
+        }));
+        let calls = chains.iter().map(|chain| async {
+            let report = self.ask_sequencer(*chain, GetDeliveryReport).await?;
+            let lengths = [report.cursors.len(), report.exit_ends.len(), report.held_ranges.len()];
+            // The chain may know a later registry.
+            lengths.iter().all(|length| *length <= 2 * chain_count as usize + 256).then_some(report)
+        });
+        let (mut survey, mut reports) = (DeliverySurvey::default(), Reports::new());
+        for (report, &chain) in join_all(Vec::from_iter(calls)).await.into_iter().zip(&chains) {
+            match report {
+                Some(report) => {
+                    survey.chains_without_relayer.extend(report.lacks_relayer.then_some(chain));
+                    reports.insert(chain, report);
+                }
+                None => survey.unreachable_chains.push(chain),
+            }
+        }
+        let probes = planner.plan_probes(&reports, registry.get_version());
+        // The time is read first, so that an exit was at least this old when it was found waiting.
+        if !probes.is_empty()
+            && let Ok(status) = self.fetch_network_status().await
+        {
+            let findings = join_all(probes.iter().map(|probe| self.run_probe(*probe, cache))).await;
+            for (probe, finding) in probes.into_iter().zip(findings) {
+                planner.record_probe(probe, finding);
+                if let Some(Finding { position, certified_at_ms: Some(time_ms) }) = finding {
+                    let Probe { source, destination, .. } = probe;
+                    let age_ms = status.checkpoint.checkpoint.time_ms.saturating_sub(time_ms);
+                    survey.undelivered_exits.push(UndeliveredExit {
+                        source,
+                        destination,
+                        position,
+                        age_ms,
+                    });
+                }
+            }
+        }
+        survey.undelivered_exits.sort_by_key(|exit| std::cmp::Reverse(exit.age_ms));
+        survey
+    }
+
+    /// Examines one bundle. Returns `None` if a chain gives no valid answer.
+    async fn run_probe(
+        &self,
+        Probe { source, destination, from }: Probe,
+        cache: &CheckpointCache,
+    ) -> Option<Finding> {
+        let Some(bundle) =
+            self.ask_sequencer(source, GetIncomingExits { destination, from }).await?
+        else {
+            return Some(Finding { position: from, certified_at_ms: None });
+        };
+        let bundle =
+            verify_bundle(bundle, (source, destination), &self.backend.get_registry(), cache)?;
+        let exits = bundle.iterate_exits().collect();
+        let holds = self.ask_sequencer(destination, GetPolicyHolds { exits }).await?;
+        let accepted = bundle.exits.iter().zip(holds).filter(|(_, hold)| hold.is_none());
+        let positions = accepted.map(|(exit, _)| exit.position).collect();
+        let unclaimed = self
+            .ask_sequencer(destination, FilterUnclaimed { source, positions, max_count: 1 })
+            .await?;
+        let time_ms = bundle.inclusion.get_checkpoint().time_ms;
+        Some(match unclaimed.items.first() {
+            Some(&position) => Finding { position, certified_at_ms: Some(time_ms) },
+            None => {
+                let last_examined = unclaimed.next.unwrap_or(bundle.exits.last()?.position);
+                Finding { position: last_examined.next(), certified_at_ms: None }
+            }
+        })
+    }
+
+    async fn ask_sequencer<C: Call<ChainRequest, ChainReply>>(
+        &self,
+        chain: ChainId,
+        call: C,
+    ) -> Option<C::Output> {
+        timeout(CALL_TIMEOUT, self.forward_call(ClientId(0), chain, None, call)).await.ok()?.ok()
+    }
+}
+
+/// Returns `None` unless `bundle` proves exits that a relayer has to deliver between `pair`.
+fn verify_bundle(
+    bundle: ClaimBundle,
+    pair: (ChainId, ChainId),
+    registry: &Registry,
+    cache: &CheckpointCache,
+) -> Option<VerifiedClaims> {
+    let is_deliverable = (bundle.source.chain, bundle.destination) == pair
+        && !bundle.inclusion.is_over_quota
+        && bundle.exits.iter().all(|exit| exit.payment.claim_mode == ClaimMode::Automatic);
+    is_deliverable.then(|| bundle.verify(registry, cache).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
+    use buttonwood_protocol::{Amount, Position};
+
+    use super::*;
+
+    #[test]
+    fn source_cannot_invent_an_undelivered_exit_or_its_age() {
+        let mut network = TestNetwork::new(3, Amount(100), Position(0));
+        let mut withdrawals = vec![build_withdrawal(1, 5); 2];
+        withdrawals[1].payment.claim_mode = ClaimMode::Manual;
+        let input = network.build_input(0, Vec::new(), withdrawals);
+        let (epoch, _) = network.execute_epoch(0, input).unwrap();
+        let inclusion = network.certify_headers(&[&epoch.header]).remove(0);
+        let is_accepted = |index, destination, alter: fn(&mut ClaimBundle)| {
+            let mut bundle = ClaimBundle::from_epoch(&epoch, &inclusion, &[index]);
+            alter(&mut bundle);
+            let pair = (ChainId(0), ChainId(destination));
+            verify_bundle(bundle, pair, &network.registry, &CheckpointCache::default()).is_some()
+        };
+        assert!(is_accepted(0, 1, |_| {}));
+        assert!(!is_accepted(1, 1, |_| {}), "a manual exit");
+        assert!(!is_accepted(0, 2, |_| {}), "another destination's exit");
+        assert!(!is_accepted(0, 2, |bundle| bundle.destination = ChainId(2)));
+        assert!(!is_accepted(0, 1, |bundle| bundle.inclusion.checkpoint.checkpoint.time_ms ^= 1));
+    }
+}
