@@ -180,3 +180,23 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: e }
             exp_annotations: { summary: e cannot use its new TLS files. }
+
+  - name: lasting damage and a repair during the start both alert
+    interval: 1m
+    input_series:
+      - { series: 'buttonwood_storage_is_damaged{instance="a"}', values: 1x6 }
+      - { series: 'buttonwood_storage_repairs_total{instance="b",part="tables"}', values: 1x70 }
+      - { series: 'process_start_time_seconds{instance="b"}', values: 0x70 }
+    alert_rule_test:
+      - { alertname: StorageDamaged, eval_time: 4m }
+      - { alertname: StorageRepaired, eval_time: 65m }
+      - alertname: StorageDamaged
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: a has damaged data that it has not repaired; its /readyz names it. }
+      - alertname: StorageRepaired
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: b, part: tables }
+            exp_annotations: { summary: b has repaired its tables; its disk may be failing. }

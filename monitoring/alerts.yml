@@ -102,6 +102,22 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} left.
 
+      - alert: StorageDamaged
+        expr: buttonwood_storage_is_damaged == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has damaged data that it has not repaired; its /readyz names it."
+
+      # A repair during the start precedes the first scrape, so the counter need not increase.
+      - alert: StorageRepaired
+        expr: >-
+          increase(buttonwood_storage_repairs_total[1h]) > 0
+          or buttonwood_storage_repairs_total > 0 and ignoring (part) time() - process_start_time_seconds < 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has repaired its {{ $labels.part }}; its disk may be failing."
+
       - alert: NodeDown
         expr: up{job=~"buttonwood.*"} == 0
         for: 1m

@@ -104,10 +104,8 @@ pub fn decide_submission(
         })
         .collect();
     if !inclusions.is_empty() {
-        return Decision::Reply(Ok(Certifications {
-            inclusions,
-            quota: view.get_quota_level(entry),
-        }));
+        let (inclusions, quota) = (Result::from_iter(inclusions), view.get_quota_level(entry));
+        return Decision::Reply(inclusions.map(|inclusions| Certifications { inclusions, quota }));
     }
     let version = view.state.get_registry().get_version();
     if verified.registry_version != version {

@@ -1,5 +1,6 @@
 //! Runs one node as the whole of this process.
 
+use std::io::Write;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use buttonwood_runtime::Host;
 use futures::FutureExt;
+use serde_json::json;
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 use tokio::runtime::{Builder, Runtime};
@@ -88,6 +90,9 @@ pub fn prepare_node_process(
     // Tokio would contain a task's panic, and leave the node running with a broken invariant.
     panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
+        // A supervisor reports the last line, which would otherwise be about the backtrace.
+        let record = json!({ "level": "ERROR", "message": panic.to_string().replace('\n', " ") });
+        _ = io::stderr().write_all(format!("{record}\n").as_bytes());
         process::abort();
     }));
     start_logging(config);

@@ -1,5 +1,6 @@
 //! The operator's service on a replica: initializing its group, and its status.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use crate::context::ReplicaContext;
 use crate::raft_types::build_membership;
 use crate::startup::probe_peer;
 use crate::types::{HardState, has_data, list_peers};
-use crate::{AdminError, Role};
+use crate::{AdminError, Role, StoragePart};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// `initialize_group` retries for this long while a replica is unreachable or still starting.
@@ -33,6 +34,11 @@ pub struct ReplicaStatus {
     pub flushed_index: Option<u64>,
     /// The last entry that the log no longer holds.
     pub purged_index: Option<u64>,
+    /// Damage in the data directory that has yet to be repaired.
+    pub damage: Option<String>,
+    /// Since the process started.
+    pub repair_counts: BTreeMap<StoragePart, u64>,
+    pub scanned_bytes: u64,
 }
 
 /// With `FOR_MEMBER`, the same calls from a replica of the same chain, in place of the operator.
@@ -211,5 +217,8 @@ pub(crate) fn get_status(context: &ReplicaContext) -> ReplicaStatus {
         applied_index: applied_id.map(|id| id.index).max(flushed_index),
         flushed_index,
         purged_index: log.get_purged_id().map(|id| id.index),
+        damage: context.storage_health.describe_damage(),
+        repair_counts: context.storage_health.get_repair_counts(),
+        scanned_bytes: context.storage_health.get_scanned_bytes(),
     }
 }

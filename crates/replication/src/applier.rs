@@ -11,15 +11,16 @@ use buttonwood_storage::{ImportedSnapshot, StoreSnapshot, Value};
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, MutexGuard, watch};
 use tokio::task::JoinSet;
 
 use crate::ReplicationSettings;
 use crate::flush_schedule::FlushSchedule;
 use crate::log::Log;
+use crate::messages::MAX_APPEND_BATCH_BYTES;
 use crate::raft_types::{Output, RaftLogId, Types, build_stored_membership};
-use crate::state::SharedState;
-use crate::types::{Entry, LogId, Payload};
+use crate::state::{LockedState, SharedState};
+use crate::types::{Entry, LogId, Payload, get_next_index};
 
 /// Holds the id of the last entry that a flushed state contains.
 pub(crate) const APPLIED_ID_KEY: &[u8] = b"\0replication/applied";
@@ -72,6 +73,21 @@ impl RaftSnapshotBuilder<Types> for FlushedState {
     }
 }
 
+/// Shared between openraft and the tasks that repair the state.
+#[derive(Clone)]
+pub(crate) struct SharedApplier(Arc<Mutex<Applier>>);
+
+impl SharedApplier {
+    pub fn new(applier: Applier) -> Self {
+        Self(Arc::new(Mutex::new(applier)))
+    }
+
+    /// Pauses applying until the guard is dropped.
+    pub async fn lock_applier(&self) -> MutexGuard<'_, Applier> {
+        self.0.lock().await
+    }
+}
+
 pub(crate) struct Applier {
     host: Host,
     log: Log,
@@ -109,6 +125,57 @@ impl Applier {
         }
     }
 
+    pub fn get_applied_id(&self) -> Option<LogId> {
+        self.applied_id
+    }
+
+    /// Applies the log's entries up to the committed `last_id`. Fails if they have been purged.
+    pub async fn replay_log(&mut self, last_id: Option<LogId>) -> io::Result<()> {
+        while self.applied_id < last_id {
+            let range = get_next_index(self.applied_id)..get_next_index(last_id);
+            let entries = self.log.read_entries(range.clone(), MAX_APPEND_BATCH_BYTES).await;
+            if entries.first().is_none_or(|entry| entry.id.index != range.start) {
+                return Err(io::Error::other(format!("log entry {} has been purged", range.start)));
+            }
+            for entry in entries {
+                let id = entry.id;
+                self.apply_entry(entry).await;
+                self.flush_if_due(id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts a flush of the applied state, unless the last flush holds it.
+    pub async fn request_flush(&mut self) -> io::Result<()> {
+        self.wait_for_flush().await?;
+        let flushed_id = self.flushed.borrow().id;
+        match self.applied_id {
+            Some(applied_id) if Some(applied_id) > flushed_id => self.start_flush(applied_id).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes `imported` the current state. No flush may be running.
+    pub async fn install_state(
+        &mut self,
+        mut state: Box<dyn LockedState>,
+        imported: ImportedSnapshot,
+    ) {
+        // A crash after the commit leaves a log that ends before the state or conflicts with it.
+        // Recovery restarts such a log after the state.
+        let install = move || {
+            let store = imported.commit();
+            let flushed = FlushedState::new(store.get_flushed_snapshot());
+            state.replace_store(store);
+            flushed
+        };
+        let flushed = self.host.run_blocking(install).await;
+        self.applied_id = flushed.id;
+        (self.unflushed_log_bytes, self.unflushed_store_bytes) = (0, 0);
+        self.flushed.send_replace(flushed);
+    }
+
     async fn apply_entry(&mut self, entry: Entry) -> Option<Output> {
         self.applied_id = Some(entry.id);
         self.unflushed_log_bytes += entry.get_size_bytes() as u64;
@@ -123,7 +190,7 @@ impl Applier {
         Some(output)
     }
 
-    async fn wait_for_flush(&mut self) -> io::Result<()> {
+    pub async fn wait_for_flush(&mut self) -> io::Result<()> {
         self.running_flush.join_next().await.unwrap_or(Ok(Ok(())))?
     }
 
@@ -139,7 +206,10 @@ impl Applier {
             return Ok(());
         }
         self.wait_for_flush().await?;
+        self.start_flush(applied_id).await
+    }
 
+    async fn start_flush(&mut self, applied_id: LogId) -> io::Result<()> {
         let mut state = self.state.lock_state().await;
         let freeze = move || {
             state.prepare_flush();
@@ -162,14 +232,15 @@ impl Applier {
     }
 }
 
-impl RaftStateMachine<Types> for Applier {
+impl RaftStateMachine<Types> for SharedApplier {
     type SnapshotData = SnapshotData;
     type SnapshotBuilder = FlushedState;
 
     async fn applied_state(
         &mut self,
     ) -> io::Result<(Option<RaftLogId>, StoredMembershipOf<Types>)> {
-        Ok((self.applied_id.map(Into::into), build_stored_membership(self.applied_id)))
+        let applied_id = self.lock_applier().await.applied_id;
+        Ok((applied_id.map(Into::into), build_stored_membership(applied_id)))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -177,18 +248,18 @@ impl RaftStateMachine<Types> for Applier {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let id = entry.log_id.into();
-            let output = self.apply_entry(entry.into()).await;
+            let (id, mut applier) = (entry.log_id.into(), self.lock_applier().await);
+            let output = applier.apply_entry(entry.into()).await;
             if let Some(responder) = responder {
                 responder.send(output);
             }
-            self.flush_if_due(id).await?;
+            applier.flush_if_due(id).await?;
         }
         Ok(())
     }
 
     async fn get_snapshot_builder(&mut self) -> FlushedState {
-        self.flushed.borrow().clone()
+        self.lock_applier().await.flushed.borrow().clone()
     }
 
     async fn install_snapshot(
@@ -199,25 +270,15 @@ impl RaftStateMachine<Types> for Applier {
         let SnapshotData::Imported(imported) = snapshot else {
             return Err(io::Error::other("only an imported snapshot can be installed"));
         };
-        self.wait_for_flush().await?;
-        let mut state = self.state.lock_state().await;
-        // A crash after the commit leaves a log that ends before the state or conflicts with it.
-        // Recovery restarts such a log after the state.
-        let install = move || {
-            let store = imported.commit();
-            let flushed = FlushedState::new(store.get_flushed_snapshot());
-            state.replace_store(store);
-            flushed
-        };
-        let flushed = self.host.run_blocking(install).await;
-        self.applied_id = flushed.id;
-        (self.unflushed_log_bytes, self.unflushed_store_bytes) = (0, 0);
-        self.flushed.send_replace(flushed);
+        let mut applier = self.lock_applier().await;
+        applier.wait_for_flush().await?;
+        let state = applier.state.lock_state().await;
+        applier.install_state(state, imported).await;
         Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let flushed = self.flushed.borrow();
+        let flushed = self.get_snapshot_builder().await;
         Ok(flushed.id.map(|_| flushed.to_snapshot()))
     }
 }

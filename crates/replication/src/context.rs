@@ -4,19 +4,20 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use buttonwood_protocol::NodeId;
-use buttonwood_storage::{ArchivePrefix, ArchiveRepairer, DataDirectory};
+use buttonwood_storage::{ArchivePrefix, DamagedStore, DataDirectory, Store, StoreSnapshot};
 use buttonwood_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::applier::FlushedState;
+use crate::applier::{APPLIED_ID_KEY, Applier, FlushedState, SharedApplier, decode_applied_id};
 use crate::backup::serve_backups;
 use crate::gate::Gate;
-use crate::log::Log;
+use crate::log::{Log, find_log_start};
 use crate::messages::Refusal;
 use crate::peers::Peers;
 use crate::raft_types::Raft;
+use crate::repair::{StorageHealth, StoragePart, repair_archive};
 use crate::server::serve_peers;
 use crate::startup::run_replica;
 use crate::state::SharedState;
@@ -24,11 +25,33 @@ use crate::{ReplicationError, ReplicationSettings, Role};
 
 pub(crate) const LOG_DIRECTORY: &str = "log";
 
+/// What a start has found in the store.
+pub(crate) struct StoredState {
+    /// Of a damaged store, whatever can still be offered to peers.
+    flushed: FlushedState,
+    rebuild_cause: Option<String>,
+}
+
+impl StoredState {
+    /// Blocks.
+    pub fn new(store: &Store, damaged: Option<DamagedStore>) -> Self {
+        let (rebuild_cause, remains) = damaged.map(|it| (it.cause, it.remains)).unzip();
+        let remains = remains.flatten().and_then(|snapshot| {
+            let id = decode_applied_id(snapshot.try_get(APPLIED_ID_KEY).ok()?);
+            Some(FlushedState { id, snapshot })
+        });
+        let flushed = remains.unwrap_or_else(|| FlushedState::new(store.get_flushed_snapshot()));
+        Self { flushed, rebuild_cause }
+    }
+}
+
 pub(crate) struct ReplicaContext {
     pub peers: Arc<Peers>,
     pub settings: ReplicationSettings,
     pub state: Arc<dyn SharedState>,
     pub flushed: watch::Sender<FlushedState>,
+    pub applier: SharedApplier,
+    pub storage_health: StorageHealth,
     pub role: watch::Sender<Role>,
     /// The last term whose leadership this replica gave away, or 0.
     pub resigned_term: AtomicU64,
@@ -46,7 +69,7 @@ impl ReplicaContext {
         directory: DataDirectory,
         settings: ReplicationSettings,
         state: Arc<dyn SharedState>,
-        flushed: FlushedState,
+        StoredState { flushed, rebuild_cause }: StoredState,
     ) -> Result<(Arc<Self>, JoinSet<()>), ReplicationError> {
         let node = endpoint.get_node_id();
         let NodeId::Replica { group, index } = node else {
@@ -54,8 +77,16 @@ impl ReplicaContext {
         };
         let host = endpoint.get_host();
         let path = host.run_blocking(move || directory.create_subdirectory(LOG_DIRECTORY)).await?;
-        let opened = Log::open(host.clone(), path.clone(), flushed.id).await;
-        let (log, writer) = opened.map_err(|cause| ReplicationError::Log { path, cause })?;
+        let opening = async {
+            let mut flushed_id = flushed.id;
+            if rebuild_cause.is_some() && flushed_id.is_none() {
+                let (file_system, path) = (host.get_file_system().clone(), path.clone());
+                flushed_id =
+                    host.run_blocking(move || find_log_start(&*file_system, &path)).await?;
+            }
+            Log::open(host.clone(), path.clone(), flushed_id).await
+        };
+        let (log, writer) = opening.await.map_err(|cause| ReplicationError::Log { path, cause })?;
 
         let peers =
             Peers::new(endpoint.clone(), log, group, index, settings.get_election_timeout());
@@ -68,12 +99,30 @@ impl ReplicaContext {
         records.chain([peers.own_record.clone()]).for_each(|record| peers.register_record(record));
 
         let gate = Gate::new(index, host.get_random_u64());
+        let flushed = watch::Sender::new(flushed);
+        let applier = Applier::new(
+            host.clone(),
+            peers.log.clone(),
+            state.clone(),
+            flushed.clone(),
+            settings.clone(),
+        );
+        let storage_health = StorageHealth::default();
+        let role = match rebuild_cause {
+            Some(cause) => {
+                storage_health.report_damage(StoragePart::Tables, cause);
+                Role::Rebuilding
+            }
+            None => Role::Gated { waiting_for: gate.list_missing_peers() },
+        };
         let context = Arc::new(Self {
             peers: Arc::new(peers),
             settings,
             state,
-            flushed: watch::Sender::new(flushed),
-            role: watch::Sender::new(Role::Gated { waiting_for: gate.list_missing_peers() }),
+            flushed,
+            applier: SharedApplier::new(applier),
+            storage_health,
+            role: watch::Sender::new(role),
             resigned_term: AtomicU64::new(0),
             raft: OnceLock::new(),
             partial_import: watch::Sender::new(None),
@@ -83,6 +132,7 @@ impl ReplicaContext {
         tasks.spawn(writer);
         tasks.spawn(serve_peers(context.clone()));
         tasks.spawn(run_replica(context.clone()));
+        tasks.spawn(repair_archive(context.clone()));
         tasks.spawn(serve_backups(context.clone()));
         Ok((context, tasks))
     }
@@ -91,8 +141,15 @@ impl ReplicaContext {
         self.raft.get().ok_or(Refusal::Gated)
     }
 
-    pub fn get_archive_repairer(&self) -> ArchiveRepairer {
-        self.flushed.borrow().snapshot.get_archive_repairer()
+    pub fn get_flushed_snapshot(&self) -> StoreSnapshot {
+        self.flushed.borrow().snapshot.clone()
+    }
+
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.peers.endpoint.get_host().run_blocking(work).await
     }
 
     pub fn lock_gate(&self) -> MutexGuard<'_, Gate> {

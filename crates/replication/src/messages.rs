@@ -22,6 +22,8 @@ pub(crate) const MAX_APPEND_BATCH_BYTES: usize = 1 << 20;
 pub(crate) const MAX_APPENDS_IN_FLIGHT: usize = 8;
 /// A snapshot chunk exceeds this by at most one key and value.
 pub(crate) const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
+/// A copy of archive blocks exceeds this by at most one block.
+pub(crate) const ARCHIVE_COPY_BYTES: usize = 256 << 10;
 /// The bound on a message that carries no entries or chunk.
 const MAX_SMALL_MESSAGE_BYTES: usize = 16 << 10;
 
@@ -86,6 +88,48 @@ impl Service for SnapshotService {
     }
 }
 
+/// Answers the offset of an archive block with `ArchiveBlocks`.
+pub(crate) struct ArchiveCopyService;
+
+impl Service for ArchiveCopyService {
+    const ID: u8 = 6;
+    const NAME: &str = "archive-copy";
+    type Request = u64;
+    type Response = Reply;
+    const MAX_REQUEST_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
+    const MAX_RESPONSE_BYTES: usize = ARCHIVE_COPY_BYTES + MAX_SMALL_MESSAGE_BYTES;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        are_peers(client, server)
+    }
+}
+
+/// One request a connection, answered with each `StateChunk` of a flush and then `StateSent`.
+pub(crate) struct StateCopyService;
+
+impl Service for StateCopyService {
+    const ID: u8 = 7;
+    const NAME: &str = "state-copy";
+    type Request = StateCopyRequest;
+    type Response = Reply;
+    const MAX_REQUEST_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
+    const MAX_RESPONSE_BYTES: usize = SnapshotService::MAX_REQUEST_BYTES;
+    const KEEPALIVE_INTERVAL: Option<Duration> = SnapshotService::KEEPALIVE_INTERVAL;
+    const PING_TIMEOUT: Duration = SnapshotService::PING_TIMEOUT;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        are_peers(client, server)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StateCopyRequest {
+    /// The flush must contain the entries below this index.
+    pub min_next_index: u64,
+    /// The part of the archive that the sender has.
+    pub base: buttonwood_storage::PrefixSummary,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum ControlRequest {
     /// The restart gate's question. `record` is the sender's.
@@ -103,9 +147,6 @@ pub(crate) enum ControlRequest {
     },
     /// Only a follower that is past its gate and may campaign answers it.
     GetAppliedIndex,
-    ReadArchiveBlock {
-        offset: u64,
-    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -169,8 +210,10 @@ pub(crate) enum Response {
         vote: Vote,
     },
     AppliedIndex(Option<u64>),
-    /// `None` if the responder's copy is missing or corrupt.
-    ArchiveBlock(Option<Vec<u8>>),
+    /// Empty if the responder's copy is missing or corrupt.
+    ArchiveBlocks(Vec<u8>),
+    StateChunk(Vec<u8>),
+    StateSent,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -1,15 +1,16 @@
 //! A replica's Raft metrics and readiness, derived from its status.
 
-use buttonwood_metrics::Scrape;
+use buttonwood_metrics::{LabeledCounter, Scrape};
 
-use crate::{ReplicaStatus, Role};
+use crate::{ReplicaStatus, Role, StoragePart};
 
-const ROLE_NAMES: [&str; 6] =
-    ["uninitialized", "gated", "catching_up", "leaderless", "follower", "leader"];
+const ROLE_NAMES: [&str; 7] =
+    ["uninitialized", "rebuilding", "gated", "catching_up", "leaderless", "follower", "leader"];
 
 fn get_role_name(role: &Role) -> &'static str {
     match role {
         Role::Uninitialized => "uninitialized",
+        Role::Rebuilding => "rebuilding",
         Role::Gated { .. } => "gated",
         Role::CatchingUp => "catching_up",
         Role::Follower { leader: None } => "leaderless",
@@ -37,10 +38,23 @@ impl ReplicaStatus {
         for (name, help, value) in gauges {
             scrape.add_gauge(&format!("buttonwood_raft_{name}"), help, value.unwrap_or(0) as f64);
         }
+        let help = "1 while the data directory has damage that is not yet repaired";
+        scrape.add_gauge("buttonwood_storage_is_damaged", help, self.damage.is_some().into());
+        let repairs = LabeledCounter::new("part", &StoragePart::ALL.map(StoragePart::get_name));
+        self.repair_counts
+            .iter()
+            .for_each(|(part, count)| repairs.add_count(part.get_name(), *count));
+        let help = "Repairs of the data directory. For the archive, blocks";
+        scrape.add_labeled_counter("buttonwood_storage_repairs", help, &repairs);
+        let help = "Bytes that the background scan has verified";
+        scrape.add_total("buttonwood_storage_scanned_bytes", help, self.scanned_bytes as f64);
     }
 
-    /// A replica is ready while it leads, or has caught up and follows a leader.
+    /// A replica is ready while it leads, or has caught up and follows a leader, and its data is intact.
     pub fn check_readiness(&self) -> Result<(), String> {
+        if let Some(damage) = &self.damage {
+            return Err(damage.clone());
+        }
         match &self.role {
             Role::Leader { .. } | Role::Follower { leader: Some(_) } => Ok(()),
             role => Err(role.to_string()),

@@ -24,6 +24,8 @@ pub(crate) enum PeerError {
     Refused(#[from] Refusal),
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
     #[error("the peer has incarnation {0}, which has been replaced")]
     Replaced(u64),
     #[error("the peer's response does not match the request")]

@@ -12,7 +12,7 @@ use openraft::type_config::alias::{EntryOf, LogIdOf, StoredMembershipOf, VoteOf}
 use openraft::vote::leader_id_std::{CommittedLeaderId, LeaderId};
 use parking_lot::Mutex;
 
-use crate::applier::Applier;
+use crate::applier::SharedApplier;
 use crate::types::{Entry, LogId, Payload, Vote};
 
 pub(crate) struct Command(pub Bytes);
@@ -46,7 +46,7 @@ openraft::declare_raft_types!(
         AsyncRuntime = Runtime,
 );
 
-pub(crate) type Raft = openraft::Raft<Types, Applier>;
+pub(crate) type Raft = openraft::Raft<Types, SharedApplier>;
 pub(crate) type RaftLogId = LogIdOf<Types>;
 pub(crate) type RaftVote = VoteOf<Types>;
 pub(crate) type RaftEntry = EntryOf<Types>;

@@ -12,8 +12,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::task::JoinSet;
 
 use crate::admin::{get_status, serve_admin};
-use crate::applier::FlushedState;
-use crate::context::ReplicaContext;
+use crate::context::{ReplicaContext, StoredState};
 use crate::leader_placement::hand_over_before_stop;
 use crate::raft_types::{Command, Output, Raft};
 use crate::state::{Loader, TypedState};
@@ -61,17 +60,17 @@ impl<M: StateMachine> Replica<M> {
         let open = {
             let (directory, load) = (directory.clone(), load.clone());
             move || {
-                Store::open(&directory).map(|mut store| {
-                    let flushed = FlushedState::new(store.get_flushed_snapshot());
-                    (ReplicatedState { machine: load(&mut store), store }, flushed)
+                Store::open_or_substitute(&directory).map(|(mut store, damaged)| {
+                    let stored = StoredState::new(&store, damaged);
+                    (ReplicatedState { machine: load(&mut store), store }, stored)
                 })
             }
         };
-        let (state, flushed) = endpoint.get_host().run_blocking(open).await?;
+        let (state, stored) = endpoint.get_host().run_blocking(open).await?;
         let state = Arc::new(Mutex::new(state));
         let shared = Arc::new(TypedState { state: state.clone(), load });
         let (context, tasks) =
-            ReplicaContext::start(endpoint, directory, settings, shared, flushed).await?;
+            ReplicaContext::start(endpoint, directory, settings, shared, stored).await?;
         let (started_round, confirmed_round) = Default::default();
         let handle = Handle { context, started_round, confirmed_round, _tasks: tasks };
         Ok(Self { state, handle: Arc::new(handle) })

@@ -33,6 +33,8 @@ pub enum Role {
     Leader {
         term: u64,
     },
+    /// Its state was corrupt at the start, and it is copying a peer's. The restart gate follows.
+    Rebuilding,
 }
 
 impl fmt::Display for Role {
@@ -62,6 +64,7 @@ impl fmt::Display for Role {
                 write!(formatter, "follower of replica {leader}")
             }
             Self::Follower { leader: None } => write!(formatter, "follower: waiting for a leader"),
+            Self::Rebuilding => write!(formatter, "rebuilding its damaged state from a peer"),
             Self::Leader { term } => write!(formatter, "leader in term {term}"),
         }
     }

@@ -8,15 +8,15 @@ use futures::StreamExt;
 use openraft::raft::TransferLeaderRequest;
 use tokio::task::JoinSet;
 
-use crate::archive_repair::read_archive_block;
 use crate::context::ReplicaContext;
 use crate::failover::{drop_lease_if_leader_campaigns, replace_leader_if_stopped};
 use crate::leader_placement::report_applied_index;
 use crate::messages::{
     AppendRequest, AppendService, ControlRequest, ControlService, MAX_APPENDS_IN_FLIGHT,
-    ProbeResponse, Refusal, Reply, Response, SnapshotService, VoteRequest,
+    ProbeResponse, Refusal, Reply, Response, SnapshotService, StateCopyService, VoteRequest,
 };
 use crate::peers::get_peer_index;
+use crate::repair::{serve_archive_copies, serve_state_copy};
 use crate::request_checks::{check_append, check_vote};
 use crate::snapshot_transfer::receive_snapshot;
 use crate::types::{PerReplica, Vote};
@@ -40,7 +40,9 @@ pub(crate) async fn serve_peers(context: Arc<ReplicaContext>) {
         let context = server.clone();
         async move { context.peers.serve_request(&peer, handle_control(&context, &peer, request)).await }
     });
-    tokio::join!(control, appends, snapshots);
+    let state_copies =
+        accept_newest(&context, endpoint.accept::<StateCopyService>(), serve_state_copy);
+    tokio::join!(control, appends, snapshots, state_copies, serve_archive_copies(context.clone()));
 }
 
 /// Runs `serve` for each connection. A peer's new connection ends its previous one, whose other
@@ -109,9 +111,6 @@ async fn handle_control(
         ControlRequest::PreVote(request) => handle_vote(context, peer, request, true).await,
         ControlRequest::Vote(request) => handle_vote(context, peer, request, false).await,
         ControlRequest::GetAppliedIndex => report_applied_index(context),
-        ControlRequest::ReadArchiveBlock { offset } => {
-            Ok(read_archive_block(context, offset).await)
-        }
         ControlRequest::TransferLeadership { vote, successor, last_log_id } => {
             let raft = context.get_raft()?;
             if successor == context.peers.own_index && !context.may_campaign() {

@@ -28,6 +28,9 @@ pub struct ReplicationSettings {
     /// The most log that is kept behind the flushed state for a follower that is absent. For
     /// one that is receiving a snapshot, it is 16 times this.
     pub retained_log_bytes: u64,
+    /// The rate at which all replicas with one host address together verify their stored data. A
+    /// replica exceeds its share to verify its archive once a week.
+    pub scan_bytes_per_second: u64,
     /// The index of the replica that leads whenever it is healthy. Next in line are the following
     /// indexes, in cyclic order. `None` leaves leadership where an election puts it.
     pub preferred_leader: Option<u8>,
@@ -41,6 +44,7 @@ impl Default for ReplicationSettings {
             flush_interval_bytes: 2 << 20,
             min_flush_interval_ms: 10_000,
             retained_log_bytes: 64 << 20,
+            scan_bytes_per_second: 8 << 20,
             preferred_leader: None,
         }
     }
@@ -61,6 +65,8 @@ impl ReplicationSettings {
             )
         } else if self.flush_interval_bytes == 0 {
             "flush_interval_bytes is 0, expected at least 1".to_owned()
+        } else if self.scan_bytes_per_second == 0 {
+            "scan_bytes_per_second is 0, expected at least 1".to_owned()
         } else if let Some(index) = self.preferred_leader.filter(|index| *index >= REPLICA_COUNT) {
             format!("preferred_leader is {index}, expected less than {REPLICA_COUNT}")
         } else {

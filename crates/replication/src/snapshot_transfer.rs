@@ -11,7 +11,6 @@ use tokio::time::timeout;
 use crate::applier::{
     APPLIED_ID_KEY, FlushedState, SnapshotData, build_snapshot, decode_applied_id,
 };
-use crate::archive_repair::repair_archive;
 use crate::context::ReplicaContext;
 use crate::messages::{
     Refusal, Reply, Response, SNAPSHOT_CHUNK_BYTES, SnapshotRequest, SnapshotService,
@@ -21,12 +20,12 @@ use crate::request_checks::check_vote;
 use crate::types::Vote;
 
 /// The longest wait for a connection or for one chunk.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest wait for the follower to sync, compact and load the whole state.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Returns the next chunk of `exporter`, and `exporter` itself. It repairs a corrupt archive block
-/// before it returns the error, so that the next export can succeed.
+/// Returns the next chunk of `exporter`, and `exporter` itself. A corruption starts a repair, so
+/// that a later export can succeed.
 pub(crate) async fn export_chunk(
     peers: &Peers,
     mut exporter: SnapshotExporter,
@@ -34,9 +33,6 @@ pub(crate) async fn export_chunk(
 ) -> Result<Option<(Vec<u8>, SnapshotExporter)>, StorageError> {
     let read = move || (exporter.read_chunk(target_bytes), exporter);
     let (result, exporter) = peers.endpoint.get_host().run_blocking(read).await;
-    if result.is_err() {
-        repair_archive(peers, exporter.get_snapshot().get_archive_repairer()).await;
-    }
     Ok(result?.map(|chunk| (chunk, exporter)))
 }
 

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::Role;
-use crate::applier::Applier;
-use crate::archive_repair::repair_archive;
 use crate::context::ReplicaContext;
 use crate::failover::campaign_if_former_leader;
 use crate::gate::Report;
@@ -19,6 +18,7 @@ use crate::network::Network;
 use crate::peers::{PeerError, Peers};
 use crate::purge::purge_after_flushes;
 use crate::raft_types::{Raft, Runtime};
+use crate::repair::{rebuild_damaged_state, rebuild_state_at_start, scan_storage};
 use crate::role::publish_roles;
 use crate::types::Vote;
 
@@ -27,12 +27,19 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Passes the gate and then runs the tasks that accompany Raft.
 pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
+    if *context.role.borrow() == Role::Rebuilding {
+        Box::pin(rebuild_state_at_start(&context)).await;
+        let waiting_for = context.lock_gate().list_missing_peers();
+        context.set_role(Role::Gated { waiting_for });
+    }
     let term_floor = pass_gate(&context).await;
-    // Both peers have just answered, and nothing reads the archive until Raft runs.
-    repair_archive(&context.peers, context.get_archive_repairer()).await;
     let stored_vote = context.peers.log.get_vote();
     let raft = start_raft(&context, term_floor).await;
     let raft = context.raft.get_or_init(|| raft);
+    // Tasks of their own, so that each change of Raft's metrics does not poll them.
+    let mut repair_tasks = JoinSet::new();
+    repair_tasks.spawn(scan_storage(context.clone()));
+    repair_tasks.spawn(rebuild_damaged_state(context.clone()));
     tokio::join!(
         biased;
         enable_elections_after_catch_up(&context, raft),
@@ -112,17 +119,10 @@ async fn start_raft(context: &ReplicaContext, term_floor: u64) -> Raft {
     log.wait_until_synced().await.expect("the log's writer runs as long as this task");
 
     let host = endpoint.get_host();
-    let applier = Applier::new(
-        host.clone(),
-        log.clone(),
-        context.state.clone(),
-        context.flushed.clone(),
-        context.settings.clone(),
-    );
     let config = Arc::new(context.settings.build_raft_config());
     let network = Network(context.peers.clone());
     let storage = LogStorage(context.peers.clone());
-    let starting = Raft::new(*own_index, config, network, storage, applier);
+    let starting = Raft::new(*own_index, config, network, storage, context.applier.clone());
     let result = Runtime::scope(host.get_random_u64(), starting).await;
     result.unwrap_or_else(|error| panic!("cannot start Raft from the recovered log: {error}"))
 }

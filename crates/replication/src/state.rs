@@ -34,6 +34,8 @@ pub(crate) type Loader<M> = Arc<dyn Fn(&mut Store) -> M + Send + Sync>;
 
 pub(crate) trait SharedState: Send + Sync {
     fn lock_state(&self) -> BoxFuture<'_, Box<dyn LockedState>>;
+    /// Returns a separate state of the same type, loaded from `store`. Blocks.
+    fn load_separate_state(&self, store: Store) -> Arc<dyn SharedState>;
 }
 
 pub(crate) trait LockedState: Send {
@@ -61,6 +63,11 @@ impl<M: StateMachine> SharedState for TypedState<M> {
             let state = self.state.clone().lock_owned().await;
             Box::new(TypedGuard { state, load: self.load.clone() }) as Box<dyn LockedState>
         })
+    }
+
+    fn load_separate_state(&self, mut store: Store) -> Arc<dyn SharedState> {
+        let state = ReplicatedState { machine: (self.load)(&mut store), store };
+        Arc::new(Self { state: Arc::new(Mutex::new(state)), load: self.load.clone() })
     }
 }
 

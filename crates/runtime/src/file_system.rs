@@ -7,12 +7,21 @@ use std::io;
 use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 /// Offsets and lengths on a file from [`FileSystem::open_direct`] are multiples of this.
 pub const DIRECT_IO_ALIGNMENT_BYTES: usize = 4096;
 
 /// Releases the lock when it is dropped, or when the process ends.
 pub type FileLock = Box<dyn Send + Sync>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileStatus {
+    /// The device and inode numbers, which no other file has while this one is open.
+    pub id: (u64, u64),
+    pub length: u64,
+    pub modified_at: Option<SystemTime>,
+}
 
 /// An open file. It stays usable after its path is renamed or removed.
 pub trait File: Send + Sync {
@@ -46,6 +55,7 @@ pub trait FileSystem: Send + Sync {
     fn link(&self, source: &Path, destination: &Path) -> io::Result<()>;
     /// Removes a file, or a directory with all its contents.
     fn remove(&self, path: &Path) -> io::Result<()>;
+    fn get_status(&self, path: &Path) -> io::Result<FileStatus>;
     /// Returns the names of the directory's entries in ascending order.
     fn list(&self, directory: &Path) -> io::Result<Vec<String>>;
     /// Creates the directory and any missing ancestors. An existing directory is not an error.
@@ -65,6 +75,14 @@ pub trait FileSystem: Send + Sync {
         let mut contents = vec![0; file.get_length()? as usize];
         file.read_at(0, &mut contents)?;
         Ok(Some(contents))
+    }
+
+    /// Like `remove`, but a missing `path` is not an error.
+    fn remove_if_present(&self, path: &Path) -> io::Result<()> {
+        match self.remove(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
     }
 
     /// Replaces a file durably. A crash leaves the old or the new contents, and possibly a file

@@ -19,7 +19,7 @@ pub mod simulation;
 mod throttle;
 
 pub use fair_queue::{FairQueue, FairQueueLimits};
-pub use file_system::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileSystem};
+pub use file_system::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileStatus, FileSystem};
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
 pub use locked_file::LockedFile;
 pub use parallel::{join_computations, map_computations};

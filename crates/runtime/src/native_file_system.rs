@@ -2,11 +2,11 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileSystem, LockedFile};
+use crate::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileStatus, FileSystem, LockedFile};
 
 pub(crate) struct NativeFileSystem;
 
@@ -106,6 +106,12 @@ impl FileSystem for NativeFileSystem {
         } else {
             fs::remove_file(path)
         }
+    }
+
+    fn get_status(&self, path: &Path) -> io::Result<FileStatus> {
+        let metadata = fs::metadata(path)?;
+        let id = (metadata.dev(), metadata.ino());
+        Ok(FileStatus { id, length: metadata.len(), modified_at: metadata.modified().ok() })
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {

@@ -13,6 +13,7 @@ use buttonwood_runtime::{File, FileSystem};
 use parking_lot::Mutex;
 
 pub use self::repair::ArchiveRepairer;
+use crate::damage::DamageTracker;
 use crate::error::{IoContext, Result, StorageError};
 use crate::record::{BLOCK_BYTES, HEADER_BYTES, MAX_RECORD_BYTES, RecordLocation};
 
@@ -23,6 +24,7 @@ const WRITE_BUFFER_BYTES: usize = 128 << 10;
 const COPY_BYTES: usize = 1 << 20;
 
 pub(crate) struct Archive {
+    pub tracker: DamageTracker,
     file_system: Arc<dyn FileSystem>,
     directory: PathBuf,
     segment_bytes: u64,
@@ -50,8 +52,15 @@ struct Extent {
 impl Archive {
     /// Returns an empty archive. `directory` must exist before the first append.
     pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path) -> Self {
+        let tracker = DamageTracker::new(file_system.clone(), directory);
         let directory = directory.to_owned();
-        Self { file_system, directory, segment_bytes: SEGMENT_BYTES, tail: Mutex::default() }
+        Self {
+            tracker,
+            file_system,
+            directory,
+            segment_bytes: SEGMENT_BYTES,
+            tail: Mutex::default(),
+        }
     }
 
     /// Adopts the first `length` bytes of the files on disk, and removes everything after them.
@@ -146,7 +155,9 @@ impl Archive {
         let blocks = location.list_blocks(range.clone());
         let start = blocks.clone().next().map_or(0, |block| block.offset);
         let end = blocks.clone().last().map_or(0, |block| block.get_end_offset());
-        let mut bytes = self.read_bytes(start, (end - start) as usize)?;
+        let mut bytes = self
+            .read_bytes(start, (end - start) as usize)
+            .map_err(|error| self.report_failed_read(start, error))?;
         let mut length = 0;
         for block in blocks {
             let payload_index = (block.offset - start) as usize + HEADER_BYTES;
@@ -176,12 +187,21 @@ impl Archive {
         bytes[file_bytes..].copy_from_slice(&tail.buffer[buffer_start..][..length - file_bytes]);
         let open_segment = tail.segment.clone();
         drop(tail);
-        for extent in self.split_into_extents(offset, file_bytes) {
-            self.use_segment(&open_segment, extent.segment_index, "read", |file| {
-                file.read_at(extent.segment_offset, &mut bytes[extent.range])
-            })?;
-        }
+        self.read_segments(&open_segment, offset, &mut bytes[..file_bytes])?;
         Ok(bytes)
+    }
+
+    fn read_segments(
+        &self,
+        open_segment: &Option<(u64, Arc<dyn File>)>,
+        offset: u64,
+        bytes: &mut [u8],
+    ) -> Result<()> {
+        self.split_into_extents(offset, bytes.len()).try_for_each(|extent| {
+            self.use_segment(open_segment, extent.segment_index, "read", |file| {
+                file.read_at(extent.segment_offset, &mut bytes[extent.range])
+            })
+        })
     }
 
     /// Makes everything that was appended before the call durable. Calls must not overlap.
@@ -198,7 +218,9 @@ impl Archive {
             self.file_system.sync_directory(&self.directory).with_path("sync", &self.directory)?;
         }
         self.tail.lock().synced_length = end;
-        self.evict_before(start, &open_segment)
+        // It is only a hint. The scan reports a segment that is missing.
+        _ = self.evict_before(start, &open_segment);
+        Ok(())
     }
 
     /// Drops from the page cache the bytes below `offset` in the last segment that has any. Old

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::error::panic_on_failure;
 use crate::generation::Generation;
 
 const SUMMARIZED_BYTES: u64 = 64 << 10;
@@ -31,11 +30,16 @@ impl ArchivePrefix {
         self.length
     }
 
-    /// Blocks, and panics on a storage failure.
+    /// Returns at most the first `length` bytes, at which a block ends.
+    pub fn truncate(self, length: u64) -> Self {
+        Self { length: self.length.min(length), ..self }
+    }
+
+    /// Blocks. A prefix whose end is unreadable is summarized as empty, so nothing of it is reused.
     pub fn summarize(&self) -> PrefixSummary {
         let count = self.length.min(SUMMARIZED_BYTES);
-        let bytes = self.generation.archive.read_bytes(self.length - count, count as usize);
-        let checksum = xxhash_rust::xxh3::xxh3_64(&panic_on_failure(bytes));
-        PrefixSummary { length: self.length, checksum }
+        let result = self.generation.archive.read_bytes(self.length - count, count as usize);
+        let (length, bytes) = result.map(|bytes| (self.length, bytes)).unwrap_or_default();
+        PrefixSummary { length, checksum: xxhash_rust::xxh3::xxh3_64(&bytes) }
     }
 }

@@ -6,18 +6,32 @@ use std::sync::Arc;
 
 use buttonwood_protocol::{NetworkId, NodeId};
 use buttonwood_runtime::{FileLock, FileSystem, Host};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::error::{IoContext, Result, StorageError};
+use crate::error::{IoContext, Result, StorageError, indicates_damage};
 
 /// The version of every on-disk format under a data directory.
 pub const FORMAT_VERSION: u32 = 1;
 
 const IDENTITY_FILE: &str = "identity";
+const VERSION_FIELD: &str = "format_version";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DirectoryIdentity {
     pub network: NetworkId,
     pub node: NodeId,
+}
+
+type Fields = [(&'static str, String); 3];
+
+impl DirectoryIdentity {
+    fn list_fields(self) -> Fields {
+        [
+            (VERSION_FIELD, FORMAT_VERSION.to_string()),
+            ("network", hex::encode(self.network.0)),
+            ("node", self.node.to_string()),
+        ]
+    }
 }
 
 /// The lock is released when the last clone, and every store that was opened in it, is dropped.
@@ -41,19 +55,15 @@ impl DataDirectory {
             }
             result => result.with_path("lock", path)?,
         };
-        let fields = [
-            ("format_version", FORMAT_VERSION.to_string()),
-            ("network", hex::encode(identity.network.0)),
-            ("node", identity.node.to_string()),
-        ];
-        let identity_path = path.join(IDENTITY_FILE);
-        match file_system.read_file(&identity_path).with_path("read", &identity_path)? {
-            Some(contents) => check_fields(path, &String::from_utf8_lossy(&contents), fields)?,
-            None => {
-                let contents = fields.map(|(field, value)| format!("{field}={value}\n")).concat();
-                let result = file_system.write_file_atomically(&identity_path, contents.as_bytes());
-                result.with_path("write", &identity_path)?;
+        let (fields, identity_path) = (identity.list_fields(), path.join(IDENTITY_FILE));
+        let expected = format_fields(&fields);
+        let contents = file_system.read_file(&identity_path).with_path("read", &identity_path)?;
+        let contents = String::from_utf8_lossy(contents.as_deref().unwrap_or_default());
+        if let Err(error) = check_fields(path, &contents, fields) {
+            if !is_damaged_copy(&contents, &expected, &error) {
+                return Err(error);
             }
+            restore_file(&**file_system, &identity_path, expected.as_bytes())?;
         }
         Ok(Self { host: host.clone(), path: path.to_owned(), identity, _lock: Arc::new(lock) })
     }
@@ -68,6 +78,16 @@ impl DataDirectory {
 
     pub fn get_identity(&self) -> DirectoryIdentity {
         self.identity
+    }
+
+    /// Rewrites the identity file if it differs, and returns whether it was damaged. One of release
+    /// 0.1.0 only lacks the checksum.
+    pub(crate) fn restore_identity(&self) -> Result<bool> {
+        let (file_system, fields) = (self.host.get_file_system(), self.identity.list_fields());
+        let expected = format_fields(&fields);
+        let previous =
+            restore_file(&**file_system, &self.path.join(IDENTITY_FILE), expected.as_bytes())?;
+        Ok(check_fields(&self.path, &String::from_utf8_lossy(&previous), fields).is_err())
     }
 
     /// Durably creates the subdirectory `name` if it is missing, and returns its path.
@@ -95,7 +115,40 @@ pub(crate) fn create_directory_durably(
     created.try_for_each(|directory| file_system.sync_parent_directory(directory))
 }
 
-fn check_fields(path: &Path, contents: &str, fields: [(&'static str, String); 3]) -> Result<()> {
+/// Makes `expected` the contents of the file at `path`, and returns what could be read of it before.
+pub(crate) fn restore_file(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    expected: &[u8],
+) -> Result<Vec<u8>> {
+    let previous = match file_system.read_file(path) {
+        Err(error) if indicates_damage(&error) => Vec::new(),
+        result => result.with_path("read", path)?.unwrap_or_default(),
+    };
+    if previous != expected {
+        file_system.write_file_atomically(path, expected).with_path("write", path)?;
+    }
+    Ok(previous)
+}
+
+/// The last line is a checksum, which tells a damaged file from that of another node.
+fn format_fields(fields: &Fields) -> String {
+    let text = String::from_iter(fields.iter().map(|(field, value)| format!("{field}={value}\n")));
+    format!("{text}checksum={:016x}\n", xxh3_64(text.as_bytes()))
+}
+
+/// Returns whether `contents`, refused with `error`, are the `expected` ones truncated or corrupted.
+/// Another format version is never taken for damage.
+fn is_damaged_copy(contents: &str, expected: &str, error: &StorageError) -> bool {
+    let has_checksum = expected.lines().last().is_some_and(|line| contents.contains(line));
+    let has_other_version = matches!(
+        error,
+        StorageError::IdentityMismatch { field: VERSION_FIELD, found, .. } if found.parse::<u32>().is_ok()
+    );
+    expected.starts_with(contents) || has_checksum && !has_other_version
+}
+
+fn check_fields(path: &Path, contents: &str, fields: Fields) -> Result<()> {
     for (field, expected) in fields {
         let found = contents.lines().find_map(|line| line.strip_prefix(field)?.strip_prefix('='));
         let Some(found) = found.map(str::to_owned) else {

@@ -21,6 +21,27 @@ impl StorageError {
     pub(crate) fn corrupt(path: &Path, cause: impl Into<String>) -> Self {
         Self::Corrupt { path: path.to_owned(), cause: cause.into() }
     }
+
+    /// For a failed read of data that was written: a file that is missing, too short or unreadable
+    /// on its medium is a corruption. A lack of memory, descriptors or permission is not.
+    pub(crate) fn classify_read_failure(self) -> Self {
+        match self {
+            Self::Io { path, cause, .. } if indicates_damage(&cause) => {
+                Self::Corrupt { path, cause: cause.to_string() }
+            }
+            error => error,
+        }
+    }
+}
+
+/// Returns whether `error`, of a read, means that the file has lost data.
+pub fn indicates_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    /// A bad sector, or a mismatch of the file system's own checksum. It has no `ErrorKind`.
+    const EIO: i32 = 5;
+    // A seek from the end of a truncated file is `InvalidInput`.
+    matches!(error.kind(), NotFound | UnexpectedEof | InvalidData | InvalidInput)
+        || error.raw_os_error() == Some(EIO)
 }
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;

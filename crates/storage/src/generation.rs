@@ -11,7 +11,8 @@ use buttonwood_runtime::FileSystem;
 use parking_lot::Mutex;
 
 use crate::archive::Archive;
-use crate::data_directory::create_directory_durably;
+use crate::damage::DamageTracker;
+use crate::data_directory::{create_directory_durably, restore_file};
 use crate::error::{IoContext, Result, StorageError};
 use crate::tables::{Batch, TableView, Tables, build_empty_view, open_tables};
 use crate::{DataDirectory, StoreSettings};
@@ -33,7 +34,8 @@ pub(crate) struct StateDirectory {
 }
 
 struct Catalog {
-    current_number: u64,
+    /// `None` while `current` is unreadable. No generation is removed meanwhile.
+    current_number: Option<u64>,
     next_number: u64,
     generations: BTreeMap<u64, Weak<Generation>>,
 }
@@ -48,38 +50,54 @@ pub(crate) struct Generation {
 }
 
 impl StateDirectory {
-    /// Opens the current generation at its last flush, and removes all others.
-    pub fn open_current_generation(
-        data_directory: &DataDirectory,
-        settings: StoreSettings,
-    ) -> Result<Arc<Generation>> {
+    /// Lists the generations, and opens none.
+    pub fn open(data_directory: &DataDirectory, settings: StoreSettings) -> Result<Arc<Self>> {
         let file_system = data_directory.get_host().get_file_system();
         let path = data_directory.create_subdirectory(STATE_DIRECTORY)?;
-        let current_path = path.join(CURRENT_FILE);
-        let current = file_system.read_file(&current_path).with_path("read", &current_path)?;
         let names = file_system.list(&path).with_path("list", &path)?;
         let numbers = names.iter().filter_map(|name| parse_generation_name(name));
         let generations: BTreeMap<_, _> = numbers.map(|number| (number, Weak::new())).collect();
-        let current_number = match &current {
-            // Generation 0 is created first, and is removed only after `current` is durable.
-            None if generations.first_key_value().is_none_or(|(number, _)| *number == 0) => 0,
-            None => return Err(StorageError::corrupt(&current_path, "the file is missing")),
-            Some(contents) => {
-                let name = String::from_utf8_lossy(contents);
-                let is_present = names.iter().any(|present| *present == name);
-                parse_generation_name(&name).filter(|_| is_present).ok_or_else(|| {
-                    StorageError::corrupt(&current_path, format!("{name:?} is not a generation"))
-                })?
-            }
-        };
         let next_number = generations.keys().max().map_or(1, |highest| highest + 1);
-        let catalog = Mutex::new(Catalog { current_number, next_number, generations });
-        let data_directory = data_directory.clone();
-        let directory = Arc::new(Self { data_directory, path, settings, catalog });
+        let catalog = Mutex::new(Catalog { current_number: None, next_number, generations });
+        Ok(Arc::new(Self { data_directory: data_directory.clone(), path, settings, catalog }))
+    }
+
+    /// Opens the current generation at its last flush, and removes all others.
+    pub fn open_current_generation(self: &Arc<Self>) -> Result<Arc<Generation>> {
+        let current_number = self.read_current_number()?;
+        self.catalog.lock().current_number = Some(current_number);
         // This syncs the state directory, so `current` is durable before any generation is removed.
-        let generation = directory.open_generation(current_number)?;
-        directory.remove_unused_generations()?;
+        let generation = self.open_generation(current_number)?;
+        self.remove_unused_generations()?;
         Ok(generation)
+    }
+
+    fn read_current_number(&self) -> Result<u64> {
+        let path = self.path.join(CURRENT_FILE);
+        let generations = &self.catalog.lock().generations;
+        match self.get_file_system().read_file(&path).with_path("read", &path)? {
+            // Generation 0 is created first, and is removed only after `current` is durable.
+            None if generations.first_key_value().is_none_or(|(number, _)| *number == 0) => Ok(0),
+            None => Err(StorageError::corrupt(&path, "the file is missing")),
+            Some(contents) => {
+                let name = String::from_utf8_lossy(&contents);
+                parse_generation_name(&name)
+                    .filter(|number| generations.contains_key(number))
+                    .ok_or_else(|| {
+                        StorageError::corrupt(&path, format!("{name:?} is not a generation"))
+                    })
+            }
+        }
+    }
+
+    /// Rewrites the identity and `current` from memory if they are damaged, and returns whether
+    /// either was.
+    pub fn restore_metadata(&self) -> Result<bool> {
+        let was_identity_damaged = self.data_directory.restore_identity()?;
+        let (catalog, path) = (self.catalog.lock(), self.path.join(CURRENT_FILE));
+        let Some(number @ 1..) = catalog.current_number else { return Ok(was_identity_damaged) };
+        let name = format_generation_name(number).into_bytes();
+        Ok(restore_file(&**self.get_file_system(), &path, &name)? != name || was_identity_damaged)
     }
 
     pub fn create_generation(self: &Arc<Self>) -> Result<Arc<Generation>> {
@@ -94,7 +112,7 @@ impl StateDirectory {
     /// Removes the generations that are neither current nor in use.
     pub fn remove_unused_generations(&self) -> Result<()> {
         let mut catalog = self.catalog.lock();
-        let current_number = catalog.current_number;
+        let Some(current_number) = catalog.current_number else { return Ok(()) };
         let mut unused_numbers = Vec::new();
         catalog.generations.retain(|number, generation| {
             let is_used = *number == current_number || generation.strong_count() > 0;
@@ -106,7 +124,7 @@ impl StateDirectory {
         drop(catalog);
         unused_numbers.into_iter().try_for_each(|number| {
             let path = self.path.join(format_generation_name(number));
-            self.get_file_system().remove(&path).with_path("remove", &path)
+            self.get_file_system().remove_if_present(&path).with_path("remove", &path)
         })
     }
 
@@ -126,7 +144,7 @@ impl StateDirectory {
         Ok(generation)
     }
 
-    fn get_file_system(&self) -> &Arc<dyn FileSystem> {
+    pub fn get_file_system(&self) -> &Arc<dyn FileSystem> {
         self.data_directory.get_host().get_file_system()
     }
 }
@@ -140,6 +158,10 @@ fn parse_generation_name(name: &str) -> Option<u64> {
 }
 
 impl Generation {
+    pub fn get_tracker(&self) -> &DamageTracker {
+        &self.archive.tracker
+    }
+
     /// Durably makes this the generation that the next start opens.
     pub fn make_current(&self) -> Result<()> {
         let mut catalog = self.parent.catalog.lock();
@@ -147,7 +169,7 @@ impl Generation {
             (self.parent.path.join(CURRENT_FILE), format_generation_name(self.number));
         let result = self.parent.get_file_system().write_file_atomically(&path, name.as_bytes());
         result.with_path("write", &path)?;
-        catalog.current_number = self.number;
+        catalog.current_number = Some(self.number);
         Ok(())
     }
 
@@ -160,6 +182,13 @@ impl Generation {
 
     pub fn compact(&self) -> Result<()> {
         self.tables.lock().as_mut().map_or(Ok(()), |tables| tables.compact())
+    }
+
+    pub fn verify_manifest(&self) -> Result<()> {
+        self.tables
+            .lock()
+            .as_ref()
+            .map_or(Ok(()), |tables| tables.verify_manifest(&**self.parent.get_file_system()))
     }
 
     /// Returns a view of the last batch. Waits for a running batch or compaction.

@@ -9,11 +9,13 @@
 //! state/current                     the name of the current generation; absent means number 0
 //! state/generation-N/tables/        keys and values
 //! state/generation-N/archive-M      segment M of the archive
-//! state/generation-N/corrupt-block  the offset of an archive block that needs repair
+//! state/generation-N/damage         the corruption that stopped the previous process
+//! state/generation-N/scan-offset    where the scan of the archive continues
 //! ```
 
 mod archive;
 mod archive_prefix;
+mod damage;
 mod data_directory;
 mod direction;
 mod error;
@@ -22,17 +24,20 @@ mod posting_index;
 mod record;
 mod snapshot;
 mod store;
+mod table_scan;
 mod tables;
 
 pub use archive::ArchiveRepairer;
 pub use archive_prefix::{ArchivePrefix, PrefixSummary};
+pub use damage::Damage;
 pub use data_directory::{DataDirectory, DirectoryIdentity, FORMAT_VERSION};
 pub use direction::Direction;
-pub use error::StorageError;
+pub use error::{StorageError, indicates_damage};
 pub use posting_index::{PostingIndex, PostingMatches, PostingQuery};
 pub use record::{MAX_RECORD_BYTES, RecordLocation};
 pub use snapshot::{ImportedSnapshot, SnapshotExporter, SnapshotImporter, StoreSnapshot};
-pub use store::{ArchiveReader, FlushJob, Store, StoreSettings};
+pub use store::{ArchiveReader, DamagedStore, FlushJob, Store, StoreSettings};
+pub use table_scan::TableScan;
 
 /// A key. Up to 64 bytes are stored inline.
 pub type Key = smallvec::SmallVec<[u8; 64]>;

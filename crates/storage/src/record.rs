@@ -72,7 +72,8 @@ impl Block {
 pub(crate) fn split_valid_block(offset: u64, bytes: &[u8]) -> Option<&[u8]> {
     let (header, rest) = bytes.split_first_chunk()?;
     let length = u64::from_le_bytes(*header) as u32 as usize;
-    let expected = Block { offset, length, payload_start: 0 }.build_header(rest.get(..length)?);
+    let payload = rest.get(..length).filter(|_| length <= BLOCK_BYTES)?;
+    let expected = Block { offset, length, payload_start: 0 }.build_header(payload);
     (expected == *header).then(|| &bytes[..HEADER_BYTES + length])
 }
 

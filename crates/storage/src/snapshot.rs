@@ -6,13 +6,14 @@ mod import;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::sync::watch;
 
 pub use self::export::SnapshotExporter;
 pub use self::import::{ImportedSnapshot, SnapshotImporter};
-use crate::error::panic_on_failure;
+use crate::error::Result;
 use crate::generation::Generation;
 use crate::tables::TableView;
-use crate::{ArchivePrefix, ArchiveRepairer, Value};
+use crate::{ArchivePrefix, ArchiveRepairer, Damage, Value};
 
 /// An export is at most one `ReusePrefix`, any number of `Archive`, then of `Entries`, then one `End`.
 /// The archive comes first because a later import can reuse it.
@@ -33,18 +34,39 @@ enum Chunk {
 #[derive(Clone)]
 pub struct StoreSnapshot {
     pub(crate) tables: Arc<dyn TableView>,
+    pub(crate) archive_length: u64,
     pub(crate) generation: Arc<Generation>,
 }
 
 impl StoreSnapshot {
     pub fn get(&self, key: &[u8]) -> Option<Value> {
-        panic_on_failure(self.tables.get(key))
+        self.generation.get_tracker().stop_on_failure(self.tables.get(key))
+    }
+
+    /// [`Self::get`] for a caller that reports a storage failure.
+    pub fn try_get(&self, key: &[u8]) -> Result<Option<Value>> {
+        self.generation.get_tracker().observe_result(self.tables.get(key))
+    }
+
+    /// The damage is that of the whole store, until an import replaces it.
+    pub fn watch_damage(&self) -> watch::Receiver<Damage> {
+        self.generation.get_tracker().damage.subscribe()
+    }
+
+    /// Rewrites the small files that are derived from memory if they are damaged, and returns
+    /// whether any was. Blocks.
+    pub fn restore_metadata(&self) -> Result<bool> {
+        self.generation.parent.restore_metadata()
+    }
+
+    /// Starts to build a replacement for the store, without IO. The store stays usable.
+    pub fn begin_import(&self) -> SnapshotImporter {
+        SnapshotImporter::new(self.generation.parent.clone())
     }
 
     /// Returns this state's whole archive.
     pub fn get_archive_prefix(&self) -> ArchivePrefix {
-        let length = panic_on_failure(self.generation.read_archive_length(&*self.tables));
-        ArchivePrefix { generation: self.generation.clone(), length }
+        ArchivePrefix { generation: self.generation.clone(), length: self.archive_length }
     }
 
     /// The repairer covers the whole archive, also the records after this flush.

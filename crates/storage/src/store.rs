@@ -7,7 +7,7 @@ use std::sync::Arc;
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::RwLock;
 
-use crate::error::{Result, panic_on_failure};
+use crate::error::{Result, StorageError};
 use crate::generation::{ARCHIVE_LENGTH_KEY, Generation, StateDirectory};
 use crate::tables::TableView;
 use crate::{
@@ -40,6 +40,15 @@ struct LowerLayers {
     /// The overlay that is being flushed.
     frozen: Option<Arc<Overlay>>,
     tables: Arc<dyn TableView>,
+    /// As of `tables`.
+    archive_length: u64,
+}
+
+/// A store that has to be replaced with a peer's before it is used.
+pub struct DamagedStore {
+    pub cause: String,
+    /// Its last flush, if that could be opened.
+    pub remains: Option<StoreSnapshot>,
 }
 
 /// Keys that start with byte 0 are reserved for storage and replication. Methods that return no
@@ -66,11 +75,37 @@ impl Store {
     }
 
     pub fn open_with_settings(directory: &DataDirectory, settings: StoreSettings) -> Result<Self> {
-        StateDirectory::open_current_generation(directory, settings).map(Self::from_generation)
+        StateDirectory::open(directory, settings)?
+            .open_current_generation()
+            .map(Self::from_generation)
+    }
+
+    /// Like [`Self::open`], for a caller with peers. If the store is corrupt, or a corruption stopped
+    /// the previous process, it returns an empty substitute, which the next start does not open. The
+    /// damaged files stay until an import is committed.
+    pub fn open_or_substitute(directory: &DataDirectory) -> Result<(Self, Option<DamagedStore>)> {
+        let directory = StateDirectory::open(directory, StoreSettings::default())?;
+        let opened = directory.open_current_generation().and_then(|generation| {
+            generation.get_tracker().read_marker().map(|()| Self::from_generation(generation))
+        });
+        let damaged = match opened {
+            Ok(store) => {
+                let snapshot = store.get_flushed_snapshot();
+                let cause = snapshot.watch_damage().borrow().rebuild_cause.clone();
+                let Some(cause) = cause else { return Ok((store, None)) };
+                DamagedStore { cause, remains: Some(snapshot) }
+            }
+            Err(error @ StorageError::Corrupt { .. }) => {
+                DamagedStore { cause: error.to_string(), remains: None }
+            }
+            Err(error) => return Err(error),
+        };
+        Ok((Self::from_generation(directory.create_generation()?), Some(damaged)))
     }
 
     pub(crate) fn from_generation(generation: Arc<Generation>) -> Self {
-        let layers = LowerLayers { frozen: None, tables: generation.get_view() };
+        let archive_length = generation.archive.get_length();
+        let layers = LowerLayers { frozen: None, tables: generation.get_view(), archive_length };
         let (lower_layers, flush_token) = (Arc::new(RwLock::new(layers)), Arc::new(()));
         Self { overlay: Overlay::new(), unflushed_bytes: 0, lower_layers, flush_token, generation }
     }
@@ -82,7 +117,7 @@ impl Store {
     /// [`Self::get`] for a key that is known to be absent from `absent_from`. It reads no table
     /// while that is the last flush.
     pub fn get_since(&self, key: &[u8], absent_from: Option<&StoreSnapshot>) -> Option<Value> {
-        panic_on_failure(self.try_get_since(key, absent_from))
+        self.generation.get_tracker().stop_on_failure(self.try_get_since(key, absent_from))
     }
 
     /// [`Self::get`] for a caller that reports a storage failure.
@@ -102,7 +137,7 @@ impl Store {
         match layers.frozen.as_ref().and_then(|frozen| frozen.get(key)) {
             Some(value) => Ok(value.clone()),
             None if absent_from.is_some_and(|it| layers.is_last_flush(it)) => Ok(None),
-            None => layers.tables.get(key),
+            None => self.generation.get_tracker().observe_result(layers.tables.get(key)),
         }
     }
 
@@ -151,7 +186,8 @@ impl Store {
         let overlay = direction.orient(self.overlay.range::<[u8], _>(range)).map(clone_entry);
         let frozen = layers.frozen.iter().flat_map(|frozen| frozen.range::<[u8], _>(range));
         let frozen = direction.orient(frozen).map(clone_entry);
-        let flushed = layers.tables.iterate_range(range, direction).map(panic_on_failure);
+        let flushed = layers.tables.iterate_range(range, direction);
+        let flushed = flushed.map(|entry| self.generation.get_tracker().stop_on_failure(entry));
         let flushed = flushed.map(|(key, value)| (Key::from_slice(&key), Some(value)));
         let mut entries =
             merge_layers(overlay, merge_layers(frozen, flushed, direction), direction)
@@ -163,7 +199,7 @@ impl Store {
     /// Appends `bytes`, at most `MAX_RECORD_BYTES`, to the archive.
     pub fn append_record(&mut self, bytes: &[u8]) -> RecordLocation {
         self.unflushed_bytes += size_of::<RecordLocation>() + bytes.len();
-        panic_on_failure(self.generation.archive.append_record(bytes))
+        self.generation.get_tracker().stop_on_failure(self.generation.archive.append_record(bytes))
     }
 
     /// The reader sees every record of this store, later ones included. After a snapshot replaces
@@ -188,7 +224,8 @@ impl Store {
     /// If the previous job has not run to its end.
     pub fn freeze(&mut self) -> FlushJob {
         assert!(!self.is_flushing(), "freeze was called while a FlushJob exists");
-        self.put(ARCHIVE_LENGTH_KEY, &self.generation.archive.get_length().to_le_bytes());
+        let archive_length = self.generation.archive.get_length();
+        self.put(ARCHIVE_LENGTH_KEY, &archive_length.to_le_bytes());
         self.unflushed_bytes = 0;
         let frozen = Arc::new(std::mem::take(&mut self.overlay));
         let mut layers = self.lower_layers.write();
@@ -196,6 +233,7 @@ impl Store {
         assert!(previous.is_none(), "the previous FlushJob was dropped before it ran");
         FlushJob {
             frozen,
+            archive_length,
             lower_layers: self.lower_layers.clone(),
             generation: self.generation.clone(),
             _flush_token: self.flush_token.clone(),
@@ -204,8 +242,8 @@ impl Store {
 
     /// Returns the state of the last durable flush, without IO.
     pub fn get_flushed_snapshot(&self) -> StoreSnapshot {
-        let tables = self.lower_layers.read().tables.clone();
-        StoreSnapshot { tables, generation: self.generation.clone() }
+        let LowerLayers { tables, archive_length, .. } = self.lower_layers.read().clone();
+        StoreSnapshot { tables, archive_length, generation: self.generation.clone() }
     }
 
     pub fn is_last_flush(&self, snapshot: &StoreSnapshot) -> bool {
@@ -214,7 +252,7 @@ impl Store {
 
     /// Starts to build a replacement for this store, without IO. This store stays usable.
     pub fn begin_import(&self) -> SnapshotImporter {
-        SnapshotImporter::new(self.generation.parent.clone())
+        self.get_flushed_snapshot().begin_import()
     }
 
     fn write_entry(&mut self, key: &[u8], value: Option<Value>) {
@@ -244,6 +282,7 @@ fn merge_layers<T>(
 #[must_use = "the frozen writes become durable only when the job runs"]
 pub struct FlushJob {
     frozen: Arc<Overlay>,
+    archive_length: u64,
     lower_layers: Arc<RwLock<LowerLayers>>,
     generation: Arc<Generation>,
     _flush_token: Arc<()>,
@@ -251,16 +290,32 @@ pub struct FlushJob {
 
 impl FlushJob {
     /// Makes the frozen state durable, compacts the tables, and returns that state. It blocks for
-    /// at least eight fsyncs, and panics on a storage failure.
+    /// at least eight fsyncs, and panics on a storage failure. A corrupt table only postpones the
+    /// compaction, and is reported as the store's damage.
     pub fn run(self) -> StoreSnapshot {
-        panic_on_failure(self.try_run())
+        let generation = self.generation.clone();
+        let tracker = generation.get_tracker();
+        tracker.stop_on_failure(self.run_with(|generation| {
+            if tracker.damage.borrow().rebuild_cause.is_some() {
+                return Ok(());
+            }
+            match tracker.observe_result(generation.compact()) {
+                Err(StorageError::Corrupt { .. }) => Ok(()),
+                result => result,
+            }
+        }))
     }
 
     /// [`Self::run`] for a caller that reports a storage failure and then drops the store.
     pub fn try_run(self) -> Result<StoreSnapshot> {
-        let Self { frozen, lower_layers, generation, _flush_token } = self;
+        self.run_with(Generation::compact)
+    }
+
+    fn run_with(self, compact: impl FnOnce(&Generation) -> Result<()>) -> Result<StoreSnapshot> {
+        let Self { frozen, archive_length, lower_layers, generation, _flush_token } = self;
         let publish_tables = || {
-            let layers = LowerLayers { frozen: None, tables: generation.get_view() };
+            let layers =
+                LowerLayers { frozen: None, tables: generation.get_view(), archive_length };
             let replacement = layers.clone();
             let previous = std::mem::replace(&mut *lower_layers.write(), replacement);
             // Frees the overlay and deletes obsolete table files, outside the lock.
@@ -273,10 +328,10 @@ impl FlushJob {
         generation.write_batch(&mut batch)?;
         drop(frozen);
         publish_tables();
-        generation.compact()?;
+        compact(&generation)?;
         let tables = publish_tables();
         generation.parent.remove_unused_generations()?;
-        Ok(StoreSnapshot { tables, generation })
+        Ok(StoreSnapshot { tables, archive_length, generation })
     }
 }
 
@@ -287,13 +342,19 @@ pub struct ArchiveReader {
 }
 
 impl ArchiveReader {
-    /// Returns the record's bytes. Panics if the read fails or the checksum does not match.
-    pub fn read_record(&self, location: RecordLocation) -> Vec<u8> {
-        panic_on_failure(self.generation.archive.read_record(location))
+    /// Returns the record's bytes. A corrupt block is reported as the store's damage, so the read
+    /// can succeed once a replica has repaired it.
+    pub fn try_read_record(&self, location: RecordLocation) -> Result<Vec<u8>> {
+        self.generation.archive.read_record(location)
     }
 
-    /// Returns `range` of the record's bytes, at a cost that follows the range. Panics likewise.
-    pub fn read_range(&self, location: RecordLocation, range: Range<usize>) -> Vec<u8> {
-        panic_on_failure(self.generation.archive.read_range(location, range))
+    /// Likewise returns `range` of the record's bytes, at a cost that follows the range.
+    pub fn try_read_range(&self, location: RecordLocation, range: Range<usize>) -> Result<Vec<u8>> {
+        self.generation.archive.read_range(location, range)
+    }
+
+    /// For a record without which the state cannot be loaded or advanced. Panics on a failure.
+    pub fn read_record(&self, location: RecordLocation) -> Vec<u8> {
+        self.generation.get_tracker().stop_on_failure(self.try_read_record(location))
     }
 }

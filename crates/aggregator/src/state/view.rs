@@ -20,15 +20,19 @@ pub struct StateView<'a> {
 }
 
 impl StateView<'_> {
-    pub fn build_inclusion(&self, certified: &CertifiedHeader) -> CheckpointInclusion {
+    /// Fails with a retriable error until a corrupt checkpoint has been repaired.
+    pub fn build_inclusion(
+        &self,
+        certified: &CertifiedHeader,
+    ) -> Result<CheckpointInclusion, AggregatorError> {
         let CertifiedHeader { sequence, leaf_index, is_over_quota, .. } = *certified;
-        CheckpointInclusion {
-            checkpoint: self.read_checkpoint(sequence),
+        Ok(CheckpointInclusion {
+            checkpoint: self.read_checkpoint(sequence)?,
             leaf_index,
             is_over_quota,
             proof: certified.proof.clone(),
             retirement_proof: self.build_retirement_proof(sequence).unwrap_or_default(),
-        }
+        })
     }
 
     /// Returns `None` unless a retired key signed checkpoint `sequence`.
@@ -50,7 +54,7 @@ impl StateView<'_> {
         let inclusions = entry.unstored.iter().map(|certified| self.build_inclusion(certified));
         Ok(ChainView {
             header: entry.header.clone(),
-            inclusions: inclusions.collect(),
+            inclusions: inclusions.collect::<Result<_, _>>()?,
             quota: self.get_quota_level(entry),
         })
     }
@@ -85,12 +89,16 @@ impl StateView<'_> {
         NetworkStatus { checkpoint: self.checkpoint, chains, problems: Vec::new() }
     }
 
-    fn read_checkpoint(&self, sequence: u64) -> SignedCheckpoint {
+    fn read_checkpoint(&self, sequence: u64) -> Result<SignedCheckpoint, AggregatorError> {
         if sequence == self.checkpoint.checkpoint.sequence {
-            return self.checkpoint;
+            return Ok(self.checkpoint);
         }
         let location = Key::Checkpoint { sequence }.read_value(self.store);
         let location = location.expect("every checkpoint before the latest is archived");
-        decode(&self.store.get_archive().read_record(location)).expect("the record is a checkpoint")
+        let bytes = self.store.get_archive().try_read_record(location).map_err(|error| {
+            tracing::warn!(sequence, %error, "cannot read an archived checkpoint");
+            AggregatorError::Overloaded
+        })?;
+        Ok(decode(&bytes).expect("the record is a checkpoint"))
     }
 }

@@ -17,7 +17,6 @@ use tokio::sync::broadcast;
 use super::abandonment::abandon_forged_epochs;
 use super::attester::{Attester, Refusal};
 use super::{Chain, Interruption, Progress, Sequencer};
-use crate::state::EpochReader;
 
 /// A second call lets a new header leave while the first waits for a distant aggregator.
 const MAX_CONCURRENT_SUBMISSIONS: usize = 2;

@@ -72,7 +72,7 @@ impl ExitHistory for Sequencer {
                 return Some(CertifiedExits { certificate, log });
             }
             let read = self.read_certified(client, height, usize::MAX, |epoch, certificate| {
-                (epoch.load_exit_log(), certificate)
+                Ok((epoch.load_exit_log()?, certificate))
             });
             if let Ok((log, certificate)) = read.await {
                 self.delivered_epochs.lock().insert_epoch(height, log.clone());

@@ -16,7 +16,7 @@ use super::retirement::lacks_retirement_proof;
 use crate::EpochCache;
 use crate::service::MAX_TURN_LOOKUPS;
 use crate::state::tables::{self, EpochLocation, decode_value};
-use crate::state::{ArchivedEpoch, Epoch, EpochReader, State};
+use crate::state::{ArchivedEpoch, Epoch, EpochReader, State, report_read_failure};
 
 /// An epoch in memory takes about three times its witness.
 const MAX_CACHED_WITNESS_BYTES: usize = 16 << 20;
@@ -113,19 +113,19 @@ impl Sequencer {
         client: ClientId,
         height: Height,
         item_count: usize,
-        read: impl FnOnce(&dyn EpochReader, Arc<Certificate>) -> T + Send + 'static,
+        read: impl FnOnce(&dyn EpochReader, Arc<Certificate>) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let certificate = self.load_certificate(client, height).await?;
         let recent = self.recent_epochs.lock().get_epoch(height);
         if let Some(epoch) = recent {
-            return Ok(read(&*epoch, certificate));
+            return read(&*epoch, certificate);
         }
         let locate = move |state: &mut State| {
             (state.store.get_archive(), tables::locate_epoch(&state.store, height))
         };
         let (archive, location) = self.read_state(client, 1, locate).await?;
         let (chain, cost) = (self.chain.id, estimate_partial_cost(&location, item_count));
-        let read = move || read(&ArchivedEpoch::open(&archive, chain, location), certificate);
+        let read = move || read(&ArchivedEpoch::open(&archive, chain, location)?, certificate);
         self.run_archive_read(client, cost, read).await
     }
 
@@ -135,7 +135,7 @@ impl Sequencer {
         &self,
         client: ClientId,
         items: &[(Height, I)],
-        read: impl Fn(&ArchivedEpoch, I) -> T + Copy + Send + 'static,
+        read: impl Fn(&ArchivedEpoch, I) -> Result<T, ApiError> + Copy + Send + 'static,
     ) -> Result<Vec<T>, ApiError> {
         let (chain, mut outputs) = (self.chain.id, Vec::with_capacity(items.len()));
         for chunk in items.chunks(MAX_TURN_LOOKUPS).map(<[_]>::to_vec) {
@@ -148,11 +148,14 @@ impl Sequencer {
             let (archive, groups) = located.await?;
             let costs = groups.iter().map(|group| estimate_partial_cost(&group.0, group.1.len()));
             let read_groups = self.run_archive_read(client, costs.sum(), move || {
-                let read_group = |(location, items): (_, Vec<(Height, I)>)| {
-                    let epoch = ArchivedEpoch::open(&archive, chain, location);
-                    items.into_iter().map(move |(_, item)| read(&epoch, item))
-                };
-                Vec::from_iter(groups.into_iter().flat_map(read_group))
+                let mut outputs = Vec::new();
+                for (location, items) in groups {
+                    let epoch = ArchivedEpoch::open(&archive, chain, location)?;
+                    for (_, item) in items {
+                        outputs.push(read(&epoch, item)?);
+                    }
+                }
+                Ok(outputs)
             });
             outputs.extend(read_groups.await?);
         }
@@ -208,9 +211,10 @@ impl Sequencer {
         self.read_state(client, 4, move |state| {
             let location = tables::CERTIFICATES.get(&state.store, &height);
             let location = location.expect("a certificate leaves memory only after it is stored");
-            decode_value(&state.store.get_archive().read_record(location))
+            let bytes = state.store.get_archive().try_read_record(location);
+            Ok(decode_value(&bytes.map_err(report_read_failure)?))
         })
-        .await
+        .await?
     }
 
     async fn load_epoch(&self, client: ClientId, height: Height) -> Result<Arc<Epoch>, ApiError> {
@@ -223,7 +227,8 @@ impl Sequencer {
         if let Some(epoch) = get_cached() {
             return Ok(epoch);
         }
-        let epoch = Arc::new(self.decode_record(record, |bytes| Epoch::from_archive(&bytes)).await);
+        let epoch =
+            Arc::new(self.decode_record(record, |bytes| Epoch::from_archive(&bytes)).await?);
         self.loaded_epochs.lock().insert_epoch(height, epoch.clone());
         Ok(epoch)
     }
@@ -249,26 +254,28 @@ impl Sequencer {
         decode: fn(Vec<u8>) -> T,
     ) -> Result<T, ApiError> {
         let _turn = self.archive_readers.acquire(client, record.estimate_cost()).await?;
-        Ok(self.decode_record(record, decode).await)
+        self.decode_record(record, decode).await
     }
 
     async fn run_archive_read<T: Send + 'static>(
         &self,
         client: ClientId,
         cost: Duration,
-        read: impl FnOnce() -> T + Send + 'static,
+        read: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let _turn = self.archive_readers.acquire(client, cost).await?;
-        Ok(self.chain.context.get_host().run_computation(cost, read).await)
+        self.chain.context.get_host().run_computation(cost, read).await
     }
 
     async fn decode_record<T: Send + 'static>(
         &self,
         record: ArchivedRecord,
         decode: fn(Vec<u8>) -> T,
-    ) -> T {
+    ) -> Result<T, ApiError> {
         let cost = record.estimate_cost();
-        let read = move || decode(record.archive.read_record(record.location));
+        let read = move || {
+            record.archive.try_read_record(record.location).map(decode).map_err(report_read_failure)
+        };
         self.chain.context.get_host().run_computation(cost, read).await
     }
 }

@@ -28,7 +28,7 @@ pub async fn recover_certification(chain: &Chain) -> Result<Certification, Inter
     // Read after the aggregator's view, so that a missing header can only be lost data.
     chain.replica.confirm_leadership().await?;
     let state = chain.replica.lock_state().await;
-    let stored_header = read_stored_header(chain, &state);
+    let stored_header = read_stored_header(chain, &state)?;
     if stored_header.height > certified_height {
         return Err(Interruption::Conflict("the chain advanced during recovery".to_owned()));
     }
@@ -67,12 +67,19 @@ pub async fn fetch_view(chain: &Chain) -> ChainView {
     }
 }
 
-fn read_stored_header(chain: &Chain, state: &State) -> EpochHeader {
+fn read_stored_header(chain: &Chain, state: &State) -> Result<EpochHeader, Interruption> {
     let height = state.machine.get_header().stored_height;
     if height == Height(0) {
         let registry = chain.context.registry.get();
-        return registry.get_chain(chain.id).expect("the chain is registered").first_header.clone();
+        return Ok(registry
+            .get_chain(chain.id)
+            .expect("the chain is registered")
+            .first_header
+            .clone());
     }
     let location = tables::CERTIFICATES.get(&state.store, &height).expect("the height is stored");
-    decode_value::<Certificate>(&state.store.get_archive().read_record(location)).header
+    // The next attempt reads the repaired record.
+    let bytes = state.store.get_archive().try_read_record(location);
+    let bytes = bytes.map_err(|error| Interruption::Conflict(error.to_string()))?;
+    Ok(decode_value::<Certificate>(&bytes).header)
 }

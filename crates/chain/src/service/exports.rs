@@ -52,11 +52,11 @@ impl Call<'_> {
                     format!("position {position} is below the chain's first, {first_position}");
                 return Err(ApiError::new(ErrorCode::NotFound, message));
             }
-            Ok(epoch.build_claim_bundle(position, max_count, &certificate))
+            epoch.build_claim_bundle(position, max_count, &certificate)
         };
         let item_count = 2 + max_count / 16;
         let bundle =
-            self.sequencer.read_certified(self.client, height, item_count, build_bundle).await??;
+            self.sequencer.read_certified(self.client, height, item_count, build_bundle).await?;
         let exit_tree_proof = match exit_root_height {
             Some(root_height) => Some(self.prove_epoch(height, root_height).await?),
             None => None,

@@ -77,8 +77,8 @@ impl Call<'_> {
         let items = decisions.results.into_iter().zip(identities);
         let items = items.map(|(decision, identity)| Ok((decision?, identity))).collect();
         self.build_receipts(items, |epoch, certificate, index, (signer, transfer_id, content_hash)| {
-            if epoch.get_content_hash(index) == content_hash {
-                return Ok(epoch.build_operation_receipt(index, certificate));
+            if epoch.get_content_hash(index)? == content_hash {
+                return epoch.build_operation_receipt(index, certificate);
             }
             let (sender, height) = (signer.compute_address(), certificate.header.height);
             let message = format!(
@@ -140,7 +140,7 @@ impl Call<'_> {
             self.sequencer.wait_until_certified(height).await;
         }
         self.build_receipts(locations, |epoch, certificate, index, exit| {
-            let receipt = epoch.build_claim_receipt(index, certificate);
+            let receipt = epoch.build_claim_receipt(index, certificate)?;
             if receipt.exit == exit { Ok(receipt) } else { Err(report_spent_range(&exit)) }
         })
         .await
@@ -159,7 +159,7 @@ impl Call<'_> {
                 results.push(match item {
                     Ok((ItemLocation { height, index }, item)) => {
                         let build = move |epoch: &dyn EpochReader, certificate| {
-                            build_receipt(epoch, certificate, index, item)
+                            Ok(build_receipt(epoch, certificate, index, item))
                         };
                         self.sequencer.read_certified(self.client, height, 4, build).await?
                     }

@@ -21,14 +21,18 @@ const MAX_CALL_SEARCHES: usize = 64;
 /// One call looks up at most this many gaps. It thus examines every position of a full page.
 const MAX_CALL_GAP_LOOKUPS: usize = 2 * MAX_PAGE_ITEMS;
 
-fn read_entry(epoch: &ArchivedEpoch, chain: ChainId, id: EntryId) -> HistoryEntry {
+fn read_entry(
+    epoch: &ArchivedEpoch,
+    chain: ChainId,
+    id: EntryId,
+) -> Result<HistoryEntry, ApiError> {
     let EntryLocation { height, kind, index } = EntryLocation::from_id(id);
     let timestamp_ms = epoch.get_timestamp_ms();
     let Exit { source, destination, position, payment, .. } = match kind {
-        EntryKind::Received => epoch.read_credit(index),
-        EntryKind::Sent => epoch.read_exit(index),
+        EntryKind::Received => epoch.read_credit(index)?,
+        EntryKind::Sent => epoch.read_exit(index)?,
         EntryKind::Local | EntryKind::Mint => {
-            let signed = epoch.read_operation(index);
+            let signed = epoch.read_operation(index)?;
             let (recipient, token, amount) = match signed.operation.action {
                 Action::Transfer { recipient, token, amount } => (recipient, token, amount),
                 Action::Issue { recipient, operation } => {
@@ -37,7 +41,7 @@ fn read_entry(epoch: &ArchivedEpoch, chain: ChainId, id: EntryId) -> HistoryEntr
                 }
                 Action::Withdraw { .. } => unreachable!("a withdrawal is indexed by its exits"),
             };
-            return HistoryEntry {
+            return Ok(HistoryEntry {
                 id,
                 kind,
                 height,
@@ -50,10 +54,10 @@ fn read_entry(epoch: &ArchivedEpoch, chain: ChainId, id: EntryId) -> HistoryEntr
                 token,
                 amount,
                 transfer_id: signed.operation.transfer_id,
-            };
+            });
         }
     };
-    HistoryEntry {
+    Ok(HistoryEntry {
         id,
         kind,
         height,
@@ -66,7 +70,7 @@ fn read_entry(epoch: &ArchivedEpoch, chain: ChainId, id: EntryId) -> HistoryEntr
         token: payment.token,
         amount: payment.amount,
         transfer_id: payment.transfer_id,
-    }
+    })
 }
 
 /// Narrows `range` to what follows `item` in `direction`.

@@ -10,7 +10,6 @@ use buttonwood_protocol::{
 };
 use bytes::Bytes;
 
-use super::EpochReader;
 use super::tables::decode_value;
 
 #[derive(Debug)]
@@ -74,16 +73,17 @@ impl Epoch {
     }
 }
 
-impl EpochReader for Epoch {
-    fn load_exit_log(&self) -> ExitLog {
+/// The methods of `EpochReader`, which cannot fail in memory.
+impl Epoch {
+    pub fn load_exit_log(&self) -> ExitLog {
         ExitLog::from_executed(self.executed.clone())
     }
 
-    fn get_content_hash(&self, index: u32) -> Hash {
+    pub fn get_content_hash(&self, index: u32) -> Hash {
         self.batch.content_hashes[index as usize]
     }
 
-    fn build_operation_receipt(
+    pub fn build_operation_receipt(
         &self,
         index: u32,
         certificate: Arc<Certificate>,
@@ -116,14 +116,18 @@ impl EpochReader for Epoch {
         OperationReceipt { certificate, inclusion }
     }
 
-    fn build_claim_receipt(&self, claim_index: u32, certificate: Arc<Certificate>) -> ClaimReceipt {
+    pub fn build_claim_receipt(
+        &self,
+        claim_index: u32,
+        certificate: Arc<Certificate>,
+    ) -> ClaimReceipt {
         let proof =
             self.executed.claim_log.prove(&[claim_index.into()]).expect("the credit exists");
         let exit = self.executed.credits[claim_index as usize];
         ClaimReceipt { certificate, exit, claim_index, proof }
     }
 
-    fn build_claim_bundle(
+    pub fn build_claim_bundle(
         &self,
         position: Position,
         max_count: usize,
@@ -139,7 +143,11 @@ impl EpochReader for Epoch {
         ClaimBundle::from_epoch(&self.executed, &certificate.inclusion, &indexes)
     }
 
-    fn list_transfers(&self, kind: TransferKind, certificate: Arc<Certificate>) -> EpochTransfers {
+    pub fn list_transfers(
+        &self,
+        kind: TransferKind,
+        certificate: Arc<Certificate>,
+    ) -> EpochTransfers {
         let transfers = match kind {
             TransferKind::Exits => self.executed.exits.clone(),
             TransferKind::Credits => self.executed.credits.clone(),

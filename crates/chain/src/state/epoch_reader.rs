@@ -3,22 +3,40 @@
 use std::sync::Arc;
 
 use buttonwood_delivery::ExitLog;
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
     Certificate, ClaimBundle, ClaimReceipt, EpochTransfers, Hash, OperationReceipt, Position,
     TransferKind,
 };
+use buttonwood_storage::StorageError;
 
-/// What receipts and proofs are made from. Every index and position is in the epoch.
+use super::Epoch;
+
+/// Returns the retriable error for a failed read of stored data, which the replica then repairs.
+pub fn report_read_failure(error: StorageError) -> ApiError {
+    tracing::warn!(%error, "a read of stored data failed");
+    ApiError::new(
+        ErrorCode::Unavailable,
+        "the sequencer is repairing the stored data that this call needs",
+    )
+}
+
+/// What receipts and proofs are made from. Every index and position is in the epoch. Every error is
+/// retriable.
 pub trait EpochReader {
-    fn get_content_hash(&self, index: u32) -> Hash;
+    fn get_content_hash(&self, index: u32) -> Result<Hash, ApiError>;
 
     fn build_operation_receipt(
         &self,
         index: u32,
         certificate: Arc<Certificate>,
-    ) -> OperationReceipt;
+    ) -> Result<OperationReceipt, ApiError>;
 
-    fn build_claim_receipt(&self, claim_index: u32, certificate: Arc<Certificate>) -> ClaimReceipt;
+    fn build_claim_receipt(
+        &self,
+        claim_index: u32,
+        certificate: Arc<Certificate>,
+    ) -> Result<ClaimReceipt, ApiError>;
 
     /// Bundles up to `max_count` exits from `position` to its destination.
     fn build_claim_bundle(
@@ -26,9 +44,56 @@ pub trait EpochReader {
         position: Position,
         max_count: usize,
         certificate: &Certificate,
-    ) -> ClaimBundle;
+    ) -> Result<ClaimBundle, ApiError>;
 
-    fn list_transfers(&self, kind: TransferKind, certificate: Arc<Certificate>) -> EpochTransfers;
+    fn list_transfers(
+        &self,
+        kind: TransferKind,
+        certificate: Arc<Certificate>,
+    ) -> Result<EpochTransfers, ApiError>;
 
-    fn load_exit_log(&self) -> ExitLog;
+    fn load_exit_log(&self) -> Result<ExitLog, ApiError>;
+}
+
+impl EpochReader for Epoch {
+    fn get_content_hash(&self, index: u32) -> Result<Hash, ApiError> {
+        Ok(Self::get_content_hash(self, index))
+    }
+
+    fn build_operation_receipt(
+        &self,
+        index: u32,
+        certificate: Arc<Certificate>,
+    ) -> Result<OperationReceipt, ApiError> {
+        Ok(Self::build_operation_receipt(self, index, certificate))
+    }
+
+    fn build_claim_receipt(
+        &self,
+        claim_index: u32,
+        certificate: Arc<Certificate>,
+    ) -> Result<ClaimReceipt, ApiError> {
+        Ok(Self::build_claim_receipt(self, claim_index, certificate))
+    }
+
+    fn build_claim_bundle(
+        &self,
+        position: Position,
+        max_count: usize,
+        certificate: &Certificate,
+    ) -> Result<ClaimBundle, ApiError> {
+        Ok(Self::build_claim_bundle(self, position, max_count, certificate))
+    }
+
+    fn list_transfers(
+        &self,
+        kind: TransferKind,
+        certificate: Arc<Certificate>,
+    ) -> Result<EpochTransfers, ApiError> {
+        Ok(Self::list_transfers(self, kind, certificate))
+    }
+
+    fn load_exit_log(&self) -> Result<ExitLog, ApiError> {
+        Ok(Self::load_exit_log(self))
+    }
 }

@@ -18,7 +18,7 @@ pub use archived_epoch::ArchivedEpoch;
 pub use balance_cache::BalanceCache;
 pub use entry::{Command, EpochEntry};
 pub use epoch::Epoch;
-pub use epoch_reader::EpochReader;
+pub use epoch_reader::{EpochReader, report_read_failure};
 pub use ledger::DraftLedger;
 pub use machine::{Abandonment, ChainMachine};
 pub use refusal::{Refusal, RefusalChanges, list_refusals};

@@ -5,6 +5,7 @@ mod auditor;
 mod chain_operator;
 mod commands;
 mod curl;
+mod damaged_data;
 mod differential;
 #[cfg(target_os = "linux")]
 mod formats;

@@ -14,7 +14,7 @@ use std::sync::mpsc::{self, SyncSender};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-const LOG_TAIL_BYTES: u64 = 4096;
+pub(super) const LOG_TAIL_BYTES: u64 = 4096;
 
 /// How to start a node. `--config FILE --exit-with-parent` follow `arguments`.
 #[derive(Clone, Debug)]
@@ -99,7 +99,13 @@ pub fn read_log_tail(path: &Path) -> String {
         Err(error) if error.kind() != io::ErrorKind::NotFound => {
             format!("(cannot read {}: {error})", path.display())
         }
-        _ if bytes.is_empty() => "(no output)".to_owned(),
-        _ => String::from_utf8_lossy(&bytes).trim_end().to_owned(),
+        _ => format_log_tail(&bytes),
+    }
+}
+
+pub(super) fn format_log_tail(bytes: &[u8]) -> String {
+    match bytes {
+        [] => "(no output)".to_owned(),
+        _ => String::from_utf8_lossy(bytes).trim_end().to_owned(),
     }
 }

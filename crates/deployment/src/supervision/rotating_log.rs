@@ -6,6 +6,8 @@ use std::path::PathBuf;
 
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 
+use super::process::{LOG_TAIL_BYTES, format_log_tail};
+
 pub(crate) struct RotatingLog {
     path: PathBuf,
     max_bytes: u64,
@@ -18,15 +20,18 @@ impl RotatingLog {
     }
 
     /// Copies `input` until it ends. Text that cannot be written is dropped: a full disk must not
-    /// block the process that logs.
-    pub async fn copy_lines(mut self, input: impl AsyncRead + Unpin) {
-        let mut input = BufReader::new(input);
+    /// block the process that logs. Returns the last few kilobytes, written or not.
+    pub async fn copy_lines(mut self, input: impl AsyncRead + Unpin) -> String {
+        let (mut input, mut tail) = (BufReader::new(input), Vec::new());
         while let Ok(bytes @ [_, ..]) = input.fill_buf().await {
             let last_line_end = bytes.iter().rposition(|byte| *byte == b'\n');
             let byte_count = last_line_end.map_or(bytes.len(), |index| index + 1);
             _ = self.append_bytes(&bytes[..byte_count]);
+            tail.extend_from_slice(&bytes[..byte_count]);
+            tail.drain(..tail.len().saturating_sub(LOG_TAIL_BYTES as usize));
             input.consume(byte_count);
         }
+        format_log_tail(&tail)
     }
 
     /// Opens the file each time, so that it can be moved or deleted.
@@ -44,6 +49,15 @@ impl RotatingLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn the_last_line_is_kept_although_the_log_cannot_be_written() {
+        let directory = tempfile::tempdir().unwrap();
+        let text = "line\n".repeat(10_000) + "No space left on device\n";
+        let log = RotatingLog::new(directory.path().join("missing/node.log"), 50_000);
+        let tail = log.copy_lines(text.as_bytes()).await;
+        assert!(tail.ends_with("line\nNo space left on device") && tail.len() < 5_000, "{tail}");
+    }
 
     #[tokio::test]
     async fn two_bounded_files_hold_the_latest_whole_lines() {

@@ -18,7 +18,7 @@ use crate::deployment::list_node_directories;
 use crate::error::IoContext;
 use crate::files::create_directory;
 use crate::layout;
-use crate::{DeploymentError, NodeCommand, raise_open_file_limit, read_log_tail};
+use crate::{DeploymentError, NodeCommand, raise_open_file_limit};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// A node is stopped once it has been absent for this long, so that its directory can be copied anew.
@@ -151,8 +151,8 @@ pub struct Supervisor {
     options: SupervisorOptions,
     spawner: Spawner,
     nodes: BTreeMap<NodeId, SupervisedNode>,
-    /// Each copies a process's standard error, and ends when that process does.
-    log_tasks: JoinSet<NodeId>,
+    /// Each copies a process's standard error, and returns its tail when that process ends.
+    log_tasks: JoinSet<(NodeId, String)>,
     next_scan_time: Instant,
     is_stopping: bool,
 }
@@ -184,8 +184,9 @@ impl Supervisor {
             let start_times = waiting_nodes.map(|state| state.start_time);
             let wake_time = start_times.fold(self.next_scan_time, Instant::min);
             tokio::select! {
-                Some(node) = self.log_tasks.join_next() => {
-                    return vec![self.reap_node(node.expect("copying a log does not panic"))];
+                Some(result) = self.log_tasks.join_next() => {
+                    let (node, log_tail) = result.expect("copying a log does not panic");
+                    return vec![self.reap_node(node, log_tail)];
                 }
                 () = sleep_until(wake_time) => {}
             }
@@ -267,15 +268,12 @@ impl Supervisor {
         let (writer, reader) = pipe::pipe()?;
         let config_path = options.nodes_directory.join(&name).join(layout::CONFIG_FILE);
         let child = self.spawner.spawn_node(&command, &config_path, writer.into_blocking_fd()?)?;
-        self.log_tasks.spawn(async move {
-            log.copy_lines(reader).await;
-            node
-        });
+        self.log_tasks.spawn(async move { (node, log.copy_lines(reader).await) });
         Ok(child)
     }
 
     /// The process of `node` has closed its standard error, so it is exiting.
-    fn reap_node(&mut self, node: NodeId) -> SupervisorEvent {
+    fn reap_node(&mut self, node: NodeId, log_tail: String) -> SupervisorEvent {
         let state = self.nodes.get_mut(&node).expect("a node with a process is supervised");
         // The signal does not change the exit status, and bounds the wait.
         state.send_signal(Signal::KILL);
@@ -285,7 +283,6 @@ impl Supervisor {
             self.nodes.remove(&node);
             return SupervisorEvent::Stopped(node);
         }
-        let log_tail = read_log_tail(&self.options.get_log_path(node));
         state.record_failure(node, DeploymentError::NodeExited { node, status, log_tail })
     }
 }

@@ -53,6 +53,20 @@ impl Index {
         id == self.purged_id || id.and_then(|id| self.find_offset(id)).is_some()
     }
 
+    /// Empties the log, to continue after `flushed_id`, if it does not contain that entry.
+    pub fn restart_unless_containing(&mut self, flushed_id: Option<LogId>) {
+        if !self.contains(flushed_id) {
+            let last_id = self.get_last_id();
+            tracing::info!(?last_id, ?flushed_id, "the log restarts after the flushed state");
+            *self = Self::new(flushed_id);
+        }
+    }
+
+    /// Iterates over the written entries' locations, in the order in which they were written.
+    pub fn iterate_locations(&self) -> impl Iterator<Item = &Location> {
+        self.slots.iter().filter_map(|slot| slot.location.as_ref())
+    }
+
     fn push_slot(&mut self, entry: &Entry, location: Option<Location>) {
         let expected_index = get_next_index(self.get_last_id());
         assert_eq!(entry.id.index, expected_index, "log entries must be consecutive");

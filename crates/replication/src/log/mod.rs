@@ -9,6 +9,7 @@ pub mod fuzzing;
 mod index;
 mod record;
 mod recovery;
+mod scan;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,9 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
 use self::index::Index;
-use self::record::{Record, decode_record};
+use self::record::Record;
+pub(crate) use self::recovery::find_log_start;
+pub(crate) use self::scan::LogScan;
 use self::segment::Location;
 use self::writer::{SealedSegment, SegmentPool, run_writer};
 use crate::types::{Entry, HardState, LogId, Vote, get_next_index};
@@ -35,6 +38,7 @@ use crate::types::{Entry, HardState, LogId, Vote, get_next_index};
 struct Batch {
     records: Vec<Record>,
     size_bytes: u64,
+    needs_new_segment: bool,
     /// Called once `records` and everything before them is durable.
     callbacks: Vec<Box<dyn FnOnce() + Send>>,
 }
@@ -43,6 +47,8 @@ struct State {
     index: Index,
     hard_state: HardState,
     batch: Batch,
+    /// Of the last record that was written.
+    last_location: Option<Location>,
     has_writer: bool,
 }
 
@@ -91,6 +97,7 @@ impl Log {
             index: recovered.index,
             hard_state: recovered.hard_state,
             batch: Batch::default(),
+            last_location: None,
             has_writer: true,
         });
         let log = Self(Arc::new(Shared { host, state, batch_queued: Notify::new() }));
@@ -166,6 +173,27 @@ impl Log {
         receiver.await.map_err(|_| io::Error::other("the log's writer has stopped"))
     }
 
+    /// Continues in a new segment. Once that is synced, the earlier ones hold nothing but entries
+    /// that a restart needs.
+    pub fn start_new_segment(&self) {
+        let State { batch, hard_state, .. } = &mut *self.lock_state();
+        batch.needs_new_segment = true;
+        batch.records.push(Record::HardState(Box::new(hard_state.clone())));
+        self.0.batch_queued.notify_one();
+    }
+
+    /// Fails if the log's directory has been deleted or replaced since the last write. Blocks.
+    pub fn check_directory(&self) -> io::Result<()> {
+        let location = self.lock_state().last_location.clone();
+        let file_system = &**self.0.host.get_file_system();
+        location.map_or(Ok(()), |location| location.segment.check_path(file_system).map(drop))
+    }
+
+    /// Before Raft starts, does what recovery would have done with the state at `flushed_id`.
+    pub fn adopt_flushed_state(&self, flushed_id: Option<LogId>) {
+        self.lock_state().index.restart_unless_containing(flushed_id);
+    }
+
     pub fn truncate_after(&self, id: Option<LogId>) {
         self.lock_state().index.truncate(get_next_index(id));
     }
@@ -202,18 +230,12 @@ fn read_locations(locations: &[Location]) -> io::Result<Vec<Entry>> {
         first.segment.sequence == second.segment.sequence && first.range.end == second.range.start
     };
     for run in locations.chunk_by(are_adjacent) {
-        let (segment, start) = (&run[0].segment, run[0].range.start);
-        let bytes = segment.read_range(start..run[run.len() - 1].range.end)?;
-        for location in run {
-            let (sequence, offset) = (segment.sequence, location.range.start);
-            match decode_record(sequence, &bytes[(offset - start) as usize..]) {
-                Some((Record::Entry { entry, .. }, _)) => entries.push(entry),
-                _ => {
-                    let cause = format!("segment {sequence} is corrupt at offset {offset}");
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
-                }
-            }
-        }
+        let records =
+            run[0].segment.read_records(run[0].range.start..run[run.len() - 1].range.end)?;
+        entries.extend(records.into_iter().filter_map(|record| match record {
+            Record::Entry { entry, .. } => Some(entry),
+            Record::HardState(_) => None,
+        }));
     }
     Ok(entries)
 }

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use buttonwood_runtime::FileSystem;
+use buttonwood_storage::indicates_damage;
 
 use super::index::Index;
 use super::record::{Record, decode_record, is_followed_by_valid_record};
@@ -33,19 +34,34 @@ pub(super) fn recover_log(
     directory: &Path,
     flushed_id: Option<LogId>,
 ) -> io::Result<RecoveredLog> {
-    let mut log = RecoveredLog::default();
-    for sequence in file_system.list(directory)?.iter().filter_map(|name| parse_segment_name(name))
-    {
-        log.replay_segment(Arc::new(Segment::open(file_system, directory, sequence)?), flushed_id)?;
-    }
+    let mut log = replay_segments(file_system, directory, flushed_id)?;
     if log.disconnected_entry_count > 0 {
         let entry_count = log.disconnected_entry_count;
         tracing::warn!(entry_count, "ignored log entries that follow a corrupt or missing one");
     }
-    if !log.index.contains(flushed_id) {
-        let last_id = log.index.get_last_id();
-        tracing::info!(?last_id, ?flushed_id, "the log restarts after the flushed state");
-        log.index = Index::new(flushed_id);
+    log.index.restart_unless_containing(flushed_id);
+    Ok(log)
+}
+
+/// For a replica whose flushed state is unreadable: returns the id that precedes the newest chain of
+/// entries. With a state that contains that entry, recovery keeps the chain.
+pub(crate) fn find_log_start(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> io::Result<Option<LogId>> {
+    let beyond_every_gap = Some(LogId { term: 0, index: u64::MAX - 1 });
+    Ok(replay_segments(file_system, directory, beyond_every_gap)?.index.get_purged_id())
+}
+
+fn replay_segments(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+    flushed_id: Option<LogId>,
+) -> io::Result<RecoveredLog> {
+    let mut log = RecoveredLog::default();
+    for sequence in file_system.list(directory)?.iter().filter_map(|name| parse_segment_name(name))
+    {
+        log.replay_segment(Arc::new(Segment::open(file_system, directory, sequence)?), flushed_id)?;
     }
     Ok(log)
 }
@@ -57,7 +73,13 @@ impl RecoveredLog {
         flushed_id: Option<LogId>,
     ) -> io::Result<()> {
         let Segment { sequence, capacity_bytes, .. } = *segment;
-        let bytes = segment.read_range(0..capacity_bytes)?;
+        let bytes = match segment.read_range(0..capacity_bytes) {
+            Err(error) if indicates_damage(&error) => {
+                tracing::warn!(sequence, %error, "ignored an unreadable log segment");
+                Vec::new()
+            }
+            result => result?,
+        };
         let mut sealed = SealedSegment { sequence, capacity_bytes, end_index: 0 };
         let mut offset = 0;
         while let Some((record, length)) = decode_record(sequence, &bytes[offset..]) {

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use buttonwood_runtime::{DIRECT_IO_ALIGNMENT_BYTES, File, FileSystem};
+use buttonwood_runtime::{DIRECT_IO_ALIGNMENT_BYTES, File, FileStatus, FileSystem};
 
-use super::record::{Record, encode_record};
+use super::record::{Record, decode_record, encode_record};
 
 const BLOCK_BYTES: u64 = DIRECT_IO_ALIGNMENT_BYTES as u64;
 const ZERO_FILL_BYTES: u64 = 256 << 10;
@@ -17,6 +17,9 @@ pub(super) struct Segment {
     /// The length up to which a write does not extend the file.
     pub capacity_bytes: u64,
     file: Arc<dyn File>,
+    path: PathBuf,
+    /// As of its opening.
+    status: FileStatus,
 }
 
 /// How a segment's new blocks are prepared.
@@ -44,10 +47,18 @@ pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
 
 impl Segment {
     pub fn open(file_system: &dyn FileSystem, directory: &Path, sequence: u64) -> io::Result<Self> {
-        let file = file_system.open_direct(&get_segment_path(directory, sequence))?;
+        let path = get_segment_path(directory, sequence);
+        let file = file_system.open_direct(&path)?;
         // The previous process may have ended between a write and its sync.
         file.sync()?;
-        Ok(Self { sequence, capacity_bytes: file.get_length()? / BLOCK_BYTES * BLOCK_BYTES, file })
+        let status = file_system.get_status(&path)?;
+        Ok(Self {
+            sequence,
+            capacity_bytes: status.length / BLOCK_BYTES * BLOCK_BYTES,
+            file,
+            path,
+            status,
+        })
     }
 
     /// Durably creates a segment of at least `capacity_bytes`. It reuses the file of segment
@@ -61,9 +72,11 @@ impl Segment {
         recycled_sequence: Option<u64>,
     ) -> io::Result<Self> {
         let path = get_segment_path(directory, sequence);
-        match recycled_sequence {
-            Some(recycled) => file_system.rename(&get_segment_path(directory, recycled), &path)?,
-            None => drop(file_system.create(&path)?),
+        let recycle = |recycled| file_system.rename(&get_segment_path(directory, recycled), &path);
+        match recycled_sequence.map(recycle) {
+            Some(Ok(())) => {}
+            Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => drop(file_system.create(&path)?),
         }
         let file = file_system.open_direct(&path)?;
         let mut length = file.get_length()? / BLOCK_BYTES * BLOCK_BYTES;
@@ -80,7 +93,36 @@ impl Segment {
             file.sync()?;
         }
         file_system.sync_directory(directory)?;
-        Ok(Self { sequence, capacity_bytes: length, file })
+        let status = file_system.get_status(&path)?;
+        Ok(Self { sequence, capacity_bytes: length, file, path, status })
+    }
+
+    /// Returns the file's status, or fails if the next start would not find this file at its path.
+    pub fn check_path(&self, file_system: &dyn FileSystem) -> io::Result<FileStatus> {
+        match file_system.get_status(&self.path) {
+            Ok(status) if status.id == self.status.id => Ok(status),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => {
+                let cause = format!("segment {} was deleted or replaced", self.sequence);
+                Err(io::Error::new(io::ErrorKind::NotFound, cause))
+            }
+        }
+    }
+
+    /// Returns the records that fill `range`.
+    pub fn read_records(&self, range: Range<u64>) -> io::Result<Vec<Record>> {
+        let bytes = self.read_range(range.clone())?;
+        let (mut records, mut offset) = (Vec::new(), 0);
+        while offset < bytes.len() {
+            let Some((record, length)) = decode_record(self.sequence, &bytes[offset..]) else {
+                let (sequence, offset) = (self.sequence, range.start + offset as u64);
+                let cause = format!("segment {sequence} is corrupt at offset {offset}");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+            };
+            records.push(record);
+            offset += length;
+        }
+        Ok(records)
     }
 
     pub fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
@@ -97,17 +139,37 @@ impl Segment {
 pub(super) struct Appender {
     pub segment: Arc<Segment>,
     pub length: u64,
+    last_record_offset: u64,
     /// The contents of the last, partly filled block, which the next append writes again.
     partial_block: Vec<u8>,
+    /// As of the last append.
+    status: FileStatus,
 }
 
 impl Appender {
     pub fn new(segment: Segment) -> Self {
-        Self { segment: Arc::new(segment), length: 0, partial_block: Vec::new() }
+        let status = segment.status;
+        Self {
+            segment: Arc::new(segment),
+            length: 0,
+            last_record_offset: 0,
+            partial_block: Vec::new(),
+            status,
+        }
     }
 
-    /// Appends `records` with one write and one sync, and returns their locations.
-    pub fn append_records(&mut self, records: &[Record]) -> io::Result<Vec<Location>> {
+    /// Appends `records` with one write and one sync, and returns their locations. Fails if the
+    /// file has been deleted, replaced or overwritten, because a sync alone would still succeed.
+    pub fn append_records(
+        &mut self,
+        file_system: &dyn FileSystem,
+        records: &[Record],
+    ) -> io::Result<Vec<Location>> {
+        if self.segment.check_path(file_system)? != self.status {
+            // Another program has changed the file. An older copy lacks the last record, and the
+            // scan repairs damage to earlier ones.
+            self.segment.read_records(self.last_record_offset..self.length)?;
+        }
         let mut buffer = std::mem::take(&mut self.partial_block);
         let buffer_offset = self.length - buffer.len() as u64;
         let mut locations = Vec::with_capacity(records.len());
@@ -115,12 +177,13 @@ impl Appender {
             encode_record(self.segment.sequence, record, &mut buffer);
             let end = buffer_offset + buffer.len() as u64;
             locations.push(Location { segment: self.segment.clone(), range: self.length..end });
-            self.length = end;
+            (self.last_record_offset, self.length) = (self.length, end);
         }
         self.partial_block = buffer[buffer.len() - (self.length % BLOCK_BYTES) as usize..].to_vec();
         buffer.resize(buffer.len().next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES), 0);
         self.segment.file.write_at(buffer_offset, &buffer)?;
         self.segment.file.sync()?;
+        self.status = self.segment.check_path(file_system)?;
         Ok(locations)
     }
 }

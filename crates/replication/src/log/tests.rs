@@ -72,6 +72,24 @@ async fn a_batch_costs_one_sync() {
     assert_eq!(open.disk.get_sync_count(), sync_count + 1);
 }
 
+#[test]
+fn an_append_fails_after_an_old_copy_has_overwritten_the_segment_but_not_after_a_touch() {
+    let (directory, host) = (tempfile::tempdir().unwrap(), Host::real());
+    let (file_system, filling) = (&**host.get_file_system(), segment::Filling::Zeros);
+    let allocated = segment::Segment::allocate(file_system, directory.path(), 0, 1, filling, None);
+    let mut appender = segment::Appender::new(allocated.unwrap());
+    let mut append = || appender.append_records(file_system, &[Record::HardState(Box::default())]);
+    let path = segment::get_segment_path(directory.path(), 0);
+    let touch = || std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    append().unwrap();
+    let old_copy = std::fs::read(&path).unwrap();
+    touch();
+    append().unwrap();
+    std::fs::write(&path, old_copy).unwrap();
+    touch();
+    assert!(append().is_err());
+}
+
 #[tokio::test]
 async fn a_torn_tail_is_dropped_and_never_returns() {
     for seed in 0..40 {

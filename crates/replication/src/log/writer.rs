@@ -63,7 +63,7 @@ impl SegmentPool {
         let capacity_bytes = capacity_bytes.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         let job = move || {
             for sequence in deleted {
-                file_system.remove(&get_segment_path(&directory, sequence))?;
+                file_system.remove_if_present(&get_segment_path(&directory, sequence))?;
             }
             let recycled = recycled.map(|segment| segment.sequence);
             Segment::allocate(
@@ -89,10 +89,19 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
     loop {
         let mut batch = log.take_batch().await;
         if !batch.records.is_empty() {
-            // A batch that does not fit extends the file if the next segment is not ready.
-            if appender.length + batch.size_bytes > appender.segment.capacity_bytes
-                && let Some(result) = allocation.try_join_next()
-            {
+            let allocated = if batch.needs_new_segment {
+                if allocation.is_empty() {
+                    let sequence = appender.segment.sequence + 1;
+                    allocation.spawn(pool.plan_allocation(sequence, 0, Filling::Zeros, |_| false));
+                }
+                allocation.join_next().await
+            } else if appender.length + batch.size_bytes > appender.segment.capacity_bytes {
+                // The batch extends the file if the next segment is not ready.
+                allocation.try_join_next()
+            } else {
+                None
+            };
+            if let Some(result) = allocated {
                 let next = result.expect("segment allocation does not panic");
                 let next = next.unwrap_or_else(|error| report_failure(&pool, error));
                 let Segment { sequence, capacity_bytes, .. } = *appender.segment;
@@ -105,8 +114,9 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
             if appender.length == 0 {
                 batch.records.insert(0, Record::HardState(Box::new(log.get_hard_state())));
             }
-            let records = batch.records;
-            let write = move || (appender.append_records(&records), records, appender);
+            let (records, file_system) = (batch.records, pool.host.get_file_system().clone());
+            let write =
+                move || (appender.append_records(&*file_system, &records), records, appender);
             let (result, records, returned) = pool.host.run_blocking(write).await;
             appender = returned;
             let locations = result.unwrap_or_else(|error| report_failure(&pool, error));
@@ -114,8 +124,9 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
             for (record, location) in records.iter().zip(locations) {
                 if let Record::Entry { entry, .. } = record {
                     end_index = end_index.max(entry.id.index + 1);
-                    state.index.set_location(entry.id, location);
+                    state.index.set_location(entry.id, location.clone());
                 }
+                state.last_location = Some(location);
             }
         }
         batch.callbacks.into_iter().for_each(|callback| callback());

@@ -2,7 +2,7 @@
 
 use buttonwood_protocol::{decode, encode};
 use buttonwood_replication::{ReplicatedState, StateMachine};
-use buttonwood_storage::Store;
+use buttonwood_storage::{StorageError, Store};
 use bytes::Bytes;
 
 const COUNT_KEY: &[u8] = b"count";
@@ -12,7 +12,7 @@ pub struct History {
     command_count: u64,
 }
 
-fn build_key(position: u64) -> Vec<u8> {
+pub fn build_key(position: u64) -> Vec<u8> {
     [b"h".as_slice(), &position.to_be_bytes()].concat()
 }
 
@@ -28,12 +28,16 @@ pub fn load_history(store: &mut Store) -> History {
 
 /// Returns the ids of all applied commands, read from the archive.
 pub fn read_ids(state: &ReplicatedState<History>) -> Vec<u64> {
+    try_read_ids(state).unwrap()
+}
+
+pub fn try_read_ids(state: &ReplicatedState<History>) -> Result<Vec<u64>, StorageError> {
     let read_id = |position| {
         let location = decode(&state.store.get(&build_key(position)).unwrap()).unwrap();
-        let command = state.store.get_archive().read_record(location);
+        let command = state.store.get_archive().try_read_record(location)?;
         let id = decode(&command[..8]).unwrap();
         assert!(command == build_command(id, command.len()));
-        id
+        Ok(id)
     };
     (0..state.machine.command_count).map(read_id).collect()
 }

@@ -6,6 +6,7 @@ mod leader_placement;
 mod leadership;
 mod loopback;
 mod random_faults;
+mod repairs;
 mod restart_gate;
 mod slow_disks;
 mod storage_faults;

@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use buttonwood_replication::ReplicationSettings;
+use buttonwood_replication::{Replica, ReplicationSettings, StoragePart};
 use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
 
 use crate::cluster::{Cluster, build_small_settings};
-use crate::history::read_ids;
+use crate::history::{History, try_read_ids};
 
 #[test]
 fn a_leader_with_a_corrupt_record_restarts_and_catches_up() {
@@ -64,7 +64,7 @@ fn a_crash_at_any_step_of_a_snapshot_over_a_conflicting_tail_recovers() {
 }
 
 /// Returns a group in which replica 0 leads, and has purged the start of its log.
-fn start_purged_cluster() -> Cluster {
+pub fn start_purged_cluster() -> Cluster {
     let mut cluster = Cluster::start_initialized(1, build_small_settings());
     cluster.commit_commands(0, 60);
     cluster.run_for_ms(1000);
@@ -72,7 +72,7 @@ fn start_purged_cluster() -> Cluster {
     cluster
 }
 
-fn corrupt_archive(cluster: &Cluster, machine: usize, offsets: &[u64]) {
+pub fn corrupt_archive(cluster: &Cluster, machine: usize, offsets: &[u64]) {
     let disk = cluster.simulation.get_disk(cluster.machines[machine]);
     let path = Path::new("data/state/generation-0/archive-00000000");
     offsets.iter().for_each(|offset| disk.corrupt_byte(path, *offset).unwrap());
@@ -91,21 +91,19 @@ fn a_leader_with_a_corrupt_archive_repairs_it_and_completes_its_snapshot() {
 }
 
 #[test]
-fn each_replica_repairs_its_corrupt_archive_blocks_after_the_read_that_stops_it() {
+fn each_replica_repairs_the_corrupt_archive_blocks_that_a_read_meets() {
     let mut cluster = start_purged_cluster();
     // A block has 1,008 bytes. Replicas 0 and 1 both lack the block at offset 2,016.
     for (index, offsets) in [[1500, 2500], [2500, 3500], [5500, 6048]].iter().enumerate() {
         corrupt_archive(&cluster, index, offsets);
     }
-    for (index, machine) in cluster.machines.clone().into_iter().enumerate() {
-        cluster.simulation.allow_panics(machine, Some("checksum mismatch"));
-        cluster.spawn_on_replica(index, async |replica| read_ids(&*replica.lock_state().await));
-        cluster.wait_until(|cluster| {
-            cluster.simulation.get_status(machine) == ProcessStatus::Panicked
-        });
-        cluster.simulation.allow_panics(machine, None);
-        cluster.simulation.restart_process(machine);
-        cluster.run_for_ms(2000);
+    for index in 0..3 {
+        let read = async |replica: Replica<History>| try_read_ids(&*replica.lock_state().await);
+        let task = cluster.spawn_on_replica(index, read);
+        assert!(cluster.wait_for_task(task).is_err());
+        cluster.run_for_ms(500);
+        let status = cluster.get_status(index);
+        assert_eq!((status.repair_counts[&StoragePart::Archive], status.scanned_bytes), (2, 0));
     }
     cluster.assert_converged(&[0, 1, 2]);
 }

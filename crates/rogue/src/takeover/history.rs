@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use buttonwood_chain::{Epoch, EpochReader};
+use buttonwood_chain::Epoch;
 use buttonwood_delivery::ExitLog;
 use buttonwood_protocol::{
     Address, Certificate, ChainId, ClaimBundle, Gap, Height, Position, SignedOperation, TransferId,

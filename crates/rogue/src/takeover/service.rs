@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_chain::{Epoch, EpochReader};
+use buttonwood_chain::Epoch;
 use buttonwood_messages::chain::{
     CALL_TIMEOUT, ChainReply, ChainRequest, ClaimProof, ExitStatus, GetClaimProof, OperationStatus,
     ReadTransfers,

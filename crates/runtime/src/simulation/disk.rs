@@ -10,7 +10,7 @@ use rand::SeedableRng;
 
 use super::Random;
 use super::inode::{Cached, DirectoryChange, FileChange, Inode, InodeId};
-use crate::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileSystem};
+use crate::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileStatus, FileSystem};
 
 const ROOT: InodeId = 0;
 
@@ -243,6 +243,13 @@ impl FileSystem for SimulatedDisk {
         let (parent, name) = state.resolve_parent(path)?;
         state.find_child(parent, &name)?;
         state.change_directory(parent, Some(name), None)
+    }
+
+    fn get_status(&self, path: &Path) -> io::Result<FileStatus> {
+        let mut state = self.0.lock();
+        let inode = state.resolve_path(path)?;
+        let length = state.get_file(inode)?.get_visible().len() as u64;
+        Ok(FileStatus { id: (0, inode as u64), length, modified_at: None })
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use buttonwood_protocol::encode;
 
 use super::{Chunk, StoreSnapshot};
-use crate::error::{Result, panic_on_failure};
+use crate::error::Result;
 use crate::record::RecordVerifier;
 use crate::tables::EntryIterator;
 use crate::{ArchivePrefix, Direction, PrefixSummary};
@@ -56,15 +56,18 @@ pub struct SnapshotExporter {
 
 impl SnapshotExporter {
     /// Returns the next chunk, or `None` after the last. A chunk exceeds `target_bytes` by at most
-    /// one entry and 16 bytes. It blocks. A corrupt archive block is marked for repair and ends the
-    /// export with an error; any other storage failure panics.
+    /// one entry and 16 bytes. It blocks. A failure ends the export, and a corruption is reported as
+    /// the store's damage.
     pub fn read_chunk(&mut self, target_bytes: usize) -> Result<Option<Vec<u8>>> {
         let target_bytes = target_bytes.max(1);
         if self.reused_length > 0 {
             let length = std::mem::take(&mut self.reused_length);
             return Ok(Some(encode(&Chunk::ReusePrefix { length })));
         }
-        let chunk = self.read_archive(target_bytes)?.or_else(|| self.read_entries(target_bytes));
+        let chunk = match self.read_archive(target_bytes)? {
+            None => self.read_entries(target_bytes)?,
+            chunk => chunk,
+        };
         let chunk = chunk.or_else(|| {
             let was_finished = std::mem::replace(&mut self.is_finished, true);
             (!was_finished).then_some(Chunk::End { entry_count: self.entry_count })
@@ -72,22 +75,19 @@ impl SnapshotExporter {
         Ok(chunk.map(|chunk| encode(&chunk)))
     }
 
-    pub fn get_snapshot(&self) -> &StoreSnapshot {
-        &self.snapshot
-    }
-
-    fn read_entries(&mut self, target_bytes: usize) -> Option<Chunk> {
+    fn read_entries(&mut self, target_bytes: usize) -> Result<Option<Chunk>> {
         let (mut entries, mut chunk_bytes) = (Vec::new(), 0);
         while chunk_bytes < target_bytes {
-            let Some((key, value)) = self.entries.as_mut()?.next().map(panic_on_failure) else {
+            let Some(entry) = self.entries.as_mut().and_then(Iterator::next) else {
                 self.entries = None;
                 break;
             };
+            let (key, value) = self.snapshot.generation.get_tracker().observe_result(entry)?;
             chunk_bytes += ENTRY_FRAMING_BYTES + key.len() + value.len();
             entries.push((key.to_vec(), value.to_vec()));
         }
         self.entry_count += entries.len() as u64;
-        (!entries.is_empty()).then_some(Chunk::Entries(entries))
+        Ok((!entries.is_empty()).then_some(Chunk::Entries(entries)))
     }
 
     fn read_archive(&mut self, target_bytes: usize) -> Result<Option<Chunk>> {
@@ -95,7 +95,9 @@ impl SnapshotExporter {
             self.snapshot.get_archive_prefix();
         let length = (archive_length - self.archive_offset).min(target_bytes as u64);
         let bytes = generation.archive.read_bytes(self.archive_offset, length as usize);
-        let bytes = panic_on_failure(bytes);
+        let block_offset = self.verifier.get_verified_length();
+        let bytes =
+            bytes.map_err(|error| generation.archive.report_failed_read(block_offset, error))?;
         self.archive_offset += length;
         let report_corruption = |offset| generation.archive.report_corrupt_block(offset);
         self.verifier.verify_bytes(&bytes).map_err(report_corruption)?;

@@ -119,7 +119,9 @@ impl SnapshotImporter {
                 return reject_snapshot(format!("archive length is {found}, expected {expected}"));
             }
         }
-        Ok(ImportedSnapshot { snapshot: StoreSnapshot { tables, generation } })
+        Ok(ImportedSnapshot {
+            snapshot: StoreSnapshot { tables, archive_length: expected, generation },
+        })
     }
 
     fn add_entries(
@@ -164,6 +166,12 @@ pub struct ImportedSnapshot {
 impl ImportedSnapshot {
     pub fn get(&self, key: &[u8]) -> Option<Value> {
         self.snapshot.get(key)
+    }
+
+    /// Returns a store whose flushes advance the import. It must have no unflushed write, and must
+    /// not be used again, when the import is committed.
+    pub fn open_store(&self) -> Store {
+        Store::from_generation(self.snapshot.generation.clone())
     }
 
     /// Atomically and durably makes the import the current state, and returns the store with which

@@ -40,6 +40,7 @@ pub(super) fn convert_error(path: &Path, error: lsm_tree::Error) -> StorageError
     match error {
         lsm_tree::Error::Io(cause) => {
             StorageError::Io { operation: "access the tables in", path: path.to_owned(), cause }
+                .classify_read_failure()
         }
         error => StorageError::corrupt(path, error.to_string()),
     }
@@ -47,8 +48,14 @@ pub(super) fn convert_error(path: &Path, error: lsm_tree::Error) -> StorageError
 
 /// Checks the current version's file, which lists the tables, against the checksum in `current`.
 /// `lsm-tree` records that checksum but never verifies it, and deletes each table that is not listed.
-fn verify_version_file(file_system: &dyn FileSystem, path: &Path) -> Result<()> {
-    let read_file = |path: &Path| file_system.read_file(path).with_path("read", path);
+/// Returns the version, or `None` for a tree that has yet to be created.
+fn verify_version_file(file_system: &dyn FileSystem, path: &Path) -> Result<Option<u64>> {
+    let read_file = |path: &Path| {
+        file_system
+            .read_file(path)
+            .with_path("read", path)
+            .map_err(StorageError::classify_read_failure)
+    };
     let current_path = path.join("current");
     let Some(current) = read_file(&current_path)? else {
         // `lsm-tree` would create an empty tree. It writes `current` before the first table.
@@ -56,14 +63,16 @@ fn verify_version_file(file_system: &dyn FileSystem, path: &Path) -> Result<()> 
             file_system.list(&path.join("tables")).is_ok_and(|names| !names.is_empty());
         return match has_tables {
             true => Err(StorageError::corrupt(&current_path, "the file is missing")),
-            false => Ok(()),
+            false => Ok(None),
         };
     };
-    let (version, checksum, _checksum_type): (u64, u128, u8) = decode(&current)
+    let (version, checksum, checksum_type): (u64, u128, u8) = decode(&current)
         .map_err(|error| StorageError::corrupt(&current_path, error.to_string()))?;
     let version_path = path.join(format!("v{version}"));
     match read_file(&version_path)? {
-        Some(contents) if xxh3_128(&contents) == checksum => Ok(()),
+        Some(contents) if xxh3_128(&contents) == checksum && checksum_type == 0 => {
+            Ok(Some(version))
+        }
         Some(_) => Err(StorageError::corrupt(&version_path, "checksum mismatch")),
         None => Err(StorageError::corrupt(&current_path, format!("version {version} is missing"))),
     }
@@ -144,6 +153,14 @@ impl Tables for LsmTables {
 
     fn get_view(&self) -> Arc<dyn TableView> {
         Arc::new(LsmView::new(&self.tree, self.path.clone()))
+    }
+
+    fn verify_manifest(&self, file_system: &dyn FileSystem) -> Result<()> {
+        let expected = self.tree.current_version().id();
+        if verify_version_file(file_system, &self.path)? == Some(expected) {
+            return Ok(());
+        }
+        Err(StorageError::corrupt(&self.path, format!("version {expected} is not the current one")))
     }
 }
 

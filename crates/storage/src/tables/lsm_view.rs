@@ -11,7 +11,7 @@ use lsm_tree::table::filter::standard_bloom::Builder as BloomFilterBuilder;
 use lsm_tree::{AbstractTree, AnyTree, Cache, Table};
 
 use super::lsm_tables::{LATEST, convert_error};
-use super::{EntryIterator, KeyRange, TableView};
+use super::{EntryIterator, KeyRange, TableFile, TableView};
 use crate::error::Result;
 use crate::{Direction, Value};
 
@@ -81,6 +81,14 @@ impl TableView for LsmView {
             }
         }
         Ok(None)
+    }
+
+    fn list_files(&self) -> Vec<TableFile> {
+        Vec::from_iter(self.runs.iter().flatten().map(|ViewTable { reader, .. }| TableFile {
+            id: reader.id(),
+            path: reader.path.clone(),
+            checksum: reader.checksum().into_u128(),
+        }))
     }
 
     fn iterate_range(&self, range: KeyRange, direction: Direction) -> EntryIterator {

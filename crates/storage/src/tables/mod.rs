@@ -5,7 +5,7 @@ mod lsm_view;
 mod single_file_tables;
 
 use std::ops::Bound;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use buttonwood_runtime::FileSystem;
@@ -18,10 +18,20 @@ pub(crate) type EntryIterator = Box<dyn Iterator<Item = Result<(Value, Value)>> 
 /// Strictly ascending keys, each with its new value or `None` for a deletion.
 pub(crate) type Batch<'a> = &'a mut dyn Iterator<Item = (&'a [u8], Option<&'a Value>)>;
 
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct TableFile {
+    /// A later table has a higher one.
+    pub id: u64,
+    pub path: Arc<PathBuf>,
+    /// The XXH3 of the whole file.
+    pub checksum: u128,
+}
+
 /// The contents after one batch. Later batches neither change it nor block its readers.
 pub(crate) trait TableView: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Value>>;
     fn iterate_range(&self, range: KeyRange, direction: Direction) -> EntryIterator;
+    fn list_files(&self) -> Vec<TableFile>;
 }
 
 pub(crate) trait Tables: Send {
@@ -30,6 +40,8 @@ pub(crate) trait Tables: Send {
     /// Does the maintenance that keeps reads fast. It does not change the contents.
     fn compact(&mut self) -> Result<()>;
     fn get_view(&self) -> Arc<dyn TableView>;
+    /// Verifies every file that the next start needs, other than those that a view lists.
+    fn verify_manifest(&self, file_system: &dyn FileSystem) -> Result<()>;
 }
 
 /// Opens the tables at `path`, or creates empty ones. The caller syncs the parent of `path`.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use buttonwood_runtime::FileSystem;
 
-use super::{Batch, EntryIterator, KeyRange, TableView, Tables};
+use super::{Batch, EntryIterator, KeyRange, TableFile, TableView, Tables};
 use crate::error::{IoContext, Result, StorageError};
 use crate::{Direction, Value};
 
@@ -55,11 +55,22 @@ impl Tables for SingleFileTables {
     fn get_view(&self) -> Arc<dyn TableView> {
         Arc::new(self.entries.clone())
     }
+
+    fn verify_manifest(&self, _file_system: &dyn FileSystem) -> Result<()> {
+        let is_intact = Self::open(self.file_system.clone(), &self.path)?.entries == self.entries;
+        is_intact
+            .then_some(())
+            .ok_or_else(|| StorageError::corrupt(&self.path, "the file is missing or old"))
+    }
 }
 
 impl TableView for Arc<Entries> {
     fn get(&self, key: &[u8]) -> Result<Option<Value>> {
         Ok(Entries::get(self, key).map(|value| Value::new(value)))
+    }
+
+    fn list_files(&self) -> Vec<TableFile> {
+        Vec::new()
     }
 
     fn iterate_range(&self, (start, end): KeyRange, direction: Direction) -> EntryIterator {

@@ -49,7 +49,7 @@ fn import_refuses_an_archive_with_any_corrupt_byte() {
 #[test]
 fn export_marks_any_corrupt_byte_and_only_the_original_block_repairs_it() {
     let (peer, _) = build_flushed_store(&SimulatedDisk::default());
-    let original = peer.get_flushed_snapshot().get_archive_repairer().read_block(0).unwrap();
+    let original = peer.get_flushed_snapshot().get_archive_repairer().read_valid_blocks(0, 1);
     for offset in 0..208 {
         let disk = SimulatedDisk::default();
         let (store, location) = build_flushed_store(&disk);
@@ -59,12 +59,18 @@ fn export_marks_any_corrupt_byte_and_only_the_original_block_repairs_it() {
         assert!(matches!(error, Some(StorageError::Corrupt { .. })), "offset={offset}");
 
         let repairer = store.get_flushed_snapshot().get_archive_repairer();
-        assert_eq!((repairer.find_corrupt_block(), repairer.read_block(0)), (Some(0), None));
+        assert_eq!(
+            (list_corrupt_blocks(&store), repairer.read_valid_blocks(0, 1)),
+            (vec![0], vec![])
+        );
         let mut modified = original.clone();
         modified[offset as usize] ^= 1;
-        assert!(!repairer.replace_block(0, &modified) && !repairer.replace_block(1, &original));
-        assert!(repairer.replace_block(0, &original));
-        assert_eq!(repairer.find_corrupt_block(), None);
+        let copies = [(0, &modified), (1, &original), (0, &original)];
+        assert_eq!(
+            copies.map(|(offset, copy)| repairer.replace_blocks(offset, copy).unwrap()),
+            [0, 0, 1]
+        );
+        assert!(list_corrupt_blocks(&store).is_empty());
         let store = open_simulated_store(&disk.copy_after_power_loss(offset));
         assert_eq!(store.get_archive().read_record(location), [7; 200]);
     }

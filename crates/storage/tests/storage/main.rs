@@ -4,6 +4,7 @@ mod data_directory;
 mod faults;
 mod model;
 mod posting_index;
+mod scan;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -25,6 +26,10 @@ fn open_native_store(path: &Path) -> Store {
 fn open_simulated_store(disk: &SimulatedDisk) -> Store {
     let host = Host::real().with_file_system(Arc::new(disk.clone()));
     Store::open(&DataDirectory::open(&host, "/data/node", IDENTITY).unwrap()).unwrap()
+}
+
+fn list_corrupt_blocks(store: &Store) -> Vec<u64> {
+    Vec::from_iter(store.get_flushed_snapshot().watch_damage().borrow().corrupt_blocks.clone())
 }
 
 fn export_chunks(snapshot: &StoreSnapshot, target_bytes: usize) -> Vec<Vec<u8>> {

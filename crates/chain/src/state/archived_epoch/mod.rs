@@ -2,12 +2,14 @@
 
 mod layout;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use buttonwood_delivery::ExitLog;
 use buttonwood_merkle::log::GroupedLog;
+use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
     Certificate, ChainId, ClaimBundle, ClaimReceipt, ClaimedExit, EpochTransfers, Exit, Hash,
     LedgerBatch, OperationInclusion, OperationReceipt, Position, SignedOperation, TransferKind,
@@ -17,8 +19,8 @@ use buttonwood_storage::ArchiveReader;
 
 use self::layout::{CLAIMED_EXIT_BYTES, EpochLayout, GROUP_LEVEL, GROUP_SIZE, WITHDRAWAL_BYTES};
 pub(super) use self::layout::{EncodedOperations, archive_epoch};
-use super::EpochReader;
 use super::tables::{EpochLocation, decode_value};
+use super::{EpochReader, report_read_failure};
 
 /// Returns the indexes of the group that holds `index`, in a log of `size` leaves.
 fn find_group(index: u32, size: u32) -> Range<u32> {
@@ -31,11 +33,17 @@ fn prove_leaves(
     size: u32,
     indexes: &[u64],
     group_roots: &[Hash],
-    hash_group: impl Fn(Range<u32>) -> Vec<Hash>,
-) -> Vec<Hash> {
+    hash_group: impl Fn(Range<u32>) -> Result<Vec<Hash>, ApiError>,
+) -> Result<Vec<Hash>, ApiError> {
+    let mut leaves_by_start = BTreeMap::new();
+    for group in indexes.iter().map(|index| find_group(*index as u32, size)) {
+        if leaves_by_start.last_key_value().is_none_or(|(start, _)| *start != group.start) {
+            leaves_by_start.insert(group.start, hash_group(group)?);
+        }
+    }
     let log = GroupedLog { size: size.into(), level: GROUP_LEVEL, group_roots };
-    let hash_group = |group: Range<u64>| hash_group(group.start as u32..group.end as u32);
-    log.prove(indexes, hash_group).expect("the leaves exist")
+    let get_leaves = |group: Range<u64>| leaves_by_start[&(group.start as u32)].clone();
+    Ok(log.prove(indexes, get_leaves).expect("the leaves exist"))
 }
 
 pub struct ArchivedEpoch {
@@ -46,35 +54,40 @@ pub struct ArchivedEpoch {
 }
 
 impl ArchivedEpoch {
-    pub fn open(archive: &ArchiveReader, chain: ChainId, location: EpochLocation) -> Self {
-        let layout = decode_value(&archive.read_record(location.layout));
-        Self { archive: archive.clone(), chain, location, layout }
+    pub fn open(
+        archive: &ArchiveReader,
+        chain: ChainId,
+        location: EpochLocation,
+    ) -> Result<Self, ApiError> {
+        let layout =
+            decode_value(&archive.try_read_record(location.layout).map_err(report_read_failure)?);
+        Ok(Self { archive: archive.clone(), chain, location, layout })
     }
 
     pub fn get_timestamp_ms(&self) -> u64 {
         self.layout.timestamp_ms
     }
 
-    pub fn read_exit(&self, index: u32) -> Exit {
-        self.read_exits(index..index + 1)[0]
+    pub fn read_exit(&self, index: u32) -> Result<Exit, ApiError> {
+        Ok(self.read_exits(index..index + 1)?[0])
     }
 
-    pub fn read_credit(&self, index: u32) -> Exit {
-        self.read_credits(index..index + 1)[0]
+    pub fn read_credit(&self, index: u32) -> Result<Exit, ApiError> {
+        Ok(self.read_credits(index..index + 1)?[0])
     }
 
-    pub fn read_operation(&self, index: u32) -> SignedOperation {
-        self.read_operation_group(index).swap_remove((index % GROUP_SIZE) as usize)
+    pub fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError> {
+        Ok(self.read_operation_group(index)?.swap_remove((index % GROUP_SIZE) as usize))
     }
 
-    fn read_bytes(&self, range: Range<usize>) -> Vec<u8> {
-        self.archive.read_range(self.location.record, range)
+    fn read_bytes(&self, range: Range<usize>) -> Result<Vec<u8>, ApiError> {
+        self.archive.try_read_range(self.location.record, range).map_err(report_read_failure)
     }
 
-    fn read_exits(&self, indexes: Range<u32>) -> Vec<Exit> {
+    fn read_exits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
         let start =
             self.layout.withdrawals_offset as usize + indexes.start as usize * WITHDRAWAL_BYTES;
-        let bytes = self.read_bytes(start..start + indexes.len() * WITHDRAWAL_BYTES);
+        let bytes = self.read_bytes(start..start + indexes.len() * WITHDRAWAL_BYTES)?;
         let build_exit = |(index, bytes)| {
             let Withdrawal { destination, payment } = decode_value(bytes);
             let position = Position(self.location.first_position.0 + u64::from(index));
@@ -83,10 +96,10 @@ impl ArchivedEpoch {
             let range_start = first.map_or(position, |found| destinations[found].1);
             Exit { source: self.chain, position, range_start, destination, payment }
         };
-        indexes.zip(bytes.chunks(WITHDRAWAL_BYTES)).map(build_exit).collect()
+        Ok(indexes.zip(bytes.chunks(WITHDRAWAL_BYTES)).map(build_exit).collect())
     }
 
-    fn read_credits(&self, indexes: Range<u32>) -> Vec<Exit> {
+    fn read_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
         let runs = &self.layout.credit_runs;
         let locate_credit = |index| {
             let run = &runs[runs.partition_point(|run| run.first_index <= index) - 1];
@@ -95,48 +108,48 @@ impl ArchivedEpoch {
         };
         let credits = Vec::from_iter(indexes.map(locate_credit));
         let (Some(&(_, start)), Some(&(_, last))) = (credits.first(), credits.last()) else {
-            return Vec::new();
+            return Ok(Vec::new());
         };
-        let bytes = self.read_bytes(start..last + CLAIMED_EXIT_BYTES);
+        let bytes = self.read_bytes(start..last + CLAIMED_EXIT_BYTES)?;
         let build_credit = |(source, offset): (ChainId, usize)| {
             let claimed: ClaimedExit = decode_value(&bytes[offset - start..][..CLAIMED_EXIT_BYTES]);
             claimed.to_exit(source, self.chain)
         };
-        credits.into_iter().map(build_credit).collect()
+        Ok(credits.into_iter().map(build_credit).collect())
     }
 
     /// Reads the group that holds the operation at `index`.
-    fn read_operation_group(&self, index: u32) -> Vec<SignedOperation> {
+    fn read_operation_group(&self, index: u32) -> Result<Vec<SignedOperation>, ApiError> {
         let groups = &self.layout.operation_groups[(index / GROUP_SIZE) as usize..];
         let end = groups.get(1).map_or(self.location.record.get_length(), |next| next.0 as usize);
-        let bytes = self.read_bytes(groups[0].0 as usize..end);
+        let bytes = self.read_bytes(groups[0].0 as usize..end)?;
         let mut remaining = &bytes[..];
         let operations = find_group(index, self.location.operation_count)
             .map(|_| SignedOperation::deserialize(&mut remaining));
-        operations.collect::<Result<_, _>>().expect("the layout locates the operations")
+        Ok(operations.collect::<Result<_, _>>().expect("the layout locates the operations"))
     }
 
-    fn prove_exits(&self, indexes: &[u64]) -> Vec<Hash> {
-        let hash_group = |group| hash_exits(&self.read_exits(group));
+    fn prove_exits(&self, indexes: &[u64]) -> Result<Vec<Hash>, ApiError> {
+        let hash_group = |group| Ok(hash_exits(&self.read_exits(group)?));
         prove_leaves(self.location.exit_count, indexes, &self.layout.exit_group_roots, hash_group)
     }
 }
 
 impl EpochReader for ArchivedEpoch {
-    fn load_exit_log(&self) -> ExitLog {
-        ExitLog::from_exits(self.read_exits(0..self.location.exit_count))
+    fn load_exit_log(&self) -> Result<ExitLog, ApiError> {
+        self.read_exits(0..self.location.exit_count).map(ExitLog::from_exits)
     }
 
-    fn get_content_hash(&self, index: u32) -> Hash {
-        self.read_operation(index).compute_content_hash()
+    fn get_content_hash(&self, index: u32) -> Result<Hash, ApiError> {
+        Ok(self.read_operation(index)?.compute_content_hash())
     }
 
     fn build_operation_receipt(
         &self,
         index: u32,
         certificate: Arc<Certificate>,
-    ) -> OperationReceipt {
-        let (layout, group) = (&self.layout, self.read_operation_group(index));
+    ) -> Result<OperationReceipt, ApiError> {
+        let (layout, group) = (&self.layout, self.read_operation_group(index)?);
         let (earlier, rest) = group.split_at((index % GROUP_SIZE) as usize);
         let count_outputs = |signed: &SignedOperation| signed.operation.get_outputs().len();
         let first_output = layout.operation_groups[(index / GROUP_SIZE) as usize].1 as usize
@@ -144,7 +157,7 @@ impl EpochReader for ArchivedEpoch {
         let exit_indexes = &layout.exit_indexes[first_output..][..count_outputs(&rest[0])];
         let inclusion = if exit_indexes.is_empty() {
             let count = self.location.operation_count;
-            let hash_group = |_| LedgerBatch::new(&group).operation_log.get_leaves().to_vec();
+            let hash_group = |_| Ok(LedgerBatch::new(&group).operation_log.get_leaves().to_vec());
             OperationInclusion::Ledger {
                 content_hash: rest[0].compute_content_hash(),
                 index,
@@ -155,7 +168,7 @@ impl EpochReader for ArchivedEpoch {
                     &[index.into()],
                     &layout.operation_group_roots,
                     hash_group,
-                ),
+                )?,
             }
         } else {
             let mut sorted = Vec::from_iter(exit_indexes.iter().copied().map(u64::from));
@@ -163,20 +176,25 @@ impl EpochReader for ArchivedEpoch {
             let runs = exit_indexes.chunk_by(|left, right| left + 1 == *right);
             OperationInclusion::Exits {
                 exits: runs
-                    .flat_map(|run| self.read_exits(run[0]..run[run.len() - 1] + 1))
-                    .collect(),
-                proof: self.prove_exits(&sorted),
+                    .map(|run| self.read_exits(run[0]..run[run.len() - 1] + 1))
+                    .collect::<Result<Vec<_>, _>>()?
+                    .concat(),
+                proof: self.prove_exits(&sorted)?,
             }
         };
-        OperationReceipt { certificate, inclusion }
+        Ok(OperationReceipt { certificate, inclusion })
     }
 
-    fn build_claim_receipt(&self, claim_index: u32, certificate: Arc<Certificate>) -> ClaimReceipt {
+    fn build_claim_receipt(
+        &self,
+        claim_index: u32,
+        certificate: Arc<Certificate>,
+    ) -> Result<ClaimReceipt, ApiError> {
         let EpochLayout { credit_count, credit_group_roots, .. } = &self.layout;
-        let hash_group = |group| hash_exits(&self.read_credits(group));
+        let hash_group = |group| Ok(hash_exits(&self.read_credits(group)?));
         let proof =
-            prove_leaves(*credit_count, &[claim_index.into()], credit_group_roots, hash_group);
-        ClaimReceipt { certificate, exit: self.read_credit(claim_index), claim_index, proof }
+            prove_leaves(*credit_count, &[claim_index.into()], credit_group_roots, hash_group)?;
+        Ok(ClaimReceipt { certificate, exit: self.read_credit(claim_index)?, claim_index, proof })
     }
 
     fn build_claim_bundle(
@@ -184,26 +202,30 @@ impl EpochReader for ArchivedEpoch {
         position: Position,
         max_count: usize,
         certificate: &Certificate,
-    ) -> ClaimBundle {
+    ) -> Result<ClaimBundle, ApiError> {
         let start = (position.0 - self.location.first_position.0) as u32;
         let mut run_starts = self.layout.destinations.iter().map(|first| first.0);
         let run_end = run_starts.find(|index| *index > start).unwrap_or(self.location.exit_count);
         let indexes = start..run_end.min(start + max_count as u32);
-        let exits = self.read_exits(indexes.clone());
-        ClaimBundle {
+        let exits = self.read_exits(indexes.clone())?;
+        Ok(ClaimBundle {
             destination: exits[0].destination,
             source: certificate.header.compute_summary(),
             inclusion: certificate.inclusion.clone(),
             exits: exits.iter().map(Into::into).collect(),
-            exit_proof: self.prove_exits(&Vec::from_iter(indexes.map(u64::from))),
-        }
+            exit_proof: self.prove_exits(&Vec::from_iter(indexes.map(u64::from)))?,
+        })
     }
 
-    fn list_transfers(&self, kind: TransferKind, certificate: Arc<Certificate>) -> EpochTransfers {
+    fn list_transfers(
+        &self,
+        kind: TransferKind,
+        certificate: Arc<Certificate>,
+    ) -> Result<EpochTransfers, ApiError> {
         let transfers = match kind {
             TransferKind::Exits => self.read_exits(0..self.location.exit_count),
             TransferKind::Credits => self.read_credits(0..self.layout.credit_count),
-        };
-        EpochTransfers { certificate, transfers, witness_bytes: self.location.witness_bytes }
+        }?;
+        Ok(EpochTransfers { certificate, transfers, witness_bytes: self.location.witness_bytes })
     }
 }

@@ -1,0 +1,124 @@
+//! Replaces a corrupt state with a peer's. The replica keeps its vote and its log.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_storage::{ArchivePrefix, ImportedSnapshot, StoreSnapshot};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::state_copy::copy_state;
+use super::{RETRY_INTERVAL, StoragePart, wait_for_damage};
+use crate::Role;
+use crate::applier::{Applier, FlushedState};
+use crate::context::ReplicaContext;
+use crate::leader_placement::hand_over_before_stop;
+use crate::peers::PeerError;
+use crate::types::{get_next_index, list_peers};
+
+/// The pause after both peers have failed doubles up to this. An attempt may copy a whole state.
+const MAX_COPY_INTERVAL: Duration = Duration::from_secs(16);
+
+/// Installs a peer's state that connects to this replica's log. Raft has not started.
+pub(crate) async fn rebuild_state_at_start(context: &ReplicaContext) {
+    let log = &context.peers.log;
+    let base = select_base(&context.get_flushed_snapshot());
+    let imported = copy_from_any_peer(context, get_next_index(log.get_purged_id()), base).await;
+    let mut applier = context.applier.lock_applier().await;
+    applier.install_state(context.state.lock_state().await, imported).await;
+    log.adopt_flushed_state(applier.get_applied_id());
+    context.storage_health.count_repairs(StoragePart::Tables, 1);
+    context.storage_health.clear_damage(StoragePart::Tables);
+}
+
+/// Rebuilds the state whenever it is found corrupt. The replica keeps replicating meanwhile.
+pub(crate) async fn rebuild_damaged_state(context: Arc<ReplicaContext>) {
+    let context = &*context;
+    loop {
+        let base = {
+            let snapshot = wait_for_damage(context, |damage| damage.rebuild_cause.is_some()).await;
+            let cause = snapshot.watch_damage().borrow().rebuild_cause.clone();
+            context.storage_health.report_damage(StoragePart::Tables, cause.unwrap_or_default());
+            select_base(&snapshot)
+        };
+        // Boxed, so that an intact replica reserves no memory for a rebuild.
+        while let Err(error) = Box::pin(replace_running_state(context, base.clone())).await {
+            tracing::warn!(%error, "the rebuild of the state starts again");
+            sleep(RETRY_INTERVAL).await;
+        }
+        context.storage_health.count_repairs(StoragePart::Tables, 1);
+        context.storage_health.clear_damage(StoragePart::Tables);
+    }
+}
+
+/// Returns the part of the archive that is not known to be corrupt. The scan verifies it later.
+fn select_base(snapshot: &StoreSnapshot) -> ArchivePrefix {
+    let first_corrupt_offset = snapshot.watch_damage().borrow().corrupt_blocks.first().copied();
+    snapshot.get_archive_prefix().truncate(first_corrupt_offset.unwrap_or(u64::MAX))
+}
+
+async fn copy_from_any_peer(
+    context: &ReplicaContext,
+    min_next_index: u64,
+    mut base: ArchivePrefix,
+) -> ImportedSnapshot {
+    let mut interval = RETRY_INTERVAL;
+    loop {
+        for peer in list_peers(context.peers.own_index) {
+            let error = match copy_state(context, peer, min_next_index, base.clone()).await {
+                Ok(imported) => return imported,
+                Err(error) => error,
+            };
+            tracing::warn!(peer, %error, "cannot copy a peer's state");
+            // The base may lack a segment.
+            if matches!(error, PeerError::Storage(_)) {
+                base = base.truncate(0);
+            }
+        }
+        sleep(interval).await;
+        interval = MAX_COPY_INTERVAL.min(2 * interval);
+    }
+}
+
+/// Copies a peer's state, advances it from this replica's log to exactly the applied entry, and
+/// exchanges the two. Raft notices only a flush.
+async fn replace_running_state(context: &ReplicaContext, base: ArchivePrefix) -> io::Result<()> {
+    let peers = &context.peers;
+    let next_index = get_next_index(context.flushed.borrow().id);
+    let _pin = peers.log_pins.pin_entries_after(peers.own_index, next_index.saturating_sub(1));
+    let imported = copy_from_any_peer(context, next_index, base).await;
+    let state = context.state.clone();
+    let load = move || {
+        let store = imported.open_store();
+        (
+            FlushedState::new(store.get_flushed_snapshot()),
+            state.load_separate_state(store),
+            imported,
+        )
+    };
+    let (flushed, state, imported) = context.run_blocking(load).await;
+    let (host, flushed) = (peers.endpoint.get_host().clone(), watch::Sender::new(flushed));
+    let mut copy = Applier::new(host, peers.log.clone(), state, flushed, context.settings.clone());
+    loop {
+        // Most entries are replayed while the current state still advances.
+        let applied_id = context.applier.lock_applier().await.get_applied_id();
+        copy.replay_log(applied_id).await?;
+        // A leader's role holds references into the store.
+        hand_over_before_stop(context).await;
+        let mut applier = context.applier.lock_applier().await;
+        copy.replay_log(applier.get_applied_id()).await?;
+        copy.request_flush().await?;
+        copy.wait_for_flush().await?;
+        applier.wait_for_flush().await?;
+        let state = context.state.lock_state().await;
+        let is_leader = matches!(*context.role.borrow(), Role::Leader { .. });
+        if !is_leader && copy.get_applied_id() == applier.get_applied_id() {
+            drop(copy);
+            applier.install_state(state, imported).await;
+            return Ok(());
+        }
+        drop((state, applier));
+        sleep(RETRY_INTERVAL).await;
+    }
+}

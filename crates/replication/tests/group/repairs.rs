@@ -1,0 +1,227 @@
+//! Files that are corrupted, truncated, deleted or replaced, under a running or a stopped replica.
+
+use std::path::Path;
+
+use buttonwood_protocol::decode;
+use buttonwood_replication::{Replica, ReplicationSettings, Role, StoragePart};
+use buttonwood_runtime::FileSystem;
+use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
+
+use crate::cluster::{Cluster, build_small_settings};
+use crate::history::{History, build_key};
+use crate::storage_faults::{corrupt_archive, start_purged_cluster};
+
+const TABLES: &str = "data/state/generation-0/tables";
+const ARCHIVE: &str = "data/state/generation-0/archive-00000000";
+const FIRST_SEGMENT: &str = "data/log/00000000000000000000.log";
+
+type DamageFile = fn(&SimulatedDisk, &Path);
+const FLIP_BYTE: DamageFile = |disk, path| disk.corrupt_byte(path, 30).unwrap();
+const DAMAGES: [DamageFile; 3] = [
+    FLIP_BYTE,
+    |disk, path| disk.open(path).unwrap().set_length(30).unwrap(),
+    |disk, path| disk.remove(path).unwrap(),
+];
+
+impl Cluster {
+    fn get_disk(&self, index: usize) -> SimulatedDisk {
+        self.simulation.get_disk(self.machines[index]).clone()
+    }
+
+    #[track_caller]
+    fn wait_for_repair(&mut self, index: usize, part: StoragePart) {
+        self.wait_until(|cluster| {
+            cluster.run_for_ms(500);
+            let status = cluster.get_status(index);
+            status.repair_counts.contains_key(&part) && status.check_readiness().is_ok()
+        });
+    }
+
+    /// Checks that the disk of replica `index` holds every entry, and that all replicas agree.
+    #[track_caller]
+    fn assert_durable(&mut self, index: usize) {
+        self.assert_converged(&[0, 1, 2]);
+        let expected_index = self.get_status(index).last_log_index;
+        for machine in self.machines.clone() {
+            self.simulation.fail_machine(machine, Failure::PowerLoss);
+        }
+        for offset in 0..3 {
+            self.simulation.restart_process(self.machines[(index + offset) % 3]);
+            self.run_for_ms(500);
+            let status = self.get_status(index);
+            assert!(
+                status.last_log_index >= expected_index && status.damage.is_none(),
+                "{status:?}"
+            );
+        }
+        self.assert_converged(&[0, 1, 2]);
+    }
+}
+
+#[test]
+fn the_scan_repairs_the_state_of_a_leader_or_follower_without_an_exit() {
+    let files = [
+        (TABLES, StoragePart::Tables),
+        (ARCHIVE, StoragePart::Archive),
+        ("data/identity", StoragePart::Metadata),
+    ];
+    for (path, part) in files {
+        for (index, damage_file) in DAMAGES.into_iter().enumerate() {
+            let mut cluster = start_purged_cluster();
+            damage_file(&cluster.get_disk(index), path.as_ref());
+            cluster.wait_for_repair(index, part);
+            cluster.assert_durable(index);
+        }
+    }
+}
+
+#[test]
+fn the_scan_repairs_a_log_so_that_a_restart_loses_no_entry() {
+    for (index, damage_file) in DAMAGES.into_iter().enumerate() {
+        let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+        // They fill the first segment.
+        cluster.commit_commands(0, 300);
+        damage_file(&cluster.get_disk(index), FIRST_SEGMENT.as_ref());
+        cluster.wait_for_repair(index, StoragePart::Log);
+        cluster.assert_durable(index);
+    }
+}
+
+#[test]
+fn a_rebuild_under_load_applies_every_command_once() {
+    for seed in 0..3 {
+        // The next flush would overwrite the simulated tables.
+        let settings =
+            ReplicationSettings { flush_interval_bytes: 1 << 20, ..build_small_settings() };
+        let mut cluster = Cluster::start_initialized(seed, settings);
+        let task = cluster.spawn_proposal(0, 2 << 20);
+        cluster.wait_for_task(task).unwrap();
+        cluster.run_for_ms(1000);
+        let index = seed as usize;
+        FLIP_BYTE(&cluster.get_disk(index), TABLES.as_ref());
+        cluster.wait_until(|cluster| {
+            let leader = cluster.wait_for_leader(&[0, 1, 2]);
+            cluster.spawn_proposal(leader, 8);
+            cluster.run_for_ms(10);
+            !cluster.get_status(index).repair_counts.is_empty()
+        });
+        cluster.assert_durable(index);
+    }
+}
+
+#[test]
+fn two_replicas_that_start_with_corrupt_tables_keep_their_logs_and_wait_for_the_third() {
+    let mut cluster = start_purged_cluster();
+    cluster.simulation.fail_machine(cluster.machines[2], Failure::PowerLoss);
+    // Only the damaged replicas have this command.
+    cluster.commit_commands(0, 1);
+    for index in [0, 1] {
+        cluster.simulation.fail_machine(cluster.machines[index], Failure::PowerLoss);
+        FLIP_BYTE(&cluster.get_disk(index), TABLES.as_ref());
+        cluster.simulation.restart_process(cluster.machines[index]);
+    }
+    cluster.run_for_ms(5000);
+    let status = cluster.get_status(0);
+    assert_eq!(status.role, Role::Rebuilding);
+    assert!(status.check_readiness().unwrap_err().contains("tables is corrupt"));
+    cluster.simulation.restart_process(cluster.machines[2]);
+    [0, 1].into_iter().for_each(|index| cluster.wait_for_repair(index, StoragePart::Tables));
+    cluster.assert_durable(0);
+}
+
+#[test]
+fn a_read_that_cannot_fail_stops_the_process_only_once() {
+    let mut cluster = start_purged_cluster();
+    let machine = cluster.machines[0];
+    corrupt_archive(&cluster, 0, &[1500]);
+    cluster.simulation.allow_panics(machine, Some("checksum mismatch"));
+    cluster.spawn_on_replica(0, async |replica: Replica<History>| {
+        let store = &replica.lock_state().await.store;
+        store.get_archive().read_record(decode(&store.get(&build_key(1)).unwrap()).unwrap())
+    });
+    cluster.wait_until(|cluster| cluster.simulation.get_status(machine) == ProcessStatus::Panicked);
+    cluster.simulation.allow_panics(machine, None);
+    cluster.simulation.restart_process(machine);
+    cluster.wait_for_repair(0, StoragePart::Tables);
+    cluster.assert_durable(0);
+}
+
+#[test]
+fn a_power_loss_at_any_step_of_a_rebuild_recovers() {
+    for operation_count in 0.. {
+        let mut cluster = start_purged_cluster();
+        let machine = cluster.machines[1];
+        FLIP_BYTE(&cluster.get_disk(1), TABLES.as_ref());
+        cluster.simulation.restart_process(machine);
+        cluster.simulation.schedule_failure(machine, Failure::PowerLoss, operation_count);
+        cluster.run_for_ms(1000);
+        let has_crashed = cluster.get_role(1).is_none();
+        cluster.simulation.restart_process(machine);
+        cluster.assert_converged(&[0, 1, 2]);
+        if !has_crashed {
+            assert!(operation_count > 10, "the rebuild took only {operation_count} operations");
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_block_that_every_replica_has_lost_is_reported_and_hides_no_later_damage() {
+    let mut cluster = start_purged_cluster();
+    (0..3).for_each(|index| corrupt_archive(&cluster, index, &[1500]));
+    corrupt_archive(&cluster, 1, &[9000]);
+    cluster.wait_until(|cluster| {
+        cluster.run_for_ms(500);
+        !cluster.get_status(1).repair_counts.is_empty()
+    });
+    let problem = cluster.get_status(1).check_readiness().unwrap_err();
+    assert!(
+        problem.ends_with("no peer has supplied the corrupt block at offset 1008"),
+        "{problem}"
+    );
+    cluster.commit_commands(0, 1);
+}
+
+#[test]
+fn the_scan_keeps_to_its_rate_and_repairs_nothing_in_an_intact_replica() {
+    let settings = ReplicationSettings { scan_bytes_per_second: 100_000, ..build_small_settings() };
+    let mut cluster = Cluster::start_initialized(1, settings);
+    for _ in 0..60 {
+        cluster.spawn_proposal(0, 300_000);
+        cluster.run_for_ms(1000);
+    }
+    let status = cluster.get_status(1);
+    assert!((1_000_000..6_000_000).contains(&status.scanned_bytes), "{status:?}");
+    assert!(status.repair_counts.is_empty() && status.damage.is_none(), "{status:?}");
+}
+
+#[test]
+fn a_replica_whose_directory_is_deleted_or_replaced_acknowledges_nothing_more() {
+    let delete_directory: fn(&SimulatedDisk, &[u8]) =
+        |disk, _| disk.remove("data".as_ref()).unwrap();
+    let changes = [
+        delete_directory,
+        |disk, old_segment| {
+            disk.write_file_atomically(FIRST_SEGMENT.as_ref(), old_segment).unwrap()
+        },
+        |disk, _| drop(disk.create(FIRST_SEGMENT.as_ref()).unwrap()),
+    ];
+    for change_directory in changes {
+        for index in [0, 1] {
+            let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+            let old_segment = cluster.get_disk(index).read_file(FIRST_SEGMENT.as_ref()).unwrap();
+            cluster.commit_commands(0, 3);
+            // The leader now needs both its own copy and that of replica 1.
+            cluster.simulation.partition_machines(&[cluster.machines[2]]);
+            cluster
+                .simulation
+                .allow_panics(cluster.machines[index], Some("cannot write the Raft log"));
+            change_directory(&cluster.get_disk(index), &old_segment.unwrap());
+            let task = cluster.spawn_proposal(0, 100);
+            assert!(cluster.wait_for_task(task).is_err());
+            cluster.simulation.heal_network();
+            cluster.simulation.restart_process(cluster.machines[index]);
+            cluster.assert_converged(&[0, 1, 2]);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Damage to each file of a native store is found, and never yields a wrong value.
+
+use std::fs;
+use std::path::PathBuf;
+
+use buttonwood_storage::TableScan;
+
+use super::*;
+
+const STEP_BYTES: usize = 300;
+
+/// Returns a store in generation 1 with two tables, in which `key` has the value `new`.
+fn build_store(root: &Path) -> Store {
+    let store = open_native_store(root);
+    let chunks = export_chunks(&store.get_flushed_snapshot(), 64);
+    let mut store = import_chunks(&store, &chunks).unwrap().commit();
+    for value in [b"old", b"new"] {
+        store.put(b"key", value);
+        store.freeze().run();
+    }
+    store
+}
+
+fn list_table_files(root: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(root.join("state/generation-1/tables/tables")).unwrap();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Calls `check` with a bit of each byte of the file flipped, with it truncated, and with it deleted.
+fn damage_file(path: &Path, mut check: impl FnMut()) {
+    let original = fs::read(path).unwrap();
+    for index in 0..original.len() {
+        let mut flipped = original.clone();
+        flipped[index] ^= 0x40;
+        fs::write(path, flipped).unwrap();
+        check();
+    }
+    for length in [0, original.len() / 2] {
+        fs::write(path, &original[..length]).unwrap();
+        check();
+    }
+    fs::remove_file(path).unwrap();
+    check();
+    fs::write(path, original).unwrap();
+}
+
+fn scan_tables(store: &Store) -> Result<(), StorageError> {
+    let mut scan = TableScan::default();
+    while scan.scan_files(&store.get_flushed_snapshot(), STEP_BYTES)? == STEP_BYTES {}
+    Ok(())
+}
+
+#[test]
+fn the_scan_finds_any_damage_to_a_table_or_the_manifest() {
+    let root = tempfile::tempdir().unwrap();
+    let store = build_store(root.path());
+    let pointer = root.path().join("state/generation-1/tables/current");
+    let version = u64::from_le_bytes(*fs::read(&pointer).unwrap().first_chunk().unwrap());
+    let manifest = [pointer.with_file_name(format!("v{version}")), pointer];
+    for path in list_table_files(root.path()).into_iter().chain(manifest) {
+        scan_tables(&store).unwrap();
+        damage_file(&path, || {
+            assert!(matches!(scan_tables(&store), Err(StorageError::Corrupt { .. })), "{path:?}");
+        });
+    }
+}
+
+#[test]
+fn a_damaged_table_yields_its_value_or_asks_for_a_rebuild() {
+    let root = tempfile::tempdir().unwrap();
+    drop(build_store(root.path()));
+    let directory = DataDirectory::open(&Host::real(), root.path(), IDENTITY).unwrap();
+    damage_file(&list_table_files(root.path()).into_iter().max().unwrap(), || {
+        match Store::open(&directory).and_then(|store| store.try_get(b"key")) {
+            Ok(value) => assert_eq!(value.as_deref(), Some(&b"new"[..])),
+            Err(error) => assert!(matches!(error, StorageError::Corrupt { .. }), "{error}"),
+        }
+    });
+}
+
+#[test]
+fn a_compaction_that_meets_a_corrupt_table_asks_for_a_rebuild_and_flushes_go_on() {
+    let root = tempfile::tempdir().unwrap();
+    let mut store = build_store(root.path());
+    for path in list_table_files(root.path()) {
+        let mut contents = fs::read(&path).unwrap();
+        contents[40] ^= 1;
+        fs::write(path, contents).unwrap();
+    }
+    for byte in 0..20 {
+        store.put(b"later", &[byte]);
+        assert_eq!(store.freeze().run().get(b"later").as_deref(), Some(&[byte][..]));
+    }
+    assert!(store.get_flushed_snapshot().watch_damage().borrow().rebuild_cause.is_some());
+    assert!(matches!(store.try_get(b"key"), Err(StorageError::Corrupt { .. })));
+}
+
+#[test]
+fn a_running_store_restores_its_identity_and_its_generation_pointer() {
+    let root = tempfile::tempdir().unwrap();
+    let snapshot = build_store(root.path()).get_flushed_snapshot();
+    assert!(!snapshot.restore_metadata().unwrap());
+    for path in ["identity", "state/current"].map(|name| root.path().join(name)) {
+        let original = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        assert!(snapshot.restore_metadata().unwrap());
+        assert_eq!(fs::read(&path).unwrap(), original);
+    }
+}
+
+#[test]
+fn a_start_restores_a_damaged_identity() {
+    let root = tempfile::tempdir().unwrap();
+    drop(open_native_store(root.path()));
+    let path = root.path().join("identity");
+    damage_file(&path, || {
+        DataDirectory::open(&Host::real(), root.path(), IDENTITY).unwrap();
+        assert!(fs::read_to_string(&path).unwrap().contains("\nnode=checker-1\n"));
+    });
+}
