@@ -1,5 +1,6 @@
 """Strict Borsh decoding and integer encoding."""
 
+import struct
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -8,6 +9,7 @@ from .errors import VerificationError
 T = TypeVar("T")
 
 U64_MAX = 2**64 - 1
+HASH_BYTES = 32
 
 
 def encode_uint(value: int, bits: int) -> bytes:
@@ -17,16 +19,37 @@ def encode_uint(value: int, bits: int) -> bytes:
 
 def check_uint(value: int, bits: int, name: str) -> int:
     """Return `value` if it fits in `bits` unsigned bits; `name` labels the error."""
-    if value < 0 or value >> bits:
-        raise VerificationError(f"{name} {value} does not fit in u{bits}")
+    if type(value) is not int or value < 0 or value >> bits:
+        raise VerificationError(f"{name} {value!r} does not fit in u{bits}")
     return value
+
+
+def check_hash(value: object, name: str) -> bytes:
+    """Return `value` if it is `HASH_BYTES` bytes; `name` labels the error."""
+    if isinstance(value, bytes) and len(value) == HASH_BYTES:
+        return value
+    found = f"{len(value)} bytes" if isinstance(value, bytes) else type(value).__name__
+    raise VerificationError(f"{name} is {found}, expected {HASH_BYTES} bytes")
+
+
+def pack_fields(layout: str, *values: int | bytes) -> bytes:
+    """Pack unsigned integers and hashes. `struct.pack` alone would pad or truncate a hash."""
+    for index, value in enumerate(values):
+        if isinstance(value, int):
+            check_uint(value, 64, f"field {index}")
+        else:
+            check_hash(value, f"field {index}")
+    try:
+        return struct.pack(layout, *values)
+    except struct.error as error:
+        raise VerificationError(f"fields do not match the layout {layout}: {error}") from None
 
 
 class Reader:
     """A cursor over an encoded value."""
 
     def __init__(self, data: bytes) -> None:
-        self._data = data
+        self._data = bytes(data)
         self.offset = 0
 
     @property
@@ -39,7 +62,7 @@ class Reader:
 
     def read_bytes(self, length: int) -> bytes:
         start = self.offset
-        if start + length > len(self._data):
+        if start + check_uint(length, 32, "length") > len(self._data):
             raise VerificationError(
                 f"expected {length} bytes at offset {start}, found {self.remaining_length}"
             )
@@ -47,7 +70,7 @@ class Reader:
         return self._data[start : self.offset]
 
     def read_hash(self) -> bytes:
-        return self.read_bytes(32)
+        return self.read_bytes(HASH_BYTES)
 
     def read_public_key(self) -> bytes:
         return self.read_bytes(32)

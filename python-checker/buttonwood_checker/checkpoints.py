@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Self
 
-from .borsh import Reader
+from .borsh import Reader, check_hash
 from .errors import VerificationError, prefix_errors
 from .hashing import Tag, hash_leaf, hash_value
 from .headers import EpochHeader
@@ -64,6 +64,7 @@ class Certificate:
 
 
 def hash_header_leaf(header_hash: bytes, is_over_quota: bool) -> bytes:
+    check_hash(header_hash, "header_hash")
     return hash_leaf(Tag.CHECKPOINT_HEADER, header_hash + bytes([is_over_quota]))
 
 

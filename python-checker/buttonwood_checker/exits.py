@@ -1,10 +1,9 @@
 """Tokens, payments and exits."""
 
-import struct
 from dataclasses import dataclass
 from typing import Self
 
-from .borsh import Reader
+from .borsh import Reader, pack_fields
 from .hashing import Tag, hash_leaf
 
 
@@ -45,5 +44,5 @@ class Payment:
 def hash_exit(
     source: int, position: int, range_start: int, destination: int, payment: Payment
 ) -> bytes:
-    routing = struct.pack("<IQQI", source, position, range_start, destination)
+    routing = pack_fields("<IQQI", source, position, range_start, destination)
     return hash_leaf(Tag.EXIT, routing + payment.encoding)

@@ -3,6 +3,8 @@
 import hashlib
 from enum import IntEnum
 
+from .borsh import check_hash
+
 
 class Tag(IntEnum):
     LOG_LEAF = 0x00
@@ -32,4 +34,5 @@ def hash_leaf(tag: Tag, encoding: bytes) -> bytes:
 
 
 def build_statement(tag: Tag, network_id: bytes, digest: bytes) -> bytes:
-    return b"buttonwood" + bytes([tag]) + network_id + digest
+    hashes = check_hash(network_id, "network_id") + check_hash(digest, "digest")
+    return b"buttonwood" + bytes([tag]) + hashes

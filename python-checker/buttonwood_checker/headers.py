@@ -4,7 +4,7 @@ import struct
 from dataclasses import astuple, dataclass, fields
 from typing import Self
 
-from .borsh import Reader
+from .borsh import Reader, pack_fields
 from .errors import VerificationError
 from .hashing import Tag, hash_value
 from .merkle_log import EMPTY_LOG_ROOT
@@ -32,7 +32,7 @@ class ExitSummary:
         return cls(*_SUMMARY_LAYOUT.unpack(reader.read_bytes(_SUMMARY_LAYOUT.size)))
 
     def encode(self) -> bytes:
-        return _SUMMARY_LAYOUT.pack(*astuple(self))
+        return pack_fields(_SUMMARY_LAYOUT.format, *astuple(self))
 
     def compute_header_hash(self) -> bytes:
         return hash_value(Tag.HEADER, self.encode())
@@ -62,7 +62,7 @@ class EpochHeader:
         return cls(*_HEADER_LAYOUT.unpack(reader.read_bytes(_HEADER_LAYOUT.size)))
 
     def encode(self) -> bytes:
-        return _HEADER_LAYOUT.pack(*astuple(self))
+        return pack_fields(_HEADER_LAYOUT.format, *astuple(self))
 
     def build_summary(self) -> ExitSummary:
         return ExitSummary(

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import NamedTuple
 
-from .borsh import Reader, encode_uint
+from .borsh import Reader, check_hash, check_uint, encode_uint
 from .errors import VerificationError
 from .hashing import Tag, hash_value
 
@@ -21,7 +21,7 @@ class KeyKind(IntEnum):
 
 
 def build_key(kind: KeyKind, chain: int, suffix: int) -> int:
-    return kind << 96 | chain << 64 | suffix
+    return kind << 96 | check_uint(chain, 32, "chain") << 64 | check_uint(suffix, 64, "suffix")
 
 
 class Entry(NamedTuple):
@@ -82,11 +82,11 @@ def _parse_subtree(nodes: Iterator[PrunedNode], parent_bit: int) -> _Node:
     node = next(nodes, None)
     if node is None:
         raise VerificationError("pruned map ends before the trie is complete")
-    if isinstance(node, bytes):
-        return node
     if isinstance(node, Entry):
-        return _Leaf(node.key, node.value)
-    if node == 0:
+        return _Leaf(check_uint(node.key, 128, "key"), check_uint(node.value, 128, "value"))
+    if not isinstance(node, int):
+        return check_hash(node, "pruned subtree")
+    if check_uint(node, 128, "split") == 0:
         raise VerificationError("pruned map has a branch with split 0")
     bit = (node & -node).bit_length() - 1
     if bit >= parent_bit:

@@ -1,12 +1,11 @@
 """The registry: validation of the genesis and of each later version."""
 
 import re
-import struct
 from dataclasses import dataclass
 from typing import assert_never
 
 from . import registry_types as types
-from .borsh import check_uint
+from .borsh import check_uint, pack_fields
 from .ed25519 import decode_public_key, is_valid_signature
 from .errors import VerificationError, prefix_errors
 from .exits import TokenId
@@ -79,13 +78,13 @@ class Registry:
             self._list_token(listing)
 
     def check_version_known(self, version: int) -> None:
-        if version > self.version:
+        if check_uint(version, 32, "registry_version") > self.version:
             raise VerificationError(
                 f"registry_version {version} is unknown; the latest is {self.version}"
             )
 
     def check_chain_listed(self, chain: int, version: int) -> None:
-        if chain >= len(self._chains) or self._chains[chain].admission_version > version:
+        if not 0 <= chain < len(self._chains) or self._chains[chain].admission_version > version:
             raise VerificationError(f"registry version {version} does not list chain {chain}")
 
     def get_first_header(self, chain: int) -> EpochHeader:
@@ -189,7 +188,7 @@ class Registry:
         retirement = entry.retirement
         if retirement is None:
             raise VerificationError("RotateAggregatorKey must have a retirement")
-        encoding = struct.pack(
+        encoding = pack_fields(
             "<IQ32s", entry.version, retirement.checkpoint_count, retirement.checkpoints_root
         )
         digest = hash_value(Tag.KEY_RETIREMENT, encoding)

@@ -1,9 +1,8 @@
 """`verify_witness`: the ten steps that derive an epoch's header from its witness."""
 
-import struct
 from collections.abc import Sequence
 
-from .borsh import check_uint
+from .borsh import check_uint, pack_fields
 from .claims import verify_claims
 from .errors import VerificationError, prefix_errors
 from .hashing import Tag, hash_leaf
@@ -59,7 +58,7 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
         _check_fully_visited("exit_cursors", cursors)
 
     epoch_exit_root = compute_log_root(exit_hashes)
-    epoch_exits = struct.pack("<QI32s", first_position, len(exit_hashes), epoch_exit_root)
+    epoch_exits = pack_fields("<QI32s", first_position, len(exit_hashes), epoch_exit_root)
     frontier.append_leaf(hash_leaf(Tag.EPOCH_EXITS, epoch_exits))
     return EpochHeader(
         chain=previous.chain,

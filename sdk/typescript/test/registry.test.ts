@@ -4,9 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { hex } from "@scure/base";
-import { Registry } from "../src/index.js";
+import { Registry, verifyClaimReceipt } from "../src/index.js";
 import { buildStatement, Domain, hashLeaf, hashParts } from "../src/protocol/hashes.js";
-import { computeRoot } from "../src/protocol/merkle.js";
+import { computeRoot, computeRootFromProof } from "../src/protocol/merkle.js";
 import {
   checkpointCoder,
   genesisCoder,
@@ -137,4 +137,43 @@ test("a change to any byte of an entry is refused", () => {
   for (const altered of iterateMutations(rotationEntry)) {
     assert.throws(() => createRegistry(altered), { code: "VERIFICATION_FAILED" });
   }
+});
+
+test("a Merkle proof needs 32-byte hashes and bigint positions", () => {
+  const verificationFailed = { code: "VERIFICATION_FAILED" };
+  const leaf = { index: 0n, hash: ZERO_HASH };
+  assert.deepEqual(computeRootFromProof(1n, [leaf], []), ZERO_HASH);
+  const invalidHashes = [0, 31, 33].map((length): unknown => new Uint8Array(length));
+  invalidHashes.push("0".repeat(32), Array(32).fill(256), new Uint16Array(32), null);
+  for (const hash of invalidHashes as Uint8Array[]) {
+    assert.throws(() => computeRoot([hash]), verificationFailed);
+    assert.throws(() => computeRootFromProof(2n, [leaf], [hash]), verificationFailed);
+  }
+  const fraction = 0.5 as unknown as bigint;
+  const misplaced = { ...leaf, index: fraction };
+  assert.throws(() => computeRootFromProof(1n, [misplaced], []), verificationFailed);
+  assert.throws(() => computeRootFromProof(fraction, [leaf], []), verificationFailed);
+});
+
+test("a caller's value of the wrong length or type fails verification", () => {
+  const registry = createRegistry(rotationEntry);
+  const proof = [hashRetiredLeaf(second)];
+  registry.verifyCheckpoint(first, proof);
+  // A typed array would store each of these numbers modulo 256.
+  const widen = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte + 256) as never;
+  const cases: [SignedCheckpoint, Uint8Array[]][] = [
+    [first, proof.map(widen)],
+    [{ ...first, signature: first.signature.subarray(1) }, proof],
+    [{ ...first, signature: widen(first.signature) }, proof],
+    [{ ...first, checkpoint: { ...first.checkpoint, headersRoot: new Uint8Array(31) } }, proof],
+  ];
+  const calls = [
+    ...cases.map((parts) => () => {
+      registry.verifyCheckpoint(...parts);
+    }),
+    () => createRegistry(widen(rotationEntry)),
+    () => new Registry(hex.encode(networkId), widen(genesis)),
+    () => verifyClaimReceipt(registry, "00" as never),
+  ];
+  for (const call of calls) assert.throws(call, { code: "VERIFICATION_FAILED" });
 });

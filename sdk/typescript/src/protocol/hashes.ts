@@ -15,7 +15,7 @@ import {
   type WalletKey,
   walletKeyCoder,
 } from "./schema.js";
-import { encodeValue, formatAddress } from "./values.js";
+import { encodeUntrusted, encodeValue, formatAddress } from "./values.js";
 
 export const Domain = {
   logLeaf: 0x00,
@@ -66,8 +66,8 @@ export function hashExit(exit: Exit): Uint8Array {
 }
 
 export function hashHeader(header: EpochHeader): Uint8Array {
-  const stateHash = hashParts(Domain.headerState, headerStateCoder.encode(header));
-  return hashParts(Domain.header, exitSummaryCoder.encode({ ...header, stateHash }));
+  const stateHash = hashParts(Domain.headerState, encodeUntrusted(headerStateCoder, header));
+  return hashParts(Domain.header, encodeUntrusted(exitSummaryCoder, { ...header, stateHash }));
 }
 
 /** The content hash leaves out `validUntilMs`, so signing again does not change it. */

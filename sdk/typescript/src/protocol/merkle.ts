@@ -3,6 +3,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { checkProof } from "../error.js";
 import { Domain, hashParts } from "./hashes.js";
+import { checkBytes, HASH_BYTES } from "./values.js";
 
 export interface IndexedLeaf {
   index: bigint;
@@ -23,10 +24,11 @@ export function computeRootFromProof(
   proof: Uint8Array[],
 ): Uint8Array {
   const isAscending = leaves.every(
-    ({ index }, offset) => index > (leaves[offset - 1]?.index ?? -1n) && index < size,
+    ({ index }, offset) =>
+      typeof index === "bigint" && index > (leaves[offset - 1]?.index ?? -1n) && index < size,
   );
   checkProof(
-    leaves.length > 0 && isAscending,
+    typeof size === "bigint" && leaves.length > 0 && isAscending,
     `a Merkle proof needs one or more strictly ascending leaf indexes below ${size}`,
   );
   let leafOffset = 0;
@@ -36,11 +38,11 @@ export function computeRootFromProof(
     if (!leaf || leaf.index >= end) {
       const hash = proof[proofOffset++];
       checkProof(hash !== undefined, "a Merkle proof has too few hashes");
-      return hash;
+      return checkBytes("a proof hash", hash, HASH_BYTES);
     }
     if (end - start === 1n) {
       leafOffset++;
-      return leaf.hash;
+      return checkBytes("a leaf hash", leaf.hash, HASH_BYTES);
     }
     let leftSize = 1n;
     while (2n * leftSize < end - start) leftSize *= 2n;

@@ -15,6 +15,7 @@ import {
 import { computeRootFromProof } from "./merkle.js";
 import {
   type Certificate,
+  certificateCoder,
   type ChainGenesis,
   chainGenesisCoder,
   checkpointCoder,
@@ -27,7 +28,7 @@ import {
   type SignedCheckpoint,
   type TokenListing,
 } from "./schema.js";
-import { decodeValue, parseHex } from "./values.js";
+import { checkBytes, decodeValue, encodeUntrusted, parseHex, SIGNATURE_BYTES } from "./values.js";
 
 const MAX_CACHED_SIGNATURES = 4096;
 
@@ -60,6 +61,7 @@ export class Registry {
   constructor(networkId: string, encodedGenesis: Uint8Array, encodedEntries: Uint8Array[] = []) {
     this.#networkId = parseHex("networkId", networkId, 32);
     this.networkId = hex.encode(this.#networkId);
+    checkBytes("encodedGenesis", encodedGenesis);
     const foundId = hex.encode(hashParts(Domain.genesis, encodedGenesis));
     if (foundId !== this.networkId) {
       const reason = `the genesis is of network ${foundId}, not ${this.networkId}`;
@@ -109,6 +111,7 @@ export class Registry {
   /** Takes the entries from version 1 on, and verifies and applies those that are new. */
   applyEntries(encodedEntries: Uint8Array[]): void {
     for (const [index, encoded] of encodedEntries.entries()) {
+      checkBytes(`registry entry ${index + 1}`, encoded);
       const known = this.#encodedEntries[index];
       if (known) {
         checkProof(equalBytes(known, encoded), `registry entry ${index + 1} has changed`);
@@ -160,6 +163,8 @@ export class Registry {
   }
 
   verifyCheckpoint(signed: SignedCheckpoint, retirementProof: Uint8Array[]): void {
+    const encoded = encodeUntrusted(checkpointCoder, signed.checkpoint);
+    checkBytes("the checkpoint's signature", signed.signature, SIGNATURE_BYTES);
     const { sequence, registryVersion } = signed.checkpoint;
     checkProof(
       registryVersion <= this.version,
@@ -168,7 +173,6 @@ export class Registry {
     const period = [...this.#retiredPeriods, this.#currentPeriod].findLast(
       ({ firstSequence }) => firstSequence <= sequence,
     );
-    const encoded = checkpointCoder.encode(signed.checkpoint);
     checkProof(
       period !== undefined && this.#isCheckpointSigned(period.key, encoded, signed.signature),
       `checkpoint ${sequence} is not signed by the aggregator of network ${this.networkId}`,
@@ -198,6 +202,8 @@ export class Registry {
   }
 
   verifyCertificate({ header, inclusion }: Certificate): void {
+    // Checks the length and type of every field.
+    encodeUntrusted(certificateCoder, { header, inclusion });
     const { headerCount, headersRoot, sequence } = inclusion.checkpoint.checkpoint;
     const isOverQuota = bool.encode(inclusion.isOverQuota);
     const hash = hashLeaf(Domain.checkpointHeader, hashHeader(header), isOverQuota);
@@ -211,6 +217,7 @@ export class Registry {
 
   /** Verifies the certificate at the start of `receipt`, and returns it with the remaining bytes. */
   verifyReceiptCertificate(receipt: Uint8Array): { certificate: Certificate; body: Uint8Array } {
+    checkBytes("the receipt", receipt);
     let last = this.#lastCertificate;
     if (!last || !equalBytes(receipt.subarray(0, last.encoded.length), last.encoded)) {
       const copy = Uint8Array.from(receipt);
@@ -223,6 +230,7 @@ export class Registry {
   }
 
   verifyChainGenesis(chain: number, encoded: Uint8Array): ChainGenesis {
+    checkBytes(`the genesis of chain ${chain}`, encoded);
     const expectedHash = this.#chainGenesisHashes[chain];
     checkProof(
       expectedHash !== undefined &&

@@ -1,12 +1,15 @@
 // Borsh building blocks, and the values that have a text form.
 
 import { bech32m, hex } from "@scure/base";
+import { isBytes } from "@noble/hashes/utils.js";
 import * as packed from "micro-packed";
 import { checkAmount } from "../amount.js";
-import { ButtonwoodError, describeError } from "../error.js";
+import { ButtonwoodError, checkProof, describeError } from "../error.js";
 
 const ADDRESS_PREFIX = "bw";
 const ADDRESS_BYTES = 20;
+export const HASH_BYTES = 32;
+export const SIGNATURE_BYTES = 64;
 
 export type Coder<T> = packed.CoderType<T>;
 export type Decoded<C> = packed.UnwrapCoder<C>;
@@ -100,9 +103,9 @@ function parseToken(text: string): { issuer: number; index: number } {
 
 export type ClaimMode = "automatic" | "manual";
 
-export const hashCoder: Coder<Uint8Array> = packed.bytes(32);
+export const hashCoder: Coder<Uint8Array> = packed.bytes(HASH_BYTES);
 export const publicKeyCoder: Coder<Uint8Array> = packed.bytes(32);
-export const signatureCoder: Coder<Uint8Array> = packed.bytes(64);
+export const signatureCoder: Coder<Uint8Array> = packed.bytes(SIGNATURE_BYTES);
 export const proofCoder = createListCoder(hashCoder);
 export const amountCoder = mapCoder(packed.U128LE, (amount) => amount, checkAmount);
 export const addressCoder = mapCoder(packed.bytes(ADDRESS_BYTES), formatAddress, parseAddress);
@@ -141,10 +144,27 @@ export function encodeValue<T>(coder: Coder<T>, value: T): Uint8Array {
   }
 }
 
+/** Returns untrusted `value` if it is a `Uint8Array`, of `byteCount` bytes if that is given. */
+export function checkBytes(name: string, value: unknown, byteCount?: number): Uint8Array {
+  checkProof(isBytes(value), `${name} is not a Uint8Array`);
+  if (byteCount === undefined || value.length === byteCount) return value;
+  const reason = `${name} has ${value.length} bytes; expected ${byteCount}`;
+  throw new ButtonwoodError("VERIFICATION_FAILED", reason);
+}
+
 /** Decodes untrusted bytes. Missing and trailing bytes are errors. */
 export function decodeValue<T>(coder: Coder<T>, bytes: Uint8Array): T {
+  return convertUntrusted(() => coder.decode(checkBytes("the input", bytes)));
+}
+
+/** Encodes a value that is being verified. A field of the wrong length or type fails that. */
+export function encodeUntrusted<T>(coder: Coder<T>, value: T): Uint8Array {
+  return convertUntrusted(() => coder.encode(value));
+}
+
+function convertUntrusted<T>(convert: () => T): T {
   try {
-    return coder.decode(bytes);
+    return convert();
   } catch (cause) {
     const reason = `malformed encoding: ${describeError(cause)}`;
     throw new ButtonwoodError("VERIFICATION_FAILED", reason, { cause });
