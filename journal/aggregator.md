@@ -46,10 +46,8 @@ writes one archive record, its index entry and on average two nodes of its key's
 
 Time advances by elapsed monotonic time and slews by at most 1% toward the median of three wall
 clocks. An unknown clock votes for the current checkpoint time, so with two clocks a correction needs
-both to agree on its direction, and with one there is none. Stepping to the median was rejected: it
-would refill every quota and expire every pending transfer at once. The cost: after the whole group
-was down for an hour, checkpoint time lags for 100 hours. Clients derive `valid_until` from checkpoint
-time, so the lag affects only how a timestamp reads.
+both to agree on its direction, and with one there is none. Stepping to the median was rejected at first: it
+would refill every quota and expire every pending transfer at once. [That was a mistake](time.md).
 
 ## Checker scheduling
 

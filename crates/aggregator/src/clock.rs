@@ -1,84 +1,163 @@
-//! Checkpoint time: elapsed monotonic time, slewed toward the median of the replicas' wall clocks.
+//! Checkpoint time. It follows monotonic time, slews toward the median of the replicas' wall clocks,
+//! and steps forward to them after an outage. It never decreases, and one wall clock never moves it.
 
 use std::time::Duration;
 
 use buttonwood_protocol::REPLICA_COUNT;
+use buttonwood_runtime::LocalTime;
 use tokio::time::Instant;
 
-/// Checkpoint time runs at most 1% fast or slow, so quotas and expiry are off by no more than that.
+/// Between steps, checkpoint time runs at most 1% fast or slow.
 const SLEW_DIVISOR: u32 = 100;
+/// Two times that differ by at most this agree.
+pub const AGREEMENT_MS: u64 = 1_000;
+/// The most that two agreeing clocks step after one outage. Three that agree have no limit.
+const MAX_TWO_CLOCK_STEP_MS: u64 = 3_600_000;
+/// A longer time without a checkpoint is an outage. A mere failover steps by at most this.
+const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(10);
+/// Checkpoints that were applied over a shorter time may have been replayed after a restart.
+const MIN_STREAK_DURATION: Duration = Duration::from_secs(30);
+/// The operator's time must be this close to a replica's clock, which catches a typing error.
+const MAX_OPERATOR_ERROR_MS: u64 = 300_000;
 
 /// The current wall clock of each replica, if it is known, in milliseconds since 1970.
 pub type WallClocks = [Option<u64>; REPLICA_COUNT as usize];
 
+/// The latest period in which this process applied checkpoints without an outage.
+#[derive(Clone, Copy)]
+pub struct CheckpointStreak {
+    started_at: Instant,
+    pub last_applied_at: LocalTime,
+}
+
+impl CheckpointStreak {
+    /// Returns the streak that ends with a checkpoint applied at `now`.
+    pub fn extend(previous: Option<Self>, now: LocalTime) -> Self {
+        let previous = previous.filter(|streak| streak.continues_at(now));
+        let started_at = previous.map_or(now.instant, |streak| streak.started_at);
+        Self { started_at, last_applied_at: now }
+    }
+
+    fn continues_at(&self, now: LocalTime) -> bool {
+        now.duration_since(self.last_applied_at) <= MAX_FAILOVER_DURATION
+    }
+
+    fn rules_out_outage(&self, now: LocalTime) -> bool {
+        self.continues_at(now)
+            && self.last_applied_at.instant >= self.started_at + MIN_STREAK_DURATION
+    }
+}
+
+/// A leader's clock, for one period of leadership.
 pub struct CheckpointClock {
     /// Since 1970. The fraction of a millisecond is kept, so frequent calls lose no time.
     time: Duration,
     updated_at: Instant,
+    /// How far two agreeing clocks may still step. Zero once the clock has caught up.
+    step_budget_ms: u64,
+    /// Whether three agreeing clocks may step without a limit. False once the clock has caught up.
+    follows_outage: bool,
 }
 
 impl CheckpointClock {
-    /// Returns a clock that read `time_ms` at `instant`.
-    pub fn new(time_ms: u64, instant: Instant) -> Self {
-        Self { time: Duration::from_millis(time_ms), updated_at: instant }
+    /// Returns the clock of a new leader whose latest checkpoint has `time_ms`. It counts the
+    /// election too, and can only lag, because a checkpoint is applied after its time was read.
+    pub fn new(time_ms: u64, streak: Option<CheckpointStreak>, now: LocalTime) -> Self {
+        let follows_outage = !streak.is_some_and(|streak| streak.rules_out_outage(now));
+        Self {
+            time: Duration::from_millis(time_ms),
+            updated_at: streak.map_or(now, |streak| streak.last_applied_at).instant,
+            step_budget_ms: match follows_outage {
+                true => MAX_TWO_CLOCK_STEP_MS,
+                false => MAX_FAILOVER_DURATION.as_millis() as u64,
+            },
+            follows_outage,
+        }
     }
 
-    /// Returns the time at `now`, in milliseconds since 1970. It never decreases.
+    /// Whether time may have been lost in an outage, as of the last [`Self::advance_time`].
+    pub fn follows_outage(&self) -> bool {
+        self.follows_outage
+    }
+
+    /// Returns the time at `now`, in milliseconds since 1970.
     pub fn advance_time(&mut self, now: Instant, wall_clocks: WallClocks) -> u64 {
         let elapsed = now.saturating_duration_since(self.updated_at);
         let unslewed = self.time + elapsed;
-        // An unknown clock votes for no correction, so a correction needs two clocks that agree on
-        // its direction.
-        let mut votes = wall_clocks.map(|time_ms| time_ms.map_or(unslewed, Duration::from_millis));
-        votes.sort_unstable();
         let max_slew = elapsed / SLEW_DIVISOR;
-        self.time = votes[votes.len() / 2].clamp(unslewed - max_slew, unslewed + max_slew);
+        let median = compute_median(wall_clocks, unslewed);
+        self.time = median.clamp(unslewed - max_slew, unslewed + max_slew);
         self.updated_at += elapsed;
+        if self.follows_outage || self.step_budget_ms > 0 {
+            self.step_to_agreeing_clocks(wall_clocks);
+        }
+        self.get_time_ms()
+    }
+
+    fn step_to_agreeing_clocks(&mut self, wall_clocks: WallClocks) {
+        let mut known_ms = Vec::from_iter(wall_clocks.into_iter().flatten());
+        known_ms.sort_unstable();
+        let [.., second_latest_ms, latest_ms] = known_ms[..] else { return };
+        let lag_ms = second_latest_ms.saturating_sub(self.get_time_ms());
+        let is_unanimous =
+            known_ms.len() == wall_clocks.len() && latest_ms - known_ms[0] <= AGREEMENT_MS;
+        let has_majority = known_ms.windows(2).any(|pair| pair[1] - pair[0] <= AGREEMENT_MS);
+        let step_ms = match (is_unanimous && self.follows_outage, has_majority) {
+            (true, _) => lag_ms,
+            (false, true) => lag_ms.min(self.step_budget_ms),
+            (false, false) => 0,
+        };
+        self.time += Duration::from_millis(step_ms);
+        self.step_budget_ms = self.step_budget_ms.saturating_sub(step_ms);
+        // The clock has caught up once two wall clocks are not ahead of it.
+        if known_ms[1] <= self.get_time_ms() + AGREEMENT_MS {
+            (self.step_budget_ms, self.follows_outage) = (0, false);
+        }
+    }
+
+    /// Steps to the wall clock that is nearest to the operator's `time_ms`, or says why not.
+    pub fn set_time(&mut self, time_ms: u64, wall_clocks: WallClocks) -> Result<(), String> {
+        let known_ms = wall_clocks.into_iter().flatten();
+        let nearest_ms = known_ms.min_by_key(|clock_ms| clock_ms.abs_diff(time_ms)).unwrap_or(0);
+        let error_ms = nearest_ms.abs_diff(time_ms);
+        if error_ms > MAX_OPERATOR_ERROR_MS {
+            return Err(format!(
+                "the given time is {} s from the nearest clock of an aggregator replica; the limit \
+                 is {} s",
+                error_ms / 1_000,
+                MAX_OPERATOR_ERROR_MS / 1_000
+            ));
+        }
+        let lead_ms = self.get_time_ms().saturating_sub(nearest_ms);
+        if lead_ms > AGREEMENT_MS {
+            return Err(format!(
+                "checkpoint time is already {lead_ms} ms ahead, and never decreases; it slews back \
+                 by 1%"
+            ));
+        }
+        self.time = self.time.max(Duration::from_millis(nearest_ms));
+        Ok(())
+    }
+
+    /// Returns how far the wall clocks are ahead. After an outage, one that no two others contradict
+    /// counts, although it moves nothing.
+    pub fn compute_lag_ms(&self, wall_clocks: WallClocks) -> i64 {
+        let unknown_vote = match wall_clocks.into_iter().flatten().max() {
+            Some(latest_ms) if self.follows_outage => Duration::from_millis(latest_ms),
+            _ => self.time,
+        };
+        let median_ms = compute_median(wall_clocks, unknown_vote).as_millis() as u64;
+        median_ms.wrapping_sub(self.get_time_ms()) as i64
+    }
+
+    fn get_time_ms(&self) -> u64 {
         self.time.as_millis() as u64
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const START_MS: u64 = 1_800_000_000_000;
-    const HOUR_MS: i64 = 3_600_000;
-
-    /// Returns the clock's offset from true time after 100 s in steps of 20 ms.
-    fn compute_offset_ms(wall_offsets_ms: [Option<i64>; 3]) -> i64 {
-        let start = Instant::now();
-        let mut clock = CheckpointClock::new(START_MS, start);
-        let mut time_ms = START_MS;
-        for elapsed_ms in (20..=100_000).step_by(20) {
-            let wall_clocks = wall_offsets_ms
-                .map(|offset_ms| (START_MS + elapsed_ms).checked_add_signed(offset_ms?));
-            let next_ms =
-                clock.advance_time(start + Duration::from_millis(elapsed_ms), wall_clocks);
-            assert!(next_ms > time_ms);
-            time_ms = next_ms;
-        }
-        time_ms as i64 - (START_MS + 100_000) as i64
-    }
-
-    #[test]
-    fn one_wrong_clock_has_no_effect() {
-        for wrong in [Some(HOUR_MS), Some(-HOUR_MS)] {
-            assert_eq!(compute_offset_ms([wrong, Some(0), Some(0)]), 0);
-            assert_eq!(compute_offset_ms([wrong, Some(0), None]), 0);
-            assert_eq!(compute_offset_ms([wrong, None, None]), 0);
-        }
-    }
-
-    #[test]
-    fn slews_by_at_most_one_percent() {
-        assert_eq!(compute_offset_ms([Some(HOUR_MS); 3]), 1_000);
-        assert_eq!(compute_offset_ms([Some(-HOUR_MS); 3]), -1_000);
-    }
-
-    #[test]
-    fn converges_on_the_median_or_the_nearer_of_two_clocks() {
-        assert_eq!(compute_offset_ms([Some(100), Some(HOUR_MS), Some(300)]), 300);
-        assert_eq!(compute_offset_ms([Some(-200), Some(-HOUR_MS), None]), -200);
-    }
+/// With the current time as `unknown_vote`, a correction needs two clocks that agree on its direction.
+fn compute_median(wall_clocks: WallClocks, unknown_vote: Duration) -> Duration {
+    let mut votes = wall_clocks.map(|time_ms| time_ms.map_or(unknown_vote, Duration::from_millis));
+    votes.sort_unstable();
+    votes[votes.len() / 2]
 }

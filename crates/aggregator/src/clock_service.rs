@@ -1,19 +1,21 @@
-//! Lets the leader read the wall clocks of the other replicas.
+//! Lets a replica read the wall clocks of the other replicas.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId, REPLICA_COUNT};
-use buttonwood_replication::Role;
-use buttonwood_runtime::Host;
+use buttonwood_runtime::{Host, LocalTime};
 use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::clock::WallClocks;
+use crate::clock::{AGREEMENT_MS, WallClocks};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 /// A sample's error is at most half of this.
-const SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(30);
 
 struct ClockService;
@@ -37,54 +39,89 @@ impl Service for ClockService {
 #[derive(Clone, Copy)]
 struct Sample {
     time_ms: u64,
-    taken_at: Instant,
+    taken_at: LocalTime,
+}
+
+struct PeerClock {
+    client: RpcClient<ClockService>,
+    sample: Mutex<Option<Sample>>,
+}
+
+impl PeerClock {
+    /// Returns whether the peer answered.
+    async fn take_sample(&self, host: &Host) -> bool {
+        // A handshake inside the call would shift the sample.
+        if !matches!(timeout(SAMPLE_TIMEOUT, self.client.connect()).await, Ok(Ok(()))) {
+            return false;
+        }
+        let sent_at = host.get_local_time();
+        let result = self.client.call(&(), SAMPLE_TIMEOUT).await;
+        // After a pause of this process, a late reply can win against the timeout.
+        let round_trip = sent_at.instant.elapsed();
+        let Some(time_ms) = result.ok().filter(|_| round_trip <= SAMPLE_TIMEOUT) else {
+            return false;
+        };
+        *self.sample.lock() = Some(Sample { time_ms, taken_at: sent_at + round_trip / 2 });
+        true
+    }
 }
 
 pub struct ReplicaClocks {
     host: Host,
     /// By replica index, with `None` for this replica.
-    samples: [Option<watch::Receiver<Option<Sample>>>; REPLICA_COUNT as usize],
+    peers: [Option<PeerClock>; REPLICA_COUNT as usize],
 }
 
 impl ReplicaClocks {
-    /// Serves this replica's clock, and samples the others' while `role` is that of a leader.
-    pub fn start(endpoint: &Endpoint, own_index: u8, role: watch::Receiver<Role>) -> Self {
+    /// Serves this replica's clock and samples the others'. A follower does so too, so that a
+    /// failover need not wait for samples.
+    pub fn start(endpoint: &Endpoint, own_index: u8) -> Arc<Self> {
         let host = endpoint.get_host().clone();
         let read_clock = move |_, ()| std::future::ready(host.get_unix_time_ms());
         tokio::spawn(serve_rpc::<ClockService>(endpoint, read_clock));
-        let samples = std::array::from_fn(|index| {
-            let index = index as u8;
-            (index != own_index).then(|| {
-                let peer = NodeId::Replica { group: GroupId::Aggregator, index };
-                let (sender, receiver) = watch::channel(None);
-                tokio::spawn(sample_clock(RpcClient::new(endpoint, peer), role.clone(), sender));
-                receiver
+        let peers = std::array::from_fn(|index| {
+            let peer = NodeId::Replica { group: GroupId::Aggregator, index: index as u8 };
+            (index as u8 != own_index).then(|| PeerClock {
+                client: RpcClient::new(endpoint, peer),
+                sample: Mutex::default(),
             })
         });
-        Self { host: endpoint.get_host().clone(), samples }
+        let clocks = Arc::new(Self { host: endpoint.get_host().clone(), peers });
+        tokio::spawn(clocks.clone().run_sampler());
+        clocks
+    }
+
+    async fn run_sampler(self: Arc<Self>) {
+        loop {
+            self.sample_peers().await;
+            sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether any peer answered.
+    async fn sample_peers(&self) -> bool {
+        join_all(self.peers.iter().flatten().map(|peer| peer.take_sample(&self.host)))
+            .await
+            .contains(&true)
+    }
+
+    /// Discards the samples, and asks both peers until at least one has answered.
+    pub async fn renew_samples(&self) {
+        self.peers.iter().flatten().for_each(|peer| *peer.sample.lock() = None);
+        while !self.sample_peers().await {
+            sleep(RETRY_INTERVAL).await;
+        }
     }
 
     pub fn estimate_wall_clocks(&self, now: Instant) -> WallClocks {
-        self.samples.each_ref().map(|samples| {
-            let Some(samples) = samples else { return Some(self.host.get_unix_time_ms()) };
-            let sample = (*samples.borrow())?;
-            let age = now.saturating_duration_since(sample.taken_at);
-            (age <= MAX_SAMPLE_AGE).then(|| sample.time_ms.saturating_add(age.as_millis() as u64))
+        let now = LocalTime { instant: now, unix_time_ms: self.host.get_unix_time_ms() };
+        self.peers.each_ref().map(|peer| {
+            let Some(peer) = peer else { return Some(now.unix_time_ms) };
+            let sample = (*peer.sample.lock())?;
+            let age = now.instant.saturating_duration_since(sample.taken_at.instant);
+            let suspended_ms = (now.duration_since(sample.taken_at) - age).as_millis() as u64;
+            (age <= MAX_SAMPLE_AGE && suspended_ms <= AGREEMENT_MS)
+                .then(|| sample.time_ms.saturating_add(age.as_millis() as u64))
         })
-    }
-}
-
-async fn sample_clock(
-    client: RpcClient<ClockService>,
-    mut role: watch::Receiver<Role>,
-    samples: watch::Sender<Option<Sample>>,
-) {
-    while role.wait_for(|role| matches!(role, Role::Leader { .. })).await.is_ok() {
-        let sent_at = Instant::now();
-        if let Ok(time_ms) = client.call(&(), SAMPLE_TIMEOUT).await {
-            samples
-                .send_replace(Some(Sample { time_ms, taken_at: sent_at + sent_at.elapsed() / 2 }));
-        }
-        sleep(SAMPLE_INTERVAL).await;
     }
 }

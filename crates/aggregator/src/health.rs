@@ -15,11 +15,15 @@ impl Aggregator {
         }
         let machine = &self.replica.lock_state().await.machine;
         // The chains' lag is in checkpoint time, which stands still without checkpoints.
-        let age = machine.applied_at.map_or(Duration::ZERO, |time| time.elapsed());
+        let age = machine
+            .streak
+            .map_or(Duration::ZERO, |streak| streak.last_applied_at.instant.elapsed());
         if age > Duration::from_millis(MAX_HEALTHY_LAG_MS) {
             let cause = format!("the aggregator has made no checkpoint for {} s", age.as_secs());
             problems.push(NetworkProblem { kind: NetworkProblemKind::CheckpointsStopped, cause });
         }
+        let kind = NetworkProblemKind::TimeLag;
+        problems.extend(self.find_time_problem().map(|cause| NetworkProblem { kind, cause }));
         problems
     }
 }

@@ -20,6 +20,7 @@ mod state;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod time_report;
 mod verifier;
 
 use std::sync::Arc;
@@ -77,13 +78,14 @@ pub async fn start(
         return Err(AggregatorStartError::MissingKey);
     }
     let (genesis, registry) = (genesis.clone(), context.registry.clone());
-    let load = move |store: &mut _| Machine::load(&genesis, store, registry.clone());
+    let host = context.get_host().clone();
+    let load = move |store: &mut _| Machine::load(&genesis, store, registry.clone(), host.clone());
     let replica = Replica::start(endpoint, directory, settings.replication.clone(), load).await?;
 
     let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
     let aggregator = Aggregator::new(&context, replica.clone(), keys, settings, request_sender);
     let aggregator = Arc::new(aggregator);
-    let clocks = ReplicaClocks::start(endpoint, index, replica.watch_role());
+    let clocks = ReplicaClocks::start(endpoint, index);
     tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());
     aggregator.clone().start_serving(endpoint);
     tokio::spawn(async move { replica.serve_admin(false, || async { Ok(()) }).await });

@@ -3,17 +3,18 @@
 use buttonwood_node::RegistryCache;
 use buttonwood_protocol::{Genesis, decode};
 use buttonwood_replication::StateMachine;
+use buttonwood_runtime::Host;
 use buttonwood_storage::Store;
-use tokio::time::Instant;
 
-use crate::clock::CheckpointClock;
+use crate::clock::{CheckpointClock, CheckpointStreak};
 use crate::metrics::CertificateGaps;
 use crate::state::AggregatorState;
 
 pub struct Machine {
     pub state: AggregatorState,
-    /// When this process applied the latest checkpoint. Not replicated.
-    pub applied_at: Option<Instant>,
+    host: Host,
+    /// Not replicated.
+    pub streak: Option<CheckpointStreak>,
     /// The copy that the node authenticates peers with, and serves to other nodes.
     node_registry: RegistryCache,
     /// Not replicated.
@@ -21,10 +22,15 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn load(genesis: &Genesis, store: &Store, node_registry: RegistryCache) -> Self {
+    pub fn load(
+        genesis: &Genesis,
+        store: &Store,
+        node_registry: RegistryCache,
+        host: Host,
+    ) -> Self {
         let state = AggregatorState::load(genesis, store);
         let certificate_gaps = CertificateGaps::default();
-        let machine = Self { state, applied_at: None, node_registry, certificate_gaps };
+        let machine = Self { state, host, streak: None, node_registry, certificate_gaps };
         machine.share_registry();
         machine
     }
@@ -39,10 +45,9 @@ impl Machine {
         }
     }
 
-    /// Returns the clock of a new leader. It counts the election too, and can only lag, because a
-    /// checkpoint is applied after its time was read.
+    /// Returns the clock of a new leader.
     pub fn build_clock(&self) -> CheckpointClock {
-        CheckpointClock::new(self.state.get_time_ms(), self.applied_at.unwrap_or_else(Instant::now))
+        CheckpointClock::new(self.state.get_time_ms(), self.streak, self.host.get_local_time())
     }
 }
 
@@ -55,7 +60,7 @@ impl StateMachine for Machine {
         self.certificate_gaps.record_proposal(&self.state, &proposal);
         let is_applied = self.state.apply_proposal(store, proposal);
         if is_applied {
-            self.applied_at = Some(Instant::now());
+            self.streak = Some(CheckpointStreak::extend(self.streak, self.host.get_local_time()));
             self.share_registry();
         }
         is_applied

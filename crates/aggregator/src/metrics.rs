@@ -80,6 +80,14 @@ impl Monitored for AggregatorHandle {
             scrape.add_gauge(name, help, sequence as f64);
             let name = "buttonwood_aggregator_checkpoint_time_seconds";
             scrape.add_gauge(name, "The last checkpoint's time", state.get_time_ms() as f64 / 1e3);
+            if let Some(lag_ms) = self.0.get_time_lag_ms() {
+                let help = "How far the replicas' clocks are ahead of checkpoint time";
+                scrape.add_gauge(
+                    "buttonwood_aggregator_time_lag_seconds",
+                    help,
+                    lag_ms as f64 / 1e3,
+                );
+            }
             if matches!(status.role, Role::Leader { .. }) {
                 collect_chain_metrics(state, &machine.certificate_gaps, scrape);
                 let refusals = self.0.lock_refusals();

@@ -15,6 +15,7 @@ use crate::round::{Decision, decide_submission, decide_update, plan_proposal};
 use crate::service::Aggregator;
 use crate::state::{AggregatorState, Proposal};
 use crate::submission::VerifiedSubmission;
+use crate::time_report::TimeReport;
 
 pub const MAX_QUEUED_REQUESTS: usize = 2_048;
 /// A round stops taking requests at this many headers, about 750 KB of Raft entry.
@@ -28,13 +29,14 @@ pub type ReplySender<T> = oneshot::Sender<Result<T, AggregatorError>>;
 pub enum Request {
     Submission(VerifiedSubmission, ReplySender<Certifications>),
     Update(RegistryUpdate, ReplySender<RegistryVersion>),
+    SetTime(u64, ReplySender<u64>),
 }
 
 impl Request {
     fn get_cost(&self) -> usize {
         match self {
             Self::Submission(verified, _) => verified.verdicts.len(),
-            Self::Update(..) => 1,
+            _ => 1,
         }
     }
 }
@@ -43,7 +45,7 @@ pub struct Proposer {
     aggregator: Arc<Aggregator>,
     role: watch::Receiver<Role>,
     requests: mpsc::Receiver<Request>,
-    clocks: ReplicaClocks,
+    clocks: Arc<ReplicaClocks>,
 }
 
 /// What a leader keeps for the length of one term.
@@ -58,7 +60,7 @@ impl Proposer {
     pub fn new(
         aggregator: Arc<Aggregator>,
         requests: mpsc::Receiver<Request>,
-        clocks: ReplicaClocks,
+        clocks: Arc<ReplicaClocks>,
     ) -> Self {
         Self { role: aggregator.replica.watch_role(), aggregator, requests, clocks }
     }
@@ -74,6 +76,7 @@ impl Proposer {
                     _ = self.lead() => {}
                 }
                 self.aggregator.lock_refusals().clear();
+                self.aggregator.time_report.send_replace(None);
             }
             let retry_at = Instant::now() + RETRY_INTERVAL;
             loop {
@@ -94,7 +97,7 @@ impl Proposer {
     async fn lead(&mut self) -> NotLeader {
         let aggregator = self.aggregator.clone();
         let replicated = aggregator.replica.lock_state().await;
-        let (clock, state) = (replicated.machine.build_clock(), &replicated.machine.state);
+        let (mut clock, state) = (replicated.machine.build_clock(), &replicated.machine.state);
         aggregator.verifier.set_registry(state.get_registry());
         if !aggregator.signer.has_current_key(state) {
             let (key, _) = state.get_registry().get_aggregator_key();
@@ -104,6 +107,11 @@ impl Proposer {
             return NotLeader { leader: None };
         }
         drop(replicated);
+        let now = Instant::now();
+        clock.advance_time(now, self.clocks.estimate_wall_clocks(now));
+        if clock.follows_outage() {
+            self.clocks.renew_samples().await;
+        }
         let interval = Duration::from_millis(aggregator.settings.checkpoint_interval_ms);
         let mut term = Term { clock, pending: Vec::new(), idle_deadline: Instant::now() };
         loop {
@@ -122,16 +130,30 @@ impl Proposer {
     /// Returns once there is work, or at the idle deadline.
     async fn collect_requests(&mut self, term: &mut Term) {
         if term.pending.is_empty()
-            && let Ok(request) = timeout_at(term.idle_deadline, self.requests.recv()).await
+            && let Ok(Some(request)) = timeout_at(term.idle_deadline, self.requests.recv()).await
         {
-            term.pending.extend(request);
+            self.accept_request(term, request);
         }
         let mut header_count: usize = term.pending.iter().map(Request::get_cost).sum();
         while header_count < MAX_ROUND_HEADERS
             && let Ok(request) = self.requests.try_recv()
         {
             header_count += request.get_cost();
-            term.pending.push(request);
+            self.accept_request(term, request);
+        }
+    }
+
+    fn accept_request(&self, term: &mut Term, request: Request) {
+        let Request::SetTime(time_ms, reply) = request else { return term.pending.push(request) };
+        let now = Instant::now();
+        let wall_clocks = self.clocks.estimate_wall_clocks(now);
+        term.clock.advance_time(now, wall_clocks);
+        match term.clock.set_time(time_ms, wall_clocks) {
+            Ok(()) => {
+                term.idle_deadline = now;
+                term.pending.push(Request::SetTime(time_ms, reply));
+            }
+            Err(cause) => drop(reply.send(Err(AggregatorError::InvalidRequest(cause)))),
         }
     }
 
@@ -141,8 +163,9 @@ impl Proposer {
         let replica = &self.aggregator.replica;
         let proposal = self.build_proposal(&replica.lock_state().await.machine.state, term)?;
         match proposal {
-            Some(proposal) => {
+            Some((proposal, report)) => {
                 if replica.propose(encode(&proposal).into()).await? {
+                    self.aggregator.time_report.send_replace(Some(report));
                     let mut refusals = self.aggregator.lock_refusals();
                     for signed in &proposal.headers {
                         refusals.remove(&signed.header.chain);
@@ -159,16 +182,16 @@ impl Proposer {
         &self,
         state: &AggregatorState,
         term: &mut Term,
-    ) -> Result<Option<Proposal>, NotLeader> {
+    ) -> Result<Option<(Proposal, TimeReport)>, NotLeader> {
         let Aggregator { signer, settings, .. } = &*self.aggregator;
         let submissions = term.pending.iter().filter_map(|request| match request {
             Request::Submission(verified, _) => Some(verified),
-            Request::Update(..) => None,
+            _ => None,
         });
         let mut proposal = plan_proposal(state, submissions.collect());
         proposal.registry_entry = term.pending.iter().find_map(|request| match request {
             Request::Update(update, _) => signer.build_registry_entry(state, update).ok(),
-            Request::Submission(..) => None,
+            _ => None,
         });
         let now = Instant::now();
         let has_work = !proposal.headers.is_empty()
@@ -181,9 +204,11 @@ impl Proposer {
             let parent = signer.sign_latest_checkpoint(state).ok_or(NotLeader { leader: None })?;
             proposal.parent = Some((parent.checkpoint.sequence, parent.signature));
         }
-        proposal.time_ms = term.clock.advance_time(now, self.clocks.estimate_wall_clocks(now));
+        let wall_clocks = self.clocks.estimate_wall_clocks(now);
+        proposal.time_ms = term.clock.advance_time(now, wall_clocks);
         term.idle_deadline = now + Duration::from_millis(settings.idle_checkpoint_interval_ms);
-        Ok(Some(proposal))
+        let lag_ms = term.clock.compute_lag_ms(wall_clocks);
+        Ok(Some((proposal, TimeReport { proposed_at: now, lag_ms })))
     }
 
     /// Leaves in `pending` the requests that need another round.
@@ -207,6 +232,7 @@ impl Proposer {
                         aggregator.verifier.push_submission(verified.submission, reply);
                     }
                 },
+                Request::SetTime(_, reply) => drop(reply.send(Ok(view.state.get_time_ms()))),
                 Request::Update(update, reply) => {
                     match decide_update(view.state, &aggregator.signer, &update) {
                         Some(result) => drop(reply.send(result)),

@@ -27,6 +27,7 @@ use crate::proposer::Request;
 use crate::signer::Signer;
 use crate::state::StateView;
 use crate::submission::Submission;
+use crate::time_report::TimeReport;
 use crate::verifier::Verifier;
 
 /// Stands for the ReadIndex round and the messages of any read.
@@ -40,6 +41,7 @@ pub struct Aggregator {
     pub signer: Signer,
     pub verifier: Arc<Verifier>,
     pub errors: LabeledCounter,
+    pub time_report: watch::Sender<Option<TimeReport>>,
     role: watch::Receiver<Role>,
     requests: mpsc::Sender<Request>,
     /// The keys come from operator-signed node records and the registry.
@@ -80,6 +82,7 @@ impl Aggregator {
             verifier: Verifier::start(context.get_host(), context.registry.get(), requests.clone()),
             requests,
             errors: LabeledCounter::new("reason", &["overloaded"]),
+            time_report: watch::Sender::default(),
             refusals: Mutex::default(),
             read_limiter: Mutex::default(),
         }
@@ -126,7 +129,11 @@ impl Aggregator {
             AggregatorRequest::UpdateRegistry(call) => {
                 self.update_registry(caller, call.update).await.map(AggregatorReply::UpdateRegistry)
             }
+            AggregatorRequest::SetTime(call) => {
+                self.set_time(caller, call.time_ms).await.map(AggregatorReply::SetTime)
+            }
             AggregatorRequest::GetChain(call) => {
+                self.wait_for_recent_checkpoint().await?;
                 let read = |view: &StateView| view.build_chain_view(call.chain);
                 // A chain's public calls have a budget of their own, under an unused replica index.
                 let payer = match caller {
@@ -153,6 +160,7 @@ impl Aggregator {
                 self.read_state(caller, read, AggregatorReply::GetRetirementProof).await
             }
             AggregatorRequest::GetNetworkStatus(_) => {
+                self.wait_for_checkpoint_or_problem().await?;
                 let problems = self.list_problems().await;
                 let read = |view: &StateView| {
                     Ok(NetworkStatus {
@@ -240,9 +248,17 @@ impl Aggregator {
             return Err(AggregatorError::PermissionDenied(cause));
         }
         let (reply, receiver) = oneshot::channel();
-        // A failed send drops `reply`, which is answered as a loss of leadership.
-        drop(self.requests.send(Request::Update(update, reply)).await);
-        self.wait_for_reply(receiver).await
+        self.call_proposer(Request::Update(update, reply), receiver).await
+    }
+
+    pub async fn call_proposer<T>(
+        &self,
+        request: Request,
+        reply: oneshot::Receiver<Result<T, AggregatorError>>,
+    ) -> Result<T, AggregatorError> {
+        // A failed send drops `request`, which is answered as a loss of leadership.
+        drop(self.requests.send(request).await);
+        self.wait_for_reply(reply).await
     }
 
     /// Runs `read` on a state that was current at some time during this call.

@@ -1,6 +1,7 @@
 //! `operator`: changes to the registry of a running network.
 
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use buttonwood_client::ErrorCode;
 use buttonwood_deployment::{AdmissionRequest, Publication, RegistryAdmin};
@@ -95,6 +96,12 @@ enum OperatorCommand {
         #[arg(long)]
         force: bool,
     },
+    /// Step checkpoint time forward to the aggregator clock that shows the given time
+    SetTime {
+        /// The current time in UTC, to within 5 minutes, such as 2027-01-31T14:05:00Z
+        #[arg(value_name = "TIME", value_parser = parse_time_ms)]
+        time_ms: u64,
+    },
     /// Send the registry and the node records to every node again
     Publish,
 }
@@ -167,6 +174,10 @@ async fn apply_change(
             admin.replace_replica(chain, &request).map_err(Failure::from_admin_error)?;
             return write_admission(admin, chain, &output_file);
         }
+        SetTime { time_ms } => {
+            let time_ms = admin.set_time(time_ms).await.map_err(Failure::from_admin_error)?;
+            return Ok(json!({ "checkpoint_time_ms": time_ms }));
+        }
         PauseChain { chain } => admin.set_chain_active(chain, false).await,
         ResumeChain { chain } => admin.set_chain_active(chain, true).await,
         SetQuota { chain, exits_per_second, burst_seconds } => {
@@ -184,6 +195,12 @@ async fn apply_change(
         Registry | Publish => Ok(()),
     };
     result.map(|()| json!({})).map_err(Failure::from_admin_error)
+}
+
+fn parse_time_ms(text: &str) -> Result<u64, String> {
+    let time = humantime::parse_rfc3339(text)
+        .map_err(|error| format!("{error}; expected UTC, such as 2027-01-31T14:05:00Z"))?;
+    Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }
 
 async fn rotate_key(

@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use buttonwood_api::field::{check_length, encode_field};
 use buttonwood_api::{OutputStatus, TransferQuery, TransferStatus};
-use buttonwood_messages::ApiError;
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{
     Action, Address, Amount, ChainId, Exit, OperationReceipt, Output, SignedOperation, TokenId,
     TokenOperation, TransferId,
 };
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use crate::failure::{Failure, accept_field, check_match};
 use crate::retry::Retry;
 use crate::server::Server;
-use crate::{Client, Wallet};
+use crate::{Client, DEFAULT_OPERATION_LIFETIME, Wallet};
 
 pub(crate) fn encode_operation(signed: &SignedOperation) -> Result<Bytes, ApiError> {
     // An oversized message would end the stream that other operations share.
@@ -40,10 +41,35 @@ impl Client {
     ) -> Result<OperationReceipt, ApiError> {
         let encoded = &encode_operation(operation)?;
         let attempt = |server: Arc<Server>| async move {
-            let receipt = server.submit_stream.submit(encoded.clone()).await?;
-            receipt.verify(operation, &self.verifier, &server).await
+            let answer = match server.submit_stream.submit(encoded.clone()).await {
+                Ok(receipt) => receipt.verify(operation, &self.verifier, &server).await,
+                Err(failure) => Err(failure),
+            };
+            self.verifier.observe_answer(&answer);
+            answer
         };
         retry.repeat_attempts(&attempt).await
+    }
+
+    /// Signs once more if a step of checkpoint time has made the first signing expire early.
+    async fn execute_action(
+        &self,
+        wallet: &Wallet,
+        chain: ChainId,
+        transfer_id: TransferId,
+        action: Action,
+    ) -> Result<OperationReceipt, ApiError> {
+        let expires_at = Instant::now() + DEFAULT_OPERATION_LIFETIME;
+        let mut is_first_signing = true;
+        loop {
+            let signed = wallet.sign_action(self, chain, transfer_id, action.clone()).await?;
+            let result = self.submit(signed).await;
+            let has_expired = result.as_ref().is_err_and(|error| error.code == ErrorCode::Expired);
+            if !(has_expired && is_first_signing && Instant::now() < expires_at) {
+                return result;
+            }
+            is_first_signing = false;
+        }
     }
 
     /// Signs and submits a withdrawal. To resolve an unknown outcome, call it again with the same
@@ -56,7 +82,7 @@ impl Client {
         outputs: Vec<Output>,
     ) -> Result<OperationReceipt, ApiError> {
         let action = Action::Withdraw { outputs };
-        self.submit(wallet.sign_action(self, source, transfer_id, action).await?).await
+        self.execute_action(wallet, source, transfer_id, action).await
     }
 
     /// Like [`Self::withdraw`], for a payment on one chain.
@@ -70,7 +96,7 @@ impl Client {
         amount: Amount,
     ) -> Result<OperationReceipt, ApiError> {
         let action = Action::Transfer { recipient, token, amount };
-        self.submit(wallet.sign_action(self, chain, transfer_id, action).await?).await
+        self.execute_action(wallet, chain, transfer_id, action).await
     }
 
     /// Like [`Self::withdraw`], to create or mint a token. `wallet` is the token authority.
@@ -83,7 +109,7 @@ impl Client {
         operation: TokenOperation,
     ) -> Result<OperationReceipt, ApiError> {
         let action = Action::Issue { recipient, operation };
-        self.submit(wallet.sign_action(self, chain, transfer_id, action).await?).await
+        self.execute_action(wallet, chain, transfer_id, action).await
     }
 
     /// Verifies the receipts in the status. A withdrawal's status needs a gateway. A local

@@ -152,6 +152,7 @@ impl<T> Submitter<T> {
         let verification = async { result?.verify(operation, &self.client.verifier, server).await };
         let result = run_with_timeout(*started_at, limit, verification).await;
         let result = result.unwrap_or_else(|| Err(report_timeout(server, limit)));
+        self.client.verifier.observe_answer(&result);
         if let Err(failure) = &result {
             let (caller, chain) = (&self.client.caller, Some(operation.operation.chain));
             caller.observe_failure(chain, server, *started_at, failure);

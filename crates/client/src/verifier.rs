@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_api::{NetworkInfo, proto};
-use buttonwood_protocol::{CheckpointCache, Genesis, NetworkId, Registry};
+use buttonwood_messages::ErrorCode;
+use buttonwood_protocol::{CheckpointCache, Genesis, NetworkId, OperationReceipt, Registry};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -14,6 +15,8 @@ use crate::server::Server;
 
 /// Responses can fail verification at any rate, so registry fetches are spaced by at least this.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+/// A reading lags by up to the longest interval between idle checkpoints.
+const MAX_CLOCK_LAG: Duration = Duration::from_secs(5);
 
 pub(crate) struct Verifier {
     pub network: NetworkId,
@@ -71,6 +74,18 @@ impl Verifier {
 
     pub fn get_clock_reading(&self) -> Option<ClockReading> {
         *self.clock.lock()
+    }
+
+    /// Discards the clock reading if `answer` suggests that checkpoint time has stepped forward, or
+    /// that this machine was suspended.
+    pub fn observe_answer(&self, answer: &Result<OperationReceipt, Failure>) {
+        self.clock.lock().take_if(|reading| match answer {
+            Ok(receipt) => {
+                let time_ms = receipt.certificate.inclusion.get_checkpoint().time_ms;
+                reading.estimate_time_ms(MAX_CLOCK_LAG) < time_ms
+            }
+            Err(failure) => failure.error.code == ErrorCode::Expired,
+        });
     }
 
     /// Verifies `info`, and adopts its later registry entries and checkpoint time.

@@ -8,6 +8,7 @@ use buttonwood_api::{NetworkHealth, proto};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::health::NetworkProblem;
 use tokio::time::timeout;
 
 use crate::gateway::{CallResult, Gateway};
@@ -58,7 +59,11 @@ impl Gateway {
             timeout(INFO_FETCH_TIMEOUT, backend.fetch_registry()),
         );
         let registry = backend.get_registry();
-        let checkpoint = status.ok().and_then(Result::ok).map(|status| status.checkpoint);
+        // Clients take the checkpoint's time as the current time.
+        let status = status.ok().and_then(Result::ok);
+        let status =
+            status.filter(|status| !status.problems.iter().any(NetworkProblem::stops_checkpoints));
+        let checkpoint = status.map(|status| status.checkpoint);
         // A client can verify the checkpoint only with the registry version that it names.
         let checkpoint = checkpoint
             .filter(|signed| signed.checkpoint.registry_version <= registry.get_version());

@@ -20,6 +20,7 @@ define_calls! {
     GetRetirementProof -> Vec<Hash>,
     GetNetworkStatus -> NetworkStatus,
     ForwardHeaders -> Certifications,
+    SetTime -> u64,
 }
 
 /// Consecutive headers of the calling chain, at most `MAX_UNSTORED_EPOCHS`. Answered once a prefix of
@@ -82,6 +83,13 @@ pub struct GetRegistry {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct UpdateRegistry {
     pub update: RegistryUpdate,
+}
+
+/// Only for the operator, who states that it is now about `time_ms`. Checkpoint time steps forward to
+/// the nearest clock of a replica. Answered with the time of the next checkpoint.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SetTime {
+    pub time_ms: u64,
 }
 
 /// Asks for a checkpoint's path to the root pinned for its retired key.

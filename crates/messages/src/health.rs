@@ -114,3 +114,11 @@ pub struct NodeReport {
     /// A gateway's latest survey.
     pub survey: Option<DeliverySurvey>,
 }
+
+impl NetworkProblem {
+    /// Whether the latest checkpoint's time may be long past.
+    pub fn stops_checkpoints(&self) -> bool {
+        use NetworkProblemKind::*;
+        matches!(self.kind, CheckpointsStopped | AggregatorHalted | AggregatorRestored)
+    }
+}

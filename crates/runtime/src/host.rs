@@ -9,8 +9,8 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 
-use crate::FileSystem;
 use crate::native_platform::NativePlatform;
+use crate::{FileSystem, LocalTime};
 
 /// A hand-off to a blocking thread and back costs two wake-ups, so cheaper work runs inline.
 const MAX_INLINE_COMPUTATION: Duration = Duration::from_micros(500);
@@ -123,6 +123,10 @@ impl Host {
     /// Returns the wall clock, which may be wrong and may move backwards.
     pub fn get_unix_time_ms(&self) -> u64 {
         self.platform.get_unix_time_ms().saturating_add_signed(self.clock_offset_ms)
+    }
+
+    pub fn get_local_time(&self) -> LocalTime {
+        LocalTime { instant: tokio::time::Instant::now(), unix_time_ms: self.get_unix_time_ms() }
     }
 
     /// Returns a batching `interval`, lengthened up to fivefold while the machine's CPUs are nearly

@@ -177,12 +177,19 @@ export class Client {
       async (service, signal) => {
         const queue = this.#getSubmitQueue(service, signed.operation.chain);
         const result = await queue.submit(encoded, signal);
+        // Checkpoint time may have stepped forward since the operation was signed.
+        if (result?.error?.code === "EXPIRED") this.#verifier.discardClockReading();
         if (result?.error) throw readErrorMessage(result.error);
         checkProof(result?.receipt !== undefined, "the result has neither a receipt nor an error");
         // A copy, so that a stored receipt does not keep its whole response in memory.
         return result.receipt.encoded.slice();
       },
-      (registry, receipt) => verifyOperationReceipt(registry, receipt, signed),
+      (registry, encodedReceipt) => {
+        const receipt = verifyOperationReceipt(registry, encodedReceipt, signed);
+        const { timeMs } = receipt.certificate.inclusion.checkpoint.checkpoint;
+        this.#verifier.observeCheckpointTime(timeMs);
+        return receipt;
+      },
       options,
     );
   }

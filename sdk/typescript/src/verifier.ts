@@ -10,6 +10,8 @@ import { decodeValue } from "./protocol/values.js";
 
 /** Bounds the drift of the estimated checkpoint time. */
 const MAX_CLOCK_READING_AGE_MS = 60_000;
+/** A reading lags by up to the longest interval between idle checkpoints. */
+const MAX_CLOCK_LAG_MS = 5000n;
 
 export class Verifier {
   readonly registry: Registry;
@@ -72,6 +74,15 @@ export class Verifier {
     const ageMs = Math.max(elapsedMs, Date.now() - this.#clock.wallMs);
     if (ageMs > MAX_CLOCK_READING_AGE_MS) return undefined;
     return this.#clock.timeMs + BigInt(Math.floor(elapsedMs));
+  }
+
+  discardClockReading(): void {
+    this.#clock = undefined;
+  }
+
+  /** Discards the reading if the verified `timeMs` shows that checkpoint time has stepped forward. */
+  observeCheckpointTime(timeMs: bigint): void {
+    if (timeMs > (this.estimateTimeMs() ?? timeMs) + MAX_CLOCK_LAG_MS) this.discardClockReading();
   }
 
   async fetchTimeMs(service: Service): Promise<bigint> {

@@ -218,6 +218,23 @@ test("an operation for an unknown chain fails at once, but not for good", async 
   await assert.rejects(strict.submit(signed), { code: "UNKNOWN_CHAIN", retriable: true });
 });
 
+test("the client reads the time again after an operation has expired", async (context) => {
+  let readCount = 0;
+  const proxied = await connectThroughProxy(context, (upstream) => ({
+    getNetworkInfo(request) {
+      readCount += 1;
+      return upstream.getNetworkInfo(request);
+    },
+    submitBatch: () => ({ results: [{ error: { code: "EXPIRED", retriable: false } }] }),
+  }));
+  const action = buildTransfer(await generateAddress(), 1n);
+  const signed = await proxied.signAction(alice, 0, action);
+  await assert.rejects(proxied.submit(signed), { code: "EXPIRED" });
+  readCount = 0;
+  await proxied.signAction(alice, 0, action);
+  assert.ok(readCount > 0);
+});
+
 test("a withdrawal that its destination would refuse is not signed", async (context) => {
   const setPolicy = (...changes: string[]) => {
     const key = `${devnet.directory}/wallets/alice.key`;

@@ -285,7 +285,8 @@ fn checkpoint_time_advances_without_work() {
             status.unwrap().checkpoint.checkpoint
         };
         let first = read_checkpoint().await;
-        assert!(first.time_ms - GENESIS_TIME_MS < TEST_TIMEOUT.as_millis() as u64);
+        let error_ms = first.time_ms.abs_diff(Host::real().get_unix_time_ms());
+        assert!(error_ms < TEST_TIMEOUT.as_millis() as u64);
         while read_checkpoint().await.time_ms == first.time_ms {
             sleep(RETRY_INTERVAL).await;
         }

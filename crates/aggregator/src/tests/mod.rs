@@ -1,5 +1,6 @@
 //! Tests that span several modules.
 
+mod clock;
 mod cluster;
 mod fixture;
 mod headers;

@@ -16,6 +16,7 @@ use tokio::sync::broadcast;
 
 use super::abandonment::abandon_forged_epochs;
 use super::attester::{Attester, Refusal};
+use super::confirmed_time::ConfirmedTime;
 use super::{Chain, Interruption, Progress, Sequencer};
 
 /// A second call lets a new header leave while the first waits for a distant aggregator.
@@ -68,7 +69,7 @@ async fn certify_epochs(
                 state.submitted_height = state.submitted_height.max(last.signed.header.height);
                 false
             });
-            submissions.push(submit_headers(chain, attested.iter().cloned().collect()));
+            submissions.push(submit_headers(sequencer, attested.iter().cloned().collect()));
             has_unsubmitted = false;
         }
         tokio::select! {
@@ -102,13 +103,19 @@ async fn certify_epochs(
 
 /// Returns the first header's height with the answer. A failure is returned after a pause.
 async fn submit_headers(
-    chain: &Chain,
+    sequencer: &Sequencer,
     headers: Vec<AttestedHeader>,
 ) -> (Height, Result<Certifications, AggregatorCallError>) {
     let first_height = headers[0].signed.header.height;
-    let result = chain.context.aggregator.call(SubmitHeaders { headers }).await;
-    if result.is_err() {
-        tokio::time::sleep(RETRY_INTERVAL).await;
+    let context = &sequencer.chain.context;
+    let requested_at = context.get_host().get_local_time();
+    let result = context.aggregator.call(SubmitHeaders { headers }).await;
+    match &result {
+        Ok(reply) => {
+            let (time_ms, received_at) = (reply.quota.time_ms, context.get_host().get_local_time());
+            sequencer.time.lock().merge_reply(ConfirmedTime { time_ms, requested_at, received_at });
+        }
+        Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
     }
     (first_height, result)
 }

@@ -18,6 +18,7 @@ use buttonwood_storage::StoreSnapshot;
 use foldhash::{HashMap, HashSet};
 
 use super::claim_selection::ClaimAdmission;
+use super::confirmed_time::AdmissionTime;
 use super::job::{ClaimDecisions, ClaimOrigin, Job, OperationJob, QueuedOperation, VerifiedJob};
 use super::prefetch::prefetch_operations;
 use super::refusal_table::RefusalTable;
@@ -62,6 +63,7 @@ pub struct OperationAdmission<'a> {
     pub allowance: ExitAllowance,
     pub registry: &'a Registry,
     pub refusals: &'a mut RefusalTable,
+    pub time: AdmissionTime,
 }
 
 /// What a draft needs to know of its parent while the state does not have that yet.
@@ -90,6 +92,8 @@ pub struct Draft {
     pub(super) parent: SealedParent,
     height: Height,
     timestamp_ms: u64,
+    /// The earliest `valid_until_ms` of the operations, which `timestamp_ms` may not pass.
+    max_timestamp_ms: u64,
     max_bytes: usize,
     /// Whether the draft has something to commit or an answer that waits for its commit.
     pub has_work: bool,
@@ -144,6 +148,7 @@ impl Draft {
         Self {
             height: parent.height.next(),
             timestamp_ms: parent.timestamp_ms.max(checkpoint_time_ms),
+            max_timestamp_ms: u64::MAX,
             parent,
             max_bytes,
             has_work: false,
@@ -174,6 +179,8 @@ impl Draft {
         operation_admission: &mut OperationAdmission,
         admission: &mut ClaimAdmission,
     ) {
+        let confirmed_ms = operation_admission.time.confirmed_ms;
+        self.timestamp_ms = self.timestamp_ms.max(confirmed_ms.min(self.max_timestamp_ms));
         let room = self.max_bytes.saturating_sub(self.byte_count) / get_operation_bytes(1);
         prefetch_operations(jobs, room, &state.store, &mut self.ledger.cache);
         while let Some(job) = jobs.pop_front() {
@@ -262,9 +269,12 @@ impl Draft {
         if let Some(location) = tables::OPERATIONS.get_since(&state.store, &key, absent_from) {
             return Ok(location);
         }
-        // Timestamps never decrease, so an expiry is final without a record.
-        operation.check_expiry(self.timestamp_ms)?;
+        // Neither time ever decreases, so an expiry is final without a record.
+        operation.check_expiry(self.timestamp_ms.max(admission.time.confirmed_ms))?;
         admission.refusals.check_signing(&key, operation.valid_until_ms)?;
+        // The next certificate brings a later time.
+        let expiry = admission.time.check_expiry_is_known(operation.valid_until_ms);
+        expiry.inspect_err(|_| self.has_work = true)?;
         self.execute_operation(sender, operation, state, admission).map_err(|error| {
             if error.is_retriable() {
                 return error;
@@ -281,6 +291,7 @@ impl Draft {
         }
         self.tokens.extend(outputs.iter().map(|output| output.token));
         self.destinations.extend(outputs.iter().map(|output| output.destination));
+        self.max_timestamp_ms = self.max_timestamp_ms.min(operation.valid_until_ms);
         self.exit_count += outputs.len() as u64;
         self.byte_count += get_operation_bytes(outputs.len());
         let index = self.operations.len() as u32;

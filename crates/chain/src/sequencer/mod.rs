@@ -12,6 +12,7 @@ mod certifier;
 mod chain;
 mod claim_budget;
 mod claim_selection;
+mod confirmed_time;
 mod delivery_ports;
 mod draft;
 mod fair_lock;
@@ -24,6 +25,7 @@ mod refusal_table;
 mod retirement;
 mod schedule;
 mod sealer;
+mod time_renewal;
 mod verifier;
 mod waste_limiter;
 
@@ -47,6 +49,7 @@ use tokio::sync::{broadcast, mpsc, watch};
 
 use self::call_gate::CallGate;
 use self::certification::{Certification, MAX_UNCERTIFIED_EPOCHS};
+use self::confirmed_time::ConfirmedTime;
 use self::fair_lock::FairLock;
 use self::history::{PendingLoads, create_epoch_cache};
 use self::intake::Intake;
@@ -86,6 +89,9 @@ pub struct Sequencer {
     policy: watch::Receiver<Arc<VersionedPolicy>>,
     /// Why the hub refuses the next epoch, until the registry changes.
     refusal: watch::Sender<Option<String>>,
+    time: Mutex<ConfirmedTime>,
+    /// Held while the aggregator is asked for the time.
+    time_renewal: tokio::sync::Mutex<()>,
     intake: Intake,
     /// The store's last flush when the draft was last filled. It is read without the state's lock.
     flushed: Mutex<Option<StoreSnapshot>>,
@@ -104,7 +110,7 @@ pub struct Sequencer {
 impl Sequencer {
     /// Compares the chain with the aggregator's view of it, and prepares to continue from there.
     pub async fn recover(chain: Arc<Chain>) -> Result<Arc<Self>, Interruption> {
-        let certification = recovery::recover_certification(&chain).await?;
+        let (certification, time) = recovery::recover_certification(&chain).await?;
         let policy = chain.replica.lock_state().await.machine.watch_policy();
         Ok(Arc::new(Self {
             policy,
@@ -113,6 +119,8 @@ impl Sequencer {
             waste_limiter: Mutex::new(WasteLimiter::new(tokio::time::Instant::now())),
             call_gate: CallGate::new(),
             refusal: watch::Sender::default(),
+            time: Mutex::new(time),
+            time_renewal: Default::default(),
             intake: Intake::new(),
             flushed: Mutex::default(),
             recent_epochs: Mutex::new(create_epoch_cache()),

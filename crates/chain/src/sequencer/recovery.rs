@@ -3,21 +3,25 @@
 
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::{ChainView, GetChain};
+use buttonwood_messages::aggregator::ChainView;
 use buttonwood_protocol::{Certificate, EpochHeader, Height};
 
 use super::certification::Certification;
+use super::confirmed_time::ConfirmedTime;
+use super::time_renewal::fetch_view_and_time;
 use super::{Chain, Interruption};
 use crate::state::State;
 use crate::state::tables::{self, decode_value};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-pub async fn recover_certification(chain: &Chain) -> Result<Certification, Interruption> {
+pub async fn recover_certification(
+    chain: &Chain,
+) -> Result<(Certification, ConfirmedTime), Interruption> {
     // Read before the aggregator's view, so that a lower height there can only be a rollback.
     let stored_height = chain.replica.lock_state().await.machine.get_header().stored_height;
     let known_height = stored_height.max(chain.progress.lock().certified_height);
-    let view = fetch_view(chain).await;
+    let (view, time) = fetch_view(chain).await;
     let certified_height = view.header.height;
     if certified_height < known_height {
         return Err(Interruption::Halted(format!(
@@ -48,17 +52,17 @@ pub async fn recover_certification(chain: &Chain) -> Result<Certification, Inter
     let mut certification = Certification::new(stored_header, unstored.clone(), view.quota);
     certification.add_inclusions(view.header.stored_height.next(), view.inclusions);
     *chain.progress.lock() = super::Progress { certified_height, problem: None };
-    Ok(certification)
+    Ok((certification, time))
 }
 
 /// Retries until the aggregator answers and its registry version is known here.
-pub async fn fetch_view(chain: &Chain) -> ChainView {
+pub async fn fetch_view(chain: &Chain) -> (ChainView, ConfirmedTime) {
     loop {
-        match chain.context.aggregator.call(GetChain { chain: chain.id }).await {
-            Ok(view) => {
+        match fetch_view_and_time(chain).await {
+            Ok((view, time)) => {
                 if chain.context.registry.fetch_version(view.quota.registry_version).await.is_some()
                 {
-                    return view;
+                    return (view, time);
                 }
             }
             Err(error) => chain.report_problem("aggregator_unreachable", error),

@@ -120,11 +120,9 @@ async fn fill_at_height(
 ) -> Result<Box<Workspace>, Box<Workspace>> {
     let chain = Arc::clone(&sequencer.chain);
     let (registry, current) = (chain.context.registry.get(), sequencer.get_policy());
-    let (available_exits, checkpoint_time_ms) = {
-        let certification = sequencer.certification.borrow();
-        let time_ms = certification.quota.time_ms;
-        (certification.get_available_exits().saturating_sub(uncommitted_exit_count), time_ms)
-    };
+    let available_exits = sequencer.certification.borrow().get_available_exits();
+    let available_exits = available_exits.saturating_sub(uncommitted_exit_count);
+    let time = *sequencer.time.lock();
     let record = registry.get_chain(chain.id).expect("the chain was in the registry at start");
     let allowance = ExitAllowance { available_exits, burst_exits: record.quota.get_burst_exits() };
     let item_count = workspace.jobs.iter().map(|job| match job {
@@ -145,14 +143,15 @@ async fn fill_at_height(
                 state,
                 sealed_parent.take(),
                 std::mem::take(balances),
-                checkpoint_time_ms,
+                time.time_ms,
                 max_bytes,
             )
         });
         let mut admission =
             ClaimAdmission { policy: &current.policy, registry: &registry, budgets, now };
+        let time = time.get_admission_time(chain.context.get_host().get_local_time());
         let mut operation_admission =
-            OperationAdmission { allowance, registry: &registry, refusals };
+            OperationAdmission { allowance, registry: &registry, refusals, time };
         draft.add_jobs(jobs, state, &mut operation_admission, &mut admission);
         Ok((workspace, state.store.get_flushed_snapshot()))
     });

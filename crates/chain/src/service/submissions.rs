@@ -65,6 +65,7 @@ impl Call<'_> {
             (identities, OperationJob::new(client, validated.collect()))
         });
         let (identities, (job, decisions)) = prepared.await;
+        self.sequencer.renew_time().await;
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let decisions = decisions.await.map_err(report_dropped_job)?;
         self.charge_waste(identities.len(), decisions.executed_count);

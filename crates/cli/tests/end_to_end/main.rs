@@ -22,6 +22,7 @@ mod monitoring;
 mod nodes;
 #[cfg(target_os = "linux")]
 mod operator;
+mod outage;
 mod payouts;
 #[cfg(target_os = "linux")]
 mod processes;

@@ -223,3 +223,23 @@ async fn subscribers_at_one_height_share_a_poll() {
     let is_first_poll = |request: &&ChainRequest| matches!(request, ChainRequest::ReadTransfers(poll) if poll.from_height == Height(1));
     assert_eq!(server.lock_state().requests.iter().filter(is_first_poll).count(), 1);
 }
+
+#[tokio::test]
+async fn client_reads_the_time_again_after_a_step_and_signs_again() {
+    const HOUR_MS: u64 = 3_600_000;
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let stepped_ms = client.get_genesis().time_ms + HOUR_MS;
+    server.lock_chains().network.genesis.time_ms = stepped_ms;
+    withdraw_once(&client, 0).await.unwrap();
+    assert!(client.compute_valid_until_ms(Duration::ZERO).await.unwrap() >= stepped_ms);
+
+    server.lock_chains().network.genesis.time_ms += HOUR_MS;
+    let expired = ApiError::new(ErrorCode::Expired, "injected");
+    server.rewrite_next_reply(|_| Ok(ChainReply::SubmitOperations(vec![Err(expired)])));
+    withdraw_once(&client, 0).await.unwrap();
+    let Some(ChainRequest::SubmitOperations(call)) = server.lock_state().requests.pop() else {
+        panic!("the last request is not a submission");
+    };
+    assert!(call.operations[0].operation.valid_until_ms > stepped_ms + HOUR_MS);
+}

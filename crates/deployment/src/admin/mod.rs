@@ -8,6 +8,7 @@ mod checkers;
 mod operator_key;
 mod publication;
 mod rotation;
+mod time;
 mod tokens;
 
 use std::time::Duration;

@@ -133,7 +133,6 @@ impl Generator {
             }
             _ => Action::Withdraw { outputs: vec![self.draw_output(chain)] },
         };
-        // Checkpoint time lags the true time by the aggregator's outages.
         let now_ms = self.client.endpoint.get_host().get_unix_time_ms();
         let valid_until_ms = match self.draw_one_in(5) {
             true => now_ms + MAX_SHORT_EXPIRY_MS / 4 - self.client.draw_below(MAX_SHORT_EXPIRY_MS),

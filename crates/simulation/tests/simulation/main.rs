@@ -12,3 +12,4 @@ mod seeds;
 mod slow_nodes;
 mod stale_reads;
 mod support;
+mod time;

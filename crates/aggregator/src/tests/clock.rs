@@ -1,0 +1,123 @@
+//! The rules of checkpoint time.
+
+use std::time::Duration;
+
+use buttonwood_runtime::LocalTime;
+use tokio::time::Instant;
+
+use crate::clock::{CheckpointClock, CheckpointStreak, WallClocks};
+
+const START_MS: u64 = 1_800_000_000_000;
+const MINUTE_MS: i64 = 60_000;
+const HOUR_MS: i64 = 60 * MINUTE_MS;
+
+type Offsets = [Option<i64>; 3];
+
+fn get_start() -> LocalTime {
+    LocalTime { instant: Instant::now(), unix_time_ms: START_MS }
+}
+
+fn build_wall_clocks(offsets_ms: Offsets, elapsed_ms: u64) -> WallClocks {
+    offsets_ms.map(|offset_ms| (START_MS + elapsed_ms).checked_add_signed(offset_ms?))
+}
+
+/// Returns the offset from true time of a clock that had caught up, after 100 s in steps of 20 ms.
+fn compute_offset_ms(offsets_ms: Offsets) -> i64 {
+    let start = get_start();
+    let mut clock = CheckpointClock::new(START_MS, None, start);
+    let mut time_ms = clock.advance_time(start.instant, [Some(START_MS); 3]);
+    for elapsed_ms in (20..=100_000).step_by(20) {
+        let now = start.instant + Duration::from_millis(elapsed_ms);
+        let next_ms = clock.advance_time(now, build_wall_clocks(offsets_ms, elapsed_ms));
+        assert!(next_ms > time_ms);
+        time_ms = next_ms;
+    }
+    time_ms as i64 - (START_MS + 100_000) as i64
+}
+
+/// Returns a restarted leader's total step and its lag, after it has seen each of `comparisons`.
+fn compute_step_and_lag_ms(comparisons: &[Offsets]) -> (i64, i64) {
+    let start = get_start();
+    let (mut clock, mut outcome) = (CheckpointClock::new(START_MS, None, start), (0, 0));
+    for wall_clocks in comparisons.iter().map(|offsets_ms| build_wall_clocks(*offsets_ms, 0)) {
+        let step_ms = clock.advance_time(start.instant, wall_clocks) - START_MS;
+        outcome = (step_ms as i64, clock.compute_lag_ms(wall_clocks));
+    }
+    outcome
+}
+
+#[test]
+fn one_wrong_clock_has_no_effect() {
+    for wrong in [Some(HOUR_MS), Some(-HOUR_MS)] {
+        for offsets_ms in [[wrong, Some(0), Some(0)], [wrong, Some(0), None], [wrong, None, None]] {
+            assert_eq!(compute_offset_ms(offsets_ms), 0);
+            assert_eq!(compute_step_and_lag_ms(&[offsets_ms]).0, 0);
+        }
+    }
+}
+
+#[test]
+fn slews_by_at_most_one_percent() {
+    assert_eq!(compute_offset_ms([Some(HOUR_MS); 3]), 1_000);
+    assert_eq!(compute_offset_ms([Some(-HOUR_MS); 3]), -1_000);
+}
+
+#[test]
+fn converges_on_the_median_or_the_nearer_of_two_clocks() {
+    assert_eq!(compute_offset_ms([Some(100), Some(HOUR_MS), Some(300)]), 300);
+    assert_eq!(compute_offset_ms([Some(-200), Some(-HOUR_MS), None]), -200);
+}
+
+#[test]
+fn step_after_an_outage_depends_on_how_many_clocks_agree() {
+    let (minute, day) = (Some(MINUTE_MS), Some(24 * HOUR_MS));
+    for (comparisons, expected) in [
+        (&[[day; 3]][..], (24 * HOUR_MS, 0)),
+        (&[[minute, minute, None]], (MINUTE_MS, 0)),
+        (&[[minute, day, minute]], (MINUTE_MS, 0)),
+        (&[[Some(-HOUR_MS), minute, Some(MINUTE_MS + 1_000)]], (MINUTE_MS, 0)),
+        (&[[Some(-HOUR_MS), minute, Some(MINUTE_MS + 1_001)]], (0, MINUTE_MS)),
+        (&[[day, day, None]; 3], (HOUR_MS, 23 * HOUR_MS)),
+        (&[[day, day, None], [day; 3]], (24 * HOUR_MS, 0)),
+        (&[[Some(-HOUR_MS), minute, None]], (0, MINUTE_MS)),
+        (&[[Some(-HOUR_MS), minute, None], [Some(-HOUR_MS), minute, minute]], (MINUTE_MS, 0)),
+        (&[[minute; 3], [day; 3]], (MINUTE_MS, 24 * HOUR_MS - MINUTE_MS)),
+        (&[[Some(-HOUR_MS); 3]], (0, -HOUR_MS)),
+    ] {
+        assert_eq!(compute_step_and_lag_ms(comparisons), expected, "{comparisons:?}");
+    }
+}
+
+#[test]
+fn failover_without_an_outage_steps_by_at_most_ten_seconds() {
+    // The first case includes 20 ms of slew.
+    for (streak_seconds, gap_seconds, expected_ms) in
+        [(60, 2, 10_020), (60, 11, HOUR_MS), (3, 2, HOUR_MS)]
+    {
+        let start = get_start();
+        let streak = (0..=streak_seconds).fold(None, |streak, second| {
+            Some(CheckpointStreak::extend(streak, start + Duration::from_secs(second)))
+        });
+        let now = start + Duration::from_secs(streak_seconds + gap_seconds);
+        let mut clock = CheckpointClock::new(START_MS + 1_000 * streak_seconds, streak, now);
+        let wall_clocks = build_wall_clocks([Some(HOUR_MS); 3], now.unix_time_ms - START_MS);
+        let step_ms = clock.advance_time(now.instant, wall_clocks) - now.unix_time_ms;
+        assert_eq!(step_ms as i64, expected_ms, "streak {streak_seconds} s, gap {gap_seconds} s");
+    }
+}
+
+#[test]
+fn operator_steps_only_forward_and_only_to_a_replicas_clock() {
+    let start = get_start();
+    let mut clock = CheckpointClock::new(START_MS, None, start);
+    let wall_clocks = build_wall_clocks([Some(0), Some(24 * HOUR_MS), None], 0);
+    let right_ms = wall_clocks[1].unwrap();
+    assert!(clock.set_time(right_ms + HOUR_MS as u64, wall_clocks).unwrap_err().contains("3600 s"));
+    assert_eq!(clock.advance_time(start.instant, wall_clocks), START_MS);
+    for _ in 0..2 {
+        assert_eq!(clock.set_time(right_ms - 20_000, wall_clocks), Ok(()));
+    }
+    assert!(clock.set_time(START_MS, wall_clocks).unwrap_err().contains("never decreases"));
+    assert_eq!(clock.advance_time(start.instant, wall_clocks), right_ms);
+    assert_eq!(clock.compute_lag_ms(wall_clocks), 0);
+}

@@ -1,0 +1,80 @@
+//! What the leader may say about checkpoint time, and the operator's call that sets it.
+
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::AggregatorError;
+use buttonwood_messages::health::NetworkProblem;
+use buttonwood_protocol::NodeId;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use crate::proposer::Request;
+use crate::service::Aggregator;
+
+/// A greater distance between checkpoint time and the replicas' clocks is a problem.
+const MAX_LAG_MS: u64 = 10_000;
+/// Far longer than a commit, so that a leader that was only paused reports no problem.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Describes the latest checkpoint that this replica has committed since it began to lead.
+#[derive(Clone, Copy)]
+pub struct TimeReport {
+    pub proposed_at: Instant,
+    /// How far the replicas' clocks were ahead of its time.
+    pub lag_ms: i64,
+}
+
+impl Aggregator {
+    /// Precedes every read that reports the time, so that it is never from before an outage or pause.
+    pub async fn wait_for_recent_checkpoint(&self) -> Result<(), AggregatorError> {
+        let max_age = Duration::from_millis(self.settings.idle_checkpoint_interval_ms);
+        let (called_at, mut reports) = (Instant::now(), self.time_report.subscribe());
+        let is_recent = |report: TimeReport| report.proposed_at + max_age >= called_at;
+        let mut role = self.replica.watch_role();
+        self.check_role()?;
+        tokio::select! {
+            biased;
+            _ = reports.wait_for(|report| report.is_some_and(is_recent)) => Ok(()),
+            _ = role.changed() => Err(AggregatorError::NotLeader { leader: None }),
+        }
+    }
+
+    /// A status may have an old checkpoint only together with the problem that explains it.
+    pub async fn wait_for_checkpoint_or_problem(&self) -> Result<(), AggregatorError> {
+        let mut checkpoint = std::pin::pin!(self.wait_for_recent_checkpoint());
+        loop {
+            if let Ok(result) = timeout(CHECKPOINT_TIMEOUT, &mut checkpoint).await {
+                return result;
+            }
+            if self.list_problems().await.iter().any(NetworkProblem::stops_checkpoints) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns `None` unless this replica leads.
+    pub fn get_time_lag_ms(&self) -> Option<i64> {
+        self.time_report.borrow().map(|report| report.lag_ms)
+    }
+
+    pub fn find_time_problem(&self) -> Option<String> {
+        let lag_ms = self.get_time_lag_ms().filter(|lag_ms| lag_ms.unsigned_abs() > MAX_LAG_MS)?;
+        let (direction, remedy) = match lag_ms > 0 {
+            true => ("behind", "if they are right, run `buttonwood operator set-time`"),
+            false => ("ahead of", "if they are right, it slews back by 1%"),
+        };
+        let seconds = lag_ms.unsigned_abs() / 1_000;
+        Some(format!(
+            "checkpoint time is {seconds} s {direction} the aggregator replicas' clocks; {remedy}"
+        ))
+    }
+
+    pub async fn set_time(&self, caller: NodeId, time_ms: u64) -> Result<u64, AggregatorError> {
+        if caller != NodeId::Operator {
+            let cause = format!("only the operator may set the time, not {caller}");
+            return Err(AggregatorError::PermissionDenied(cause));
+        }
+        let (reply, receiver) = oneshot::channel();
+        self.call_proposer(Request::SetTime(time_ms, reply), receiver).await
+    }
+}

@@ -1,0 +1,45 @@
+//! Asks the aggregator for the time when no recent certificate has brought it.
+
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::{ChainView, GetChain};
+use buttonwood_node::AggregatorCallError;
+
+use super::confirmed_time::ConfirmedTime;
+use super::{Chain, Sequencer};
+
+/// After this, a call proceeds without a recent time, and so gets only the receipts of repeats.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Spaces the calls to an aggregator that refuses them.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub async fn fetch_view_and_time(
+    chain: &Chain,
+) -> Result<(ChainView, ConfirmedTime), AggregatorCallError> {
+    let host = chain.context.get_host();
+    let requested_at = host.get_local_time();
+    let view = chain.context.aggregator.call(GetChain { chain: chain.id }).await?;
+    let (time_ms, received_at) = (view.quota.time_ms, host.get_local_time());
+    Ok((view, ConfirmedTime { time_ms, requested_at, received_at }))
+}
+
+impl Sequencer {
+    /// Returns at once if the confirmed time is recent. Concurrent callers share one call.
+    pub async fn renew_time(&self) {
+        let context = &self.chain.context;
+        let needs_renewal = || self.time.lock().needs_renewal(context.get_host().get_local_time());
+        let renew = || async {
+            let _guard = self.time_renewal.lock().await;
+            while needs_renewal() {
+                match fetch_view_and_time(&self.chain).await {
+                    Ok((_, time)) => return self.time.lock().merge_reply(time),
+                    Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+                }
+            }
+        };
+        if needs_renewal() {
+            // Boxed, because this rare path would otherwise enlarge every call's future.
+            let _ = Box::pin(tokio::time::timeout(RENEWAL_TIMEOUT, renew())).await;
+        }
+    }
+}

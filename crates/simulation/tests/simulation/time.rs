@@ -1,0 +1,181 @@
+//! Checkpoint time after outages and with wrong clocks, and the expiry that depends on it.
+
+use std::time::Duration;
+
+use buttonwood_chain::EpochCadence;
+use buttonwood_messages::aggregator::{GetNetworkStatus, SetTime};
+use buttonwood_messages::chain::SubmitOperations;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{Action, Amount, GroupId, OperationReceipt};
+use buttonwood_runtime::simulation::{Failure, MachineId, SimulationSettings};
+use buttonwood_simulation::{Cluster, Configuration, Task, get_token};
+use buttonwood_transport::testing::list_replicas;
+
+use crate::support::*;
+
+const MINUTE_MS: i64 = 60_000;
+const HOUR_MS: i64 = 60 * MINUTE_MS;
+/// Covers the interval between idle checkpoints.
+const TOLERANCE_MS: i64 = 2_000;
+
+fn get_true_time_ms(cluster: &Cluster) -> u64 {
+    let elapsed_ms = cluster.simulation.get_elapsed().as_millis() as u64;
+    SimulationSettings::default().start_unix_time_ms + elapsed_ms
+}
+
+fn list_aggregator_machines(cluster: &Cluster) -> Vec<MachineId> {
+    cluster.list_machines(&list_replicas(GroupId::Aggregator))
+}
+
+/// Requires that the aggregator's first answer has a time of `expected_ms` after the true time.
+#[track_caller]
+fn check_time_offset(cluster: &mut Cluster, expected_ms: i64) {
+    let status = cluster.run_as_operator("reading the time", |client| async move {
+        client.call_aggregator(GetNetworkStatus).await
+    });
+    let offset_ms = status.checkpoint.checkpoint.time_ms as i64 - get_true_time_ms(cluster) as i64;
+    assert!((offset_ms - expected_ms).abs() <= TOLERANCE_MS, "offset_ms is {offset_ms}");
+}
+
+/// Signs a transfer now, and from `delay` later submits it until the answer is final.
+fn spawn_transfer(
+    cluster: &Cluster,
+    lifetime: Duration,
+    delay: Duration,
+) -> Task<Result<OperationReceipt, ErrorCode>> {
+    let valid_until_ms = get_true_time_ms(cluster) + lifetime.as_millis() as u64;
+    cluster.spawn_task(GATEWAY, move |client| async move {
+        let (recipient, token) = (client.get_wallet(1), get_token(SOURCE));
+        let action = Action::Transfer { recipient, token, amount: Amount(1) };
+        let operations = vec![client.sign_action(SOURCE, 0, valid_until_ms, action)];
+        let call = SubmitOperations { operations };
+        tokio::time::sleep(delay).await;
+        loop {
+            let results = client.retry_call(SOURCE, call.clone()).await;
+            let result = results.and_then(|mut results| results.remove(0));
+            if !result.as_ref().is_err_and(ApiError::is_retriable) {
+                return result.map_err(|error| error.code);
+            }
+            tokio::time::sleep(SECOND / 10).await;
+        }
+    })
+}
+
+/// Requires that an operation that expires during an outage of 20 s never executes, and that the
+/// next one executes with the right timestamp.
+fn check_expiry(cluster: &mut Cluster, end_outage: impl FnOnce(&mut Cluster)) {
+    let expired = spawn_transfer(cluster, 10 * SECOND, 15 * SECOND);
+    cluster.simulation.run_for(20 * SECOND);
+    end_outage(cluster);
+    check_time_offset(cluster, 0);
+    assert_eq!(cluster.wait_for_task("expiring", expired).err(), Some(ErrorCode::Expired));
+
+    let signed_at_ms = get_true_time_ms(cluster);
+    let valid = spawn_transfer(cluster, 60 * SECOND, Duration::ZERO);
+    let receipt = cluster.wait_for_task("transferring", valid).unwrap();
+    assert!(receipt.certificate.header.timestamp_ms + 5_000 >= signed_at_ms);
+    settle_and_check(cluster);
+}
+
+fn start_cluster(seed: u64) -> Cluster {
+    let mut cluster = Cluster::start(Configuration::new(seed));
+    cluster.simulation.run_for(2 * SECOND);
+    cluster
+}
+
+fn set_clock_offsets(cluster: &mut Cluster, offsets_ms: [i64; 3]) {
+    for (machine, offset_ms) in list_aggregator_machines(cluster).into_iter().zip(offsets_ms) {
+        cluster.simulation.set_clock_offset_ms(machine, offset_ms);
+    }
+}
+
+/// To the replicas, this looks like an outage as long as each one's offset.
+fn restart_aggregator(cluster: &mut Cluster, offsets_ms: [i64; 3]) {
+    set_clock_offsets(cluster, offsets_ms);
+    for machine in list_aggregator_machines(cluster) {
+        cluster.restart_machine(machine);
+    }
+}
+
+#[test]
+fn operation_expires_while_the_network_is_stopped() {
+    let mut cluster = start_cluster(1);
+    let machines = cluster.list_machines(&cluster.list_servers());
+    for &machine in &machines {
+        cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+    }
+    check_expiry(&mut cluster, |cluster| {
+        machines.into_iter().for_each(|machine| cluster.restart_machine(machine));
+    });
+}
+
+#[test]
+fn operation_expires_while_the_network_is_paused() {
+    let mut cluster = start_cluster(2);
+    let machines = cluster.list_machines(&cluster.list_servers());
+    machines.iter().for_each(|&machine| cluster.simulation.set_paused(machine, true));
+    check_expiry(&mut cluster, |cluster| {
+        machines.iter().for_each(|&machine| cluster.simulation.set_paused(machine, false));
+    });
+}
+
+#[test]
+fn operation_expires_while_its_chain_is_suspended() {
+    let mut cluster = start_cluster(3);
+    let machines = cluster.list_machines(&list_replicas(GroupId::Chain(SOURCE)));
+    machines.iter().for_each(|&machine| cluster.simulation.set_paused(machine, true));
+    check_expiry(&mut cluster, |cluster| {
+        machines.iter().for_each(|&machine| cluster.simulation.resume_from_suspension(machine));
+    });
+}
+
+#[test]
+fn operation_expires_while_the_aggregator_is_unreachable() {
+    let mut cluster = start_cluster(4);
+    cluster.simulation.partition_machines(&list_aggregator_machines(&cluster));
+    check_expiry(&mut cluster, |cluster| cluster.simulation.heal_network());
+}
+
+#[test]
+fn operation_expires_within_a_slot_of_the_fixed_cadence() {
+    let mut configuration = Configuration::new(5);
+    configuration.chains[0].epoch_cadence = EpochCadence::Fixed;
+    let mut cluster = Cluster::start(configuration);
+    let mut tasks = Vec::new();
+    for _ in 0..10 {
+        let expired = spawn_transfer(&cluster, SECOND, 3 * SECOND);
+        tasks.push((expired, spawn_transfer(&cluster, 3 * SECOND, Duration::ZERO)));
+        cluster.simulation.run_for(SECOND);
+    }
+    for (expired, valid) in tasks {
+        assert_eq!(cluster.wait_for_task("expiring", expired).err(), Some(ErrorCode::Expired));
+        assert_eq!(cluster.wait_for_task("transferring", valid).err(), None);
+    }
+    settle_and_check(&mut cluster);
+}
+
+#[test]
+fn one_wrong_clock_moves_nothing_and_three_that_agree_move_any_distance() {
+    let mut cluster = start_cluster(6);
+    for wrong_index in 0..3 {
+        let mut offsets_ms = [0; 3];
+        offsets_ms[wrong_index] = 10 * MINUTE_MS;
+        restart_aggregator(&mut cluster, offsets_ms);
+        check_time_offset(&mut cluster, 0);
+    }
+    restart_aggregator(&mut cluster, [100 * HOUR_MS; 3]);
+    check_time_offset(&mut cluster, 100 * HOUR_MS);
+}
+
+#[test]
+fn two_clocks_step_by_an_hour_and_the_operator_by_the_rest() {
+    let mut cluster = start_cluster(7);
+    restart_aggregator(&mut cluster, [5 * HOUR_MS, -HOUR_MS, 5 * HOUR_MS]);
+    check_time_offset(&mut cluster, HOUR_MS);
+    let time_ms = get_true_time_ms(&cluster) + (5 * HOUR_MS - MINUTE_MS) as u64;
+    cluster.run_as_operator("setting the time", move |client| async move {
+        client.call_aggregator(SetTime { time_ms }).await
+    });
+    check_time_offset(&mut cluster, 5 * HOUR_MS);
+    settle_and_check(&mut cluster);
+}
