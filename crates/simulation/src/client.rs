@@ -1,8 +1,9 @@
-//! A simulated client: calls the chains as a gateway does, and records every answer.
+//! A simulated client: calls the gateways, or the chains as a gateway does, and records every answer.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_deployment::{Deployment, Operator};
 use buttonwood_messages::aggregator::{
     AggregatorReply, AggregatorRequest, AggregatorService, GetNetworkStatus, UpdateRegistry,
 };
@@ -15,15 +16,14 @@ use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     Action, Address, ChainId, ClaimBundle, ClaimReceipt, GroupId, Operation, OperationReceipt,
-    RegistryChange, RegistryUpdate, RegistryVersion, SignedOperation, TransferId,
+    RegistryChange, RegistryUpdate, RegistryVersion, SignedNodeRecord, SignedOperation, TransferId,
 };
-use buttonwood_runtime::simulation::get_running_process;
 use buttonwood_transport::testing::list_replicas;
 use buttonwood_transport::{Endpoint, GroupClient, RpcClient, Service};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::history::{Call, CheckpointRead, History, get_operation_key};
+use crate::history::History;
 use crate::network::Network;
 
 const MIN_RETRY_DELAY_MS: u64 = 50;
@@ -35,6 +35,8 @@ pub enum Target {
     /// Whichever replica leads, following redirects.
     Leader,
     Replica(u8),
+    /// The public API of a random gateway.
+    Gateway,
 }
 
 #[derive(Clone)]
@@ -45,6 +47,8 @@ pub struct Client {
     pub(crate) network: Arc<Network>,
     history: Arc<Mutex<History>>,
     chains: Arc<[ChainConnections]>,
+    /// Where calls that are retried go.
+    retry_target: Target,
 }
 
 struct ChainConnections {
@@ -64,7 +68,32 @@ impl Client {
         });
         let (chains, aggregator) = (chains.collect(), AggregatorClient::new(&endpoint));
         let aggregator_replicas = connect_replicas(&endpoint, GroupId::Aggregator);
-        Self { endpoint, aggregator, aggregator_replicas, network, history, chains }
+        Self {
+            endpoint,
+            aggregator,
+            aggregator_replicas,
+            network,
+            history,
+            chains,
+            retry_target: Target::Leader,
+        }
+    }
+
+    /// Returns a client that sends the calls that it retries to `target`.
+    pub fn with_retry_target(&self, target: Target) -> Self {
+        Self { retry_target: target, ..self.clone() }
+    }
+
+    /// Gives the operator's client the records and the credential that its commands have written.
+    pub(crate) fn reload_operator_files(&mut self) {
+        let deployment = self.network.files.open_deployment();
+        let directory = self.endpoint.get_directory();
+        let is_known =
+            |signed: SignedNodeRecord| directory.get_record(signed.record.node) == Some(signed);
+        if !deployment.list_records().into_iter().all(is_known) {
+            let endpoint = create_operator_endpoint(&deployment);
+            *self = Self::new(endpoint, self.network.clone(), self.history.clone());
+        }
     }
 
     /// Returns a seeded number below `bound`.
@@ -90,7 +119,7 @@ impl Client {
         operation.sign(self.network.id, &self.network.wallet_keys[wallet_index])
     }
 
-    /// Calls once. A call without an answer is `Unavailable`, and is not recorded.
+    /// Calls once. A call without an answer is `Unavailable`.
     pub async fn call_chain<C: ServiceCall<ChainRequest, ChainReply>>(
         &self,
         chain: ChainId,
@@ -108,35 +137,29 @@ impl Client {
         request: ChainRequest,
     ) -> Result<ChainReply, ApiError> {
         let request = ClientRequest { client: ClientId(self.draw_below(CLIENT_ID_COUNT)), request };
-        let preceding_count = self.history.lock().calls.len();
-        if let ChainRequest::SubmitOperations(call) = &request.request {
-            for signed in &call.operations {
-                let mut history = self.history.lock();
-                let signings = history.signings.entry(get_operation_key(signed)).or_default();
-                if signings.iter().all(|(other, _)| other != signed) {
-                    signings.push((signed.clone(), preceding_count));
-                }
-            }
-        }
+        let start = self.history.lock().start_call();
         let connections = &self.chains[chain.0 as usize];
+        let mut implied_calls = Vec::new();
         let result = match target {
             Target::Leader => connections.group.call(&request, CALL_TIMEOUT).await,
             Target::Replica(index) => {
                 connections.replicas[usize::from(index)].call(&request, CALL_TIMEOUT).await
             }
+            Target::Gateway => {
+                Ok(self.call_gateway(chain, &request.request, &mut implied_calls).await)
+            }
         };
-        let result = result.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))?;
-        self.history.lock().calls.push(Call {
-            chain,
-            preceding_count,
-            answered_at_ms: get_running_process().map_or(0, |process| process.elapsed_ms),
-            request: request.request,
-            result: result.clone(),
-        });
+        let result =
+            result.unwrap_or_else(|error| Err(ApiError::new(ErrorCode::Unavailable, error)));
+        let mut history = self.history.lock();
+        history.record_call(start, chain, request.request, result.clone());
+        for (chain, request, reply) in implied_calls {
+            history.record_call(start, chain, request, Ok(reply));
+        }
         result
     }
 
-    /// Calls the leader until the answer is not a retriable error.
+    /// Calls until the answer is not a retriable error.
     pub async fn retry_call<C: ServiceCall<ChainRequest, ChainReply> + Clone>(
         &self,
         chain: ChainId,
@@ -153,7 +176,7 @@ impl Client {
     ) -> Result<C::Output, ApiError> {
         let mut delay_ms = MIN_RETRY_DELAY_MS;
         loop {
-            let result = self.call_chain(chain, Target::Leader, call.clone()).await;
+            let result = self.call_chain(chain, self.retry_target, call.clone()).await;
             if !result.as_ref().map_or_else(ApiError::is_retriable, is_incomplete) {
                 return result;
             }
@@ -199,16 +222,26 @@ impl Client {
         self.call_aggregator(UpdateRegistry { update }).await;
     }
 
-    /// Records the latest checkpoint of the aggregator replica at `index`, if it answers as leader.
-    pub(crate) async fn read_checkpoint(&self, index: usize) {
-        let preceding_count = self.history.lock().calls.len();
-        let result =
-            self.aggregator_replicas[index].call(&GetNetworkStatus.into(), CALL_TIMEOUT).await;
-        if let Ok(Ok(AggregatorReply::GetNetworkStatus(status))) = result {
-            let checkpoint = status.checkpoint.checkpoint;
-            self.history.lock().checkpoints.push(CheckpointRead { preceding_count, checkpoint });
+    /// Records the network's status, if `target` answers. A replica answers only as leader.
+    pub(crate) async fn read_checkpoint(&self, target: Target) {
+        let start = self.history.lock().start_call();
+        let status = match target {
+            Target::Leader => self.aggregator.call(GetNetworkStatus).await.ok(),
+            Target::Replica(index) => {
+                let replica = &self.aggregator_replicas[usize::from(index)];
+                let reply = replica.call(&GetNetworkStatus.into(), CALL_TIMEOUT).await;
+                reply.ok().and_then(Result::ok).and_then(GetNetworkStatus::extract_output)
+            }
+            Target::Gateway => self.fetch_public_network_status().await.ok(),
+        };
+        if let Some(status) = status {
+            self.history.lock().record_network_status(start, &status);
         }
     }
+}
+
+pub(crate) fn create_operator_endpoint(deployment: &Deployment) -> Endpoint {
+    Operator::new(deployment).expect("the operator's files are valid").get_endpoint().clone()
 }
 
 fn connect_replicas<S: Service>(endpoint: &Endpoint, group: GroupId) -> Arc<[RpcClient<S>]> {

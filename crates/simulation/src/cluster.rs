@@ -4,25 +4,31 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_node::FIRST_INCARNATION;
-use buttonwood_protocol::testing::derive_key;
-use buttonwood_protocol::{GroupId, NodeId, REPLICA_COUNT, SignedNodeRecord};
+use buttonwood_deployment::Operator;
+use buttonwood_protocol::{GroupId, NodeId, NodeRecord, REPLICA_COUNT, SignedNodeRecord};
 use buttonwood_replication::initialize_group;
 use buttonwood_runtime::BoxFuture;
 use buttonwood_runtime::simulation::{MachineId, ProcessStatus, Simulation};
-use buttonwood_transport::testing::{TestNetwork, list_replicas};
+use buttonwood_transport::testing::list_replicas;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
+use tokio::time::Instant;
 use tracing::subscriber::DefaultGuard;
 
+use crate::client::create_operator_endpoint;
 use crate::history::History;
 use crate::network::Network;
 use crate::node::NodeProgram;
 use crate::observer::{Observations, ObservedRole, Observer};
 use crate::{Client, Configuration, Counters};
 
-/// Two, so that one can be cut off together with a stale leader.
-pub(crate) const GATEWAYS: [NodeId; 2] = [NodeId::Gateway(0), NodeId::Gateway(1)];
+/// The machines of the test's tasks. They have a gateway's credential, so that they can also call a
+/// chosen replica. There are two, so that one can be cut off together with a stale leader.
+pub(crate) const CLIENTS: [NodeId; 2] = [NodeId::Gateway(0), NodeId::Gateway(1)];
+/// The gateways that serve the public API.
+pub(crate) const GATEWAYS: [NodeId; 2] = [NodeId::Gateway(2), NodeId::Gateway(3)];
+/// While a command runs, its new nodes are started at this interval.
+const INSTALLATION_INTERVAL_MS: u64 = 200;
 /// The simulated time within which a healthy network finishes any task.
 const TASK_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -31,7 +37,23 @@ type Job = Box<dyn FnOnce(Client) -> BoxFuture<'static, ()> + Send>;
 /// The result of a client's task, once it has finished.
 pub struct Task<T>(Arc<Mutex<Option<T>>>);
 
+impl<T> Default for Task<T> {
+    fn default() -> Self {
+        Self(Arc::default())
+    }
+}
+
+impl<T> Clone for Task<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
 impl<T> Task<T> {
+    pub(crate) fn finish(&self, output: T) {
+        *self.0.lock() = Some(output);
+    }
+
     pub fn is_finished(&self) -> bool {
         self.0.lock().is_some()
     }
@@ -42,11 +64,12 @@ pub struct Cluster {
     pub(crate) network: Arc<Network>,
     pub(crate) history: Arc<Mutex<History>>,
     pub(crate) observations: Arc<Mutex<Observations>>,
-    /// Every machine, those of replaced incarnations included.
+    /// The machine of every node except the operator, those of replaced incarnations included.
     pub(crate) programs: BTreeMap<MachineId, NodeProgram>,
     /// The machine of each node's latest incarnation.
     machines: BTreeMap<NodeId, MachineId>,
-    issued: TestNetwork,
+    /// The operator's commands that may still add a node.
+    pub(crate) commands: Vec<Task<()>>,
     clients: BTreeMap<NodeId, mpsc::UnboundedSender<Job>>,
     _observer: DefaultGuard,
 }
@@ -57,9 +80,8 @@ impl Cluster {
         let observations = Arc::<Mutex<Observations>>::default();
         let log_level = configuration.log_level;
         let observer = Observer { observations: observations.clone(), log_level };
-        let simulation = Simulation::new(configuration.seed, configuration.simulation.clone());
-        let network = Arc::new(Network::new(configuration));
-        let issued = TestNetwork::new(network.id, derive_key("operator", 0));
+        let mut simulation = Simulation::new(configuration.seed, configuration.simulation.clone());
+        let network = Arc::new(generate_network(&mut simulation, configuration));
         let mut cluster = Self {
             simulation,
             network,
@@ -67,15 +89,13 @@ impl Cluster {
             observations,
             programs: BTreeMap::new(),
             machines: BTreeMap::new(),
-            issued,
+            commands: Vec::new(),
             clients: BTreeMap::new(),
             _observer: tracing::subscriber::set_default(observer),
         };
-        let nodes = cluster.list_servers().into_iter().chain(GATEWAYS).chain([NodeId::Operator]);
-        for node in nodes {
-            cluster.add_machine(node);
-        }
-        cluster.publish_records();
+        let operator = cluster.add_client(NodeId::Operator, None);
+        cluster.machines.insert(NodeId::Operator, operator);
+        cluster.start_new_nodes();
         cluster.initialize_groups();
         cluster
     }
@@ -88,78 +108,80 @@ impl Cluster {
                 let result = initialize_group(&client.endpoint, group, first_leader).await;
                 result.unwrap_or_else(|error| panic!("cannot initialize {group}: {error}"));
             }
+            let operator = Operator::new(&client.network.files.open_deployment());
+            let operator = operator.expect("the operator's files are valid");
+            let marked = operator.initialize_network(Instant::now() + TASK_TIMEOUT).await;
+            marked.expect("every group is initialized");
         });
         for group in self.list_groups() {
             self.wait_for_leader(group);
         }
     }
 
-    /// Starts the next incarnation of `node` on a new machine with an empty disk. The earlier one
-    /// keeps running. The files of its peers lack the new record until [`Self::publish_records`].
-    pub(crate) fn add_machine(&mut self, node: NodeId) -> MachineId {
-        let previous = self.issued.records.get(&node);
-        let incarnation =
-            previous.map_or(FIRST_INCARNATION, |signed| signed.record.incarnation + 1);
-        let name = format!("{node}.{incarnation}");
-        let program = NodeProgram {
-            network: self.network.clone(),
-            record: self.issued.add_node(node, incarnation, &format!("{name}:7000")),
-            records: Arc::default(),
-            stop: Arc::new(Notify::new()),
-        };
-        let machine = match (node, program.clone()) {
-            (NodeId::Operator | NodeId::Gateway(_), program) => self.add_client(name, program),
-            (_, program) => {
-                self.simulation.add_machine(name, move |host| program.clone().run(host))
+    /// Starts each node and incarnation that the operator has issued on a new machine with an empty
+    /// disk. An earlier incarnation keeps running.
+    fn start_new_nodes(&mut self) {
+        for record in self.network.files.open_deployment().list_records() {
+            let (node, name) = (record.record.node, format_machine_name(&record.record));
+            let is_running = |machine: &MachineId| *self.get_record(*machine) == record;
+            if node == NodeId::Operator || self.machines.get(&node).is_some_and(is_running) {
+                continue;
             }
-        };
-        self.programs.insert(machine, program);
-        self.machines.insert(node, machine);
-        for (other, program) in &self.programs {
-            if *other == machine || program.record.record.node.get_group() != node.get_group() {
-                *program.records.lock() = self.issued.clone();
-            }
+            let config_path = self.network.files.install_bundle(node, &name);
+            let program = NodeProgram { record, config_path, stop: Arc::new(Notify::new()) };
+            let machine = match (CLIENTS.contains(&node), program.clone()) {
+                (true, program) => self.add_client(node, Some(program)),
+                (false, program) => {
+                    self.simulation.add_machine(name, move |host| program.clone().run(host))
+                }
+            };
+            self.programs.insert(machine, program);
+            self.machines.insert(node, machine);
         }
-        machine
     }
 
-    fn add_client(&mut self, name: String, program: NodeProgram) -> MachineId {
+    /// Copies its bundle to `machine` again, unless the bundle is that of its replacement by now.
+    pub(crate) fn install_bundle(&self, machine: MachineId) {
+        let (files, signed) = (&self.network.files, self.get_record(machine));
+        if files.open_deployment().list_records().contains(signed) {
+            files.install_bundle(signed.record.node, &format_machine_name(&signed.record));
+        }
+    }
+
+    /// The operator has no `program`.
+    fn add_client(&mut self, node: NodeId, program: Option<NodeProgram>) -> MachineId {
         let (sender, jobs) = mpsc::unbounded_channel::<Job>();
-        self.clients.insert(program.record.record.node, sender);
-        let state = Mutex::new(Some((program, jobs, self.history.clone())));
-        self.simulation.add_machine(name, move |host| {
-            let (program, mut jobs, history) = state.lock().take().expect("no client restarts");
+        self.clients.insert(node, sender);
+        let state = Mutex::new(Some((program, jobs, self.network.clone(), self.history.clone())));
+        self.simulation.add_machine(format!("client as {node}"), move |host| {
+            let (program, mut jobs, network, history) =
+                state.lock().take().expect("no client restarts");
             async move {
-                let endpoint = program.create_context(host).await.endpoint;
-                let client = Client::new(endpoint, program.network, history);
+                let endpoint = match &program {
+                    Some(program) => program.start_endpoint(host).await,
+                    None => create_operator_endpoint(&network.files.open_deployment()),
+                };
+                let mut client = Client::new(endpoint, network, history);
                 while let Some(job) = jobs.recv().await {
+                    if program.is_none() {
+                        client.reload_operator_files();
+                    }
                     tokio::spawn(job(client.clone()));
                 }
             }
         })
     }
 
-    /// Writes the latest records to the file of every machine.
-    pub(crate) fn publish_records(&mut self) {
-        for program in self.programs.values() {
-            *program.records.lock() = self.issued.clone();
-        }
-    }
-
-    /// Starts `run` on `node`, which is the operator or a gateway.
+    /// Starts `run` on `node`, which is the operator, gateway 0 or gateway 1.
     pub fn spawn_task<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
         node: NodeId,
         run: impl FnOnce(Client) -> F + Send + 'static,
     ) -> Task<T> {
-        let result = Arc::new(Mutex::new(None));
-        let task = Task(result.clone());
-        let job: Job = Box::new(move |client| {
-            Box::pin(async move {
-                let output = run(client).await;
-                *result.lock() = Some(output);
-            })
-        });
+        let task = Task::default();
+        let result = task.clone();
+        let job: Job =
+            Box::new(move |client| Box::pin(async move { result.finish(run(client).await) }));
         assert!(self.clients[&node].send(job).is_ok(), "client {node} is running");
         task
     }
@@ -194,6 +216,12 @@ impl Cluster {
     pub(crate) fn run_tick(&mut self) {
         let tick_ms = self.network.configuration.simulation.tick_ms;
         self.simulation.run_for(Duration::from_millis(tick_ms));
+        let elapsed_ms = self.simulation.get_elapsed().as_millis() as u64;
+        let is_due = elapsed_ms % INSTALLATION_INTERVAL_MS < tick_ms;
+        if self.commands.iter().any(|command| is_due || command.is_finished()) {
+            self.commands.retain(|command| !command.is_finished());
+            self.start_new_nodes();
+        }
     }
 
     pub fn wait_for_leader(&mut self, group: GroupId) -> NodeId {
@@ -243,14 +271,14 @@ impl Cluster {
     }
 
     pub fn list_checkers(&self) -> Vec<NodeId> {
-        (0..self.network.configuration.checker_count).map(NodeId::Checker).collect()
+        self.machines.keys().copied().filter(|node| matches!(node, NodeId::Checker(_))).collect()
     }
 
     /// Lists every node except the clients.
     pub fn list_servers(&self) -> Vec<NodeId> {
         let replicas = self.list_groups().into_iter().flat_map(list_replicas);
         let relayers = (0..self.network.configuration.relayer_count).map(NodeId::Relayer);
-        replicas.chain(self.list_checkers()).chain(relayers).collect()
+        replicas.chain(self.list_checkers()).chain(relayers).chain(GATEWAYS).collect()
     }
 
     /// Lists the message of each chain replica that has halted.
@@ -268,4 +296,19 @@ impl Cluster {
             println!("{:>7} {:<24} {action}", self.simulation.get_elapsed().as_millis(), "*");
         }
     }
+}
+
+fn format_machine_name(record: &NodeRecord) -> String {
+    format!("{}.{}", record.node, record.incarnation)
+}
+
+fn generate_network(simulation: &mut Simulation, configuration: Configuration) -> Network {
+    let task = Task::default();
+    let result = task.clone();
+    simulation.add_machine("generator", move |_| {
+        let (configuration, result) = (configuration.clone(), result.clone());
+        async move { result.finish(Network::generate(configuration)) }
+    });
+    simulation.run_until(TASK_TIMEOUT, |_| task.is_finished());
+    task.0.lock().take().expect("the generation does not wait")
 }

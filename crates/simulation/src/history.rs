@@ -1,49 +1,80 @@
 //! What the checks judge: every answer that a client received, and the network's final state.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use buttonwood_messages::ApiError;
+use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_protocol::{
-    Address, Certificate, CertifiedEpoch, ChainGenesis, ChainId, Checkpoint, ClaimReceipt, Genesis,
-    NodeId, OperationReceipt, RegistryEntry, SignedOperation, TransferId,
+    Certificate, CertifiedEpoch, ChainGenesis, ChainId, Checkpoint, ClaimReceipt, Genesis, Height,
+    NodeId, OperationReceipt, RegistryEntry, SignedOperation,
 };
+use buttonwood_runtime::simulation::get_running_process;
 
-pub(crate) type OperationKey = (ChainId, Address, TransferId);
-/// Each signing of a transfer id, with the `preceding_count` of the first call that sent it.
-pub type Signings = BTreeMap<OperationKey, Vec<(SignedOperation, usize)>>;
-
-pub(crate) fn get_operation_key(signed: &SignedOperation) -> OperationKey {
-    (signed.operation.chain, signed.compute_sender(), signed.operation.transfer_id)
+/// When a call was sent. Every call and checkpoint read with an index below these counts precedes
+/// it in real time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CallStart {
+    pub call_count: usize,
+    pub checkpoint_count: usize,
+    pub elapsed_ms: u64,
 }
 
-/// One answered call.
+/// One call. Without an answer, its result is `Unavailable`.
 #[derive(Clone, Debug)]
 pub struct Call {
     pub chain: ChainId,
-    /// The number of calls that had been answered when this one was sent. Every call with a lower
-    /// index precedes it in real time.
-    pub preceding_count: usize,
+    pub start: CallStart,
     pub answered_at_ms: u64,
     pub request: ChainRequest,
     pub result: Result<ChainReply, ApiError>,
 }
 
-/// The latest checkpoint, as an aggregator replica reported it.
+/// The latest checkpoint, as the network's status reported it.
 #[derive(Clone, Debug)]
 pub struct CheckpointRead {
-    /// As in [`Call`].
-    pub preceding_count: usize,
+    pub start: CallStart,
+    pub answered_at_ms: u64,
     pub checkpoint: Checkpoint,
+    /// By chain id: the certified height.
+    pub heights: Vec<Height>,
 }
 
 #[derive(Default)]
 pub(crate) struct History {
-    /// In the order of their answers.
+    /// Both are in the order of their answers.
     pub calls: Vec<Call>,
-    pub signings: Signings,
     pub checkpoints: Vec<CheckpointRead>,
+}
+
+fn get_elapsed_ms() -> u64 {
+    get_running_process().map_or(0, |process| process.elapsed_ms)
+}
+
+impl History {
+    pub fn start_call(&self) -> CallStart {
+        let (call_count, checkpoint_count) = (self.calls.len(), self.checkpoints.len());
+        CallStart { call_count, checkpoint_count, elapsed_ms: get_elapsed_ms() }
+    }
+
+    pub fn record_call(
+        &mut self,
+        start: CallStart,
+        chain: ChainId,
+        request: ChainRequest,
+        result: Result<ChainReply, ApiError>,
+    ) {
+        self.calls.push(Call { chain, start, answered_at_ms: get_elapsed_ms(), request, result });
+    }
+
+    pub fn record_network_status(&mut self, start: CallStart, status: &NetworkStatus) {
+        self.checkpoints.push(CheckpointRead {
+            start,
+            answered_at_ms: get_elapsed_ms(),
+            checkpoint: status.checkpoint.checkpoint,
+            heights: status.chains.iter().map(|chain| chain.header.height).collect(),
+        });
+    }
 }
 
 #[derive(Clone)]
@@ -53,7 +84,6 @@ pub struct Outcome {
     pub registry_entries: Vec<RegistryEntry>,
     /// In the order of their answers. The last ones read every wallet's balances.
     pub calls: Vec<Call>,
-    pub signings: Signings,
     pub checkpoints: Vec<CheckpointRead>,
     /// By chain id: every epoch, as exported at the end.
     pub epochs: Vec<Vec<CertifiedEpoch>>,
@@ -61,6 +91,9 @@ pub struct Outcome {
     pub elections: Vec<(NodeId, u64, u64)>,
     /// The message of each chain replica that halted.
     pub halts: Vec<String>,
+    /// Whether checkpoint time must follow the true time: at most one of the aggregator's clocks was
+    /// wrong, and no process was suspended for long.
+    pub has_accurate_time: bool,
 }
 
 impl Call {

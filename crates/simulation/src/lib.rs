@@ -1,5 +1,5 @@
-//! A deterministic simulation of a whole network: the real chain, aggregator, checker and relayer
-//! code on simulated machines.
+//! A deterministic simulation of a whole network: every role and the operator's commands, started
+//! from a generated deployment on simulated machines.
 //!
 //! [`run_seed`] draws a [`Configuration`], starts a [`Cluster`], runs a [`Workload`] while it injects
 //! faults, heals the cluster, waits until everything has settled, and applies the [`checks`] to the
@@ -9,11 +9,14 @@ pub mod checks;
 mod client;
 mod cluster;
 mod configuration;
+mod deployment_files;
 mod faults;
+mod gateway_calls;
 mod history;
 mod network;
 mod node;
 mod observer;
+mod operator;
 mod run;
 mod settlement;
 mod workload;
@@ -21,9 +24,10 @@ mod workload;
 pub use client::{Client, Target};
 pub use cluster::{Cluster, Task};
 pub use configuration::Configuration;
-pub use history::{Call, CheckpointRead, Outcome};
+pub use history::{Call, CallStart, CheckpointRead, Outcome};
 pub use network::get_token;
 pub use observer::Counters;
+pub use operator::OperatorCommand;
 pub use run::{Report, run_seed};
 pub use settlement::settle_transfers;
 pub use workload::Workload;

@@ -1,12 +1,15 @@
-//! What a simulated network starts from: its genesis, wallets and tokens.
+//! What a simulated network starts from: its files, genesis, wallets and tokens.
 
+use buttonwood_deployment::{ChainSpec, NetworkSpec, SigningKeys};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Address, Allocation, Amount, ChainGenesis, ChainId, Genesis, GenesisChain, NetworkId,
-    SecretKey, TokenId, assign_issued_amounts,
+    Address, Allocation, Amount, ChainGenesis, ChainId, Genesis, KeyHolder, NetworkId, SecretKey,
+    TokenId,
 };
 
 use crate::Configuration;
+use crate::cluster::{CLIENTS, GATEWAYS};
+use crate::deployment_files::DeploymentFiles;
 
 /// The wallets below this index never run out. Wallet 0 is every chain's token authority.
 const RICH_WALLET_COUNT: usize = 3;
@@ -22,6 +25,7 @@ pub fn get_token(issuer: ChainId) -> TokenId {
 
 pub(crate) struct Network {
     pub configuration: Configuration,
+    pub files: DeploymentFiles,
     pub id: NetworkId,
     pub genesis: Genesis,
     pub chain_geneses: Vec<ChainGenesis>,
@@ -30,7 +34,8 @@ pub(crate) struct Network {
 }
 
 impl Network {
-    pub fn new(configuration: Configuration) -> Self {
+    /// Takes the genesis time and the credentials from the simulated process that calls it.
+    pub fn generate(configuration: Configuration) -> Self {
         let wallet_keys =
             Vec::from_iter((0..WALLET_COUNT as u32).map(|index| derive_key("wallet", index)));
         let wallets =
@@ -43,36 +48,47 @@ impl Network {
                 let amount = Amount(if is_rich { RICH_BALANCE } else { MAX_PAYMENT_AMOUNT.into() });
                 tokens.iter().map(move |&token| Allocation { wallet, token, amount })
             }));
-        let mut chain_geneses = Vec::from_iter(chains.map(|chain| ChainGenesis {
-            chain,
-            token_authority: wallets[0],
+        let chain_spec = ChainSpec {
             first_position: configuration.first_position,
-            tokens: Vec::new(),
-            allocations: allocations.clone(),
-        }));
-        let supply_caps = tokens.iter().map(|&token| (token, Amount(u128::MAX))).collect();
-        assign_issued_amounts(&mut chain_geneses, &supply_caps).expect("the supply fits");
-        let build_chain = |genesis: &ChainGenesis| GenesisChain {
-            key: derive_key("chain", genesis.chain.0).get_public_key(),
             quota: configuration.quota,
-            first_header: genesis.build_state().expect("it is valid").get_header().clone(),
+            ..ChainSpec::new(wallets[0], allocations)
         };
-        let genesis = Genesis {
-            time_ms: configuration.simulation.start_unix_time_ms,
-            operator_key: derive_key("operator", 0).get_public_key(),
-            aggregator_key: derive_key("aggregator", 0).get_public_key(),
+        let mut spec = NetworkSpec {
+            supply_caps: tokens.iter().map(|&token| (token, Amount(u128::MAX))).collect(),
+            checker_count: configuration.checker_count,
+            relayer_count: configuration.relayer_count,
+            gateway_count: (CLIENTS.len() + GATEWAYS.len()) as u16,
             attestation_threshold: configuration.attestation_threshold,
-            checker_keys: (0..configuration.checker_count)
-                .map(|index| derive_key("checker", index.into()).get_public_key())
-                .collect(),
-            chains: chain_geneses.iter().map(build_chain).collect(),
-            listed_tokens: tokens
-                .into_iter()
-                .map(buttonwood_protocol::TokenListing::new_indivisible)
-                .collect(),
+            signing_keys: Some(SigningKeys {
+                operator: derive_key("operator", 0),
+                aggregator: derive_key("aggregator", 0),
+                checkers: (0..configuration.checker_count.into())
+                    .map(|index| derive_key("checker", index))
+                    .collect(),
+                chains: chains.map(|chain| derive_key("chain", chain.0)).collect(),
+            }),
+            ..NetworkSpec::new(vec![chain_spec; tokens.len()])
         };
-        let id = genesis.compute_network_id();
-        Self { configuration, id, genesis, chain_geneses, wallet_keys, wallets }
+        spec.settings.aggregator = configuration.aggregator.clone();
+        // The default depends on the real machine's core count.
+        spec.settings.checker.worker_count = Some(2);
+        let files = DeploymentFiles::generate(spec);
+        // For the directed tests that rotate the key with one registry update.
+        files.add_signing_key(KeyHolder::Aggregator, &derive_key("aggregator", 1));
+
+        let (deployment, mut chain_geneses) = (files.open_deployment(), Vec::new());
+        for node in deployment.list_nodes() {
+            let Some(ChainId(index)) = node.get_chain() else { continue };
+            let settings = configuration.chains[index as usize].clone();
+            let edited = deployment.edit_config(node, |config| config.chain = Some(settings));
+            edited.expect("the chain's settings are valid");
+            if chain_geneses.len() == index as usize {
+                let loaded = deployment.load_node(node).expect("the node's files are valid");
+                chain_geneses.push(loaded.build_chain_genesis_reader()().expect("it can be read"));
+            }
+        }
+        let (id, genesis) = (deployment.get_network_id(), deployment.get_genesis().clone());
+        Self { configuration, files, id, genesis, chain_geneses, wallet_keys, wallets }
     }
 
     pub fn list_chains(&self) -> impl Iterator<Item = ChainId> + use<> {

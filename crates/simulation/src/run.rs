@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use buttonwood_protocol::encode;
 
-use crate::checks::check_outcome;
+use crate::checks::list_violations;
 use crate::faults::FaultInjector;
 use crate::{Cluster, Configuration, Counters, Outcome, Workload, settle_transfers};
 
@@ -31,9 +31,8 @@ pub fn run_seed(configuration: Configuration) -> Report {
     injector.heal_cluster();
     workload.finish(&mut cluster);
     let outcome = settle_transfers(&mut cluster);
-    if let Err(violation) = check_outcome(&outcome) {
-        panic!("{violation}");
-    }
+    let violations = Vec::from_iter(list_violations(&outcome).iter().map(ToString::to_string));
+    assert!(violations.is_empty(), "{}", violations.join("; "));
 
     let mut hasher = DefaultHasher::new();
     cluster.simulation.get_trace_hash().hash(&mut hasher);
@@ -45,10 +44,11 @@ pub fn run_seed(configuration: Configuration) -> Report {
 }
 
 fn count_outcome(outcome: &Outcome, counters: &mut Counters) {
-    counters.add_count("run: answered calls", outcome.calls.len() as u64);
+    counters.add_count("run: calls", outcome.calls.len() as u64);
     for error in outcome.calls.iter().flat_map(|call| call.list_errors()) {
         counters.add_count(format!("error: {}", error.code), 1);
     }
+    counters.add_count("run: registry versions", outcome.registry_entries.len() as u64);
     for epoch in outcome.epochs.iter().flatten() {
         counters.add_count("run: epochs", 1);
         counters.add_count("run: operations", epoch.record.operations.len() as u64);

@@ -16,7 +16,7 @@ use buttonwood_transport::testing::list_replicas;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use crate::checks::{list_credits, list_exits};
+use crate::checks::{find_exit_epoch, list_credits, list_exits};
 use crate::{Client, Cluster, Outcome, Target};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -24,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(300);
 /// By chain id.
 type Epochs = Vec<Vec<CertifiedEpoch>>;
 
-/// Claims the manual exits that are still open, waits for the automatic ones and for the replicas
+/// Claims the open exits that no relayer delivers, waits for the others and for the replicas
 /// of each group to become identical, and returns the outcome. The cluster must be healthy.
 pub fn settle_transfers(cluster: &mut Cluster) -> Outcome {
     let epochs = cluster.run_as_operator("crediting every exit", credit_exits);
@@ -64,7 +64,6 @@ fn export_outcome(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
         (record.node, record.incarnation, term)
     });
     Outcome {
-        signings: cluster.history.lock().signings.clone(),
         genesis: cluster.network.genesis.clone(),
         chain_geneses: cluster.network.chain_geneses.clone(),
         registry_entries,
@@ -73,6 +72,7 @@ fn export_outcome(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
         epochs,
         elections: elections.collect(),
         halts: cluster.list_halts(),
+        has_accurate_time: false,
     }
 }
 
@@ -88,10 +88,17 @@ async fn credit_exits(client: Client) -> Epochs {
         if open.is_empty() {
             return epochs;
         }
-        let manual = open.into_values().filter(|exit| exit.payment.claim_mode == ClaimMode::Manual);
+        let needs_claim = |exit: &Exit| {
+            exit.payment.claim_mode == ClaimMode::Manual || is_over_quota(&epochs, exit)
+        };
+        let manual = Vec::from_iter(open.into_values().filter(needs_claim)).into_iter();
         join_all(manual.map(|exit| claim_exit(&client, exit))).await;
         sleep(POLL_INTERVAL).await;
     }
+}
+
+fn is_over_quota(epochs: &Epochs, exit: &Exit) -> bool {
+    find_exit_epoch(epochs, exit).is_some_and(|epoch| epoch.certificate.inclusion.is_over_quota)
 }
 
 async fn claim_exit(client: &Client, Exit { source, position, .. }: Exit) {

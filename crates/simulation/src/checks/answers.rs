@@ -83,7 +83,7 @@ fn verify_answer<T, E: ToString>(
     verify: impl Fn(&Registry) -> Result<T, E>,
 ) -> Result<T, String> {
     verify(&model.registry).or_else(|error| {
-        let earlier_calls = model.outcome.calls[..call.preceding_count].iter();
+        let earlier_calls = model.outcome.calls[..call.start.call_count].iter();
         let certificates = earlier_calls
             .filter(|earlier| earlier.chain == call.chain)
             .flat_map(Call::list_certificates);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
-use buttonwood_protocol::{Certificate, Checkpoint};
+use buttonwood_protocol::{Certificate, ChainId, Checkpoint, RegistryChange};
 
 use super::{Model, Verdict, check_calls, ensure};
 
@@ -64,6 +64,7 @@ pub(super) fn check_read_heights(model: &Model) -> Verdict {
         let acknowledged = model.get_acknowledged_height(call);
         let latest_height = match (&call.request, &call.result) {
             (_, Ok(ChainReply::GetBalances(balances))) => balances.height,
+            (_, Ok(ChainReply::ListHistory(page))) => page.height,
             (ChainRequest::GetCertificate(request), result) => match (request.height, result) {
                 (None, Ok(ChainReply::GetCertificate(certificate))) => certificate.header.height,
                 (Some(height), Err(error)) if error.code == ErrorCode::NotCertified => {
@@ -93,16 +94,30 @@ pub(super) fn check_read_sequences(model: &Model) -> Verdict {
         seen_sequences.push(sequences.fold(seen_sequences[seen_sequences.len() - 1], u64::max));
     }
     for read in &model.outcome.checkpoints {
-        let (sequence, seen) = (read.checkpoint.sequence, seen_sequences[read.preceding_count]);
+        let (sequence, seen) = (read.checkpoint.sequence, seen_sequences[read.start.call_count]);
         ensure!(sequence >= seen, "checkpoint {sequence} was read after checkpoint {seen}");
+        for (chain, height) in (0..).map(ChainId).zip(&read.heights) {
+            let seen = model.get_height_before(chain, read.start);
+            ensure!(*height >= seen, "chain {chain} had height {height} after height {seen}");
+        }
     }
     Ok(())
 }
 
+/// An epoch is over quota only if the operator changed the quota after it was sealed.
 pub(super) fn check_quota(model: &Model) -> Verdict {
     for epoch in model.outcome.epochs.iter().flatten() {
-        let (chain, height) = (epoch.certificate.header.chain, epoch.certificate.header.height);
-        ensure!(!epoch.certificate.inclusion.is_over_quota, "chain {chain} at height {height}");
+        let (header, inclusion) = (&epoch.certificate.header, &epoch.certificate.inclusion);
+        let has_quota_changed = model.registry.get_entries_after(header.registry_version).iter().any(|entry| {
+            entry.update.version <= inclusion.get_checkpoint().registry_version
+                && matches!(entry.update.change, RegistryChange::SetChainQuota { chain, .. } if chain == header.chain)
+        });
+        ensure!(
+            !inclusion.is_over_quota || has_quota_changed,
+            "chain {} at height {}",
+            header.chain,
+            header.height
+        );
     }
     Ok(())
 }

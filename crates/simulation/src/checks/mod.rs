@@ -5,11 +5,12 @@ mod certificates;
 mod ledger;
 mod model;
 mod statuses;
+mod time;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-pub(crate) use model::{list_credits, list_exits};
+pub(crate) use model::{find_exit_epoch, list_credits, list_exits};
 
 use self::model::Model;
 use crate::{Call, Outcome};
@@ -39,6 +40,9 @@ const CHECKS: &[(&str, Check)] = &[
     ("acknowledged claims stay claimed", statuses::check_claim_statuses),
     ("operation statuses move forward", statuses::check_operation_statuses),
     ("expired is final", statuses::check_expiry),
+    ("final errors are final", statuses::check_refusals),
+    ("checkpoint time follows the true time", time::check_checkpoint_times),
+    ("nothing executes long after its expiry", time::check_late_submissions),
     ("final errors are justified", answers::check_errors),
     ("receipts and proofs verify", answers::check_proofs),
     ("balances match the model", ledger::check_balances),

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_messages::chain::ChainReply;
+use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_protocol::{
     Action, Address, CertifiedEpoch, ChainId, Exit, Height, Position, Registry, SignedOperation,
-    TokenId,
+    TokenId, TransferId,
 };
 
-pub(super) use crate::history::{OperationKey, get_operation_key};
-use crate::{Call, Outcome};
+use crate::{Call, CallStart, Outcome};
 
+pub(super) type OperationKey = (ChainId, Address, TransferId);
 pub(super) type ExitKey = (ChainId, Position);
 
 pub(super) struct Model<'a> {
@@ -19,6 +19,8 @@ pub(super) struct Model<'a> {
     /// The registry as it was just before each rotation of the aggregator's key.
     pub registries_before_rotations: Vec<Registry>,
     pub operations: BTreeMap<OperationKey, (Height, &'a SignedOperation)>,
+    /// Every signing that was sent, once for each call.
+    pub submissions: BTreeMap<OperationKey, Vec<(&'a SignedOperation, &'a Call)>>,
     pub exits: BTreeMap<ExitKey, Exit>,
     /// The first credit of each exit, with its height on the destination.
     pub credits: BTreeMap<ExitKey, (Height, Exit)>,
@@ -26,6 +28,10 @@ pub(super) struct Model<'a> {
     pub balances: BTreeMap<(ChainId, Address, TokenId), Vec<(Height, i128)>>,
     /// By chain id, then by a count of calls: the highest height that those calls saw certified.
     acknowledged_heights: Vec<Vec<Height>>,
+}
+
+pub(super) fn get_operation_key(signed: &SignedOperation) -> OperationKey {
+    (signed.operation.chain, signed.compute_sender(), signed.operation.transfer_id)
 }
 
 /// Lists the exits of a chain's `epochs`, which start at height 1.
@@ -58,14 +64,27 @@ pub(crate) fn list_credits(epoch: &CertifiedEpoch) -> impl Iterator<Item = Exit>
     })
 }
 
-/// Returns the highest height that the answer to `call` shows to be certified.
-fn find_certified_height(call: &Call) -> Option<Height> {
+/// Lists the heights that the answer to `call` shows to be certified.
+fn list_certified_heights(call: &Call) -> Vec<(ChainId, Height)> {
     let heights = call.list_certificates().into_iter().map(|certificate| certificate.header.height);
-    heights.max().or(match &call.result {
+    let heights = heights.chain(match &call.result {
         Ok(ChainReply::GetBalances(balances)) => Some(balances.height),
+        Ok(ChainReply::ListHistory(page)) => Some(page.height),
         Ok(ChainReply::GetClaimProof(proof)) => Some(proof.bundle.source.height),
         _ => None,
-    })
+    });
+    heights.map(|height| (call.chain, height)).collect()
+}
+
+/// `epochs` is by chain id.
+pub(crate) fn find_exit_epoch<'a>(
+    epochs: &'a [Vec<CertifiedEpoch>],
+    exit: &Exit,
+) -> Option<&'a CertifiedEpoch> {
+    let epochs = &epochs[exit.source.0 as usize];
+    let count =
+        epochs.partition_point(|epoch| epoch.certificate.header.first_position <= exit.position);
+    epochs[..count].last()
 }
 
 impl<'a> Model<'a> {
@@ -85,6 +104,7 @@ impl<'a> Model<'a> {
             registries_before_rotations,
             operations: BTreeMap::new(),
             exits: exits.map(|exit| ((exit.source, exit.position), exit)).collect(),
+            submissions: BTreeMap::new(),
             credits: BTreeMap::new(),
             balances: BTreeMap::new(),
             acknowledged_heights: vec![vec![Height(0)]; outcome.epochs.len()],
@@ -97,9 +117,21 @@ impl<'a> Model<'a> {
         }
         outcome.epochs.iter().flatten().for_each(|epoch| model.apply_epoch(epoch));
         for call in &outcome.calls {
-            for (chain, heights) in (0..).map(ChainId).zip(&mut model.acknowledged_heights) {
-                let height = (chain == call.chain).then(|| find_certified_height(call)).flatten();
-                heights.push(heights[heights.len() - 1].max(height.unwrap_or_default()));
+            if let ChainRequest::SubmitOperations(request) = &call.request {
+                for signed in &request.operations {
+                    model
+                        .submissions
+                        .entry(get_operation_key(signed))
+                        .or_default()
+                        .push((signed, call));
+                }
+            }
+            for heights in &mut model.acknowledged_heights {
+                heights.push(heights[heights.len() - 1]);
+            }
+            for (chain, height) in list_certified_heights(call) {
+                let highest = model.acknowledged_heights[chain.0 as usize].last_mut();
+                highest.into_iter().for_each(|highest| *highest = height.max(*highest));
             }
         }
         model
@@ -152,20 +184,23 @@ impl<'a> Model<'a> {
 
     /// Returns the highest height of its chain that any client saw certified before `call` began.
     pub fn get_acknowledged_height(&self, call: &Call) -> Height {
-        self.acknowledged_heights[call.chain.0 as usize][call.preceding_count]
+        self.get_height_before(call.chain, call.start)
     }
 
     /// Lists the signings whose refusal would cover `signed`, each with the highest height that any
-    /// client saw certified before it was first sent.
+    /// client saw certified before it was sent.
     pub fn list_covering_signings(
         &self,
         signed: &SignedOperation,
     ) -> impl Iterator<Item = (&SignedOperation, Height)> {
-        let heights = &self.acknowledged_heights[signed.operation.chain.0 as usize];
-        self.outcome.signings[&get_operation_key(signed)]
+        self.submissions[&get_operation_key(signed)]
             .iter()
             .filter(|(other, _)| other.operation.valid_until_ms >= signed.operation.valid_until_ms)
-            .map(|(other, preceding_count)| (other, heights[*preceding_count]))
+            .map(|(other, call)| (*other, self.get_acknowledged_height(call)))
+    }
+
+    pub fn get_height_before(&self, ChainId(chain): ChainId, start: CallStart) -> Height {
+        self.acknowledged_heights[chain as usize][start.call_count]
     }
 }
 

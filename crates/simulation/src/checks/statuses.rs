@@ -48,7 +48,9 @@ fn check_statuses<K: Ord + Copy + Debug>(
             let Some(height) = height else { continue };
             let minimum = if height <= model.get_acknowledged_height(call) {
                 Status::Certified(height)
-            } else if committed_indexes.get(&key).is_some_and(|index| *index < call.preceding_count)
+            } else if committed_indexes
+                .get(&key)
+                .is_some_and(|index| *index < call.start.call_count)
             {
                 Status::Committed(height)
             } else {
@@ -111,17 +113,35 @@ fn list_operation_statuses(call: &Call) -> Vec<(OperationKey, Status)> {
     statuses.collect()
 }
 
-/// An operation that was reported as expired, by an error or by a status, never executes.
-pub(super) fn check_expiry(model: &Model) -> Verdict {
+/// A signing that got a final error never executes, nor does one of its id that expires earlier.
+pub(super) fn check_refusals(model: &Model) -> Verdict {
     check_calls(model, |_, call| {
         for (signed, result) in call.list_operation_results() {
-            if result.as_ref().is_err_and(|error| error.code == ErrorCode::Expired) {
-                let key = get_operation_key(signed);
-                let is_executed =
-                    model.operations.get(&key).is_some_and(|(_, executed)| *executed == signed);
-                ensure!(!is_executed, "{key:?} was refused as expired, and executed");
+            if let Err(error) = result
+                && !error.is_retriable()
+                && let key = get_operation_key(signed)
+                && let Some((height, executed)) = model.operations.get(&key)
+            {
+                let is_other_attempt = match error.code {
+                    ErrorCode::TransferIdConflict => {
+                        executed.operation.action != signed.operation.action
+                    }
+                    _ => executed.operation.valid_until_ms > signed.operation.valid_until_ms,
+                };
+                ensure!(
+                    is_other_attempt,
+                    "{key:?} got {}, and executed at height {height}",
+                    error.code
+                );
             }
         }
+        Ok(())
+    })
+}
+
+/// An operation whose status shows that it has expired never executes.
+pub(super) fn check_expiry(model: &Model) -> Verdict {
+    check_calls(model, |_, call| {
         if let (ChainRequest::GetOperation(request), Ok(ChainReply::GetOperation(status))) =
             (&call.request, &call.result)
             && let OperationStatus::Unknown { certified_timestamp_ms } = *status

@@ -148,32 +148,28 @@ impl FaultInjector<'_> {
         };
         self.record_fault(&format!("disk loss: {name}"));
         self.cluster.log_action(format_args!("  on {node}"));
-        match disk {
-            Some(disk) => {
-                self.cluster.simulation.replace_disk(machine, &disk);
-                self.restart_machine(machine);
-            }
-            None => self.replace_replica(node, machine),
+        let replacement = disk.is_none().then(|| self.replace_replica(node, machine));
+        if let Some(disk) = disk {
+            self.cluster.simulation.replace_disk(machine, &disk);
+            self.restart_machine(machine);
         }
-        let recovery = self
-            .cluster
-            .spawn_task(NodeId::Operator, move |client| wait_for_catch_up(client, node));
+        let recovery = self.cluster.spawn_task(NodeId::Operator, move |client| async move {
+            while replacement.as_ref().is_some_and(|command| !command.is_finished()) {
+                sleep(STATUS_INTERVAL).await;
+            }
+            wait_for_catch_up(client, node).await;
+        });
         self.recoveries.insert(node.get_group().expect("the node is a replica"), recovery);
     }
 
     /// The old incarnation keeps running, cut off for a while or not at all.
-    fn replace_replica(&mut self, node: NodeId, old_machine: MachineId) {
+    fn replace_replica(&mut self, node: NodeId, old_machine: MachineId) -> Task<()> {
         if self.random.random_bool(0.5) {
             let peers = list_replicas(node.get_group().expect("the node is a replica"));
             let peers = self.cluster.list_machines(&peers);
             self.block_temporarily(list_both_directions(vec![old_machine], peers));
         }
-        let machine = self.cluster.add_machine(node);
-        let record = self.cluster.get_record(machine).clone();
-        self.cluster.spawn_task(NodeId::Operator, |client| async move {
-            client.endpoint.get_directory().insert_record(record);
-        });
-        self.schedule_undo(|injector| injector.cluster.publish_records());
+        self.replace_host(node)
     }
 
     /// Returns a copy of the disk of `node`, with one byte of a log segment's records inverted.
@@ -193,13 +189,14 @@ impl FaultInjector<'_> {
 
 /// Returns once `node` has applied all that a leader's log held after the loss, and still has after
 /// the time that a sync takes.
-async fn wait_for_catch_up(client: Client, node: NodeId) {
-    let get_status = async |node| get_replica_status(&client.endpoint, node).await.ok();
+async fn wait_for_catch_up(mut client: Client, node: NodeId) {
     let replicas = list_replicas(node.get_group().expect("the node is a replica"));
     let target_index = loop {
         sleep(STATUS_INTERVAL).await;
-        let statuses = join_all(replicas.iter().copied().map(get_status)).await;
-        let Some(statuses) = statuses.into_iter().collect::<Option<Vec<_>>>() else { continue };
+        client.reload_operator_files();
+        let statuses = replicas.iter().map(|node| get_replica_status(&client.endpoint, *node));
+        let statuses = join_all(statuses).await;
+        let Ok(statuses) = statuses.into_iter().collect::<Result<Vec<_>, _>>() else { continue };
         let latest = statuses
             .iter()
             .max_by_key(|status| (status.term, matches!(status.role, Role::Leader { .. })));
@@ -210,8 +207,9 @@ async fn wait_for_catch_up(client: Client, node: NodeId) {
     let mut confirmation_count = 0;
     while confirmation_count < 2 {
         sleep(STATUS_INTERVAL).await;
-        let status = get_status(node).await;
-        let has_caught_up = status.is_some_and(|status| status.applied_index >= target_index);
+        client.reload_operator_files();
+        let status = get_replica_status(&client.endpoint, node).await;
+        let has_caught_up = status.is_ok_and(|status| status.applied_index >= target_index);
         confirmation_count = if has_caught_up { confirmation_count + 1 } else { 0 };
     }
 }

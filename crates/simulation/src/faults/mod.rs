@@ -2,17 +2,19 @@
 
 mod delays;
 mod disks;
+mod operator;
 mod partitions;
 mod processes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use buttonwood_protocol::{GroupId, NodeId, RegistryChange, RegistryVersion};
+use buttonwood_protocol::{GroupId, NodeId};
 use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
 use buttonwood_transport::testing::list_replicas;
 use rand::{RngExt, SeedableRng};
 
+use self::operator::OperatorState;
 use self::partitions::Links;
 use crate::configuration::choose;
 use crate::{Cluster, Random, Task};
@@ -43,7 +45,13 @@ const FAULTS: &[(&str, usize, Inject)] = &[
     ("disk loss", 3, |injector| injector.lose_any_disk()),
     ("disk loss beside a lagging peer", 2, |injector| injector.lose_acknowledged_entries()),
     ("disk loss beside a stale leader", 2, |injector| injector.lose_vote()),
+    ("delayed connections", 3, |injector| injector.delay_connections()),
+    ("outage of minutes", 1, |injector| injector.stop_network_for_minutes()),
     ("chain paused in the registry", 1, |injector| injector.pause_chain()),
+    ("quota change", 1, |injector| injector.change_quota()),
+    ("token listing", 1, |injector| injector.list_token()),
+    ("checker change", 1, |injector| injector.change_checkers()),
+    ("key rotation", 4, |injector| injector.rotate_key()),
 ];
 
 type Undo = Box<dyn FnOnce(&mut FaultInjector)>;
@@ -60,8 +68,10 @@ pub(crate) struct FaultInjector<'a> {
     backups: BTreeMap<NodeId, Vec<SimulatedDisk>>,
     /// For each group that has lost a disk, the task that ends when that replica has caught up.
     recoveries: BTreeMap<GroupId, Task<()>>,
-    registry_version: RegistryVersion,
-    registry_task: Option<Task<()>>,
+    operator: OperatorState,
+    skewed_aggregator_machines: BTreeSet<MachineId>,
+    /// How much longer faults are injected, for the outages during which nothing ran.
+    outage_duration: Duration,
 }
 
 impl<'a> FaultInjector<'a> {
@@ -75,8 +85,9 @@ impl<'a> FaultInjector<'a> {
             restarting: BTreeSet::new(),
             backups: BTreeMap::new(),
             recoveries: BTreeMap::new(),
-            registry_version: RegistryVersion(0),
-            registry_task: None,
+            operator: OperatorState::default(),
+            skewed_aggregator_machines: BTreeSet::new(),
+            outage_duration: Duration::ZERO,
         }
     }
 
@@ -88,7 +99,7 @@ impl<'a> FaultInjector<'a> {
         let deadline = self.get_elapsed() + duration;
         loop {
             self.run_up_to(max_gap_ms);
-            if self.get_elapsed() >= deadline {
+            if self.get_elapsed() >= deadline + self.outage_duration {
                 return;
             }
             self.take_backup();
@@ -106,9 +117,7 @@ impl<'a> FaultInjector<'a> {
             undo(&mut self);
             self.schedule_restarts();
         }
-        if let Some(task) = self.registry_task {
-            self.cluster.wait_for_task("updating the registry", task);
-        }
+        self.finish_commands();
         for (group, task) in self.recoveries {
             self.cluster.wait_for_task(&format!("recovering a lost disk of {group}"), task);
         }
@@ -123,6 +132,7 @@ impl<'a> FaultInjector<'a> {
             }
             self.cluster.run_tick();
             self.schedule_restarts();
+            self.start_next_command();
             let now = self.get_elapsed();
             while let Some(entry) = self.undos.first_entry().filter(|entry| entry.key().0 <= now) {
                 entry.remove()(self);
@@ -143,7 +153,12 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn schedule_undo(&mut self, undo: impl FnOnce(&mut FaultInjector) + 'static) {
-        let due_at = self.get_elapsed() + Duration::from_millis(self.draw_duration_ms());
+        let delay_ms = self.draw_duration_ms();
+        self.schedule_after(delay_ms, undo);
+    }
+
+    fn schedule_after(&mut self, delay_ms: u64, undo: impl FnOnce(&mut FaultInjector) + 'static) {
+        let due_at = self.get_elapsed() + Duration::from_millis(delay_ms);
         let id = self.allocate_id();
         self.undos.insert((due_at, id), Box::new(undo));
     }
@@ -180,22 +195,5 @@ impl<'a> FaultInjector<'a> {
         };
         self.cluster.log_action(format_args!("  on {node}"));
         self.cluster.get_machine(node)
-    }
-
-    fn pause_chain(&mut self) {
-        let GroupId::Chain(chain) = self.draw_group() else { return };
-        if self.registry_task.as_ref().is_some_and(|task| !task.is_finished()) {
-            return;
-        }
-        let RegistryVersion(version) = self.registry_version;
-        self.registry_version.0 += 2;
-        let duration = Duration::from_millis(self.draw_duration_ms());
-        let build_change = move |is_active| RegistryChange::SetChainActive { chain, is_active };
-        let task = self.cluster.spawn_task(NodeId::Operator, move |client| async move {
-            client.update_registry(RegistryVersion(version + 1), build_change(false)).await;
-            tokio::time::sleep(duration).await;
-            client.update_registry(RegistryVersion(version + 2), build_change(true)).await;
-        });
-        self.registry_task = Some(task);
     }
 }

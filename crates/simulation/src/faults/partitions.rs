@@ -1,12 +1,12 @@
 //! Faults of the network. The operator is never cut off, so it can observe every replica.
 
-use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_protocol::GroupId;
 use buttonwood_runtime::simulation::MachineId;
 use buttonwood_transport::testing::list_replicas;
 use rand::RngExt;
 
 use super::FaultInjector;
-use crate::cluster::GATEWAYS;
+use crate::cluster::{CLIENTS, GATEWAYS};
 use crate::configuration::choose;
 
 /// Pairs of sources and destinations between which traffic is blocked.
@@ -52,8 +52,7 @@ impl FaultInjector<'_> {
     }
 
     fn list_partitionable_machines(&self) -> Vec<MachineId> {
-        let operator = self.cluster.get_machine(NodeId::Operator);
-        self.cluster.programs.keys().copied().filter(|machine| *machine != operator).collect()
+        self.cluster.programs.keys().copied().collect()
     }
 
     pub(super) fn isolate_server(&mut self) {
@@ -61,13 +60,13 @@ impl FaultInjector<'_> {
         self.separate_machines(vec![machine], self.list_partitionable_machines());
     }
 
-    /// One gateway reaches only the old leader, and the other one reaches its successor.
+    /// One client and one gateway reach only the old leader, and the others reach its successor.
     pub(super) fn isolate_leader_from_peers(&mut self) {
         let group = self.draw_group();
         let Some(leader) = self.cluster.find_leader(group) else { return };
         self.cluster.log_action(format_args!("  on {leader}"));
         let peers = Vec::from_iter(list_replicas(group).into_iter().filter(|node| *node != leader));
-        let side = self.cluster.list_machines(&[leader, GATEWAYS[0]]);
+        let side = self.cluster.list_machines(&[leader, CLIENTS[0], GATEWAYS[0]]);
         self.block_temporarily(list_both_directions(side, self.cluster.list_machines(&peers)));
         // A reset makes the followers campaign early, while the old leader's lease still runs.
         if self.random.random_bool(0.5) {
@@ -87,8 +86,11 @@ impl FaultInjector<'_> {
         let group = self.draw_group();
         let Some(leader) = self.cluster.find_leader(group) else { return };
         self.cluster.log_action(format_args!("  on {leader}"));
-        let steps =
-            [self.cluster.list_checkers(), list_replicas(GroupId::Aggregator), GATEWAYS.into()];
+        let steps = [
+            self.cluster.list_checkers(),
+            list_replicas(GroupId::Aggregator),
+            [CLIENTS, GATEWAYS].concat(),
+        ];
         let others = self.cluster.list_machines(&choose(&mut self.random, &steps));
         let machine = self.cluster.get_machine(leader);
         self.separate_machines(vec![machine], others);

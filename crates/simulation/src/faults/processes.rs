@@ -1,15 +1,20 @@
 //! Faults of processes and machines: crashes, power losses, pauses and wrong clocks.
 
-use buttonwood_protocol::NodeId;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use buttonwood_protocol::{GroupId, NodeId};
 use buttonwood_runtime::simulation::{Failure, MachineId, ProcessStatus};
 use buttonwood_transport::testing::list_replicas;
 use rand::RngExt;
 
 use super::partitions::list_both_directions;
 use super::{FaultInjector, STEP_TIMEOUT_MS};
+use crate::cluster::CLIENTS;
 use crate::configuration::choose;
 
 const MAX_CLOCK_OFFSET_MS: i64 = 12 * 3_600_000;
+const OUTAGE_SECONDS: RangeInclusive<u64> = 30..=180;
 /// About the disk operations of one flush or snapshot.
 const MAX_OPERATIONS_BEFORE_CRASH: u64 = 24;
 
@@ -88,6 +93,22 @@ impl FaultInjector<'_> {
         self.fail_nodes(&self.cluster.list_servers(), Failure::PowerLoss);
     }
 
+    /// Every process is paused or loses power, the clients' too, and then runs again.
+    pub(super) fn stop_network_for_minutes(&mut self) {
+        if self.random.random_bool(0.5) {
+            self.cut_network_power();
+        }
+        let mut machines = self.cluster.list_machines(&self.cluster.list_servers());
+        machines.extend(self.cluster.list_machines(&CLIENTS));
+        let simulation = &mut self.cluster.simulation;
+        machines.retain(|machine| simulation.get_status(*machine) == ProcessStatus::Running);
+        let duration = Duration::from_secs(self.random.random_range(OUTAGE_SECONDS));
+        machines.iter().for_each(|machine| simulation.set_paused(*machine, true));
+        simulation.run_for(duration);
+        machines.iter().for_each(|machine| simulation.set_paused(*machine, false));
+        self.outage_duration += duration;
+    }
+
     fn fail_nodes(&mut self, nodes: &[NodeId], failure: Failure) {
         for machine in self.cluster.list_machines(nodes) {
             self.cluster.simulation.fail_machine(machine, failure);
@@ -121,10 +142,13 @@ impl FaultInjector<'_> {
         self.schedule_undo(move |injector| injector.unblock_links(partition));
     }
 
-    /// The clock stays wrong, because no promise depends on it.
+    /// The clock stays wrong.
     pub(super) fn skew_clock(&mut self) {
         let machine = self.draw_server();
         let offset_ms = self.random.random_range(-MAX_CLOCK_OFFSET_MS..=MAX_CLOCK_OFFSET_MS);
         self.cluster.simulation.set_clock_offset_ms(machine, offset_ms);
+        if self.cluster.get_record(machine).record.node.get_group() == Some(GroupId::Aggregator) {
+            self.skewed_aggregator_machines.insert(machine);
+        }
     }
 }

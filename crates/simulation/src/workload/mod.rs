@@ -2,6 +2,7 @@
 //! the final state which answers were right.
 
 mod reads;
+mod refusals;
 mod writes;
 
 use std::sync::Arc;
@@ -13,10 +14,10 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::cluster::GATEWAYS;
+use crate::cluster::CLIENTS;
 use crate::{Client, Cluster, Target, Task};
 
-/// For each gateway.
+/// For each client.
 const MEAN_REQUEST_INTERVAL_MS: u64 = 50;
 const REQUESTS_PER_WRITE: u64 = 5;
 
@@ -44,9 +45,9 @@ pub struct Workload {
 impl Workload {
     pub fn start(cluster: &Cluster) -> Self {
         let (is_stopped, knowledge) = (Arc::<AtomicBool>::default(), Arc::default());
-        let tasks = GATEWAYS.map(|gateway| {
+        let tasks = CLIENTS.map(|node| {
             let (is_stopped, knowledge) = (is_stopped.clone(), Arc::clone(&knowledge));
-            cluster.spawn_task(gateway, |client| Generator { client, knowledge }.run(is_stopped))
+            cluster.spawn_task(node, |client| Generator { client, knowledge }.run(is_stopped))
         });
         Self { is_stopped, tasks: tasks.into() }
     }
@@ -70,7 +71,9 @@ impl Generator {
         let mut writes = JoinSet::new();
         while !is_stopped.load(Ordering::Relaxed) {
             if self.draw_one_in(REQUESTS_PER_WRITE) {
-                writes.spawn(self.clone().run_write());
+                let target = if self.draw_one_in(3) { Target::Leader } else { Target::Gateway };
+                let client = self.client.with_retry_target(target);
+                writes.spawn(Self { client, ..self.clone() }.run_write());
             } else {
                 tokio::spawn(self.clone().run_read());
             }
@@ -95,8 +98,13 @@ impl Generator {
         ChainId(self.draw_index(self.client.network.chain_geneses.len()) as u32)
     }
 
-    fn draw_replica(&self) -> Target {
-        Target::Replica(self.draw_index(REPLICA_COUNT.into()) as u8)
+    /// Draws the target of a call that is sent once. A replica may be a stale leader.
+    fn draw_target(&self) -> Target {
+        match self.client.draw_below(6) {
+            0 => Target::Leader,
+            1 | 2 => Target::Gateway,
+            _ => Target::Replica(self.draw_index(REPLICA_COUNT.into()) as u8),
+        }
     }
 
     /// Prefers the latest `items`, whose state is still changing.

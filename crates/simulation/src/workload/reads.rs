@@ -1,20 +1,33 @@
-//! Reads of every kind, each sent once, to the leader or to a replica that may be a stale one.
+//! Reads of every kind, each sent once, to a gateway, the leader or a replica that may be stale.
 
 use buttonwood_messages::chain::{
     ChainRequest, GetBalances, GetCertificate, GetClaim, GetClaimProof, GetExitStatus,
     GetOperation, ReadEpochs, ReadTransfers,
 };
-use buttonwood_protocol::{ChainId, Height, REPLICA_COUNT, TransferKind};
+use buttonwood_messages::listing::{EntryKind, ListHistory, Order};
+use buttonwood_protocol::{ChainId, Height, TransferKind};
 
 use super::Generator;
 use crate::{Target, get_token};
 
 impl Generator {
     pub(super) async fn run_read(self) {
-        let Some((chain, request)) = self.draw_read() else {
-            return self.client.read_checkpoint(self.draw_index(REPLICA_COUNT.into())).await;
-        };
-        let target = if self.draw_one_in(2) { Target::Leader } else { self.draw_replica() };
+        let mut target = self.draw_target();
+        let read = self.draw_read();
+        // A read that follows the network's status at once must cover the heights in it.
+        if read.is_none() || self.draw_one_in(8) {
+            self.client.read_checkpoint(self.draw_target()).await;
+        }
+        let Some((chain, request)) = read else { return };
+        let has_public_call = !matches!(
+            request,
+            ChainRequest::GetExitStatus(_)
+                | ChainRequest::ReadTransfers(_)
+                | ChainRequest::ReadEpochs(_)
+        );
+        if matches!(target, Target::Gateway) && !has_public_call {
+            target = Target::Leader;
+        }
         drop(self.client.send_request(chain, target, request).await);
     }
 
@@ -26,7 +39,7 @@ impl Generator {
             true => self.draw_item(&knowledge.acknowledged_claims),
             false => draw_exit().map(|(exit, _)| exit),
         };
-        Some(match self.client.draw_below(16) {
+        Some(match self.client.draw_below(17) {
             0..=2 => {
                 let exit = draw_claim()?;
                 (exit.destination, GetClaim { source: exit.source, position: exit.position }.into())
@@ -63,6 +76,17 @@ impl Generator {
                     true => (exit.source, ReadTransfers { kind, from_height }.into()),
                     false => (exit.source, ReadEpochs { from_height, max_count: 2 }.into()),
                 }
+            }
+            15 => {
+                let (kinds, order) = (EntryKind::ALL.into(), Order::NewestFirst);
+                let call = ListHistory {
+                    wallet: self.draw_wallet(),
+                    kinds,
+                    order,
+                    after: None,
+                    max_count: 4,
+                };
+                (self.draw_chain(), call.into())
             }
             _ => return None,
         })

@@ -16,7 +16,10 @@ use crate::network::{MAX_PAYMENT_AMOUNT, WALLET_COUNT};
 const BURST_OPERATION_COUNT: usize = 8;
 const MAX_BATCH_OUTPUTS: usize = 8;
 const MAX_SHORT_EXPIRY_MS: u64 = 3_000;
-const MAX_REPEAT_DELAY_MS: u64 = 4_000;
+/// Some operations expired this long ago, as those that were signed before an outage have.
+const MAX_EXPIRY_AGE_MS: u64 = 60_000;
+pub(super) const VALIDITY_MS: u64 = 600_000;
+pub(super) const MAX_REPEAT_DELAY_MS: u64 = 4_000;
 
 impl Generator {
     pub(super) async fn run_write(self) {
@@ -26,6 +29,9 @@ impl Generator {
             && !std::mem::replace(&mut self.knowledge.lock().has_sent_burst, true)
         {
             return self.send_burst(chain).await;
+        }
+        if self.draw_one_in(12) {
+            return self.resend_after_funding(chain).await;
         }
         let count = if self.draw_one_in(5) { 3 } else { 1 };
         let mut operations = Vec::from_iter((0..count).map(|_| self.draw_operation(chain)));
@@ -57,7 +63,7 @@ impl Generator {
         match self.client.draw_below(8) {
             0 | 1 => {
                 let call = SubmitOperations { operations };
-                drop(self.client.call_chain(chain, self.draw_replica(), call).await);
+                drop(self.client.call_chain(chain, self.draw_target(), call).await);
             }
             2 => drop(self.client.submit_operations(operations).await),
             3 => {
@@ -72,7 +78,7 @@ impl Generator {
         }
     }
 
-    async fn transfer(&self, operations: Vec<SignedOperation>) {
+    pub(super) async fn transfer(&self, operations: Vec<SignedOperation>) {
         let receipts = self.client.submit_operations(operations).await;
         let claims = receipts.iter().flat_map(|receipt| {
             (0..receipt.get_exits().len()).map(move |index| self.claim_exit(receipt, index))
@@ -108,7 +114,7 @@ impl Generator {
             if self.draw_one_in(2) {
                 self.sleep_up_to(if self.draw_one_in(2) { 10 } else { MAX_REPEAT_DELAY_MS }).await;
                 let call = SubmitClaim { bundle: bundle.clone() };
-                drop(self.client.call_chain(exit.destination, self.draw_replica(), call).await);
+                drop(self.client.call_chain(exit.destination, self.draw_target(), call).await);
             }
         };
         tokio::join!(biased; claim, duplicate);
@@ -134,14 +140,16 @@ impl Generator {
             _ => Action::Withdraw { outputs: vec![self.draw_output(chain)] },
         };
         let now_ms = self.client.endpoint.get_host().get_unix_time_ms();
-        let valid_until_ms = match self.draw_one_in(5) {
-            true => now_ms + MAX_SHORT_EXPIRY_MS / 4 - self.client.draw_below(MAX_SHORT_EXPIRY_MS),
-            false => u64::MAX,
+        let valid_until_ms = match self.client.draw_below(10) {
+            0 | 1 => now_ms + MAX_SHORT_EXPIRY_MS / 2 - self.client.draw_below(MAX_SHORT_EXPIRY_MS),
+            2 => now_ms - self.client.draw_below(MAX_EXPIRY_AGE_MS),
+            3 | 4 => u64::MAX,
+            _ => now_ms + VALIDITY_MS,
         };
         self.client.sign_action(chain, wallet_index, valid_until_ms, action)
     }
 
-    fn draw_output(&self, source: ChainId) -> Output {
+    pub(super) fn draw_output(&self, source: ChainId) -> Output {
         let chain_count = self.client.network.chain_geneses.len();
         let offset = 1 + self.draw_index(chain_count - 1) as u32;
         Output {
@@ -153,7 +161,7 @@ impl Generator {
         }
     }
 
-    fn draw_wallet(&self) -> Address {
+    pub(super) fn draw_wallet(&self) -> Address {
         self.client.get_wallet(self.draw_index(WALLET_COUNT))
     }
 

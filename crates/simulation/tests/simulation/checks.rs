@@ -8,13 +8,17 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{CertifiedEpoch, Height, NodeId, SignedOperation};
 use buttonwood_simulation::checks::{list_invariants, list_violations};
-use buttonwood_simulation::{Call, CheckpointRead, Cluster, Configuration, Outcome, Workload};
+use buttonwood_simulation::{
+    Call, CallStart, CheckpointRead, Cluster, Configuration, Outcome, Workload,
+};
 
 use crate::support::*;
 
+const HOUR_MS: u64 = 3_600_000;
+
 fn append_call(outcome: &mut Outcome, template: &Call, request: ChainRequest, reply: ChainReply) {
-    let preceding_count = outcome.calls.len();
-    outcome.calls.push(Call { preceding_count, request, result: Ok(reply), ..template.clone() });
+    let start = CallStart { call_count: outcome.calls.len(), ..template.start };
+    outcome.calls.push(Call { start, request, result: Ok(reply), ..template.clone() });
 }
 
 fn find_epoch(outcome: &mut Outcome, is_match: fn(&CertifiedEpoch) -> bool) -> &mut CertifiedEpoch {
@@ -23,8 +27,9 @@ fn find_epoch(outcome: &mut Outcome, is_match: fn(&CertifiedEpoch) -> bool) -> &
 
 fn find_acknowledged_operation(outcome: &Outcome) -> (Call, SignedOperation) {
     let find_operation = |call: &Call| {
-        let (signed, _) =
-            call.list_operation_results().into_iter().find(|(_, result)| result.is_ok())?;
+        let (signed, _) = call.list_operation_results().into_iter().find(|(signed, result)| {
+            result.is_ok() && signed.operation.valid_until_ms < u64::MAX
+        })?;
         Some((call.clone(), signed.clone()))
     };
     outcome.calls.iter().find_map(find_operation).unwrap()
@@ -65,9 +70,11 @@ fn break_invariant(invariant: &str, outcome: &mut Outcome) {
         "one checkpoint a sequence" => {
             let mut checkpoint = *call.list_certificates()[0].inclusion.get_checkpoint();
             checkpoint.header_count += 1;
-            outcome.checkpoints.push(CheckpointRead { preceding_count: 0, checkpoint });
+            outcome
+                .checkpoints
+                .push(CheckpointRead { checkpoint, ..outcome.checkpoints[0].clone() });
         }
-        "checkpoints in order" => outcome.checkpoints[0].preceding_count = outcome.calls.len(),
+        "checkpoints in order" => outcome.checkpoints[0].start.call_count = outcome.calls.len(),
         "heights in order" => get_last_balances(outcome).height = Height(1),
         "never over quota" => outcome.epochs[0][0].certificate.inclusion.is_over_quota = true,
         "one credit a position" => {
@@ -81,16 +88,22 @@ fn break_invariant(invariant: &str, outcome: &mut Outcome) {
             let request = GetClaim { source: exit.source, position: exit.position };
             append_call(outcome, &call, request.into(), ChainReply::GetClaim(None));
         }
-        "operation statuses move forward" => {
+        "operation statuses move forward" | "expired is final" => {
             let request = GetOperation {
                 sender: signed.compute_sender(),
                 transfer_id: signed.operation.transfer_id,
             };
-            let status = OperationStatus::Unknown { certified_timestamp_ms: 0 };
+            let status = OperationStatus::Unknown { certified_timestamp_ms: u64::MAX };
             append_call(outcome, &call, request.into(), ChainReply::GetOperation(status));
         }
-        "expired is final" => {
-            append_call(outcome, &call, resubmission.into(), refuse(ErrorCode::Expired))
+        "final errors are final" => {
+            append_call(outcome, &call, resubmission.into(), refuse(ErrorCode::InsufficientBalance))
+        }
+        "checkpoint time follows the true time" => {
+            outcome.checkpoints[0].start.elapsed_ms += HOUR_MS
+        }
+        "nothing executes long after its expiry" => {
+            outcome.calls.iter_mut().for_each(|call| call.start.elapsed_ms += HOUR_MS);
         }
         "final errors are justified" => {
             append_call(outcome, &call, resubmission.into(), refuse(ErrorCode::TransferIdConflict));
@@ -121,7 +134,8 @@ fn every_check_catches_a_violation_of_its_invariant() {
     let workload = Workload::start(&cluster);
     cluster.simulation.run_for(4 * SECOND);
     workload.finish(&mut cluster);
-    let outcome = settle_and_check(&mut cluster);
+    let outcome = Outcome { has_accurate_time: true, ..settle_and_check(&mut cluster) };
+    assert!(list_violations(&outcome).is_empty());
     for invariant in list_invariants() {
         let mut altered = outcome.clone();
         break_invariant(invariant, &mut altered);
