@@ -18,6 +18,8 @@ pub(crate) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// After this, network information is answered from what the node knows, so that a client can
 /// connect while the aggregator is down.
 const INFO_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// A gateway that has just started would otherwise report no undelivered exit.
+const FIRST_SURVEY_TIMEOUT: Duration = Duration::from_secs(6);
 
 impl Gateway {
     /// Callers share a fetch that started after they called, so no gateway shows an earlier state
@@ -33,7 +35,18 @@ impl Gateway {
     ) -> Result<NetworkHealth, ApiError> {
         let status = Arc::unwrap_or_clone(self.fetch_network_status().await?);
         let mut health = NetworkHealth::from(status);
-        self.replica_reports.add_reports(&*self.backend, &mut health, scope).await;
+        let wait_for_survey = async {
+            if scope != proto::ReplicaScope::REPLICA_SCOPE_NONE
+                && self.backend.get_hub_context().is_some()
+            {
+                let mut survey = self.survey.subscribe();
+                drop(timeout(FIRST_SURVEY_TIMEOUT, survey.wait_for(Option::is_some)).await);
+            }
+        };
+        tokio::join!(
+            self.replica_reports.add_reports(&*self.backend, &mut health, scope),
+            wait_for_survey
+        );
         health.survey = self.survey.borrow().clone().unwrap_or_default();
         Ok(health)
     }

@@ -55,11 +55,13 @@ async fn fetch_summary(gateway: &Gateway) -> Result<Value, String> {
     let checkpoint = &health.status.checkpoint.checkpoint;
     let [exits_per_second, claims_per_second] = health.status.sum_recent_counts().compute_rates();
     let chains = health.status.chains.iter().map(|chain| summarize_chain(&health, chain));
+    let problems = health.list_network_problems().into_iter();
     Ok(json!({
         "sequence": checkpoint.sequence,
         "timeMs": checkpoint.time_ms,
         "exitsPerSecond": exits_per_second,
         "claimsPerSecond": claims_per_second,
+        "problems": Vec::from_iter(problems.map(|problem| problem.cause)),
         "chains": Vec::from_iter(chains),
     }))
 }
