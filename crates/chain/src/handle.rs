@@ -127,12 +127,13 @@ impl ChainHandle {
     async fn get_status(&self) -> ReplicaStatus {
         let state = self.chain.replica.lock_state().await;
         let (header, progress) = (state.machine.get_header(), self.chain.progress.lock().clone());
-        let role = self.chain.replica.watch_role().borrow().clone();
+        let replica = self.chain.replica.get_status();
+        let readiness = replica.check_readiness();
         ReplicaStatus {
             node: self.chain.context.endpoint.get_node_id(),
             is_sequencer: matches!(*self.phase.borrow(), Phase::Sequencing(_)),
-            role: role.to_string(),
-            is_participating: matches!(role, Role::Leader { .. }) || get_leader(&role).is_some(),
+            is_participating: readiness.is_ok(),
+            role: readiness.err().unwrap_or_else(|| replica.role.to_string()),
             is_refused: progress.problem.as_ref().is_some_and(|problem| problem.is_refusal),
             problem: progress.problem.map(|problem| problem.message),
             committed_height: header.height,

@@ -126,3 +126,17 @@ async fn a_leader_whose_directory_is_deleted_stops_and_then_catches_up() {
     }
     network.check_balances(40, 40).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_that_no_peer_can_repair_shows_in_the_status() {
+    let network = start_flushed_network().await;
+    for node in list_replicas(SOURCE) {
+        let path = get_first_generation(&network, node).join("archive-00000000");
+        File::options().write(true).open(path).unwrap().write_all_at(b"corrupt", 10).unwrap();
+    }
+    wait_until("the scan has found it", || {
+        network.run_text("status --replicas").stdout.contains("is repairing its archive")
+    });
+    assert_eq!(network.run("status --check --replicas").exit_code, Some(6));
+    settle_transfers(&network, 1).await;
+}
