@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use buttonwood_messages::health::{MAX_HEALTHY_LAG_MS, NetworkProblem, NetworkProblemKind};
+use buttonwood_messages::recovery::Halt;
 
 use crate::service::Aggregator;
 
@@ -12,6 +13,13 @@ impl Aggregator {
         let mut problems = Vec::new();
         if self.check_role().is_err() {
             return problems;
+        }
+        if let Some(halt) = self.guard.get_halt() {
+            let kind = match halt {
+                Halt::Restored => NetworkProblemKind::AggregatorRestored,
+                Halt::UnknownCheckpoint { .. } => NetworkProblemKind::AggregatorHalted,
+            };
+            return vec![NetworkProblem { kind, cause: halt.to_string() }];
         }
         let machine = &self.replica.lock_state().await.machine;
         // The chains' lag is in checkpoint time, which stands still without checkpoints.

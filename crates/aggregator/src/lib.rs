@@ -12,6 +12,7 @@ mod machine;
 mod metrics;
 mod pacer;
 mod proposer;
+mod recovery;
 mod round;
 mod service;
 mod settings;
@@ -29,11 +30,13 @@ use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{GroupId, NodeId};
 use buttonwood_replication::{Replica, ReplicationError};
 use buttonwood_storage::DataDirectory;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::clock_service::ReplicaClocks;
 use crate::machine::Machine;
 use crate::proposer::{MAX_QUEUED_REQUESTS, Proposer};
+use crate::recovery::RestoreGuard;
+pub use crate::recovery::{ChainCut, Cut, read_cut};
 use crate::service::Aggregator;
 pub use crate::settings::AggregatorSettings;
 
@@ -79,11 +82,17 @@ pub async fn start(
     }
     let (genesis, registry) = (genesis.clone(), context.registry.clone());
     let host = context.get_host().clone();
-    let load = move |store: &mut _| Machine::load(&genesis, store, registry.clone(), host.clone());
-    let replica = Replica::start(endpoint, directory, settings.replication.clone(), load).await?;
+    let (halt_sender, halt) = watch::channel(None);
+    let load = move |store: &mut _| {
+        Machine::load(&genesis, store, registry.clone(), host.clone(), halt_sender.clone())
+    };
+    let replica =
+        Replica::start(endpoint, directory.clone(), settings.replication.clone(), load).await?;
+    let guard = RestoreGuard::start(endpoint, replica.clone(), directory, halt);
 
     let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
-    let aggregator = Aggregator::new(&context, replica.clone(), keys, settings, request_sender);
+    let aggregator =
+        Aggregator::new(&context, replica.clone(), guard, keys, settings, request_sender);
     let aggregator = Arc::new(aggregator);
     let clocks = ReplicaClocks::start(endpoint, index);
     tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());

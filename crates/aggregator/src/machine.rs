@@ -1,14 +1,16 @@
 //! Connects [`AggregatorState`] to Raft.
 
+use buttonwood_messages::recovery::Halt;
 use buttonwood_node::RegistryCache;
 use buttonwood_protocol::{Genesis, decode};
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
 use buttonwood_storage::Store;
+use tokio::sync::watch;
 
 use crate::clock::{CheckpointClock, CheckpointStreak};
 use crate::metrics::CertificateGaps;
-use crate::state::AggregatorState;
+use crate::state::{AggregatorState, Proposal, RecoveryCommand};
 
 pub struct Machine {
     pub state: AggregatorState,
@@ -17,6 +19,8 @@ pub struct Machine {
     pub streak: Option<CheckpointStreak>,
     /// The copy that the node authenticates peers with, and serves to other nodes.
     node_registry: RegistryCache,
+    /// Publishes the halt of `state`.
+    halt: watch::Sender<Option<Halt>>,
     /// Not replicated.
     pub certificate_gaps: CertificateGaps,
 }
@@ -27,12 +31,19 @@ impl Machine {
         store: &Store,
         node_registry: RegistryCache,
         host: Host,
+        halt: watch::Sender<Option<Halt>>,
     ) -> Self {
         let state = AggregatorState::load(genesis, store);
         let certificate_gaps = CertificateGaps::default();
-        let machine = Self { state, host, streak: None, node_registry, certificate_gaps };
+        let machine = Self { state, host, streak: None, node_registry, halt, certificate_gaps };
         machine.share_registry();
+        machine.share_halt();
         machine
+    }
+
+    fn share_halt(&self) {
+        let halt = self.state.get_halt();
+        self.halt.send_if_modified(|shared| std::mem::replace(shared, halt) != halt);
     }
 
     fn share_registry(&self) {
@@ -51,12 +62,40 @@ impl Machine {
     }
 }
 
-impl StateMachine for Machine {
-    /// Whether the proposal became a checkpoint.
+fn decode_proposal(command: &[u8]) -> Proposal {
+    decode(command).expect("a committed command of no other kind is a checkpoint proposal")
+}
+
+/// For the replay of a backup, outside any node.
+impl StateMachine for AggregatorState {
     type Output = bool;
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> bool {
-        let proposal = decode(command).expect("a committed command is a checkpoint proposal");
+        match RecoveryCommand::from_bytes(command) {
+            Some(command) => self.apply_recovery_command(store, command),
+            None => self.apply_proposal(store, decode_proposal(command)),
+        }
+    }
+
+    fn prepare_flush(&mut self, store: &mut Store) {
+        self.save_chains(store);
+    }
+}
+
+impl StateMachine for Machine {
+    /// Whether the command took effect.
+    type Output = bool;
+
+    fn apply(&mut self, store: &mut Store, command: &[u8]) -> bool {
+        if let Some(command) = RecoveryCommand::from_bytes(command) {
+            let is_applied = self.state.apply_recovery_command(store, command);
+            // Checkpoint time stands still during a halt, as during an outage.
+            self.streak.take_if(|_| is_applied);
+            self.share_registry();
+            self.share_halt();
+            return is_applied;
+        }
+        let proposal = decode_proposal(command);
         self.certificate_gaps.record_proposal(&self.state, &proposal);
         let is_applied = self.state.apply_proposal(store, proposal);
         if is_applied {

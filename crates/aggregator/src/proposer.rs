@@ -62,7 +62,7 @@ impl Proposer {
         requests: mpsc::Receiver<Request>,
         clocks: Arc<ReplicaClocks>,
     ) -> Self {
-        Self { role: aggregator.replica.watch_role(), aggregator, requests, clocks }
+        Self { role: aggregator.guard.watch_signing_role(), aggregator, requests, clocks }
     }
 
     pub async fn run(mut self) {

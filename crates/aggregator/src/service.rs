@@ -24,6 +24,7 @@ use crate::AggregatorSettings;
 use crate::limiters::{HeaderLimiter, ReadLimiter};
 use crate::machine::Machine;
 use crate::proposer::Request;
+use crate::recovery::RestoreGuard;
 use crate::signer::Signer;
 use crate::state::StateView;
 use crate::submission::Submission;
@@ -37,6 +38,7 @@ const BASE_READ_UNITS: u64 = 4;
 pub struct Aggregator {
     pub context: NodeContext,
     pub replica: Replica<Machine>,
+    pub guard: Arc<RestoreGuard>,
     pub settings: AggregatorSettings,
     pub signer: Signer,
     pub verifier: Arc<Verifier>,
@@ -50,8 +52,18 @@ pub struct Aggregator {
     read_limiter: Mutex<ReadLimiter>,
 }
 
-fn build_redirect(NotLeader { leader }: NotLeader) -> AggregatorError {
+pub fn build_redirect(NotLeader { leader }: NotLeader) -> AggregatorError {
     AggregatorError::NotLeader { leader }
+}
+
+fn is_refused_during_halt(request: &AggregatorRequest) -> bool {
+    use AggregatorRequest::*;
+    matches!(request, SubmitHeaders(_) | ForwardHeaders(_) | GetChain(_) | SetTime(_))
+}
+
+fn is_only_for_operator(request: &AggregatorRequest) -> bool {
+    use AggregatorRequest::*;
+    matches!(request, UpdateRegistry(_) | SetTime(_) | DeclareLoss(_) | AcceptLoss(_))
 }
 
 /// Returns the read units of `reply`.
@@ -60,6 +72,7 @@ fn count_reply_units(reply: &AggregatorReply) -> usize {
         AggregatorReply::GetChain(view) => view.inclusions.len(),
         AggregatorReply::GetRegistry(entries) => entries.len() / 4,
         AggregatorReply::GetNetworkStatus(status) => status.chains.len() / 2,
+        AggregatorReply::GetRecoveryStatus(status) => status.certified_heights.len() / 64,
         _ => 0,
     }
 }
@@ -68,6 +81,7 @@ impl Aggregator {
     pub fn new(
         context: &NodeContext,
         replica: Replica<Machine>,
+        guard: Arc<RestoreGuard>,
         keys: Keyring,
         settings: AggregatorSettings,
         requests: mpsc::Sender<Request>,
@@ -76,6 +90,7 @@ impl Aggregator {
             context: context.clone(),
             role: replica.watch_role(),
             replica,
+            guard,
             header_limiter: Mutex::new(HeaderLimiter::new(&settings)),
             settings,
             signer: Signer::new(keys),
@@ -115,6 +130,14 @@ impl Aggregator {
         request: AggregatorRequest,
     ) -> Result<AggregatorReply, AggregatorError> {
         self.check_role()?;
+        let halt = self.guard.wait_until_checked().await?;
+        if let Some(halt) = halt.filter(|_| is_refused_during_halt(&request)) {
+            return Err(AggregatorError::Halted(halt));
+        }
+        if caller != NodeId::Operator && is_only_for_operator(&request) {
+            let cause = format!("only the operator may make this call, not {caller}");
+            return Err(AggregatorError::PermissionDenied(cause));
+        }
         match request {
             AggregatorRequest::SubmitHeaders(call) => {
                 let chain = caller.get_chain().ok_or_else(|| {
@@ -126,11 +149,32 @@ impl Aggregator {
                 let chain = self.authenticate_forwarded(caller, &call);
                 self.submit_headers(chain, call.headers).await.map(AggregatorReply::ForwardHeaders)
             }
+            AggregatorRequest::GetRecoveryStatus(_) => {
+                let read = |view: &StateView| Ok(view.state.build_recovery_status());
+                self.read_state(caller, read, AggregatorReply::GetRecoveryStatus).await
+            }
+            AggregatorRequest::ReportCheckpoint(call) => {
+                self.report_checkpoint(caller, call.checkpoint).await
+            }
+            AggregatorRequest::DeclareLoss(_) => self
+                .guard
+                .declare_loss()
+                .await
+                .map(AggregatorReply::DeclareLoss)
+                .map_err(build_redirect),
+            AggregatorRequest::AcceptLoss(call) => {
+                let result = self.update_registry_during_halt(call.update, true).await;
+                result.map(AggregatorReply::AcceptLoss)
+            }
+            AggregatorRequest::UpdateRegistry(call) if halt.is_some() => {
+                let result = self.update_registry_during_halt(call.update, false).await;
+                result.map(AggregatorReply::UpdateRegistry)
+            }
             AggregatorRequest::UpdateRegistry(call) => {
-                self.update_registry(caller, call.update).await.map(AggregatorReply::UpdateRegistry)
+                self.update_registry(call.update).await.map(AggregatorReply::UpdateRegistry)
             }
             AggregatorRequest::SetTime(call) => {
-                self.set_time(caller, call.time_ms).await.map(AggregatorReply::SetTime)
+                self.set_time(call.time_ms).await.map(AggregatorReply::SetTime)
             }
             AggregatorRequest::GetChain(call) => {
                 self.wait_for_recent_checkpoint().await?;
@@ -240,13 +284,8 @@ impl Aggregator {
 
     async fn update_registry(
         &self,
-        caller: NodeId,
         update: RegistryUpdate,
     ) -> Result<RegistryVersion, AggregatorError> {
-        if caller != NodeId::Operator {
-            let cause = format!("only the operator may update the registry, not {caller}");
-            return Err(AggregatorError::PermissionDenied(cause));
-        }
         let (reply, receiver) = oneshot::channel();
         self.call_proposer(Request::Update(update, reply), receiver).await
     }
@@ -262,7 +301,7 @@ impl Aggregator {
     }
 
     /// Runs `read` on a state that was current at some time during this call.
-    async fn read_state<T>(
+    pub async fn read_state<T>(
         &self,
         caller: NodeId,
         read: impl FnOnce(&StateView) -> Result<T, AggregatorError>,

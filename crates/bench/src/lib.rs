@@ -9,6 +9,7 @@ pub mod faults;
 pub mod history;
 pub mod load;
 mod output_file;
+pub mod recovery_drill;
 pub mod report;
 pub mod run;
 pub mod scenario;

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use buttonwood_bench::check::check_history;
 use buttonwood_bench::faults::{SkewedNodeOptions, run_skewed_node};
+use buttonwood_bench::recovery_drill::{DrillOptions, run_drill};
 use buttonwood_bench::run::{
     JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, RunOptions, join_run,
     mark_fault, monitor_host, prepare_deployment, run_benchmark,
@@ -39,6 +40,8 @@ enum Command {
     Monitor(MonitorOptions),
     /// Records the start or end of a fault that you perform during a `run`.
     MarkFault(MarkFaultOptions),
+    /// Backs up a network under load, deletes every disk, recovers it and checks the result.
+    RecoveryDrill(DrillOptions),
     /// Checks the history of an earlier run.
     CheckHistory {
         /// The run's output directory.
@@ -82,6 +85,10 @@ fn execute_command(command: Command) -> anyhow::Result<bool> {
             let deployment = prepare_deployment(&options)?;
             let (node_count, root) = (deployment.list_nodes().len(), deployment.get_root());
             println!("wrote {node_count} nodes to {}", root.display());
+            Ok(true)
+        }
+        Command::RecoveryDrill(options) => {
+            println!("{:#}", run_drill(&options)?);
             Ok(true)
         }
         Command::Join(options) => join_run(options).map(|()| true),

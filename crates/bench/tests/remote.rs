@@ -119,3 +119,18 @@ fn two_load_machines_check_a_cluster_with_spam_and_an_operators_fault() {
     assert!(report["cpu_seconds"]["aggregator"].as_f64().unwrap() > 0.0);
     workspace.run_command("check-history result", 0);
 }
+
+#[test]
+fn network_that_was_backed_up_under_load_recovers_from_the_loss_of_every_disk() {
+    let workspace = Workspace::new();
+    let load = "--scenario peak --scale 0.02 --rate 200 --duration-s 20";
+    workspace
+        .run_command(&format!("recovery-drill {load} --host-count 4 --output-directory drill"), 0);
+    let report: serde_json::Value =
+        serde_json::from_str(&workspace.read_file("drill/drill.json")).unwrap();
+    assert!(report["kept_exit_count"].as_u64().unwrap() > 0, "{report}");
+    assert!(
+        report["lost_from"].as_str().unwrap() < report["lost_until"].as_str().unwrap(),
+        "{report}"
+    );
+}

@@ -1,12 +1,18 @@
-//! `backup` and `restore`: a replica's data as one file.
+//! `backup` and `restore` for one replica; `deploy backup`, `deploy verify-backup` and `host restore`
+//! for a whole network.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use buttonwood_deployment::{BackupError, LoadedNode};
+use buttonwood_deployment::{
+    BackupError, Deployment, LoadedNode, NetworkBackup, NetworkBackupReport, RestoreOutcome,
+};
+use buttonwood_protocol::ChainId;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
+use crate::arguments::GlobalOptions;
 use crate::failure::{Failure, FailureClass};
+use crate::output::format_time;
 
 #[derive(Subcommand)]
 pub enum BackupCommand {
@@ -54,7 +60,7 @@ pub async fn run_command(command: BackupCommand) -> Result<Value, Failure> {
     let node = LoadedNode::load_with_state(&replica.config, replica.state_directory.clone())?;
     let summary = match command {
         BackupCommand::Backup { .. } => node.write_backup(path).await,
-        BackupCommand::Restore { .. } => node.restore_backup(path).await,
+        BackupCommand::Restore { .. } => node.restore_backup(path, None).await,
     };
     let summary = summary.map_err(convert_backup_error)?;
     Ok(json!({
@@ -62,4 +68,89 @@ pub async fn run_command(command: BackupCommand) -> Result<Value, Failure> {
         "source_node": summary.node.to_string(),
         "last_log_index": summary.last_log_index,
     }))
+}
+
+pub async fn back_up_network(
+    deployment: &Deployment,
+    output_directory: &Path,
+    member_chains: &[ChainId],
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    let report =
+        deployment.write_network_backup(output_directory, member_chains, options.get_timeout());
+    describe_backup(output_directory, report.await.map_err(convert_backup_error)?)
+}
+
+pub async fn verify_network_backup(
+    directory: &Path,
+    scratch_directory: Option<PathBuf>,
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    let backup = NetworkBackup::open(directory, options.network).map_err(convert_backup_error)?;
+    let report = backup.verify(&scratch_directory.unwrap_or_else(std::env::temp_dir)).await;
+    describe_backup(directory, report.map_err(convert_backup_error)?)
+}
+
+fn describe_backup(directory: &Path, report: NetworkBackupReport) -> Result<Value, Failure> {
+    let NetworkBackupReport { network, cut, failures, is_damaged, omitted_chains } = report;
+    let failed_chains =
+        failures.iter().map(|(chain, cause)| json!({ "chain": chain.0, "cause": cause }));
+    let report = json!({
+        "directory": directory.display().to_string(),
+        "network": network.to_string(),
+        "cut_sequence": cut.sequence,
+        "cut_time": format_time(cut.time_ms),
+        "registry_version": cut.registry_version.0,
+        "verified_chain_count": (cut.chain_count as usize).saturating_sub(failures.len() + omitted_chains.len()),
+        "omitted_member_chains": Vec::from_iter(omitted_chains.iter().map(|chain| chain.0)),
+        "failed_chains": Vec::from_iter(failed_chains),
+    });
+    let (class, code) = match is_damaged {
+        _ if failures.is_empty() => return Ok(report),
+        true => (FailureClass::Verification, "BACKUP_INVALID"),
+        false => (FailureClass::Incomplete, "BACKUP_INCOMPLETE"),
+    };
+    let message = format!(
+        "the backup cannot restore {} of the chains; it restores the others",
+        failures.len()
+    );
+    Err(Failure::new(class, code, message).with_partial_report(report))
+}
+
+pub async fn restore_host(
+    backup_directory: &Path,
+    bundle: &Deployment,
+    data_directory: &Path,
+) -> Result<Value, Failure> {
+    let backup = NetworkBackup::open(backup_directory, Some(bundle.get_network_id()));
+    let backup = backup.map_err(convert_backup_error)?;
+    let results =
+        backup.restore_bundle(bundle, data_directory).await.map_err(convert_backup_error)?;
+    let list_replicas = |expected| {
+        let results = results.iter().filter(|(_, result)| result.as_ref().ok() == Some(&expected));
+        Vec::from_iter(results.map(|(node, _)| node.to_string()))
+    };
+    let missing_replicas = list_replicas(RestoreOutcome::Missing);
+    let failures = results.iter().filter_map(|(node, result)| {
+        Some(json!({ "node": node.to_string(), "cause": result.as_ref().err()?.to_string() }))
+    });
+    let report = json!({
+        "cut_sequence": backup.get_cut().sequence,
+        "cut_time": format_time(backup.get_cut().time_ms),
+        "restored_count": list_replicas(RestoreOutcome::Restored).len(),
+        "kept_replicas": list_replicas(RestoreOutcome::Kept),
+        "missing_replicas": missing_replicas,
+        "failed_replicas": Vec::from_iter(failures),
+    });
+    let failure = match results.into_iter().find_map(|(node, result)| Some((node, result.err()?))) {
+        Some((node, error)) => {
+            convert_backup_error(error).with_note(format!("{node} is not restored"))
+        }
+        None if missing_replicas.is_empty() => return Ok(report),
+        None => {
+            let message = format!("the backup has no data for {} replicas", missing_replicas.len());
+            Failure::new(FailureClass::Incomplete, "BACKUP_INCOMPLETE", message)
+        }
+    };
+    Err(failure.with_partial_report(report))
 }

@@ -7,13 +7,14 @@ use buttonwood_client::ErrorCode;
 use buttonwood_deployment::{
     Deployment, HostAddresses, NodeHealth, Operator, RegistryAdmin, Topology, raise_open_file_limit,
 };
-use buttonwood_protocol::NodeId;
+use buttonwood_protocol::{ChainId, NodeId};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::arguments::GlobalOptions;
+use crate::backup::{back_up_network, verify_network_backup};
 use crate::failure::{Failure, FailureClass};
 use crate::operator::add_publication;
 use crate::output::print_notice;
@@ -40,6 +41,22 @@ enum DeployCommand {
         /// Wait only for this host's nodes
         #[arg(long)]
         host: Option<String>,
+    },
+    /// Copy the running network at one consistent cut, without any key, and verify the copy
+    Backup {
+        /// A new directory
+        #[arg(long, value_name = "DIRECTORY")]
+        output_directory: PathBuf,
+        /// Also copy this chain from the replicas that its member runs; can be repeated
+        #[arg(long = "member-chain", value_name = "CHAIN")]
+        member_chains: Vec<ChainId>,
+    },
+    /// Check, without a network or keys, that a backup restores every chain to its cut
+    VerifyBackup {
+        backup_directory: PathBuf,
+        /// Where the trial restores are written [default: the temporary directory]
+        #[arg(long, value_name = "DIRECTORY")]
+        scratch_directory: Option<PathBuf>,
     },
     /// Write the bundle of a new machine that takes over a dead host's nodes
     ReplaceHost {
@@ -88,6 +105,13 @@ pub async fn run_command(
                 .await
                 .map_err(Failure::from_admin_error)?;
             Ok(json!({ "state": "caught up", "node_count": node_count }))
+        }
+        DeployCommand::Backup { output_directory, member_chains } => {
+            back_up_network(&Deployment::open(root)?, &output_directory, &member_chains, options)
+                .await
+        }
+        DeployCommand::VerifyBackup { backup_directory, scratch_directory } => {
+            verify_network_backup(&backup_directory, scratch_directory, options).await
         }
         DeployCommand::ReplaceHost { host, address, name, public_address, listen_address } => {
             let name = name.as_ref().unwrap_or(&host);

@@ -25,7 +25,7 @@ pub enum FailureClass {
     Verification = 6,
     /// Nothing was paid, because a payout could have been paid twice.
     Duplicate = 7,
-    /// A reconciliation found nothing wrong, but its input does not cover everything.
+    /// A reconciliation or backup found nothing wrong, but does not cover everything.
     Incomplete = 8,
     Interrupted = 130,
 }

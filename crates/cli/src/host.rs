@@ -1,4 +1,4 @@
-//! `host run`, `status` and `stop`: the supervisor of one host's bundle.
+//! `host run`, `status`, `stop` and `restore`: the supervisor of one host's bundle.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,6 +9,7 @@ use buttonwood_deployment::{
 use clap::{Args, Subcommand, value_parser};
 use serde_json::{Value, json};
 
+use crate::backup::restore_host;
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::output::{Printer, print_notice};
 use crate::signals::StopSignals;
@@ -37,6 +38,15 @@ pub enum HostCommand {
     Status(DataOption),
     /// Hand over leadership, drain the gateways, and wait until every process has exited
     Stop(DataOption),
+    /// Restore each replica of a stopped host that has no data, from `deploy backup`; safe to repeat
+    Restore {
+        backup_directory: PathBuf,
+        /// The host's directory from `deploy generate`; it is only read
+        #[arg(long, value_name = "DIRECTORY")]
+        bundle: PathBuf,
+        #[command(flatten)]
+        data: DataOption,
+    },
 }
 
 #[derive(Args)]
@@ -72,6 +82,13 @@ pub async fn run_command(command: HostCommand, printer: Printer) -> Result<(), F
             print_notice("stopping");
             supervisor.stop_nodes().await;
             Ok(())
+        }
+        HostCommand::Restore { backup_directory, bundle, data } => {
+            let bundle = Deployment::open(&bundle)?;
+            data.get_lock().acquire()?;
+            printer.print_report(
+                &restore_host(&backup_directory, &bundle, &data.data_directory).await?,
+            )
         }
         HostCommand::Status(data) => printer.print_report(&get_status(&data)?),
         HostCommand::Stop(data) => {

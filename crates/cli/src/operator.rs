@@ -15,11 +15,13 @@ use crate::arguments::GlobalOptions;
 use crate::connection::open_deployment;
 use crate::devnet::Devnet;
 use crate::failure::Failure;
-use crate::output::{OutputFile, write_file};
+use crate::output::{OutputFile, format_time, print_notice, write_file};
 use crate::views::describe_listings;
 
 /// A report names this many of the nodes that a change has not reached.
 const MAX_LISTED_NODES: usize = 20;
+const BACKUP_NOTICE: &str = "no backup from before a rotation of the aggregator's key can recover the \
+    network: run `buttonwood deploy backup` now, and copy the deployment directory again";
 
 #[derive(Args)]
 pub struct OperatorArguments {
@@ -102,6 +104,15 @@ enum OperatorCommand {
         #[arg(value_name = "TIME", value_parser = parse_time_ms)]
         time_ms: u64,
     },
+    /// Resume a restored network at its cut, and void for good all that was certified after it
+    AcceptLoss {
+        /// The aggregator's next key, as `add-key aggregator` printed it
+        #[arg(long)]
+        public_key: PublicKey,
+        /// Accept although a chain has not reached the cut, or an aggregator replica lacks the key
+        #[arg(long)]
+        force: bool,
+    },
     /// Send the registry and the node records to every node again
     Publish,
 }
@@ -134,6 +145,18 @@ pub async fn run_command(
 ) -> Result<Value, Failure> {
     let deployment = open_deployment(options, Devnet::open_running)?;
     let timeout = options.get_timeout();
+    if let OperatorCommand::AcceptLoss { public_key, force } = arguments.command {
+        let accepted = RegistryAdmin::accept_loss(&deployment, timeout, public_key, force).await;
+        let (admin, loss) = accepted.map_err(Failure::from_admin_error)?;
+        print_notice(BACKUP_NOTICE);
+        let report = json!({
+            "cut_sequence": loss.cut_sequence,
+            "lost_from": format_time(loss.cut_time_ms),
+            "lost_until": format_time(loss.accepted_at_ms.next_multiple_of(1000)),
+            "registry_version": loss.registry_version.0,
+        });
+        return Ok(add_publication(report, admin.publish().await));
+    }
     let admin =
         &mut RegistryAdmin::open(&deployment, timeout).await.map_err(Failure::from_admin_error)?;
     if let OperatorCommand::Registry = arguments.command {
@@ -192,7 +215,7 @@ async fn apply_change(
         RotateKey { holder, public_key, force } => {
             return rotate_key(admin, holder, public_key, force).await;
         }
-        Registry | Publish => Ok(()),
+        Registry | AcceptLoss { .. } | Publish => Ok(()),
     };
     result.map(|()| json!({})).map_err(Failure::from_admin_error)
 }
@@ -219,6 +242,9 @@ async fn rotate_key(
         (_, None) => return refuse("--public-key is required; `buttonwood add-key` prints it"),
     };
     result.map_err(Failure::from_admin_error)?;
+    if holder == KeyHolder::Aggregator {
+        print_notice(BACKUP_NOTICE);
+    }
     let key = admin.get_registry().get_key(holder).map(|key| key.to_string());
     Ok(json!({ "holder": holder.to_string(), "public_key": key }))
 }

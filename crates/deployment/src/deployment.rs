@@ -11,7 +11,7 @@ use buttonwood_runtime::LockedFile;
 use parking_lot::Mutex;
 
 use crate::error::{IoContext, refuse_spec};
-use crate::files::{NODE_RECORDS, PUBLIC_MODE, replace_file, sync_parent_directory};
+use crate::files::{NODE_RECORDS, PUBLIC_MODE, lock_file, replace_file, sync_parent_directory};
 use crate::layout;
 use crate::loaded_node::read_genesis;
 use crate::{DeploymentError, LoadedNode, NodeConfig, read_key_file};
@@ -96,13 +96,7 @@ impl Deployment {
     /// anew, because the previous holder of the lock may have changed the records.
     pub(crate) fn lock_and_reopen(&self) -> Result<(Self, LockedFile), DeploymentError> {
         let path = self.root.join(layout::LOCK_FILE);
-        let file = File::create(&path).with_path("create", &path)?;
-        let lock = match LockedFile::try_lock(file) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                return Err(DeploymentError::Locked(path));
-            }
-            result => result.with_path("lock", &path)?,
-        };
+        let lock = lock_file(File::create(&path), &path)?;
         Ok((Self::open(&self.root)?, lock))
     }
 

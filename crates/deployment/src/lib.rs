@@ -34,7 +34,9 @@ mod topology;
 
 pub use addresses::NodeAddresses;
 pub use admin::{Publication, RegistryAdmin};
-pub use backup::{BACKUP_MAGIC, BackupError, BackupSummary};
+pub use backup::{
+    BACKUP_MAGIC, BackupError, BackupSummary, NetworkBackup, NetworkBackupReport, RestoreOutcome,
+};
 pub use buttonwood_chain::{ChainSettings, EpochCadence};
 pub use buttonwood_protocol::list_replicas;
 pub use buttonwood_replication::Role;

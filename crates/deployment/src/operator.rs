@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use buttonwood_messages::chain::{ChainService, ClientId, ClientRequest, GetCertificate};
+use buttonwood_messages::recovery::{GetRecoveryStatus, Halt};
+use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::{ChainId, CheckerId, GroupId, NodeId, SecretKey, SignedNodeRecord};
 use buttonwood_replication::{
     AdminError, ReplicaStatus, Role, get_replica_status, initialize_group,
@@ -130,6 +132,15 @@ impl Operator {
             retry_until(deadline, format!("{node} to listen"), move || self.probe_node(node))
         });
         probes.buffer_unordered(MAX_CONCURRENT_GROUPS).try_collect().await
+    }
+
+    /// Returns why the aggregator's leader certifies nothing, if it has halted.
+    pub async fn find_halt(&self, deadline: Instant) -> Result<Option<Halt>, DeploymentError> {
+        let aggregator = &AggregatorClient::new(self.get_endpoint());
+        retry_until(deadline, "the aggregator's status", || async {
+            Ok(aggregator.call(GetRecoveryStatus).await.map_err(|error| error.to_string())?.halt)
+        })
+        .await
     }
 
     /// Opens and closes a TCP connection to the node's public address, or else to its only one.

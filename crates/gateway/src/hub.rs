@@ -99,13 +99,14 @@ fn convert_aggregator_error(error: AggregatorCallError) -> ApiError {
             // A later checkpoint accepts the same header.
             FutureTimestamp { .. } => ErrorCode::NotCertified,
             UnknownChain(_) => ErrorCode::UnknownChain,
-            InactiveChain(_) => ErrorCode::ChainStopped,
+            InactiveChain(_) | Halted(_) => ErrorCode::ChainStopped,
             InvalidSignature(_) => ErrorCode::InvalidSignature,
             // The registry has changed since the check, so a new check succeeds.
             InsufficientAttestations(_) => ErrorCode::UnknownRegistryVersion,
             InvalidRequest(_)
             | NotNextHeader { .. }
             | Equivocation { .. }
+            | LostHistory(_)
             | AlreadyStored { .. } => ErrorCode::InvalidArgument,
         },
     };

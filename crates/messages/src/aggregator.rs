@@ -8,6 +8,9 @@ use buttonwood_protocol::{
 
 use crate::call::define_calls;
 use crate::health::NetworkProblem;
+use crate::recovery::{
+    AcceptLoss, DeclareLoss, GetRecoveryStatus, Halt, RecoveryStatus, ReportCheckpoint,
+};
 
 pub struct AggregatorService;
 
@@ -21,6 +24,10 @@ define_calls! {
     GetNetworkStatus -> NetworkStatus,
     ForwardHeaders -> Certifications,
     SetTime -> u64,
+    GetRecoveryStatus -> RecoveryStatus,
+    ReportCheckpoint -> (),
+    DeclareLoss -> (),
+    AcceptLoss -> RegistryVersion,
 }
 
 /// Consecutive headers of the calling chain, at most `MAX_UNSTORED_EPOCHS`. Answered once a prefix of
@@ -188,6 +195,13 @@ pub enum AggregatorError {
     Equivocation { height: Height },
     #[error("the chain has already stored its certificates up to height {stored_height}")]
     AlreadyStored { stored_height: Height },
+    #[error("{0}")]
+    Halted(Halt),
+    #[error(
+        "the header belongs to the history that registry version {0} has voided; the chain must \
+         continue from its certified header, with at least that version"
+    )]
+    LostHistory(RegistryVersion),
 }
 
 impl AggregatorError {
@@ -206,6 +220,8 @@ impl AggregatorError {
             Self::NotNextHeader { .. } => "not_next_header",
             Self::Equivocation { .. } => "equivocation",
             Self::AlreadyStored { .. } => "already_stored",
+            Self::Halted(_) => "halted",
+            Self::LostHistory(_) => "lost_history",
         }
     }
 }

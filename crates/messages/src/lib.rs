@@ -7,6 +7,7 @@ pub mod checker;
 mod error;
 pub mod health;
 pub mod listing;
+pub mod recovery;
 #[cfg(feature = "transport")]
 mod services;
 mod shared_certificates;

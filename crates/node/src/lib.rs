@@ -16,7 +16,9 @@ use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
 pub use keyring::Keyring;
 pub use membership::{MembershipDigest, MembershipUpdate};
-pub use membership_sync::{NodeReport, PushClient, PushScope, start_membership_sync};
+pub use membership_sync::{
+    NodeReport, PushClient, PushScope, pull_registry_entries, start_membership_sync,
+};
 pub use registry_cache::RegistryCache;
 
 #[derive(Clone)]

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    GroupId, KeyHolder, NodeId, NodeRecord, PublicKey, RegistryVersion, SignedNodeRecord,
-    list_replicas,
+    GroupId, KeyHolder, NodeId, NodeRecord, PublicKey, RegistryEntry, RegistryVersion,
+    SignedNodeRecord, list_replicas,
 };
 use buttonwood_runtime::RateLimiter;
 use buttonwood_transport::{Endpoint, RpcClient, Service, TransportError, serve_rpc};
@@ -46,8 +46,9 @@ impl Service for PullService {
     const MAX_CONNECTIONS_PER_PEER: usize = 1;
     const MAX_IN_FLIGHT_BYTES: usize = 4 << 10;
 
-    fn is_allowed(_: NodeId, server: NodeId) -> bool {
-        matches!(server, NodeId::Replica { group: GroupId::Aggregator, .. })
+    /// After a restore, the operator asks other nodes for the entries that the aggregator has lost.
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        client == NodeId::Operator || server.get_group() == Some(GroupId::Aggregator)
     }
 }
 
@@ -102,6 +103,16 @@ impl PushClient {
     }
 }
 
+/// Asks `node` for the registry entries that the copy with `digest` lacks. They are not verified.
+pub async fn pull_registry_entries(
+    operator: &Endpoint,
+    node: NodeId,
+    digest: &MembershipDigest,
+) -> Result<Vec<RegistryEntry>, TransportError> {
+    let update = RpcClient::<PullService>::new(operator, node).call(digest, PULL_TIMEOUT).await?;
+    Ok(update.unwrap_or_default().registry_entries)
+}
+
 type Saver = Arc<dyn Fn(MembershipUpdate) -> Result<(), String> + Send + Sync>;
 
 struct MembershipSync {
@@ -120,10 +131,7 @@ pub fn start_membership_sync(
 ) {
     let saved = tokio::sync::Mutex::new(compute_digest(context));
     let sync = Arc::new(MembershipSync { context: context.clone(), save: Arc::new(save), saved });
-    let node = context.endpoint.get_node_id();
-    if PullService::is_allowed(node, node) {
-        serve_pulls(context.clone());
-    }
+    serve_pulls(context.clone());
     let server = sync.clone();
     tokio::spawn(serve_rpc::<PushService>(&context.endpoint, move |_, (update, scope)| {
         let (sync, keyring) = (server.clone(), keyring.clone());

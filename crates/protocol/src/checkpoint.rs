@@ -113,6 +113,12 @@ impl SignedCheckpoint {
         ((hash, key, self.signature), statement.to_check(key, self.signature))
     }
 
+    /// Unlike [`Self::verify`], it accepts a `registry_version` that `registry` lacks.
+    pub fn is_signed_by_current_key(&self, registry: &Registry) -> bool {
+        self.checkpoint.sequence >= registry.get_key_period(u64::MAX).first_sequence
+            && self.build_check(registry).1.is_valid()
+    }
+
     pub fn verify(
         &self,
         retirement_proof: &[Hash],

@@ -37,7 +37,10 @@ mod state;
 mod types;
 
 pub use admin::{ReplicaStatus, get_replica_status, initialize_group};
-pub use backup::{BackupChunk, BackupStream, MAX_BACKUP_CHUNK_BYTES, import_backup};
+pub use backup::{
+    BackupChunk, BackupStream, MAX_BACKUP_CHUNK_BYTES, RESTORE_MARKER_FILE, has_log_entries,
+    import_backup, replay_log,
+};
 pub use error::{AdminError, NotLeader, ReplicationError};
 pub use repair::StoragePart;
 pub use replica::Replica;

@@ -4,6 +4,7 @@ mod activity;
 mod chain_entry;
 mod key_log;
 mod quota;
+mod recovery;
 mod tables;
 mod view;
 
@@ -24,6 +25,8 @@ use buttonwood_storage::Store;
 use self::chain_entry::CertifiedHeader;
 pub use self::chain_entry::ChainEntry;
 use self::key_log::KeyLogs;
+pub use self::recovery::RecoveryCommand;
+use self::recovery::RecoveryState;
 use self::tables::Key;
 pub use self::view::StateView;
 
@@ -47,6 +50,7 @@ pub struct AggregatorState {
     registry: Arc<Registry>,
     latest_checkpoint: Option<Checkpoint>,
     key_logs: KeyLogs,
+    recovery: RecoveryState,
     /// By chain id.
     chains: Vec<ChainEntry>,
     /// By chain id.
@@ -74,6 +78,7 @@ impl AggregatorState {
             genesis_time_ms: genesis.time_ms,
             latest_checkpoint,
             key_logs: KeyLogs::load(store, &registry, latest_sequence),
+            recovery: Key::Recovery.read_value(store).unwrap_or_default(),
             registry: Arc::new(registry),
             network_leaves: chains
                 .iter()
@@ -139,6 +144,9 @@ impl AggregatorState {
                 "registry_version {registry_version} is above the latest version {latest_version}"
             )));
         }
+        if registry_version < self.get_min_registry_version() {
+            return Err(AggregatorError::LostHistory(self.get_min_registry_version()));
+        }
         let minimum = height.0.saturating_sub(MAX_UNSTORED_EPOCHS).max(previous.stored_height.0);
         if !(minimum..height.0).contains(&stored_height.0) {
             return Err(AggregatorError::InvalidRequest(format!(
@@ -149,8 +157,13 @@ impl AggregatorState {
         Ok(())
     }
 
-    /// Returns `false`, and changes nothing, if the proposal's parent is not the latest checkpoint.
+    /// Returns `false`, and changes nothing, during a halt or if the proposal's parent is not the
+    /// latest checkpoint.
     pub fn apply_proposal(&mut self, store: &mut Store, proposal: Proposal) -> bool {
+        self.get_halt().is_none() && self.append_checkpoint(store, proposal)
+    }
+
+    fn append_checkpoint(&mut self, store: &mut Store, proposal: Proposal) -> bool {
         let (sequence, previous_hash) = match (self.latest_checkpoint, proposal.parent) {
             (None, None) => (1, self.registry.get_network().0),
             (Some(checkpoint), Some((sequence, signature))) if checkpoint.sequence == sequence => {

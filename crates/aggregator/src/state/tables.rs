@@ -16,6 +16,8 @@ pub enum Key {
     RegistryEntry(RegistryVersion),
     /// A `ChainEntry`. Absent while the chain is as the genesis has it.
     Chain(ChainId),
+    /// The `RecoveryState`. Absent until the first halt.
+    Recovery,
 }
 
 impl Key {
@@ -29,6 +31,7 @@ impl Key {
             }
             Self::RegistryEntry(version) => encode(&(4u8, version.0.to_be_bytes())),
             Self::Chain(chain) => encode(&(5u8, chain.0.to_be_bytes())),
+            Self::Recovery => vec![6],
         }
     }
 

@@ -85,8 +85,21 @@ impl StateView<'_> {
                 equivocation: entry.equivocation.clone(),
             }
         };
-        let chains = self.state.chains.iter().map(build_status).collect();
+        // A chain that is admitted during a halt is under no checkpoint yet.
+        let chain_count = self.checkpoint.checkpoint.chain_count as usize;
+        let chains = self.state.chains.iter().take(chain_count).map(build_status).collect();
         NetworkStatus { checkpoint: self.checkpoint, chains, problems: Vec::new() }
+    }
+
+    /// Returns whether the current key has signed `signed`, although the log lacks it.
+    pub fn is_unknown_checkpoint(
+        &self,
+        signed: &SignedCheckpoint,
+    ) -> Result<bool, AggregatorError> {
+        let sequence = signed.checkpoint.sequence;
+        Ok(signed.is_signed_by_current_key(&self.state.registry)
+            && (sequence > self.checkpoint.checkpoint.sequence
+                || self.read_checkpoint(sequence)?.checkpoint != signed.checkpoint))
     }
 
     fn read_checkpoint(&self, sequence: u64) -> Result<SignedCheckpoint, AggregatorError> {

@@ -4,4 +4,5 @@ mod clock;
 mod cluster;
 mod fixture;
 mod headers;
+mod recovery;
 mod registry;

@@ -4,7 +4,7 @@ mod network;
 mod remote;
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -102,7 +102,7 @@ impl Progress {
 
 pub fn run_benchmark(options: &RunOptions) -> anyhow::Result<Report> {
     let progress = Progress(Instant::now());
-    let node_binary = find_node_binary(options)?;
+    let node_binary = find_node_binary(options.node_binary.as_deref())?;
     let trace = Arc::new(Trace::read(&options.trace)?);
     let output_directory = &options.output_directory;
     let data_parent = options.data_directory.as_ref().unwrap_or(output_directory);
@@ -147,8 +147,8 @@ pub fn run_benchmark(options: &RunOptions) -> anyhow::Result<Report> {
     Ok(report)
 }
 
-fn find_node_binary(options: &RunOptions) -> anyhow::Result<PathBuf> {
-    let path = match &options.node_binary {
+pub(crate) fn find_node_binary(path: Option<&Path>) -> anyhow::Result<PathBuf> {
+    let path = match path {
         Some(path) => std::path::absolute(path)?,
         None => std::env::current_exe()?.with_file_name("buttonwood"),
     };
@@ -161,7 +161,7 @@ fn find_node_binary(options: &RunOptions) -> anyhow::Result<PathBuf> {
     Ok(path)
 }
 
-fn listen_for_signals() -> std::io::Result<impl Future<Output = ()> + use<>> {
+pub(crate) fn listen_for_signals() -> std::io::Result<impl Future<Output = ()> + use<>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut hangup = signal(SignalKind::hangup())?;

@@ -36,7 +36,7 @@ pub async fn abandon_forged_epochs(
         let (height, header_hash) = (epoch.get_header().height, epoch.get_header().compute_hash());
         // This linearizable read follows the rotation. From then on the aggregator requires an
         // attestation by a checker that knows of the rotation, and no such checker gives one.
-        let (view, _) = fetch_view(chain).await;
+        let (view, _) = fetch_view(chain).await?;
         if view.header.height < height {
             tracing::warn!(chain = %chain.id, %height, "dropping claims under forged checkpoints");
             let command = Command::Abandon(Abandonment { header_hash, forged_checkpoints });

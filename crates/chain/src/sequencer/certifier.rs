@@ -159,6 +159,8 @@ fn classify_error(
             NotNextHeader { .. }
             | Equivocation { .. }
             | AlreadyStored { .. }
+            | Halted(_)
+            | LostHistory(_)
             | FutureTimestamp { .. },
         ) => Err(Interruption::Conflict(cause)),
         AggregatorCallError::Refused(Overloaded) => Ok(None),

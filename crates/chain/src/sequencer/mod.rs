@@ -19,6 +19,7 @@ mod fair_lock;
 mod history;
 mod intake;
 mod job;
+mod lost_history;
 mod prefetch;
 mod recovery;
 mod refusal_table;

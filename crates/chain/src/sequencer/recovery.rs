@@ -3,11 +3,13 @@
 
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::ChainView;
-use buttonwood_protocol::{Certificate, EpochHeader, Height};
+use buttonwood_messages::aggregator::{AggregatorError, ChainView};
+use buttonwood_node::AggregatorCallError;
+use buttonwood_protocol::{Certificate, EpochHeader, Height, RegistryVersion};
 
 use super::certification::Certification;
 use super::confirmed_time::ConfirmedTime;
+use super::lost_history::{discard_lost_epochs, fetch_loss_version, report_certificate};
 use super::time_renewal::fetch_view_and_time;
 use super::{Chain, Interruption};
 use crate::state::State;
@@ -20,10 +22,19 @@ pub async fn recover_certification(
 ) -> Result<(Certification, ConfirmedTime), Interruption> {
     // Read before the aggregator's view, so that a lower height there can only be a rollback.
     let stored_height = chain.replica.lock_state().await.machine.get_header().stored_height;
-    let known_height = stored_height.max(chain.progress.lock().certified_height);
-    let (view, time) = fetch_view(chain).await;
+    let remembered_height = chain.progress.lock().certified_height;
+    let (view, time) = fetch_view(chain).await?;
     let certified_height = view.header.height;
+    discard_lost_epochs(chain, &view).await?;
+    let mut known_height = stored_height;
+    // A replica that led before an accepted loss remembers a height of the lost history.
+    if certified_height < remembered_height
+        && fetch_loss_version(chain, &view).await? == RegistryVersion(0)
+    {
+        known_height = known_height.max(remembered_height);
+    }
     if certified_height < known_height {
+        report_certificate(chain, stored_height).await;
         return Err(Interruption::Halted(format!(
             "the chain holds a certificate for height {known_height}, but the aggregator is at \
              height {certified_height}; it has lost data"
@@ -56,14 +67,17 @@ pub async fn recover_certification(
 }
 
 /// Retries until the aggregator answers and its registry version is known here.
-pub async fn fetch_view(chain: &Chain) -> (ChainView, ConfirmedTime) {
+pub async fn fetch_view(chain: &Chain) -> Result<(ChainView, ConfirmedTime), Interruption> {
     loop {
         match fetch_view_and_time(chain).await {
             Ok((view, time)) => {
                 if chain.context.registry.fetch_version(view.quota.registry_version).await.is_some()
                 {
-                    return (view, time);
+                    return Ok((view, time));
                 }
+            }
+            Err(AggregatorCallError::Refused(AggregatorError::Halted(halt))) => {
+                return Err(Interruption::Halted(halt.to_string()));
             }
             Err(error) => chain.report_problem("aggregator_unreachable", error),
         }

@@ -10,7 +10,7 @@ use lz4_flex::block::{compress_prepend_size, decompress_size_prepended, uncompre
 
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
-use super::{Abandonment, RefusalChanges};
+use super::{Abandonment, RefusalChanges, Rewind};
 
 const IS_COMPRESSED: &str = "a checksummed command has the format in which it was proposed";
 
@@ -25,6 +25,7 @@ pub enum Command {
         refusals: RefusalChanges,
     },
     Abandon(Abandonment),
+    Rewind(Rewind),
 }
 
 impl Command {

@@ -1,6 +1,7 @@
 //! The chain's state machine: applies each committed entry to the ledger, maps, indexes and archive.
 
 mod abandonment;
+mod lost_history;
 pub(super) mod rewind;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +21,7 @@ use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
 pub use self::abandonment::Abandonment;
+pub use self::lost_history::{Rewind, check_backup_holds_header};
 use super::archived_epoch::{EncodedOperations, archive_epoch};
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
 use super::{Command, DraftLedger, Epoch, EpochEntry, WalletIndex};
@@ -249,6 +251,10 @@ impl StateMachine for ChainMachine {
                 }),
             Command::Abandon(abandonment) => {
                 self.abandon_epochs(store, &abandonment);
+                None
+            }
+            Command::Rewind(rewind) => {
+                self.apply_rewind(store, &rewind);
                 None
             }
             Command::SetPolicy(next) => {

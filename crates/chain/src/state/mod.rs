@@ -20,7 +20,7 @@ pub use entry::{Command, EpochEntry};
 pub use epoch::Epoch;
 pub use epoch_reader::{EpochReader, report_read_failure};
 pub use ledger::DraftLedger;
-pub use machine::{Abandonment, ChainMachine};
+pub use machine::{Abandonment, ChainMachine, Rewind, check_backup_holds_header};
 pub use refusal::{Refusal, RefusalChanges, list_refusals};
 pub use wallet_index::{EntryLocation, WalletIndex};
 

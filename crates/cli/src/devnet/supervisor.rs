@@ -36,8 +36,12 @@ pub async fn supervise(
         ports.reserve_deployment(&deployment)?;
         let options = SupervisorOptions::new(NodeCommand::new(executable), devnet.get_root());
         let mut supervisor = Supervisor::new(options)?;
-        wait_until_ready(&mut supervisor, &Operator::new(&deployment)?).await?;
-        printer.print_report(&devnet.describe(Some(getpid()))?)?;
+        let halt = wait_until_ready(&mut supervisor, &Operator::new(&deployment)?).await?;
+        let mut report = devnet.describe(Some(getpid()))?;
+        if let Some(cause) = halt {
+            report["problem"] = cause.into();
+        }
+        printer.print_report(&report)?;
         Ok((supervisor, ports))
     };
     let wait_for_launcher = async { if is_launched { read_launcher_byte().await } else { Ok(()) } };
@@ -56,11 +60,12 @@ async fn read_launcher_byte() -> Result<(), Failure> {
     read.await.map(drop).with_action("receive the confirmation of `devnet up`")
 }
 
-/// Fails at once if a node exits meanwhile.
+/// Fails at once if a node exits meanwhile. A halted network has to run for the command that resumes
+/// it, so it counts as ready, and its cause is returned.
 async fn wait_until_ready(
     supervisor: &mut Supervisor,
     operator: &Operator,
-) -> Result<(), DeploymentError> {
+) -> Result<Option<String>, DeploymentError> {
     let wait_for_failure = async {
         loop {
             for event in supervisor.wait_for_events().await {
@@ -73,7 +78,10 @@ async fn wait_until_ready(
     let prepare = async {
         let deadline = Instant::now() + READY_TIMEOUT;
         operator.initialize_network(deadline).await?;
-        operator.wait_until_ready(deadline).await
+        match operator.find_halt(deadline).await? {
+            Some(halt) => Ok(Some(halt.to_string())),
+            None => operator.wait_until_ready(deadline).await.map(|()| None),
+        }
     };
     tokio::select! {
         result = wait_for_failure => result,

@@ -6,7 +6,7 @@ mod text;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 
@@ -74,4 +74,9 @@ pub async fn show_progress<T>(describe: impl Fn() -> String, work: impl Future<O
             return output;
         }
     }
+}
+
+/// Returns UTC, rounded down to a second.
+pub fn format_time(time_ms: u64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
 
 use buttonwood_client::ErrorCode;
 use buttonwood_client::payout::{
@@ -12,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::results::write_results;
 use crate::failure::{Failure, FailureClass};
-use crate::output::{print_notice, show_progress};
+use crate::output::{format_time, print_notice, show_progress};
 use crate::signals::StopSignals;
 use crate::signer::{Signer, warn_if_paused};
 use crate::transfer::TransferArguments;
@@ -179,8 +178,4 @@ fn refuse_repeat(cause: &str, start_time_ms: u64) -> Failure {
         PayoutName::default()
     );
     Failure::new(FailureClass::Duplicate, "PAYOUT_REPEATED", message)
-}
-
-fn format_time(time_ms: u64) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
 }

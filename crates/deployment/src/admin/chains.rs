@@ -1,18 +1,45 @@
 //! Admits, pauses and resumes chains, sets their quotas, and replaces a member's replica.
 
+use std::path::PathBuf;
+
 use buttonwood_node::FIRST_INCARNATION;
 use buttonwood_protocol::{
-    ChainId, ChainRecord, KeyHolder, NodeRecord, Quota, RegistryChange, RegistryError,
-    RegistryVersion,
+    ChainGenesis, ChainId, ChainRecord, KeyHolder, NodeRecord, PublicKey, Quota, Registry,
+    RegistryChange, RegistryError, RegistryVersion,
 };
 
 use super::RegistryAdmin;
 use crate::error::refuse_change;
-use crate::files::create_directory;
-use crate::{Admission, AdmissionRequest, DeploymentError};
+use crate::files::{CHAIN_GENESIS, create_directory, get_parent};
+use crate::layout::get_chain_genesis_file;
+use crate::{Admission, AdmissionRequest, Deployment, DeploymentError};
 
 /// Holds the request of each admitted chain, named by its first key.
 const REQUESTS_DIRECTORY: &str = "operator/requests";
+
+impl Deployment {
+    fn get_saved_request_path(&self, first_key: PublicKey) -> PathBuf {
+        self.get_root().join(REQUESTS_DIRECTORY).join(format!("{first_key}.toml"))
+    }
+
+    /// That of an admitted chain follows from its request.
+    pub(crate) fn read_chain_genesis(
+        &self,
+        chain: ChainId,
+        registry: &Registry,
+    ) -> Result<ChainGenesis, DeploymentError> {
+        if chain.0 < self.get_chain_count() {
+            let path = self.get_root().join(get_chain_genesis_file(chain));
+            return Ok(CHAIN_GENESIS.read(&path, Some(self.get_network_id()))?.1);
+        }
+        let first_key = registry.list_keys(KeyHolder::Chain(chain)).first().copied();
+        let first_key =
+            first_key.ok_or_else(|| refuse_change(RegistryError::UnknownChain(chain)))?;
+        let request = AdmissionRequest::read(&self.get_saved_request_path(first_key))?;
+        let genesis = request.build_chain_genesis(chain);
+        genesis.ok_or_else(|| refuse_change(format!("chain {chain} runs other software")))
+    }
+}
 
 impl RegistryAdmin {
     fn get_chain(&self, chain: ChainId) -> Result<&ChainRecord, DeploymentError> {
@@ -56,8 +83,7 @@ impl RegistryAdmin {
         request: &AdmissionRequest,
         quota: Quota,
     ) -> Result<ChainId, DeploymentError> {
-        let directory = self.deployment.get_root().join(REQUESTS_DIRECTORY);
-        let saved_path = directory.join(format!("{}.toml", request.key));
+        let saved_path = self.deployment.get_saved_request_path(request.key);
         let admitted = self.find_first_key(request);
         let chain = admitted.unwrap_or(ChainId(self.registry.get_chain_count()));
         let mut records = request.build_records(chain, FIRST_INCARNATION);
@@ -67,7 +93,7 @@ impl RegistryAdmin {
         if !is_repeated {
             self.check_key_is_unused(request.key)?;
             records.iter().try_for_each(|record| self.check_record_is_distinct(record))?;
-            create_directory(&directory)?;
+            create_directory(get_parent(&saved_path))?;
             request.write(&saved_path)?;
             let (key, ledger_hash) = (request.key, request.compute_ledger_hash(chain));
             let has_replicas = !request.replicas.is_empty();

@@ -7,6 +7,7 @@ mod chains;
 mod checkers;
 mod operator_key;
 mod publication;
+mod recovery;
 mod rotation;
 mod time;
 mod tokens;
@@ -25,14 +26,17 @@ use tokio::time::Instant;
 
 pub use self::publication::Publication;
 use crate::error::refuse_change;
+use crate::layout::REGISTRY_FILE;
 use crate::retry::retry_until;
 use crate::{Deployment, DeploymentError, Operator, raise_open_file_limit};
 
 pub struct RegistryAdmin {
     deployment: Deployment,
     endpoint: Endpoint,
-    /// The latest version at the last fetch.
+    /// The latest version that the operator has seen.
     registry: Registry,
+    /// The aggregator's version at the last fetch. It is lower only after a loss of data.
+    aggregator_version: RegistryVersion,
     /// How long each step is retried.
     timeout: Duration,
     /// Whether this value has completed a rotation, its own or an interrupted one.
@@ -55,6 +59,7 @@ impl RegistryAdmin {
     pub async fn open(deployment: &Deployment, timeout: Duration) -> Result<Self, DeploymentError> {
         let mut admin = Self::open_offline(deployment, timeout)?;
         admin.fetch_registry().await?;
+        admin.check_aggregator_is_current()?;
         Ok(admin)
     }
 
@@ -68,6 +73,7 @@ impl RegistryAdmin {
         Ok(Self {
             deployment,
             endpoint,
+            aggregator_version: registry.get_version(),
             registry,
             timeout,
             has_rotated_operator_key: false,
@@ -88,7 +94,8 @@ impl RegistryAdmin {
     }
 
     async fn fetch_registry(&mut self) -> Result<(), DeploymentError> {
-        let version = self.registry.get_version();
+        // From the start, to find an aggregator that has lost or replaced an entry.
+        let version = RegistryVersion(0);
         // During a rotation of the operator's key, the aggregator accepts exactly one of these.
         let next_endpoint = self.create_next_endpoint()?;
         let endpoints = Vec::from_iter([&self.endpoint].into_iter().chain(&next_endpoint));
@@ -98,6 +105,14 @@ impl RegistryAdmin {
             Ok(futures::future::select_ok(fetches).await?.0)
         })
         .await?;
+        let mut pairs = entries.iter().zip(self.registry.get_entries_after(version));
+        if let Some((entry, _)) = pairs.find(|(fetched, own)| fetched != own) {
+            return Err(refuse_change(format!(
+                "the aggregator's registry version {} differs from the one in {REGISTRY_FILE}",
+                entry.update.version
+            )));
+        }
+        self.aggregator_version = RegistryVersion(entries.len() as u32);
         self.registry.apply_later_entries(&entries).map_err(refuse_change)?;
         self.deployment.write_registry(&self.registry)?;
         self.complete_operator_rotation().await
@@ -117,6 +132,7 @@ impl RegistryAdmin {
 
     /// Returns once the aggregator has committed `change` as the next version.
     async fn submit_change(&mut self, change: RegistryChange) -> Result<(), DeploymentError> {
+        self.check_aggregator_is_not_restored().await?;
         let (update, aggregator) =
             (&self.sign_change(change)?, &AggregatorClient::new(&self.endpoint));
         let next_endpoint = &self.create_next_endpoint()?;

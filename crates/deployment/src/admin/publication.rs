@@ -39,7 +39,7 @@ impl RegistryAdmin {
         Ok(admin.publish_to(nodes).await)
     }
 
-    fn compute_digest(&self) -> MembershipDigest {
+    pub(super) fn compute_digest(&self) -> MembershipDigest {
         MembershipDigest::compute(&self.registry, self.endpoint.get_directory())
     }
 

@@ -33,6 +33,16 @@ impl RegistryAdmin {
         if holder != KeyHolder::Aggregator {
             self.check_change(&change)?;
         }
+        self.check_next_key(holder, key, is_forced).await?;
+        self.submit_change(change).await
+    }
+
+    pub(super) async fn check_next_key(
+        &self,
+        holder: KeyHolder,
+        key: PublicKey,
+        is_forced: bool,
+    ) -> Result<(), DeploymentError> {
         self.check_key_is_unused(key)?;
         let mut nodes = self.list_all_nodes();
         nodes.retain(|node| node.get_key_holder() == Some(holder));
@@ -56,7 +66,7 @@ impl RegistryAdmin {
             KeyHolder::Checker(checker) => self.check_checker_is_spare(checker).await?,
             _ => {}
         }
-        self.submit_change(change).await
+        Ok(())
     }
 
     /// A revoked key must stay revoked, and no two parties share one.

@@ -34,6 +34,8 @@ pub(crate) const LEARNED: FileKind =
     FileKind { magic: *b"BWLEARNT", description: "learned membership", has_checksum: true };
 pub(crate) const ADMISSION: FileKind =
     FileKind { magic: *b"BWADMISS", description: "chain admission", has_checksum: true };
+pub(crate) const BACKUP_MANIFEST: FileKind =
+    FileKind { magic: *b"BWBACKUP", description: "backup manifest", has_checksum: true };
 
 impl FileKind {
     pub fn encode(self, network: NetworkId, value: &impl BorshSerialize) -> Vec<u8> {

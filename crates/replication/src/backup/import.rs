@@ -7,7 +7,12 @@ use super::{BackupChunk, Content};
 use crate::applier::{APPLIED_ID_KEY, decode_applied_id};
 use crate::context::LOG_DIRECTORY;
 use crate::log::Log;
-use crate::types::get_next_index;
+use crate::types::{Entry, get_next_index};
+
+/// Marks a data directory that was built from a backup. A role that acts on the mark removes it.
+pub const RESTORE_MARKER_FILE: &str = "restored";
+/// Bounds the entries that wait in memory for the log's writer.
+const MAX_UNSYNCED_BYTES: usize = 1 << 20;
 
 /// Fills the empty `directory` with the chunks of `read_chunk`, checking their order and the
 /// store's checksums. Returns the index of the last log entry. It blocks its runtime.
@@ -29,6 +34,7 @@ pub async fn import_backup(
     let mut tasks = JoinSet::new();
     tasks.spawn(writer);
     let mut next_index = get_next_index(flushed_id);
+    let mut unsynced_bytes = 0;
     let last_index = loop {
         match read_chunk()?.0 {
             Content::Entries(entries)
@@ -38,8 +44,12 @@ pub async fn import_backup(
                     .all(|(entry, index)| entry.id.index == index) =>
             {
                 next_index += entries.len() as u64;
+                unsynced_bytes += entries.iter().map(Entry::get_size_bytes).sum::<usize>();
                 log.append_entries(entries, || {});
-                log.wait_until_synced().await.map_err(describe_error)?;
+                if unsynced_bytes >= MAX_UNSYNCED_BYTES {
+                    unsynced_bytes = 0;
+                    log.wait_until_synced().await.map_err(describe_error)?;
+                }
             }
             Content::State(chunk) => importer.write_chunk(&chunk).map_err(describe_error)?,
             Content::End { last_index } if next_index.checked_sub(1) == Some(last_index) => {
@@ -48,11 +58,15 @@ pub async fn import_backup(
             _ => return Err(format!("the chunk at log index {next_index} is out of order")),
         }
     };
+    log.wait_until_synced().await.map_err(describe_error)?;
     let imported = importer.finish().map_err(describe_error)?;
     if decode_applied_id(imported.get(APPLIED_ID_KEY)) != flushed_id {
         return Err("the state does not end where the log starts".to_owned());
     }
     drop(imported.commit());
     tasks.shutdown().await;
+    let marker_path = directory.get_path().join(RESTORE_MARKER_FILE);
+    let file_system = directory.get_host().get_file_system();
+    file_system.write_file_atomically(&marker_path, &[]).map_err(describe_error)?;
     Ok(last_index)
 }

@@ -1,4 +1,4 @@
-//! The replica's end of a backup: its committed entries after the last flush, then that flush.
+//! The replica's end of a backup: its last flush, and the committed entries that follow it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,8 @@ use crate::types::get_next_index;
 
 /// Leaves the disk and the main thread to the replica's own work.
 const STATE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
+/// How often a backup that has sent the state sends the log's new entries.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 
 type ChunkSender = Sender<Result<BackupChunk, String>>;
 
@@ -31,42 +33,61 @@ pub(crate) async fn serve_backups(context: Arc<ReplicaContext>) {
     }
 }
 
-/// Waits for the client's acknowledgement, which bounds the chunks in flight to one.
-async fn send_chunk(
-    sender: &ChunkSender,
-    receiver: &mut Receiver<()>,
-    content: Content,
-) -> Result<(), String> {
-    let exchange = async {
-        sender.send(&Ok(BackupChunk(content))).await?;
-        receiver.receive().await
-    };
-    let result = timeout(CHUNK_TIMEOUT, exchange).await.map_err(|error| error.to_string())?;
-    result.map_err(|error| error.to_string())
+/// Fails unless the replica has passed its gate and caught up.
+fn get_applied_index(context: &ReplicaContext) -> Result<u64, String> {
+    let raft = context.raft.get().filter(|_| context.may_campaign());
+    let applied_id = raft.and_then(|raft| raft.metrics().borrow_watched().last_applied);
+    Ok(applied_id.ok_or_else(|| format!("the replica is {}", *context.role.borrow()))?.index)
+}
+
+struct Session<'a> {
+    context: &'a ReplicaContext,
+    sender: &'a ChunkSender,
+    receiver: &'a mut Receiver<u64>,
+    /// The first entry that has not been sent.
+    next_index: u64,
+    /// From the client's latest acknowledgement.
+    min_last_index: u64,
+}
+
+impl Session<'_> {
+    /// Waits for the client's acknowledgement, which bounds the chunks in flight to one.
+    async fn send_chunk(&mut self, content: Content) -> Result<(), String> {
+        let exchange = async {
+            self.sender.send(&Ok(BackupChunk(content))).await?;
+            self.receiver.receive().await
+        };
+        let result = timeout(CHUNK_TIMEOUT, exchange).await.map_err(|error| error.to_string())?;
+        self.min_last_index = result.map_err(|error| error.to_string())?;
+        Ok(())
+    }
+
+    async fn send_applied_entries(&mut self) -> Result<(), String> {
+        let end_index = get_applied_index(self.context)? + 1;
+        while self.next_index < end_index {
+            let index = self.next_index;
+            let entries = self.context.peers.log.read_entries(index..end_index, CHUNK_BYTES).await;
+            if entries.first().is_none_or(|entry| entry.id.index != index) {
+                return Err(format!("log entry {index} was purged during the backup"));
+            }
+            self.next_index += entries.len() as u64;
+            self.send_chunk(Content::Entries(entries)).await?;
+        }
+        Ok(())
+    }
 }
 
 async fn send_backup(
     context: &ReplicaContext,
     sender: &ChunkSender,
-    receiver: &mut Receiver<()>,
+    receiver: &mut Receiver<u64>,
 ) -> Result<(), String> {
     let flushed = context.flushed.borrow().clone();
-    let raft = context.raft.get().filter(|_| context.may_campaign());
-    let applied_id = raft.and_then(|raft| raft.metrics().borrow_watched().last_applied);
-    let applied_id =
-        applied_id.ok_or_else(|| format!("the replica is {}", *context.role.borrow()))?;
-    let mut index = get_next_index(flushed.id);
-    send_chunk(sender, receiver, Content::Start { flushed_id: flushed.id }).await?;
-    // The entries come first, because the next flush lets the log purge them.
-    while index <= applied_id.index {
-        let entries =
-            context.peers.log.read_entries(index..applied_id.index + 1, CHUNK_BYTES).await;
-        if entries.first().is_none_or(|entry| entry.id.index != index) {
-            return Err(format!("log entry {index} was purged during the backup"));
-        }
-        index += entries.len() as u64;
-        send_chunk(sender, receiver, Content::Entries(entries)).await?;
-    }
+    let next_index = get_next_index(flushed.id);
+    let mut session = Session { context, sender, receiver, next_index, min_last_index: 0 };
+    session.send_chunk(Content::Start { flushed_id: flushed.id }).await?;
+    // Entries are sent as soon as they are applied, because the next flush lets the log purge them.
+    session.send_applied_entries().await?;
     let host = context.peers.endpoint.get_host();
     let mut exporter = host.run_blocking(move || flushed.snapshot.begin_export()).await;
     let describe_corruption =
@@ -76,8 +97,14 @@ async fn send_backup(
     {
         exporter = returned;
         let pause = sleep(Duration::from_secs_f64(chunk.len() as f64 / STATE_BYTES_PER_SECOND));
-        send_chunk(sender, receiver, Content::State(chunk)).await?;
+        session.send_chunk(Content::State(chunk)).await?;
+        session.send_applied_entries().await?;
         pause.await;
     }
-    send_chunk(sender, receiver, Content::End { last_index: index - 1 }).await
+    while session.next_index <= session.min_last_index {
+        session.send_chunk(Content::Idle).await?;
+        sleep(FOLLOW_INTERVAL).await;
+        session.send_applied_entries().await?;
+    }
+    session.send_chunk(Content::End { last_index: session.next_index - 1 }).await
 }

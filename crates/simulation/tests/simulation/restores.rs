@@ -80,16 +80,16 @@ fn list_violations_after_resuming(mut cluster: Cluster, workload: Workload) -> V
 fn chains_halt_when_the_whole_aggregator_is_restored() {
     let (mut cluster, workload, latest) = restore_under_load(1, GroupId::Aggregator);
     for chain in [SOURCE, DESTINATION] {
-        assert_halted(&mut cluster, chain, "the aggregator is at height");
+        assert_halted(&mut cluster, chain, "that its log lacks");
     }
     // A restart clears the certified height that the sequencer held in memory.
     let disks = copy_disks(&cluster, GroupId::Chain(SOURCE));
     swap_disks(&mut cluster, GroupId::Chain(SOURCE), &disks);
-    assert_halted(&mut cluster, SOURCE, "the aggregator is at height");
+    assert_halted(&mut cluster, SOURCE, "that its log lacks");
     assert_source_refuses_withdrawals(&mut cluster);
     swap_disks(&mut cluster, GroupId::Aggregator, &latest);
-    // The restored aggregator cannot tell that it lost data, so it signed checkpoints under used
-    // sequence numbers. No chain has two headers or two certificates at one height.
+    // Raw disks carry no mark, so until a chain showed it a lost checkpoint, the aggregator signed
+    // under used sequence numbers. No chain has two headers or two certificates at one height.
     let violations = list_violations_after_resuming(cluster, workload);
     assert_eq!(violations, ["no chain halts", "one checkpoint a sequence", "checkpoints in order"]);
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::GetChain;
 use buttonwood_messages::chain::{GetReplicaStatus, ReplicaStatus};
+use buttonwood_messages::recovery::GetRecoveryStatus;
 use buttonwood_protocol::{
     Action, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, Output, SignedOperation,
 };
@@ -51,7 +51,7 @@ pub fn read_status(cluster: &mut Cluster, node: NodeId) -> ReplicaStatus {
 /// Returns the height up to which the aggregator has certified `chain`.
 pub fn read_certified_height(cluster: &mut Cluster, chain: ChainId) -> Height {
     cluster.run_as_operator("reading the aggregator", move |client| async move {
-        client.call_aggregator(GetChain { chain }).await.header.height
+        client.call_aggregator(GetRecoveryStatus).await.certified_heights[chain.0 as usize]
     })
 }
 

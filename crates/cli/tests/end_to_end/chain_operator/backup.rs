@@ -10,7 +10,7 @@ use super::{Payments, get_replica};
 use crate::harness::{Network, Outcome, generate_deployment, wait_until};
 
 impl Network {
-    fn run_on_node(&self, arguments: &str, node: NodeId) -> Outcome {
+    pub fn run_on_node(&self, arguments: &str, node: NodeId) -> Outcome {
         let config_path = self.cluster.get_deployment().get_config_path(node);
         self.run(&format!("{arguments} --config {}", config_path.display()))
     }
@@ -19,7 +19,7 @@ impl Network {
         self.cluster.get_deployment().get_config_path(node).with_file_name(name)
     }
 
-    fn restore_nodes(&self, nodes: &[NodeId], backup_file: &str) {
+    pub fn restore_nodes(&self, nodes: &[NodeId], backup_file: &str) {
         self.cluster.kill_nodes(nodes).unwrap();
         for node in nodes {
             fs::remove_dir_all(self.get_node_file(*node, "data")).unwrap();

@@ -3,6 +3,7 @@
 mod backup;
 mod other_software;
 mod policy;
+mod recovery;
 
 use buttonwood_client::generate_transfer_id;
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};

@@ -1,0 +1,89 @@
+//! The calls that begin and end a halt. They commit their commands without the proposer, which does
+//! not run during one.
+
+use buttonwood_messages::aggregator::{AggregatorError, AggregatorReply};
+use buttonwood_messages::recovery::Halt;
+use buttonwood_protocol::{NodeId, RegistryUpdate, RegistryVersion, SignedCheckpoint};
+
+use crate::round::decide_update;
+use crate::service::{Aggregator, build_redirect};
+use crate::state::{AggregatorState, RecoveryCommand, StateView};
+
+impl Aggregator {
+    /// The read is linearizable, so a checkpoint that was signed before the call is in the log
+    /// unless the log has lost it or another holder of the key has signed it.
+    pub async fn report_checkpoint(
+        &self,
+        caller: NodeId,
+        signed: SignedCheckpoint,
+    ) -> Result<AggregatorReply, AggregatorError> {
+        let mut command = None;
+        let read = |view: &StateView| {
+            if view.state.get_halt().is_none() && view.is_unknown_checkpoint(&signed)? {
+                let (key, _) = view.state.get_registry().get_aggregator_key();
+                let halt = Halt::UnknownCheckpoint { sequence: signed.checkpoint.sequence };
+                command = Some(RecoveryCommand::Halt { key, halt });
+            }
+            Ok(())
+        };
+        let reply = self.read_state(caller, read, AggregatorReply::ReportCheckpoint).await?;
+        if let Some(command) = command {
+            self.commit_command(command).await?;
+        }
+        Ok(reply)
+    }
+
+    /// A rotation of the aggregator's key ends the halt.
+    pub async fn update_registry_during_halt(
+        &self,
+        update: RegistryUpdate,
+        accepts_loss: bool,
+    ) -> Result<RegistryVersion, AggregatorError> {
+        self.replica.confirm_leadership().await.map_err(build_redirect)?;
+        let replicated = self.replica.lock_state().await;
+        let state = &replicated.machine.state;
+        if let Some(result) = decide_update(state, &self.signer, &update) {
+            return result;
+        }
+        let command = self.build_command(state, &update, accepts_loss);
+        drop(replicated);
+        match self.commit_command(command.map_err(AggregatorError::InvalidRequest)?).await? {
+            true => Ok(update.version),
+            // Another command came first, and the caller's retry is decided on its result.
+            false => Err(AggregatorError::NotLeader { leader: None }),
+        }
+    }
+
+    fn build_command(
+        &self,
+        state: &AggregatorState,
+        update: &RegistryUpdate,
+        accepts_loss: bool,
+    ) -> Result<RecoveryCommand, String> {
+        let halt = state.get_halt().ok_or("the aggregator is not halted")?;
+        let entry = self.signer.build_registry_entry(state, update)?;
+        match (entry.retirement, accepts_loss) {
+            (None, true) => {
+                Err("accepting a loss needs a rotation of the aggregator's key".to_owned())
+            }
+            (None, false) => Ok(RecoveryCommand::ApplyEntry(entry)),
+            (Some(_), false) if halt == Halt::Restored => Err(halt.to_string()),
+            (Some(_), _) => {
+                let parent = self.signer.sign_latest_checkpoint(state);
+                if parent.is_none() && state.get_latest_checkpoint().is_some() {
+                    return Err("the aggregator's leader lacks the current key".to_owned());
+                }
+                Ok(RecoveryCommand::Resume {
+                    parent: parent.map(|signed| (signed.checkpoint.sequence, signed.signature)),
+                    rotation: entry,
+                    loss_accepted_at_ms: accepts_loss
+                        .then(|| self.context.get_host().get_unix_time_ms()),
+                })
+            }
+        }
+    }
+
+    async fn commit_command(&self, command: RecoveryCommand) -> Result<bool, AggregatorError> {
+        self.replica.propose(command.to_bytes().into()).await.map_err(build_redirect)
+    }
+}

@@ -1,0 +1,12 @@
+//! Halts the aggregator when it may have lost checkpoints, and resumes it under a new key.
+//!
+//! A checkpoint that the log lacks still verifies everywhere, so certifying another history under
+//! the same key would create money. See `journal/network-recovery.md`.
+
+mod calls;
+mod cut;
+mod disk_origin;
+mod guard;
+
+pub use cut::{ChainCut, Cut, read_cut};
+pub use guard::RestoreGuard;

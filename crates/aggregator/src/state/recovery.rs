@@ -1,0 +1,109 @@
+//! The replicated part of a halt: the commands that begin and end it. Deterministic.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_messages::recovery::{AcceptedLoss, Halt, RecoveryStatus};
+use buttonwood_protocol::{PublicKey, RegistryEntry, RegistryVersion, Signature, decode, encode};
+use buttonwood_storage::Store;
+
+use super::tables::Key;
+use super::{AggregatorState, Proposal};
+
+/// The first byte of a [`RecoveryCommand`] in the log. That of a [`Proposal`] is 0 or 1.
+const COMMAND_TAG: u8 = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryState {
+    pub halt: Option<Halt>,
+    pub last_loss: Option<AcceptedLoss>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum RecoveryCommand {
+    /// A no-op once `key` is no longer the aggregator's.
+    Halt { key: PublicKey, halt: Halt },
+    /// During a halt, applies an entry without a checkpoint, whose sequence would be a used one.
+    ApplyEntry(RegistryEntry),
+    /// Ends a halt with the first checkpoint of the key that `rotation` installs.
+    Resume {
+        parent: Option<(u64, Signature)>,
+        rotation: RegistryEntry,
+        loss_accepted_at_ms: Option<u64>,
+    },
+}
+
+impl RecoveryCommand {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(COMMAND_TAG, self))
+    }
+
+    /// Returns `None` for a committed command of another kind.
+    pub fn from_bytes(command: &[u8]) -> Option<Self> {
+        let command = decode(command.strip_prefix(&[COMMAND_TAG])?);
+        Some(command.expect("a committed command has the format in which it was proposed"))
+    }
+}
+
+impl AggregatorState {
+    pub fn get_halt(&self) -> Option<Halt> {
+        self.recovery.halt
+    }
+
+    /// Returns the lowest `registry_version` with which a header can be certified.
+    pub(super) fn get_min_registry_version(&self) -> RegistryVersion {
+        self.recovery.last_loss.map_or(RegistryVersion(0), |loss| loss.registry_version)
+    }
+
+    pub fn build_recovery_status(&self) -> RecoveryStatus {
+        let RecoveryState { halt, last_loss } = self.recovery;
+        let certified_heights = self.chains.iter().map(|entry| entry.header.height).collect();
+        RecoveryStatus { halt, last_loss, certified_heights }
+    }
+
+    /// Returns `false`, and changes nothing, if the command does not fit the state.
+    pub fn apply_recovery_command(&mut self, store: &mut Store, command: RecoveryCommand) -> bool {
+        let (current_halt, version) = (self.recovery.halt, self.registry.get_version());
+        match command {
+            RecoveryCommand::Halt { key, halt } => {
+                // Only an accepted loss ends the halt of a restore, so no other halt replaces it.
+                if key != self.registry.get_aggregator_key().0
+                    || current_halt == Some(Halt::Restored)
+                {
+                    return false;
+                }
+                self.recovery.halt = Some(halt);
+            }
+            RecoveryCommand::ApplyEntry(entry) => {
+                if current_halt.is_some() && entry.retirement.is_none() {
+                    self.apply_registry_entry(store, entry, self.get_time_ms());
+                }
+                return self.registry.get_version() > version;
+            }
+            RecoveryCommand::Resume { parent, rotation, loss_accepted_at_ms } => {
+                let pinned =
+                    rotation.retirement.map(|pin| (pin.checkpoint_count, pin.checkpoints_root));
+                let is_allowed = current_halt
+                    .is_some_and(|halt| halt != Halt::Restored || loss_accepted_at_ms.is_some());
+                let is_valid = pinned == Some(self.compute_key_log_root())
+                    && self.registry.as_ref().clone().apply_entry(rotation.clone()).is_ok();
+                let (cut_sequence, cut_time_ms) =
+                    (parent.map_or(0, |(sequence, _)| sequence), self.get_time_ms());
+                let proposal =
+                    Proposal { parent, registry_entry: Some(rotation), ..Proposal::default() };
+                if !(is_allowed && is_valid && self.append_checkpoint(store, proposal)) {
+                    return false;
+                }
+                let registry_version = self.registry.get_version();
+                let loss = loss_accepted_at_ms.map(|accepted_at_ms| AcceptedLoss {
+                    cut_sequence,
+                    cut_time_ms,
+                    registry_version,
+                    accepted_at_ms,
+                });
+                self.recovery =
+                    RecoveryState { halt: None, last_loss: loss.or(self.recovery.last_loss) };
+            }
+        }
+        Key::Recovery.write_value(store, &self.recovery);
+        true
+    }
+}

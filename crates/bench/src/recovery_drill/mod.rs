@@ -1,0 +1,218 @@
+//! `recovery-drill`: backs up a network under load, deletes every disk, and follows
+//! `docs/recovery.md` with the real commands.
+
+mod probe;
+mod site;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use buttonwood_client::{Client, ClientSettings};
+use buttonwood_deployment::Deployment;
+use buttonwood_protocol::ClaimMode;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use self::probe::{Probe, check_claim_is_refused};
+use self::site::Site;
+use crate::run::{find_node_binary, listen_for_signals};
+use crate::scenario::{GenerateOptions, generate_trace};
+
+/// Withdrawn after the backup.
+const LOST_AMOUNT: u128 = 900_000;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct DrillOptions {
+    #[command(flatten)]
+    trace: GenerateOptions,
+    /// Receives drill.json, the load's report and the nodes' logs. The disks and backups are in it
+    /// only during the drill.
+    #[arg(long)]
+    output_directory: PathBuf,
+    /// In three zones.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=64))]
+    host_count: u8,
+    /// The `buttonwood` executable [default: the one beside this program]
+    #[arg(long)]
+    node_binary: Option<PathBuf>,
+}
+
+/// Returns the drill's report. Every failed check is an error.
+pub fn run_drill(options: &DrillOptions) -> anyhow::Result<Value> {
+    let output_directory = std::path::absolute(&options.output_directory)?;
+    fs::create_dir_all(&output_directory)?;
+    let directory = tempfile::TempDir::with_prefix_in("drill-", &output_directory)?;
+    let mut trace = generate_trace(&options.trace)?;
+    ensure!(trace.faults.is_empty(), "the drill needs a scenario without faults");
+    let probe = Probe::add_to_trace(&mut trace);
+    trace.write(&directory.path().join("trace"))?;
+    let last_time_ms = trace.transfers.last().map_or(0, |row| row.time_ms);
+    let node_binary = find_node_binary(options.node_binary.as_deref())?;
+    let site = Site::create(directory.path(), node_binary, trace.chain_count, options.host_count)?;
+    drop(trace);
+    let drill = Drill {
+        site,
+        probe,
+        directory: directory.path(),
+        output_directory: &output_directory,
+        backup_delay: Duration::from_millis(last_time_ms.into()) / 4,
+    };
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let report = runtime.block_on(async {
+        tokio::select! {
+            () = listen_for_signals()? => bail!("interrupted by a signal"),
+            report = drill.run_steps() => report,
+        }
+    })?;
+    fs::write(output_directory.join("drill.json"), format!("{report:#}\n"))?;
+    Ok(report)
+}
+
+/// The duration of each step, in order.
+#[derive(Default)]
+struct Timings(Vec<Value>);
+
+impl Timings {
+    async fn time_step<T>(
+        &mut self,
+        name: &str,
+        step: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let started_at = Instant::now();
+        let value = step.await.with_context(|| format!("step `{name}` failed"))?;
+        let duration_ms = started_at.elapsed().as_millis() as u64;
+        eprintln!("drill: {name}: {duration_ms} ms");
+        self.0.push(json!({ "step": name, "duration_ms": duration_ms }));
+        Ok(value)
+    }
+}
+
+struct Drill<'a> {
+    site: Site,
+    probe: Probe,
+    directory: &'a Path,
+    output_directory: &'a Path,
+    /// From the start of the load.
+    backup_delay: Duration,
+}
+
+impl Drill<'_> {
+    async fn run_steps(mut self) -> anyhow::Result<Value> {
+        let mut timings = Timings::default();
+        timings.time_step("start the network", self.start_network()).await?;
+        let client = self.connect_client().await?;
+        let backup = self.site.run_command("deploy backup --output-directory backup");
+        let backup = self.run_under_load(timings.time_step("back up under load", backup)).await?;
+        let lost = self.probe.withdraw(&client, 0, LOST_AMOUNT, ClaimMode::Manual).await?;
+        let last_exit_count = count_exits(&client).await?;
+        self.site.lose_every_disk().await?;
+
+        timings
+            .time_step("verify the backup", self.site.run_command("deploy verify-backup backup"))
+            .await?;
+        let added_key = self.site.run_command("add-key aggregator --key-file next.key").await?;
+        let key = added_key["public_key"].as_str().context("add-key printed no public_key")?;
+        timings.time_step("restore the hosts", self.site.restore_hosts("backup")).await?;
+        self.site.start_hosts(&self.output_directory.join("logs-after"))?;
+        let client = self.connect_client().await?;
+        let cut_exit_count = timings.time_step("start halted", count_exits(&client)).await?;
+        self.site.run_expecting("status --check", 6).await?;
+        self.site.run_expecting("deploy status", 4).await?;
+        ensure!(
+            cut_exit_count + 1 < last_exit_count,
+            "the load ended before the cut; raise --duration-s"
+        );
+
+        let accept = format!("operator accept-loss --public-key {key}");
+        let loss = timings.time_step("accept the loss", self.site.run_command(&accept)).await?;
+        ensure!(
+            loss["cut_sequence"] == backup["cut_sequence"],
+            "the network did not resume at the backup's cut"
+        );
+        timings.time_step("settle on every chain", self.probe.settle_ring(&client)).await?;
+        check_claim_is_refused(&client, &lost).await?;
+        self.probe.check_balances(&client).await?;
+        timings.time_step("wait until caught up", self.site.run_command("deploy wait")).await?;
+        let new_exit_count = count_exits(&client).await? - cut_exit_count;
+        ensure!(
+            backup["verified_chain_count"] == new_exit_count,
+            "{new_exit_count} exits follow the cut; expected one a chain"
+        );
+        timings.time_step("audit and reconcile", self.reconcile_supply()).await?;
+        let second_backup = self.site.run_command("deploy backup --output-directory second-backup");
+        timings.time_step("back up again", second_backup).await?;
+        self.site.stop_hosts().await?;
+
+        let sizes =
+            fs::read_dir(self.directory.join("backup"))?.map(|entry| Ok(entry?.metadata()?.len()));
+        Ok(json!({
+            "steps": timings.0,
+            "backup_bytes": sizes.sum::<std::io::Result<u64>>()?,
+            "kept_exit_count": cut_exit_count,
+            "lost_exit_count": last_exit_count - cut_exit_count,
+            "lost_from": loss["lost_from"],
+            "lost_until": loss["lost_until"],
+        }))
+    }
+
+    async fn start_network(&mut self) -> anyhow::Result<()> {
+        let arguments = "prepare --trace trace --topology topology.toml --deployment deployment";
+        let mut command = self.site.build_command(&std::env::current_exe()?, arguments);
+        ensure!(command.stdout(std::io::stderr()).status().await?.success(), "`prepare` failed");
+        self.site.start_hosts(&self.output_directory.join("logs-before"))?;
+        self.site.run_command("deploy init").await.map(drop)
+    }
+
+    async fn connect_client(&self) -> anyhow::Result<Client> {
+        let urls = Deployment::open(&self.directory.join("deployment"))?.list_gateway_urls();
+        Ok(Client::connect(&urls, ClientSettings::default()).await?)
+    }
+
+    /// Runs `action` while `run` replays the trace, and requires that all of its checks pass.
+    async fn run_under_load<T>(
+        &self,
+        action: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let arguments = "run --trace trace --deployment deployment --output-directory";
+        let mut command = self.site.build_command(&std::env::current_exe()?, arguments);
+        command
+            .arg(self.output_directory.join("load"))
+            .stdout(std::io::stderr())
+            .stderr(Stdio::piped());
+        let mut load = command.spawn()?;
+        let mut lines = BufReader::new(load.stderr.take().expect("it is piped")).lines();
+        let mut copy_lines_until = async |text: Option<&str>| {
+            while let Ok(Some(line)) = lines.next_line().await {
+                eprintln!("{line}");
+                if text.is_some_and(|text| line.contains(text)) {
+                    return true;
+                }
+            }
+            false
+        };
+        ensure!(copy_lines_until(Some("replaying the trace")).await, "the load did not start");
+        let delayed_action = async {
+            tokio::time::sleep(self.backup_delay).await;
+            action.await
+        };
+        let (value, _) =
+            tokio::try_join!(delayed_action, async { Ok(copy_lines_until(None).await) })?;
+        ensure!(load.wait().await?.success(), "the load failed its checks");
+        Ok(value)
+    }
+
+    async fn reconcile_supply(&self) -> anyhow::Result<()> {
+        self.site.run_command("export --all-chains --output-directory exports").await?;
+        let report = self.site.run_command("reconcile exports").await?;
+        ensure!(report["result"] == "balanced", "the reconciliation is {}", report["result"]);
+        Ok(())
+    }
+}
+
+async fn count_exits(client: &Client) -> anyhow::Result<u64> {
+    Ok(client.get_network_status().await?.chains.iter().map(|chain| chain.total.exits).sum())
+}

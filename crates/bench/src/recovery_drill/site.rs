@@ -1,0 +1,117 @@
+//! [`Site`]: a deployment whose hosts are loopback addresses of this machine.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::{Context, ensure};
+use serde_json::Value;
+use tokio::process::{Child, Command};
+
+/// How long each step of a command may take.
+const TIMEOUT_SECONDS: u32 = 180;
+
+/// Dropping it kills every node.
+pub struct Site {
+    directory: PathBuf,
+    node_binary: PathBuf,
+    hosts: Vec<String>,
+    supervisors: Vec<Child>,
+}
+
+impl Site {
+    /// Writes `topology.toml` into `directory`.
+    pub fn create(
+        directory: &Path,
+        node_binary: PathBuf,
+        chain_count: u32,
+        host_count: u8,
+    ) -> anyhow::Result<Self> {
+        // A subnet of its own keeps the ports apart from those of other networks on this machine.
+        let subnet = format!("127.{}.{}", rand::random_range(1..=254), rand::random::<u8>());
+        let hosts = Vec::from_iter((1..=host_count).map(|index| format!("host{index}")));
+        let tables = hosts.iter().zip(1..).map(|(name, index)| {
+            format!(
+                "[[hosts]]\nname = '{name}'\nzone = 'zone{}'\naddress = '{subnet}.{index}'\n\
+                 listen_address = '{subnet}.{index}'\nfirst_port = 2000\nfirst_public_port = 4000\n\
+                 first_monitoring_port = 6100\n",
+                index % 3
+            )
+        });
+        let topology = format!("chain_count = {chain_count}\n{}", String::from_iter(tables));
+        fs::write(directory.join("topology.toml"), topology)?;
+        Ok(Self { directory: directory.to_owned(), node_binary, hosts, supervisors: Vec::new() })
+    }
+
+    /// `arguments` are separated by spaces.
+    pub fn build_command(&self, program: &Path, arguments: &str) -> Command {
+        let mut command = Command::new(program);
+        command.args(arguments.split(' ')).current_dir(&self.directory).kill_on_drop(true);
+        command.env_clear().env("TMPDIR", &self.directory).stdin(Stdio::null());
+        command
+    }
+
+    /// Runs `buttonwood`, and returns its report if it exits with `expected_exit_code`.
+    pub async fn run_expecting(
+        &self,
+        arguments: &str,
+        expected_exit_code: i32,
+    ) -> anyhow::Result<Value> {
+        let options = format!("--json --deployment deployment --timeout-seconds {TIMEOUT_SECONDS}");
+        let output = self
+            .build_command(&self.node_binary, &format!("{arguments} {options}"))
+            .output()
+            .await?;
+        ensure!(
+            output.status.code() == Some(expected_exit_code),
+            "`buttonwood {arguments}` ended with {}, expected {expected_exit_code}: {}",
+            output.status,
+            String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
+        );
+        serde_json::from_slice(&output.stdout)
+            .with_context(|| format!("`buttonwood {arguments}` printed no report"))
+    }
+
+    pub async fn run_command(&self, arguments: &str) -> anyhow::Result<Value> {
+        self.run_expecting(arguments, 0).await
+    }
+
+    fn list_host_options(&self) -> impl Iterator<Item = (&str, String)> {
+        let build_options =
+            |host| format!("--bundle deployment/hosts/{host} --data-directory disks/{host}");
+        self.hosts.iter().map(move |host| (host.as_str(), build_options(host)))
+    }
+
+    /// The logs go to `log_directory`, where they outlast the disks.
+    pub fn start_hosts(&mut self, log_directory: &Path) -> anyhow::Result<()> {
+        fs::create_dir_all(log_directory)?;
+        let supervisors = self.list_host_options().map(|(host, options)| {
+            let log = File::create(log_directory.join(format!("{host}.log")))?;
+            let mut command = self.build_command(&self.node_binary, &format!("host run {options}"));
+            command.arg("--log-directory").arg(log_directory).stderr(log).spawn()
+        });
+        self.supervisors = supervisors.collect::<Result<_, _>>()?;
+        Ok(())
+    }
+
+    pub async fn stop_hosts(&mut self) -> anyhow::Result<()> {
+        let stops = self.hosts.iter().map(async |host| {
+            self.run_command(&format!("host stop --data-directory disks/{host}")).await
+        });
+        futures::future::try_join_all(stops).await?;
+        self.supervisors.clear();
+        Ok(())
+    }
+
+    pub async fn lose_every_disk(&mut self) -> anyhow::Result<()> {
+        self.stop_hosts().await?;
+        Ok(fs::remove_dir_all(self.directory.join("disks"))?)
+    }
+
+    pub async fn restore_hosts(&self, backup: &str) -> anyhow::Result<()> {
+        let restores = self.list_host_options().map(async |(_, options)| {
+            self.run_command(&format!("host restore {backup} {options}")).await
+        });
+        futures::future::try_join_all(restores).await.map(drop)
+    }
+}

@@ -1,0 +1,62 @@
+//! What a new sequencer does when the aggregator lacks epochs that the chain holds.
+
+use buttonwood_messages::aggregator::ChainView;
+use buttonwood_messages::recovery::{GetRecoveryStatus, ReportCheckpoint};
+use buttonwood_protocol::{Height, RegistryVersion};
+
+use super::{Chain, Interruption};
+use crate::state::{ChainMachine, Command};
+
+/// Returns the registry version at which the operator last accepted a loss, or 0, as of `view`.
+pub async fn fetch_loss_version(
+    chain: &Chain,
+    view: &ChainView,
+) -> Result<RegistryVersion, Interruption> {
+    let status = chain.context.aggregator.call(GetRecoveryStatus).await;
+    match status.map_err(|error| Interruption::Conflict(error.to_string()))?.last_loss {
+        None => Ok(RegistryVersion(0)),
+        Some(loss) if loss.registry_version <= view.quota.registry_version => {
+            Ok(loss.registry_version)
+        }
+        Some(_) => Err(Interruption::Conflict("a loss was accepted during recovery".to_owned())),
+    }
+}
+
+/// Returns `Ok` unless the chain's next epoch belongs to a history whose loss the operator has
+/// accepted. Then it returns the chain to its certified header, and the sequencer has to start again.
+pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), Interruption> {
+    // Accepting a loss rotates the aggregator's key, so a chain with a later header has none to discard.
+    if view.header.registry_version >= chain.context.registry.get().get_aggregator_key().1 {
+        return Ok(());
+    }
+    let loss_version = fetch_loss_version(chain, view).await?;
+    let (cut_height, mut result) = (view.header.height, Ok(()));
+    loop {
+        let state = chain.replica.lock_state().await;
+        let is_lost =
+            state.machine.read_header(&state.store, cut_height.next()).is_some_and(|next| {
+                next.registry_version < loss_version
+                    && next.previous_hash == view.header.compute_hash()
+            });
+        if !is_lost {
+            return result;
+        }
+        let command = Command::Rewind(state.machine.plan_rewind(&state.store, cut_height));
+        let height = state.machine.get_header().height;
+        drop(state);
+        tracing::warn!(chain = %chain.id, %height, %cut_height, "discarding lost epochs");
+        chain.replica.propose(command.compress()).await?;
+        result = Err(Interruption::Conflict(format!("the chain returned to height {cut_height}")));
+    }
+}
+
+/// Shows the aggregator the stored certificate at `height`, so that it halts if it has lost it.
+pub async fn report_certificate(chain: &Chain, height: Height) {
+    let certificate =
+        ChainMachine::read_certificate(&chain.replica.lock_state().await.store, height);
+    if let Some(certificate) = certificate {
+        let checkpoint = certificate.inclusion.checkpoint;
+        // A halted chain repeats its recovery, and with it this call.
+        _ = chain.context.aggregator.call(ReportCheckpoint { checkpoint }).await;
+    }
+}

@@ -1,0 +1,74 @@
+//! Discards the epochs that follow a network's cut, and checks that a backup holds the cut.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{Certificate, ChainGenesis, EpochHeader, Hash, Height};
+use buttonwood_replication::{ReplicatedState, replay_log};
+use buttonwood_storage::{DataDirectory, Store};
+
+use super::ChainMachine;
+use crate::state::tables::{self, decode_value};
+
+/// Bounds the time and memory of one [`Rewind`], unless a single epoch is larger.
+const MAX_REWIND_BYTES: usize = 8 << 20;
+
+/// The aggregator will never certify an epoch above `height` that the chain has now.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Rewind {
+    /// The command is a no-op unless this is the hash of the current header.
+    header_hash: Hash,
+    height: Height,
+}
+
+impl ChainMachine {
+    /// Returns `None` unless the certificate at `height` is stored.
+    pub fn read_certificate(store: &Store, height: Height) -> Option<Certificate> {
+        let location = tables::CERTIFICATES.get(store, &height)?;
+        Some(decode_value(&store.get_archive().read_record(location)))
+    }
+
+    /// Returns `None` for height 0, and above the current height.
+    pub fn read_header(&self, store: &Store, height: Height) -> Option<EpochHeader> {
+        let mut unstored = self.unstored_epochs.iter().map(|epoch| epoch.get_header());
+        let unstored = unstored.find(|header| header.height == height).cloned();
+        unstored.or_else(|| Some(Self::read_certificate(store, height)?.header))
+    }
+
+    /// Returns the next step towards `target_height`.
+    pub fn plan_rewind(&self, store: &Store, target_height: Height) -> Rewind {
+        let (mut height, mut byte_count) = (self.get_header().height, 0);
+        while height > target_height && byte_count < MAX_REWIND_BYTES {
+            byte_count += tables::locate_epoch(store, height).record.get_length();
+            height.0 -= 1;
+        }
+        Rewind { header_hash: self.header_hash, height }
+    }
+
+    pub(super) fn apply_rewind(&mut self, store: &mut Store, rewind: &Rewind) {
+        if rewind.header_hash == self.header_hash {
+            self.rewind_to(store, rewind.height, drop);
+        }
+    }
+}
+
+/// Brings the backup that was imported into `directory` to `header`, as a recovery does. The caller
+/// must discard `directory` afterwards. It blocks its runtime.
+pub async fn check_backup_holds_header(
+    directory: &DataDirectory,
+    genesis: &ChainGenesis,
+    header: &EpochHeader,
+) -> Result<(), String> {
+    let load = |store: &mut Store| {
+        ChainMachine::load(store).unwrap_or_else(|| ChainMachine::from_genesis(genesis, store))
+    };
+    let ReplicatedState { mut machine, mut store } =
+        replay_log(directory, load).await.map_err(|error| error.to_string())?;
+    let last_height = machine.get_header().height;
+    machine.rewind_to(&mut store, header.height, drop);
+    if machine.get_header() != header {
+        return Err(format!(
+            "it ends at height {last_height}, and lacks the cut's header at height {}",
+            header.height
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,307 @@
+//! A whole network returns to an earlier state: from `deploy backup`, or from its groups' own backups.
+
+use std::fs;
+use std::process::Command;
+
+use buttonwood_client::{ErrorCode, generate_transfer_id};
+use buttonwood_protocol::{
+    Action, Amount, ChainId, ClaimMode, GroupId, NodeId, OperationReceipt, list_replicas,
+};
+use serde_json::{Value, json};
+
+use super::Payments;
+use crate::harness::{Network, Outcome, TIMEOUT, TOKEN, wait_until};
+
+const AGGREGATOR: GroupId = GroupId::Aggregator;
+const SOURCE: GroupId = GroupId::Chain(ChainId(0));
+const DESTINATION: GroupId = GroupId::Chain(ChainId(1));
+const BACK_UP: &str = "deploy backup --deployment . --output-directory";
+const RESTORE: &str = "host restore --bundle . --data-directory nodes";
+
+impl Network {
+    fn run_operator(&self, arguments: &str) -> Outcome {
+        self.run(&format!("operator --deployment . {arguments}"))
+    }
+
+    async fn back_up_groups(&self, groups: &[GroupId]) {
+        for &group in groups {
+            let leader = self.cluster.find_leader(group, TIMEOUT).await.unwrap();
+            self.run_on_node(&format!("backup --output-file {group}.backup"), leader).expect_json();
+        }
+    }
+
+    fn kill_all_nodes(&self) {
+        self.cluster.kill_nodes(&self.cluster.get_deployment().list_nodes()).unwrap();
+    }
+
+    fn start_all_nodes(&self) {
+        for node in self.cluster.get_deployment().list_nodes() {
+            self.cluster.start_node(node).unwrap();
+        }
+    }
+
+    fn lose_disks(&self, replicas: impl IntoIterator<Item = NodeId>) {
+        let replicas = Vec::from_iter(replicas);
+        self.cluster.kill_nodes(&replicas).unwrap();
+        for node in replicas {
+            fs::remove_dir_all(self.cluster.get_deployment().get_data_directory(node)).unwrap();
+        }
+    }
+
+    /// Restarts every node.
+    fn restore_groups(&self, groups: &[GroupId]) {
+        self.kill_all_nodes();
+        for &group in groups {
+            self.restore_nodes(&Vec::from_iter(list_replicas(group)), &format!("{group}.backup"));
+        }
+        self.start_all_nodes();
+    }
+
+    fn copy_path(&self, source: &str, destination: &str) {
+        let mut command = Command::new("cp");
+        command.args(["-a", source, destination]).current_dir(self.directory.path());
+        assert!(command.status().unwrap().success());
+    }
+
+    async fn withdraw_manually(&self, amount: u128) -> OperationReceipt {
+        let outputs = vec![self.build_output(amount, ClaimMode::Manual)];
+        self.client
+            .withdraw(&self.alice, ChainId(0), generate_transfer_id(), outputs)
+            .await
+            .unwrap()
+    }
+
+    fn is_halted(&self) -> bool {
+        let outcome = self.run("status --check");
+        outcome.exit_code == Some(6) && outcome.stdout.contains("accept-loss")
+    }
+
+    /// Returns the option that names the aggregator's next key.
+    fn add_aggregator_key(&self) -> String {
+        let report =
+            self.run("add-key aggregator --key-file next.key --deployment .").expect_json();
+        format!("--public-key {}", report["public_key"].as_str().unwrap())
+    }
+
+    fn accept_loss(&self) -> Value {
+        self.run_operator(&format!("accept-loss {}", self.add_aggregator_key())).expect_json()
+    }
+
+    async fn check_claim_is_refused(&self, lost: &OperationReceipt) {
+        let error = self.client.claim_output(lost, 0).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::UncertifiedProof, "{error}");
+    }
+
+    fn check_supply(&self) {
+        self.run("export --all-chains --output-directory exports").expect_json();
+        let report = self.run("reconcile exports --deployment .").expect_json();
+        assert_eq!(report["result"], "balanced", "{report}");
+        self.cluster.check_nodes().unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_proof_of_the_lost_history_is_never_credited() {
+    let (network, groups) = (Network::start().await, [AGGREGATOR, SOURCE, DESTINATION]);
+    network.back_up_groups(&groups).await;
+    let lost = network.withdraw_manually(900_000).await;
+    network.restore_groups(&groups);
+    let (client, receipt) = (network.client.clone(), lost.clone());
+    let early_claim = tokio::spawn(async move { client.claim_output(&receipt, 0).await });
+    wait_until("the aggregator halts", || early_claim.is_finished() || network.is_halted());
+    assert!(!early_claim.is_finished(), "{:?}", early_claim.await);
+
+    let rotation = format!("rotate-key aggregator {}", network.add_aggregator_key());
+    for command in [&rotation, "pause-chain 0"] {
+        network.run_operator(command).expect_error(3, "CHANGE_REFUSED", "accept-loss");
+    }
+    let loss = network.accept_loss();
+    assert_eq!(network.accept_loss()["lost_until"], loss["lost_until"]);
+    assert!(early_claim.await.unwrap().is_err());
+    network.check_claim_is_refused(&lost).await;
+    let next = network.withdraw_manually(5).await;
+    assert_eq!(next.get_exits()[0].position, lost.get_exits()[0].position);
+    network.client.claim_output(&next, 0).await.unwrap();
+    network.check_claim_is_refused(&lost).await;
+    network.check_balances(5, 5).await;
+    network.check_supply();
+
+    // The accepted loss is durable, and a restart is no further restore.
+    network.restore_groups(&[]);
+    let paid = Payments::start(&network).stop().await;
+    network.check_balances(5 + paid, 5 + paid).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_command_succeeds_only_if_the_aggregator_has_the_change() {
+    let network = Network::start().await;
+    network.run_operator("pause-chain 1").expect_json();
+    network.back_up_groups(&[AGGREGATOR]).await;
+    network.run_operator("resume-chain 1").expect_json();
+    network.run_operator("rotate-key operator").expect_json();
+    network.restore_groups(&[AGGREGATOR]);
+    for command in ["resume-chain 1", "registry", "publish"] {
+        network.run_operator(command).expect_error(3, "CHANGE_REFUSED", "accept-loss");
+    }
+    assert_eq!(network.accept_loss()["registry_version"], 4);
+    let paid = Payments::start(&network).stop().await;
+    network.check_balances(paid, paid).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_chain_returns_to_the_cut_and_supplies_the_lost_registry_entries() {
+    let network = Network::start().await;
+    let (client, bob) = (&network.client, &network.bob);
+    let kept = network.withdraw_manually(7).await;
+    let paid = Payments::start(&network).stop().await;
+    let outputs = vec![network.build_output(1, ClaimMode::Automatic)];
+    let refused =
+        bob.sign_action(client, ChainId(0), generate_transfer_id(), Action::Withdraw { outputs });
+    let refused = refused.await.unwrap();
+    assert_eq!(
+        client.submit(refused.clone()).await.unwrap_err().code,
+        ErrorCode::InsufficientBalance
+    );
+    network.run_operator("set-quota 0 --exits-per-second 30000").expect_json();
+    let backup = network.run(&format!("{BACK_UP} backup")).expect_json();
+    network.copy_path("network/registry.bin", "saved-registry.bin");
+
+    let lost = network.withdraw_manually(900_000).await;
+    for receipt in [&kept, &lost] {
+        client.claim_output(receipt, 0).await.unwrap();
+    }
+    network.run_operator("set-quota 0 --exits-per-second 40000").expect_json();
+    Payments::start(&network).stop().await;
+    // Only chain 1 survives, and the operator's files go back as well.
+    let mut nodes = network.cluster.get_deployment().list_nodes();
+    nodes.retain(|node| node.get_group() != Some(DESTINATION));
+    network.cluster.kill_nodes(&nodes).unwrap();
+    for node in nodes {
+        fs::remove_file(
+            network.cluster.get_deployment().get_node_directory(node).join("learned.bin"),
+        )
+        .unwrap();
+    }
+    network.lose_disks([AGGREGATOR, SOURCE].into_iter().flat_map(list_replicas));
+    network.copy_path("saved-registry.bin", "network/registry.bin");
+
+    let report = network.run(&format!("{RESTORE} backup")).expect_json();
+    assert_eq!(
+        (&report["restored_count"], &report["kept_replicas"][0]),
+        (&json!(6), &json!("chain-1-replica-0"))
+    );
+    network.start_all_nodes();
+    let loss = network.accept_loss();
+    assert_eq!((&loss["lost_from"], &loss["registry_version"]), (&backup["cut_time"], &json!(3)));
+    assert_eq!(
+        network.run_operator("registry").expect_json()["chains"][0]["exits_per_second"],
+        40_000
+    );
+    network.check_balances(7 + paid, paid).await;
+    network.check_claim_is_refused(&lost).await;
+    client.claim_output(&kept, 0).await.unwrap();
+    let funding = client.transfer(
+        &network.alice,
+        ChainId(0),
+        generate_transfer_id(),
+        bob.get_address(),
+        TOKEN,
+        Amount(1),
+    );
+    funding.await.unwrap();
+    assert!(!client.submit(refused).await.unwrap_err().is_retriable());
+    let paid = 7 + paid + Payments::start(&network).stop().await;
+    network.check_balances(paid + 1, paid).await;
+    network.check_supply();
+
+    network.kill_all_nodes();
+    network.run(&format!("{RESTORE} backup")).expect_error(
+        6,
+        "BACKUP_INVALID",
+        "use a later backup",
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_chain_that_is_missing_from_the_backup_halts_only_itself() {
+    let network = Network::start().await;
+    network.lose_disks(list_replicas(DESTINATION));
+    // One replica of another group is down too.
+    network.cluster.kill_node(super::get_replica(0, 1)).unwrap();
+    let outcome = network.run(&format!("{BACK_UP} backup --timeout-seconds 10"));
+    let report = outcome.expect_error(8, "BACKUP_INCOMPLETE", "1 of the chains");
+    assert_eq!(report["failed_chains"][0]["chain"], 1);
+
+    network.lose_disks([AGGREGATOR, SOURCE].into_iter().flat_map(list_replicas));
+    // A host may start on its empty disk before it is restored.
+    network.start_all_nodes();
+    let log_path =
+        network.cluster.get_deployment().get_data_directory(super::get_replica(0, 0)).join("log");
+    wait_until("a replica has started", || log_path.exists());
+    network.kill_all_nodes();
+    let report = network.run(&format!("{RESTORE} backup")).expect_error(
+        8,
+        "BACKUP_INCOMPLETE",
+        "3 replicas",
+    );
+    assert_eq!(report["restored_count"], 6);
+    network.start_all_nodes();
+    wait_until("the aggregator halts", || network.is_halted());
+    let accept = format!("accept-loss {}", network.add_aggregator_key());
+    network.run_operator(&format!("{accept} --timeout-seconds 5")).expect_error(
+        4,
+        "NOT_READY",
+        "1 holds it",
+    );
+    network.run_operator(&format!("{accept} --force")).expect_json();
+    network.withdraw_manually(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verification_finds_each_damaged_missing_or_foreign_file() {
+    let network = Network::start().await;
+    let payments = Payments::start(&network);
+    network.run(&format!("{BACK_UP} earlier")).expect_json();
+    payments.stop().await;
+    // An interrupted command has left its files.
+    network.copy_path("earlier", ".backup.partial");
+    let backup = network.run(&format!("{BACK_UP} backup")).expect_json();
+    network.run(&format!("{BACK_UP} backup")).expect_error(2, "DATA_EXISTS", "exists already");
+    let accept = format!("accept-loss {}", network.add_aggregator_key());
+    network.run_operator(&accept).expect_error(3, "CHANGE_REFUSED", "not halted");
+    network.kill_all_nodes();
+
+    let verify = || network.run("deploy verify-backup backup");
+    assert_eq!(verify().expect_json(), backup);
+    let root = network.directory.path();
+    for name in ["manifest.bin", "aggregator.backup", "chain-1.backup", "chain-0-genesis.bin"] {
+        let path = root.join("backup").join(name);
+        let (original, earlier) =
+            (fs::read(&path).unwrap(), fs::read(root.join("earlier").join(name)).unwrap());
+        let mut altered = original.clone();
+        altered[original.len() - 20] ^= 1;
+        for bytes in
+            [&altered, &earlier, &original[1..]].into_iter().filter(|bytes| **bytes != original)
+        {
+            fs::write(&path, bytes).unwrap();
+            verify().expect_error(6, "BACKUP_INVALID", "");
+        }
+        fs::remove_file(&path).unwrap();
+        verify().expect_error(6, "BACKUP_INVALID", "");
+        fs::write(&path, original).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_restored_aggregator_replica_beside_two_empty_ones_halts_too() {
+    let network = Network::start().await;
+    network.back_up_groups(&[AGGREGATOR]).await;
+    network.kill_all_nodes();
+    network.lose_disks(list_replicas(AGGREGATOR).skip(1));
+    network.restore_nodes(&Vec::from_iter(list_replicas(AGGREGATOR).take(1)), "aggregator.backup");
+    // No chain runs, so none can show the aggregator a later checkpoint.
+    for node in list_replicas(AGGREGATOR).chain([NodeId::Gateway(0)]) {
+        network.cluster.start_node(node).unwrap();
+    }
+    wait_until("the aggregator halts", || network.is_halted());
+}

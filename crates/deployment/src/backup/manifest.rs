@@ -1,0 +1,198 @@
+//! [`NetworkBackup`]: the directory of a network's backup, and its verification without a network.
+//!
+//! ```text
+//! manifest.bin          the genesis, the cut, and the hash of each group's file
+//! aggregator.backup     its last checkpoint is the cut
+//! chain-N.backup        reaches at least the chain's header in the cut
+//! chain-N-genesis.bin
+//! ```
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_aggregator::{ChainCut, Cut, read_cut};
+use buttonwood_chain::check_backup_holds_header;
+use buttonwood_protocol::{
+    ChainGenesis, ChainId, Checkpoint, Genesis, GroupId, Hash, NetworkId, NodeId,
+};
+use buttonwood_storage::{DataDirectory, DirectoryIdentity};
+use futures::future::join_all;
+use tokio::sync::Semaphore;
+
+use super::BackupError;
+use super::file::{run_isolated, unpack_backup};
+use crate::files::{BACKUP_MANIFEST, CHAIN_GENESIS, PUBLIC_MODE, replace_file};
+use crate::{ConfigErrorCode, DeploymentError};
+
+const MANIFEST_FILE: &str = "manifest.bin";
+/// Bounds the memory and the temporary disk space of restores, real or trial.
+pub(super) const MAX_CONCURRENT_RESTORES: usize = 8;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct BackupManifest {
+    pub genesis: Genesis,
+    pub cut: Checkpoint,
+    pub file_hashes: BTreeMap<GroupId, Hash>,
+    /// The chains that could not be copied, with the cause.
+    pub failures: BTreeMap<ChainId, String>,
+}
+
+pub struct NetworkBackupReport {
+    pub network: NetworkId,
+    pub cut: Checkpoint,
+    /// The chains that the backup should restore and cannot, with the cause.
+    pub failures: BTreeMap<ChainId, String>,
+    /// Whether one of `failures` is of a file that the manifest lists.
+    pub is_damaged: bool,
+    /// The chains that are left to their members' own backups.
+    pub omitted_chains: Vec<ChainId>,
+}
+
+/// The groups' files in one directory.
+pub(super) struct BackupFiles {
+    pub directory: PathBuf,
+    pub network: NetworkId,
+    /// Holds the trial restores.
+    scratch_directory: PathBuf,
+    trial_slots: Semaphore,
+}
+
+impl BackupFiles {
+    pub fn new(directory: &Path, network: NetworkId, scratch_directory: &Path) -> Self {
+        Self {
+            directory: directory.to_owned(),
+            network,
+            scratch_directory: scratch_directory.to_owned(),
+            trial_slots: Semaphore::new(MAX_CONCURRENT_RESTORES),
+        }
+    }
+
+    pub fn get_genesis_path(&self, chain: ChainId) -> PathBuf {
+        self.directory.join(format!("chain-{chain}-genesis.bin"))
+    }
+
+    /// Returns the hash of the group's file, and what `inspect` finds in a trial restore of it.
+    async fn try_restore<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        expected_hash: Option<Hash>,
+        inspect: impl AsyncFnOnce(&DataDirectory) -> Result<T, String> + Send + 'static,
+    ) -> Result<(Hash, T), BackupError> {
+        let _slot = self.trial_slots.acquire().await;
+        let (path, parent) =
+            (get_group_path(&self.directory, group), self.scratch_directory.clone());
+        if !path.exists() {
+            return Err(BackupError::Invalid(format!("{} is missing", path.display())));
+        }
+        let identity =
+            DirectoryIdentity { network: self.network, node: NodeId::Replica { group, index: 0 } };
+        run_isolated(async move || {
+            let trial = unpack_backup(&path, identity, &parent).await?;
+            trial.summary.check_hash(expected_hash)?;
+            let value = inspect(&trial.data_directory).await.map_err(BackupError::Invalid)?;
+            Ok((trial.summary.hash, value))
+        })
+        .await
+    }
+
+    pub async fn verify_aggregator(
+        &self,
+        genesis: Genesis,
+        expected_hash: Option<Hash>,
+    ) -> Result<(Hash, Cut), BackupError> {
+        let inspect = async move |directory: &DataDirectory| read_cut(directory, &genesis).await;
+        self.try_restore(GroupId::Aggregator, expected_hash, inspect).await
+    }
+
+    pub async fn verify_chain(
+        &self,
+        ChainCut { first_header, header }: ChainCut,
+        expected_hash: Option<Hash>,
+    ) -> Result<Hash, BackupError> {
+        let (group, network) = (GroupId::Chain(header.chain), self.network);
+        let genesis_path = self.get_genesis_path(header.chain);
+        let inspect = async move |directory: &DataDirectory| {
+            let genesis = CHAIN_GENESIS.read(&genesis_path, Some(network));
+            let (_, genesis): (_, ChainGenesis) = genesis.map_err(|error| error.to_string())?;
+            if !genesis.build_state().is_ok_and(|state| *state.get_header() == first_header) {
+                return Err(format!("{} is not the chain's genesis", genesis_path.display()));
+            }
+            check_backup_holds_header(directory, &genesis, &header).await
+        };
+        Ok(self.try_restore(group, expected_hash, inspect).await?.0)
+    }
+}
+
+pub(super) fn get_group_path(directory: &Path, group: GroupId) -> PathBuf {
+    directory.join(format!("{group}.backup"))
+}
+
+impl BackupManifest {
+    pub fn write(&self, directory: &Path) -> Result<(), DeploymentError> {
+        let bytes = BACKUP_MANIFEST.encode(self.genesis.compute_network_id(), self);
+        replace_file(&directory.join(MANIFEST_FILE), &bytes, PUBLIC_MODE)
+    }
+
+    pub fn build_report(&self, damage: BTreeMap<ChainId, String>) -> NetworkBackupReport {
+        let omitted_chains = (0..self.cut.chain_count).map(ChainId).filter(|chain| {
+            !self.file_hashes.contains_key(&GroupId::Chain(*chain))
+                && !self.failures.contains_key(chain)
+        });
+        NetworkBackupReport {
+            network: self.genesis.compute_network_id(),
+            cut: self.cut,
+            is_damaged: !damage.is_empty(),
+            failures: self.failures.clone().into_iter().chain(damage).collect(),
+            omitted_chains: omitted_chains.collect(),
+        }
+    }
+}
+
+pub struct NetworkBackup {
+    pub(super) directory: PathBuf,
+    pub(super) manifest: BackupManifest,
+}
+
+impl NetworkBackup {
+    /// Reads only the manifest.
+    pub fn open(
+        directory: &Path,
+        expected_network: Option<NetworkId>,
+    ) -> Result<Self, BackupError> {
+        match BACKUP_MANIFEST.read(&directory.join(MANIFEST_FILE), expected_network) {
+            Ok((_, manifest)) => Ok(Self { directory: directory.to_owned(), manifest }),
+            Err(error) if error.code == ConfigErrorCode::ForeignData => {
+                Err(DeploymentError::from(error).into())
+            }
+            Err(error) => Err(BackupError::Invalid(error.to_string())),
+        }
+    }
+
+    pub fn get_cut(&self) -> &Checkpoint {
+        &self.manifest.cut
+    }
+
+    /// Restores every group under `scratch_directory`, replays its log, and checks that each chain
+    /// holds its header in the cut.
+    pub async fn verify(
+        &self,
+        scratch_directory: &Path,
+    ) -> Result<NetworkBackupReport, BackupError> {
+        let BackupManifest { genesis, file_hashes, .. } = &self.manifest;
+        let files =
+            &BackupFiles::new(&self.directory, genesis.compute_network_id(), scratch_directory);
+        let hash = file_hashes.get(&GroupId::Aggregator).copied();
+        let (_, cut) = files.verify_aggregator(genesis.clone(), hash).await?;
+        if cut.checkpoint != self.manifest.cut {
+            let cause = "the aggregator's file does not end at the manifest's cut";
+            return Err(BackupError::Invalid(cause.to_owned()));
+        }
+        let checks = cut.chains.into_iter().map(|chain_cut| async move {
+            let chain = chain_cut.header.chain;
+            let hash = *file_hashes.get(&GroupId::Chain(chain))?;
+            Some((chain, files.verify_chain(chain_cut, Some(hash)).await.err()?.to_string()))
+        });
+        Ok(self.manifest.build_report(join_all(checks).await.into_iter().flatten().collect()))
+    }
+}

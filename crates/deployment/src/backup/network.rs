@@ -1,0 +1,254 @@
+//! Makes a consistent backup of a running network.
+//!
+//! Each group's stream copies a snapshot and then follows the log. Once every chain's snapshot is
+//! copied, the aggregator's stream ends, which fixes the cut. Only then do the chains' streams end,
+//! so each holds its header in the cut.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::Duration;
+
+use buttonwood_aggregator::Cut;
+use buttonwood_protocol::{ChainId, GroupId, Hash, NodeId, Registry, list_replicas};
+use buttonwood_replication::{ReplicaStatus, Role};
+use buttonwood_runtime::LockedFile;
+use buttonwood_transport::Endpoint;
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SetOnce};
+use tokio::time::{Instant, sleep};
+
+use super::file::copy_replica;
+use super::manifest::{BackupFiles, BackupManifest, get_group_path};
+use super::replica::has_files;
+use super::{BackupError, NetworkBackupReport};
+use crate::error::{IoContext, refuse_spec};
+use crate::files::{
+    CHAIN_GENESIS, PUBLIC_MODE, create_directory, lock_file, replace_file, sync_parent_directory,
+};
+use crate::retry::retry_until;
+use crate::{Deployment, DeploymentError, Operator};
+
+/// Each is sent at up to 64 MiB/s.
+const MAX_CONCURRENT_SNAPSHOTS: usize = 8;
+const MAX_CONCURRENT_STATUS_QUERIES: usize = 64;
+/// Each attempt takes another replica, if there is one.
+const MAX_ATTEMPTS: usize = 3;
+/// Lets a replica repair the damage that has ended its stream.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+struct BackupRun {
+    deployment: Deployment,
+    registry: Registry,
+    operator: Operator,
+    endpoint: Endpoint,
+    files: BackupFiles,
+    timeout: Duration,
+    snapshot_slots: Semaphore,
+    status_slots: Semaphore,
+    /// The cut waits for these chains' snapshots.
+    pending_chains: Mutex<BTreeSet<GroupId>>,
+    is_cut_fixed: SetOnce<()>,
+    cut: SetOnce<Cut>,
+}
+
+impl Deployment {
+    /// Backs up the aggregator, the chains that the operator runs, and `member_chains`. The directory
+    /// gets its name once it is verified. `timeout` bounds each wait for a group.
+    pub async fn write_network_backup(
+        &self,
+        directory: &Path,
+        member_chains: &[ChainId],
+        timeout: Duration,
+    ) -> Result<NetworkBackupReport, BackupError> {
+        if has_files(directory) || directory.is_file() {
+            return Err(BackupError::Exists(format!("{} exists already", directory.display())));
+        }
+        let mut chains =
+            BTreeSet::from_iter(self.list_nodes().into_iter().filter_map(NodeId::get_chain));
+        for &chain in member_chains {
+            let replica = NodeId::Replica { group: GroupId::Chain(chain), index: 0 };
+            self.get_record(replica).map_err(refuse_spec)?;
+            chains.insert(chain);
+        }
+        let operator = Operator::new(self)?;
+        let directory = std::path::absolute(directory).with_path("resolve", directory)?;
+        let name = directory.file_name().unwrap_or_default().display();
+        let partial = directory.with_file_name(format!(".{name}.partial"));
+        let _lock = lock_empty_directory(&partial)?;
+        let run = BackupRun {
+            deployment: self.clone(),
+            registry: self.read_registry()?,
+            endpoint: operator.get_endpoint().clone(),
+            operator,
+            files: BackupFiles::new(&partial, self.get_network_id(), &partial),
+            timeout,
+            snapshot_slots: Semaphore::new(MAX_CONCURRENT_SNAPSHOTS),
+            status_slots: Semaphore::new(MAX_CONCURRENT_STATUS_QUERIES),
+            pending_chains: Mutex::new(chains.iter().copied().map(GroupId::Chain).collect()),
+            is_cut_fixed: SetOnce::new(),
+            cut: SetOnce::new(),
+        };
+        let manifest =
+            run.copy_groups(chains).await.inspect_err(|_| _ = fs::remove_dir_all(&partial))?;
+        manifest.write(&partial)?;
+        fs::rename(&partial, &directory).with_path("create", &directory)?;
+        sync_parent_directory(&directory)?;
+        Ok(manifest.build_report(BTreeMap::new()))
+    }
+}
+
+/// Creates and locks `directory`, and removes what an interrupted backup has left in it.
+fn lock_empty_directory(directory: &Path) -> Result<LockedFile, DeploymentError> {
+    create_directory(directory)?;
+    let lock = lock_file(File::open(directory), directory)?;
+    for entry in fs::read_dir(directory).with_path("list", directory)? {
+        let path = entry.with_path("list", directory)?.path();
+        let removed =
+            if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+        removed.with_path("remove", &path)?;
+    }
+    Ok(lock)
+}
+
+/// Repeats `attempt`, with its index, unless the failure is on this machine or no replica answers.
+async fn try_replicas<T>(
+    attempt: impl AsyncFn(usize) -> Result<T, BackupError>,
+) -> Result<T, BackupError> {
+    for index in 0..MAX_ATTEMPTS - 1 {
+        if let result @ (Ok(_) | Err(BackupError::Local(_))) = attempt(index).await {
+            return result;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+    attempt(MAX_ATTEMPTS - 1).await
+}
+
+impl BackupRun {
+    async fn copy_groups(&self, chains: BTreeSet<ChainId>) -> Result<BackupManifest, BackupError> {
+        let copies = chains.iter().map(async |&chain| match self.copy_chain(chain).await {
+            // A failure of the backup's own disk is not that of one chain.
+            Err(error @ BackupError::Local(DeploymentError::Io { .. })) => Err(error),
+            result => {
+                self.pending_chains.lock().remove(&GroupId::Chain(chain));
+                Ok((chain, result))
+            }
+        });
+        let copies = FuturesUnordered::from_iter(copies).try_collect::<Vec<_>>();
+        let (aggregator_hash, results) = tokio::try_join!(self.copy_aggregator(), copies)?;
+        let mut manifest = BackupManifest {
+            genesis: self.deployment.get_genesis().clone(),
+            cut: self.cut.wait().await.checkpoint,
+            file_hashes: BTreeMap::from([(GroupId::Aggregator, aggregator_hash)]),
+            failures: BTreeMap::new(),
+        };
+        for (chain, result) in results {
+            match result {
+                Ok(hash) => _ = manifest.file_hashes.insert(GroupId::Chain(chain), hash),
+                Err(error) => _ = manifest.failures.insert(chain, error.to_string()),
+            }
+        }
+        Ok(manifest)
+    }
+
+    async fn copy_aggregator(&self) -> Result<Hash, BackupError> {
+        let may_end = || self.pending_chains.lock().is_empty();
+        try_replicas(async |attempt| self.copy_group(GroupId::Aggregator, attempt, may_end).await)
+            .await?;
+        _ = self.is_cut_fixed.set(());
+        let (hash, cut) =
+            self.files.verify_aggregator(self.deployment.get_genesis().clone(), None).await?;
+        _ = self.cut.set(cut);
+        Ok(hash)
+    }
+
+    /// An attempt that starts after the cut is as good: a restored chain discards what follows it.
+    async fn copy_chain(&self, chain: ChainId) -> Result<Hash, BackupError> {
+        try_replicas(async |attempt| {
+            self.copy_group(GroupId::Chain(chain), attempt, || self.is_cut_fixed.initialized())
+                .await?;
+            let cut = self.cut.wait().await.chains.get(chain.0 as usize).cloned();
+            let cut =
+                cut.ok_or_else(|| BackupError::Invalid(format!("the cut lacks chain {chain}")))?;
+            self.copy_genesis(chain).await?;
+            self.files.verify_chain(cut, None).await
+        })
+        .await
+    }
+
+    async fn copy_genesis(&self, chain: ChainId) -> Result<(), DeploymentError> {
+        let _slot = self.snapshot_slots.acquire().await;
+        let genesis = self.deployment.read_chain_genesis(chain, &self.registry)?;
+        let (path, bytes) = (
+            self.files.get_genesis_path(chain),
+            CHAIN_GENESIS.encode(self.files.network, &genesis),
+        );
+        self.endpoint
+            .get_host()
+            .run_blocking(move || replace_file(&path, &bytes, PUBLIC_MODE))
+            .await
+    }
+
+    /// Writes the group's file. It holds all that the group had applied when `may_end` became true.
+    async fn copy_group(
+        &self,
+        group: GroupId,
+        attempt: usize,
+        may_end: impl Fn() -> bool,
+    ) -> Result<(), BackupError> {
+        let mut replicas = self.query_replicas(group).await?;
+        // Followers first, to spare the leader.
+        replicas.sort_by_key(|(_, status)| match status.role {
+            Role::Follower { leader: Some(_) } => 0,
+            Role::Leader { .. } => 1,
+            _ => 2,
+        });
+        let (replica, _) = replicas[attempt % replicas.len()];
+        let mut snapshot_slot = Some(self.snapshot_slots.acquire().await);
+        let mut end: Option<(u64, Instant)> = None;
+        let get_min_last_index = async |is_idle| {
+            if is_idle && snapshot_slot.take().is_some() {
+                self.pending_chains.lock().remove(&group);
+            }
+            if is_idle && end.is_none() && may_end() {
+                let replicas =
+                    self.query_replicas(group).await.map_err(|error| error.to_string())?;
+                let index = replicas.iter().filter_map(|(_, status)| status.applied_index).max();
+                end = Some((index.unwrap_or(0), Instant::now() + self.timeout));
+            }
+            match end {
+                Some((index, deadline)) if is_idle && Instant::now() > deadline => {
+                    Err(format!("it has not applied log entry {index} within {:?}", self.timeout))
+                }
+                _ => Ok(end.map_or(u64::MAX, |(index, _)| index)),
+            }
+        };
+        let path = get_group_path(&self.files.directory, group);
+        let file = copy_replica(&self.endpoint, replica, &path, get_min_last_index).await?;
+        file.persist(&path).with_path("create", &path)?;
+        Ok(())
+    }
+
+    /// Returns the replicas of `group` that have applied entries, which are at least one.
+    async fn query_replicas(
+        &self,
+        group: GroupId,
+    ) -> Result<Vec<(NodeId, ReplicaStatus)>, DeploymentError> {
+        let query = async |replica| match self.operator.get_replica_status(replica).await {
+            Ok(status) if status.applied_index.is_some() => Ok((replica, status)),
+            Ok(status) => Err(format!("{replica}: {}", status.role)),
+            Err(cause) => Err(format!("{replica}: {cause}")),
+        };
+        retry_until(Instant::now() + self.timeout, format!("a replica of {group}"), || async {
+            let _slot = self.status_slots.acquire().await;
+            let results = join_all(list_replicas(group).map(&query)).await;
+            match results.iter().any(Result::is_ok) {
+                true => Ok(results.into_iter().flatten().collect()),
+                false => results.into_iter().collect(),
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,70 @@
+//! Backs up one running replica with its own credential, and restores one data directory.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use buttonwood_protocol::Hash;
+use buttonwood_runtime::Host;
+use buttonwood_storage::DirectoryIdentity;
+
+use super::file::{copy_replica, unpack_backup};
+use super::{BackupError, BackupSummary};
+use crate::LoadedNode;
+use crate::error::IoContext;
+use crate::files::{create_directory, get_parent, sync_parent_directory};
+
+pub(super) fn has_files(directory: &Path) -> bool {
+    fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some())
+}
+
+impl LoadedNode {
+    pub(super) fn get_identity(&self) -> DirectoryIdentity {
+        DirectoryIdentity { network: self.config.network, node: self.config.node }
+    }
+
+    pub(super) fn get_data_path(&self) -> Result<PathBuf, BackupError> {
+        let path = self.config.data_directory.as_ref();
+        Ok(self.resolve_state_path(path.ok_or(BackupError::NotReplica(self.config.node))?))
+    }
+
+    /// Copies the running replica to a new file, which gets the name `path` only once a trial
+    /// restore of it has succeeded.
+    pub async fn write_backup(&self, path: &Path) -> Result<BackupSummary, BackupError> {
+        if path.exists() {
+            return Err(BackupError::Exists(format!("{} exists already", path.display())));
+        }
+        let endpoint = self.create_local_client(Host::real());
+        let file = copy_replica(&endpoint, self.config.node, path, async |_| Ok(0)).await?;
+        endpoint.close().await;
+        let trial = unpack_backup(file.path(), self.get_identity(), get_parent(path)).await?;
+        file.persist_noclobber(path).with_path("create", path)?;
+        sync_parent_directory(path)?;
+        Ok(trial.summary)
+    }
+
+    /// Creates the replica's data directory, which must be absent or empty, from a backup of any
+    /// replica of its group. A failure leaves the directory as it was. It blocks its runtime.
+    pub async fn restore_backup(
+        &self,
+        path: &Path,
+        expected_hash: Option<Hash>,
+    ) -> Result<BackupSummary, BackupError> {
+        let target = self.get_data_path()?;
+        if has_files(&target) {
+            return Err(BackupError::Exists(format!(
+                "the data directory {} is not empty; stop the node and move the directory away",
+                target.display()
+            )));
+        }
+        let parent = get_parent(&target);
+        create_directory(parent)?;
+        let mut unpacked = unpack_backup(path, self.get_identity(), parent).await?;
+        unpacked.summary.check_hash(expected_hash)?;
+        drop(unpacked.data_directory);
+        // This fails if the node has started meanwhile: it replaces only an empty directory.
+        fs::rename(unpacked.temporary_directory.path(), &target).with_path("create", &target)?;
+        unpacked.temporary_directory.disable_cleanup(true);
+        sync_parent_directory(&target)?;
+        Ok(unpacked.summary)
+    }
+}

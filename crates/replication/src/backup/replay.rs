@@ -1,0 +1,53 @@
+//! Reads the data directory of a replica that is not running. Each function blocks its runtime.
+
+use buttonwood_storage::{DataDirectory, Store};
+
+use super::CHUNK_BYTES;
+use crate::applier::FlushedState;
+use crate::context::LOG_DIRECTORY;
+use crate::log::Log;
+use crate::types::{Payload, get_next_index};
+use crate::{ReplicatedState, ReplicationError, StateMachine};
+
+/// Bounds the memory of a replay.
+const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
+
+/// Returns the store, the log, and the index of the first entry that the store lacks.
+async fn open_for_reading(
+    directory: &DataDirectory,
+) -> Result<(Store, Log, u64), ReplicationError> {
+    let (store, path) = (Store::open(directory)?, directory.create_subdirectory(LOG_DIRECTORY)?);
+    let flushed_id = FlushedState::new(store.get_flushed_snapshot()).id;
+    let opened = Log::open(directory.get_host().clone(), path.clone(), flushed_id).await;
+    let (log, _writer) = opened.map_err(|cause| ReplicationError::Log { path, cause })?;
+    Ok((store, log, get_next_index(flushed_id)))
+}
+
+/// Returns false for a replica that has never received anything from an initialized group.
+pub async fn has_log_entries(directory: &DataDirectory) -> Result<bool, ReplicationError> {
+    let (_, log, first_index) = open_for_reading(directory).await?;
+    Ok(first_index > 0 || log.get_last_id().is_some())
+}
+
+/// Returns the state after the last entry of an imported backup. The caller must discard `directory`
+/// afterwards: its store no longer matches its log.
+pub async fn replay_log<M: StateMachine>(
+    directory: &DataDirectory,
+    load: impl FnOnce(&mut Store) -> M,
+) -> Result<ReplicatedState<M>, ReplicationError> {
+    let (mut store, log, mut index) = open_for_reading(directory).await?;
+    let (mut machine, end_index) = (load(&mut store), get_next_index(log.get_last_id()));
+    while index < end_index {
+        for entry in log.read_entries(index..end_index, CHUNK_BYTES).await {
+            index += 1;
+            if let Payload::Command(command) = entry.payload {
+                machine.apply(&mut store, &command);
+            }
+        }
+        if store.get_unflushed_bytes() >= MAX_UNFLUSHED_BYTES {
+            machine.prepare_flush(&mut store);
+            store.freeze().try_run()?;
+        }
+    }
+    Ok(ReplicatedState { machine, store })
+}

@@ -1,0 +1,59 @@
+# Recovery of a whole network
+
+## Problem
+
+Release 0.1.0 backed up one group at a time, and a restored aggregator could not tell that it had been restored.
+
+- Back up every group, withdraw 900,000 by hand, restore every group and claim. The source had its 1,000,000 back and the
+  destination credited 900,000: the lost checkpoint still verified, because its key was still current.
+- Backups taken within 2 s under load were no cut. Chains behind the aggregator halted for good, and those ahead forked.
+- The operator's `registry.bin` was ahead of the aggregator. Commands fetched only later entries, found their goal in the
+  file, and exited 0.
+
+The tests `a_proof_of_the_lost_history_is_never_credited` and
+`an_operator_command_succeeds_only_if_the_aggregator_has_the_change` failed in these ways before the change.
+
+## Reaching the cut
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Snapshots, the aggregator, then each chain's epochs, policy and refusals from its archive | A second format, which must follow every new kind of chain state | Not built |
+| The aggregator first, then ordinary backups | No new stream, but the cut is as old as the backup took | Kept as the retry of a chain whose stream breaks |
+| Pin each log, and fetch its tail after the cut | The pinned log grows on the replica for as long as the backup takes | Not built |
+| Each stream follows its log until the cut is fixed | One open connection and file for each group | Chosen |
+
+The chosen files have the format of 0.1.0's, and hold whatever the state machine replicates. They end a little after the
+cut. The extra refusals and the later policy are kept: neither can create money.
+
+## Returning to the cut
+
+Rewinding offline, in `host restore`, was the first plan. It fails for survivors: three replicas with different logs would
+need one common log id for the rewound state, and a member would have to act. So a restore only imports, and the sequencer
+commits `Rewind` commands once the aggregator reports an accepted loss. One path serves restored, surviving and mixed groups,
+and nothing is discarded before the operator's word.
+
+The rule is the header's `registry_version`. After an acceptance the aggregator certifies no header with an earlier version,
+so a chain can drop such epochs without racing its own submissions, and a chain that runs other software cannot replay its
+lost history. A rotation that ends the halt of a stolen key sets no such floor, because committed epochs must survive it.
+
+## Knowing of a restore
+
+`import_backup` leaves a marker file. Three simpler rules than the one in `disk_origin.rs` were wrong on paper:
+
+| Rule | Counterexample |
+|---|---|
+| A marked leader halts | One restored replica can lead as soon as it has caught up, and would halt a healthy network |
+| A replica drops its mark when it applies a later checkpoint | Two replicas from an older backup catch up with a third from a newer one, and outvote its mark |
+| Halt if all three are marked | One restored replica beside two empty ones, or two beside a stale survivor, has lost as much |
+
+So a leader asks its peers, and needs two intact disks. That adds one round trip to the aggregator's failover.
+
+## Traps found while building
+
+- One aggregator disk that survived makes the cut later than the chains' backups, and accepting it is irreversible. So
+  `accept-loss` first waits until every chain holds the cut.
+- A host that starts on its empty disk has data directories. `host restore` replaces those whose log is empty.
+- `ChainView` is part of the public API in its Borsh form, so the version floor has a call of its own.
+- `devnet up` waited for certificates, which a halted network cannot give before the command that needs it running.
+- The release build aborts on a panic, and replaying a lying member's log can panic. Members' chains are therefore copied
+  only on request.
