@@ -42,3 +42,14 @@ its balances meanwhile. The layout for 1,000 chains was checked with a 300-chain
 - On a phone, tables scrolled sideways and hid the cause of a problem, and part of an amount. Such tables now become lists.
 - Tables with their own vertical scrollbar hid the rows that "Show more" had added. Only the problem table has one now, with counts in its title.
 - A transfer to a paused chain said only that it waited for a certificate. The page now names the chain's problem.
+
+## A wallet's first transfer to a chain
+
+A destination knows nothing of an exit that it has not claimed, and a source indexes exits by destination and recipient. These
+options were compared by counting, and only the last was built.
+
+| Option | Cost at 300 chains |
+|---|---|
+| The page lists the unclaimed transfers of every chain | 90,000 calls |
+| A second posting for each exit, by recipient alone | 12 more bytes an exit on the write path, and nothing for existing data |
+| Each source looks up all 300 keys at once, in its latest batches | 300 calls. It reaches back about 250,000 exits of each source. |

@@ -34,6 +34,42 @@ named payout now executes one marker with a constant id, after which an unnamed 
 
 A mistyped name still paid every row again. [defaults.md](defaults.md#a-mistyped-payout-name) has the fix.
 
+## A repeat of a payout that never paid
+
+The payouts of one set of rows form a list, and each position in it has one holder. `--repeat-of mar` checked only
+that `mar` had name guards. If `mar` was killed before its digest guards, `apr` became the second of a list that had no
+first, and the mistyped `arp` took the first position and paid again. A name that had lost a race could start a branch in
+the same way.
+
+| Option | Result |
+|---|---|
+| Refuse a predecessor that has paid no row | Safe, but the obvious next try, a new name without `--repeat-of`, takes `mar`'s position |
+| Complete the predecessor's guards for the first position | Enough for a first payout. A later one's own predecessor is not known. |
+| Both: complete them if that position is free or its own, and otherwise require a paid row | Chosen. It also closes the open position of a list that release 0.1.0 left, at that list's next repeat. |
+
+## A quota below one batch
+
+The batch size is part of the digest, so a size that follows the quota would change every id when the quota changes.
+Fixed sub-batches under new ids could race with a run that pays the whole batch. Instead the operation under the batch's
+own id pays any prefix of its rows, and the next id derives from the offset at which that ended. Runs that choose different
+sizes conflict in one id, and the loser continues after what executed. Release 0.1.0 sees a conflict and stops.
+
+## Reading without guessing
+
+`1,250.50` under `amount,invoice` has as many cells as the header. Refusing only files with short rows misses a file of one
+row. Refusing every two adjacent numbers refuses each export with numeric invoices, and `amount,destination,recipient`.
+The reader joins the two cells, parses the row again, and refuses it if that reading is valid too. One exception remains:
+in a file without short rows, four or more digits after the comma are a reference number, not a fraction.
+
+A time was read as the one listed token with the same number of minutes, so `1:15` paid `0:75`. It now stands only for its own
+hours and minutes, and another listed token with that time makes it ambiguous.
+
+The same review found `1.234 567` read as 1,234,567, `--token` overriding a column named `currency`, a quote in the header
+swallowing the first row, the last of two spellings of a topology key winning, and `10.0.0.010` passing as a host name.
+
+Of 149 variants of a payout, an allocation and a topology file, as spreadsheets and editors save them, none is misread.
+Scientific notation stays refused, although it is sometimes exact: the text does not show whether digits were dropped.
+
 ## Amounts of unlisted tokens
 
 Decimals arrive with the listing, after `token create`. If a plain number meant base units until then, a

@@ -211,9 +211,11 @@ impl Client {
                 let request = proto::FindWalletRequest {
                     wallet: wallet.to_string(),
                     page_token: page.get_token(),
+                    include_incoming: false,
                 };
-                let proto::FindWalletResponse { chains, next_page_token, unanswered_chains } =
-                    server.stub.find_wallet(request).await?.into_owned();
+                let proto::FindWalletResponse {
+                    chains, next_page_token, unanswered_chains, ..
+                } = server.stub.find_wallet(request).await?.into_owned();
                 let parse_chain = |chain: &u32| Ok(ChainId(*chain));
                 parse_page(page, &chains, parse_chain, &next_page_token, &unanswered_chains)
             })

@@ -1,14 +1,19 @@
-//! The calls that find a transfer id or a wallet without being told its chain.
+//! The calls that find a transfer id or a wallet without being told its chain, and what an id pays.
 
-use buttonwood_api::field::{parse_address, parse_text};
+use std::collections::BTreeSet;
+
+use buttonwood_api::field::{parse_address, parse_chain, parse_text};
 use buttonwood_api::listing::{format_page_token, parse_page_size, parse_page_token};
 use buttonwood_api::proto;
 use buttonwood_messages::chain::{ClientId, GetBalances};
-use buttonwood_messages::listing::{CursorPage, EntryKind, ListHistory, ListSenders, Order};
-use buttonwood_protocol::{Address, ChainId, Height};
+use buttonwood_messages::listing::{
+    CursorPage, EntryKind, GetAction, ListExitDestinations, ListHistory, ListSenders, Order,
+};
+use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
+use buttonwood_protocol::{Action, Address, ChainId, ClaimMode, Height, Output, TokenId};
 
 use crate::chain_search::{MAX_PAGE_CHAINS, Search};
-use crate::gateway::{CallResult, Gateway};
+use crate::gateway::{CallResult, Gateway, refuse_reply};
 
 impl Gateway {
     pub async fn find_transfers(
@@ -46,6 +51,42 @@ impl Gateway {
         })
     }
 
+    pub async fn get_payments(
+        &self,
+        client: ClientId,
+        request: proto::GetPaymentsRequest,
+    ) -> CallResult<proto::GetPaymentsResponse> {
+        let source = parse_chain("source", request.source)?;
+        let call = GetAction {
+            sender: parse_address("sender", &request.sender)?,
+            transfer_id: parse_text("transfer_id", &request.transfer_id)?,
+        };
+        let build_local = |recipient, token, amount| {
+            vec![Output {
+                destination: source,
+                recipient,
+                token,
+                amount,
+                claim_mode: ClaimMode::Automatic,
+            }]
+        };
+        let (payments, mint) = match self.call_chain(client, source, 1, call).await? {
+            None => (Vec::new(), false),
+            Some(Action::Withdraw { outputs }) if outputs.len() > MAX_WITHDRAWAL_OUTPUTS => {
+                return Err(refuse_reply(source));
+            }
+            Some(Action::Withdraw { outputs }) => (outputs, false),
+            Some(Action::Transfer { recipient, token, amount }) => {
+                (build_local(recipient, token, amount), false)
+            }
+            Some(Action::Issue { recipient, operation }) => {
+                let (index, amount) = operation.get_issuance();
+                (build_local(recipient, TokenId { issuer: source, index }, amount), true)
+            }
+        };
+        Ok(proto::GetPaymentsResponse { payments: payments.iter().map(Into::into).collect(), mint })
+    }
+
     pub async fn find_wallet(
         &self,
         client: ClientId,
@@ -59,13 +100,28 @@ impl Gateway {
             page_size: MAX_PAGE_CHAINS,
             concurrency: MAX_PAGE_CHAINS,
         };
+        let includes_incoming = request.include_incoming;
         let check_chain = |chain: ChainId, _| async move {
-            let is_found = self.has_wallet(client, chain, wallet).await?;
-            Ok(CursorPage { items: Vec::from_iter(is_found.then_some(((), chain.0))), next: None })
+            let found_chain = self.has_wallet(client, chain, wallet).await?.then_some(chain.0);
+            let destinations = match includes_incoming {
+                true => {
+                    self.call_chain(client, chain, 1, ListExitDestinations { recipient: wallet })
+                        .await?
+                }
+                false => Vec::new(),
+            };
+            let chain_count = self.backend.get_registry().get_chain_count();
+            let destinations = BTreeSet::from_iter(
+                destinations.into_iter().map(|chain| chain.0).filter(|id| *id < chain_count),
+            );
+            Ok(CursorPage { items: vec![((), (found_chain, destinations))], next: None })
         };
         let page = self.search_chains(search, check_chain).await?;
+        let incoming_chains =
+            BTreeSet::from_iter(page.items.iter().flat_map(|item| &item.1).copied());
         Ok(proto::FindWalletResponse {
-            chains: page.items,
+            chains: page.items.iter().filter_map(|item| item.0).collect(),
+            incoming_chains: incoming_chains.into_iter().collect(),
             next_page_token: format_page_token(page.next),
             unanswered_chains: page.unanswered,
         })

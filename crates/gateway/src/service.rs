@@ -111,6 +111,7 @@ impl proto::Buttonwood for ApiService {
         list_unclaimed_transfers(ListUnclaimedTransfersRequest) -> ListUnclaimedTransfersResponse
             = list_unclaimed_transfers;
         find_transfers(FindTransfersRequest) -> FindTransfersResponse = find_transfers;
+        get_payments(GetPaymentsRequest) -> GetPaymentsResponse = get_payments;
         find_wallet(FindWalletRequest) -> FindWalletResponse = find_wallet;
         list_certificates(ListCertificatesRequest) -> ListCertificatesResponse = list_certificates;
         get_balance_tree(GetBalanceTreeRequest) -> GetBalanceTreeResponse = get_balance_tree;

@@ -2,19 +2,21 @@
 //! they have not credited. A destination thus stores nothing about an exit that it has not claimed.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use buttonwood_api::field::{parse_address, parse_chain, refuse_field};
 use buttonwood_api::listing::{format_page_token, parse_page_size, parse_page_token};
 use buttonwood_api::{ClaimWait, proto};
-use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId};
 use buttonwood_messages::listing::{
     CertifiedExit, CursorPage, EntryId, EntryKind, FilterUnclaimed, GetPolicyHolds,
     ListExitPositions, ListHistory, MAX_PAGE_ITEMS, MAX_PAGE_POSITIONS, Order, ReadExits,
 };
+use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_protocol::{Address, ChainId, Position};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::chain_search::Search;
@@ -36,6 +38,8 @@ struct Listing<'a> {
     wallet: Address,
     other_chain: Option<ChainId>,
     page_size: u32,
+    /// The other chains whose query is in a call to `chain`, or has ended in one.
+    blocked_chains: Mutex<BTreeSet<u32>>,
 }
 
 fn build_response(
@@ -66,6 +70,7 @@ impl Gateway {
             wallet: parse_address("wallet", &request.wallet)?,
             other_chain: request.other_chain.map(ChainId),
             page_size: parse_page_size(request.page_size)?,
+            blocked_chains: Mutex::default(),
         };
         for chain in [listing.chain].into_iter().chain(listing.other_chain) {
             self.check_chain(chain).await?;
@@ -86,6 +91,42 @@ impl Gateway {
 }
 
 impl Listing<'_> {
+    /// Calls `chain` about transfers whose other end is `other_end`.
+    async fn call_end<C: Call<ChainRequest, ChainReply>>(
+        &self,
+        (chain, other_end): (ChainId, ChainId),
+        item_count: usize,
+        call: C,
+    ) -> CallResult<C::Output> {
+        if chain == self.chain {
+            self.blocked_chains.lock().insert(other_end.0);
+        }
+        let reply = self.gateway.call_chain(self.client, chain, item_count, call).await?;
+        self.blocked_chains.lock().remove(&other_end.0);
+        Ok(reply)
+    }
+
+    /// Names the wallet's own chain, once, in place of the chains whose query it has failed.
+    fn attribute_failures(
+        &self,
+        mut unanswered: Vec<proto::UnansweredChain>,
+    ) -> Vec<proto::UnansweredChain> {
+        let blocked_chains = self.blocked_chains.lock();
+        for entry in &mut unanswered {
+            if entry.chain.is_some_and(|chain| blocked_chains.contains(&chain)) {
+                entry.chain = Some(self.chain.0);
+                if ApiError::from((*entry.error).clone()).code == ErrorCode::Unavailable {
+                    let message = format!("chain {} did not answer", self.chain);
+                    entry.error =
+                        proto::Error::from(ApiError::new(ErrorCode::Unavailable, message)).into();
+                }
+            }
+        }
+        unanswered.sort_by_key(|entry| entry.chain);
+        unanswered.dedup_by_key(|entry| entry.chain);
+        unanswered
+    }
+
     /// Examines one full page of the wallet's history.
     async fn list_sent(&self, token: &str) -> CallResult<proto::ListUnclaimedTransfersResponse> {
         let Self { gateway, client, chain: source, wallet, .. } = *self;
@@ -129,7 +170,7 @@ impl Listing<'_> {
         let page_size = self.page_size as usize;
         let next = if found.len() > page_size { Some(found[page_size - 1].0) } else { sent.next };
         let exits = Vec::from_iter(found.into_iter().take(page_size).map(|(_, exit)| exit));
-        Ok(build_response(&exits, format_page_token(next), unanswered))
+        Ok(build_response(&exits, format_page_token(next), self.attribute_failures(unanswered)))
     }
 
     async fn list_incoming(
@@ -145,7 +186,11 @@ impl Listing<'_> {
         };
         let search_source = |source, after| self.search_source(source, after);
         let page = self.gateway.search_chains(search, search_source).await?;
-        Ok(build_response(&page.items, format_page_token(page.next), page.unanswered))
+        Ok(build_response(
+            &page.items,
+            format_page_token(page.next),
+            self.attribute_failures(page.unanswered),
+        ))
     }
 
     /// Returns the unclaimed exits from `source` to the wallet, at positions above `after`.
@@ -169,7 +214,7 @@ impl Listing<'_> {
             unclaimed.next = exits.next;
             if !exits.items.is_empty() {
                 let call = FilterUnclaimed { source, positions: exits.items, max_count: page_size };
-                let page = gateway.call_chain(client, destination, MAX_PAGE_ITEMS, call).await?;
+                let page = self.call_end((destination, source), MAX_PAGE_ITEMS, call).await?;
                 unclaimed = CursorPage { next: page.next.or(exits.next), ..page };
             }
             if !unclaimed.items.is_empty() || unclaimed.next.is_none() || Instant::now() > deadline
@@ -193,19 +238,18 @@ impl Listing<'_> {
         destination: ChainId,
         positions: Vec<Position>,
     ) -> CallResult<Vec<UnclaimedExit>> {
-        let (gateway, client, count) = (self.gateway, self.client, positions.len());
+        let count = positions.len();
         if positions.is_empty() {
             return Ok(Vec::new());
         }
         let call = ReadExits { positions: positions.clone() };
-        let certified = gateway.call_chain(client, source, count, call).await?;
+        let certified = self.call_end((source, destination), count, call).await?;
         let exits = Vec::from_iter(certified.iter().map(|certified| certified.exit));
         let requested = positions.into_iter().map(|position| (source, position));
         if !exits.iter().map(|exit| (exit.source, exit.position)).eq(requested) {
             return Err(refuse_reply(source));
         }
-        let holds =
-            gateway.call_chain(client, destination, count, GetPolicyHolds { exits }).await?;
+        let holds = self.call_end((destination, source), count, GetPolicyHolds { exits }).await?;
         if holds.len() != count {
             return Err(refuse_reply(destination));
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, Certificate, CertifiedEpoch, ChainId, ClaimBundle, ClaimReceipt,
+    Action, Address, Amount, Certificate, CertifiedEpoch, ChainId, ClaimBundle, ClaimReceipt,
     EpochTransfers, Exit, ExitTreeProof, Height, MAX_POLICY_ENTRIES, NodeId, OperationReceipt,
     PolicyUpdate, Position, SignedOperation, TokenId, TransferId, TransferKind, VersionedPolicy,
 };
@@ -17,9 +17,9 @@ use bytes::Bytes;
 use crate::call::define_calls;
 use crate::health::{DeliveryReport, GetDeliveryReport};
 use crate::listing::{
-    BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, FilterUnclaimed, GetBalanceTree,
-    GetPolicyHolds, HistoryPage, ListCertificates, ListExitPositions, ListHistory, ListSenders,
-    ReadExits,
+    BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, FilterUnclaimed, GetAction,
+    GetBalanceTree, GetPolicyHolds, HistoryPage, ListCertificates, ListExitDestinations,
+    ListExitPositions, ListHistory, ListSenders, ReadExits,
 };
 use crate::{ApiError, ErrorCode};
 
@@ -81,6 +81,8 @@ define_calls! {
     GetIncomingExits -> Option<ClaimBundle>,
     GetPendingClaim -> Option<Height>,
     GetDeliveryReport -> DeliveryReport,
+    GetAction -> Option<Action>,
+    ListExitDestinations -> Vec<ChainId>,
 }
 
 /// Answered with one result for each operation, when all have one.

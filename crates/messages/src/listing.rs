@@ -121,6 +121,19 @@ pub struct GetPolicyHolds {
     pub exits: Vec<Exit>,
 }
 
+/// Asks what the operation with this id does, if it is in a committed epoch.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetAction {
+    pub sender: Address,
+    pub transfer_id: TransferId,
+}
+
+/// Asks a source for the chains on which its recent certified exits pay `recipient`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ListExitDestinations {
+    pub recipient: Address,
+}
+
 /// Asks for the senders, in ascending order, that have used `transfer_id` in a committed epoch,
 /// each with that epoch's height.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

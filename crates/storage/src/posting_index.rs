@@ -10,6 +10,8 @@
 //! prefix 2 0      chunk       a chunk of the batch that is not full yet, as of the last flush
 //! ```
 
+mod latest;
+
 use std::ops::Range;
 
 use crate::{Direction, Store};

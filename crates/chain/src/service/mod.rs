@@ -3,6 +3,7 @@
 mod exports;
 mod incoming_exits;
 mod listings;
+mod payments;
 mod policy;
 mod reads;
 mod recency;
@@ -60,6 +61,10 @@ impl Call<'_> {
             Request::ReadExits(call) => self.read_exits(call).await.map(Reply::ReadExits),
             Request::FilterUnclaimed(call) => {
                 self.filter_unclaimed(call).await.map(Reply::FilterUnclaimed)
+            }
+            Request::GetAction(call) => self.get_action(call).await.map(Reply::GetAction),
+            Request::ListExitDestinations(call) => {
+                self.list_exit_destinations(call).await.map(Reply::ListExitDestinations)
             }
             Request::ListSenders(call) => self.list_senders(call).await.map(Reply::ListSenders),
             Request::ListCertificates(call) => {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use buttonwood_messages::listing::{EntryId, EntryKind};
 use buttonwood_protocol::{
-    Action, Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height, SignedOperation,
+    Action, Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height, Position, SignedOperation,
 };
 use buttonwood_storage::{Direction, PostingIndex, PostingMatches, PostingQuery, Store};
 
@@ -126,6 +126,23 @@ impl WalletIndex {
         let is_selected = &|id| kinds.contains(&EntryLocation::from_id(EntryId(id)).kind);
         let query = PostingQuery { key: &wallet.0, items: ids, direction, max_count, is_selected };
         self.entries.search(store, &query)
+    }
+
+    /// Returns the latest exit to `recipient` on each of `destinations` that has a recent one.
+    pub fn find_latest_exits(
+        &self,
+        store: &Store,
+        destinations: &[ChainId],
+        recipient: Address,
+    ) -> Vec<Position> {
+        let keys =
+            Vec::from_iter(destinations.iter().map(|chain| build_recipient_key(*chain, recipient)));
+        self.recipients
+            .find_latest_items(store, &keys)
+            .into_iter()
+            .flatten()
+            .map(Position)
+            .collect()
     }
 
     pub fn search_exits(

@@ -3,9 +3,9 @@
 use std::fs;
 use std::process::Stdio;
 
-use buttonwood_client::ErrorCode;
 use buttonwood_client::listings::{EntryKind, HistoryEntry, HistoryQuery, Order, PageRequest};
 use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
+use buttonwood_client::{Client, ClientSettings, ErrorCode};
 use buttonwood_protocol::{
     Address, Allocation, Amount, ChainId, ClaimMode, GroupId, Quota, TokenId, TokenListing,
 };
@@ -438,4 +438,33 @@ async fn the_sdk_pays_after_a_final_refusal_and_the_command_finds_its_payout() {
     let report = network.run("transfer --key bob.key --chain 0 --file a.csv --name june");
     assert_eq!(get_counts(&report.expect_json()), [2, 0, 2]);
     assert_eq!(client.get_balance(ChainId(1), recipient, TOKEN).await, Ok(Amount(100_000_000)));
+}
+
+#[tokio::test]
+async fn runs_that_saw_different_quotas_pay_each_row_once() {
+    let network = Network::start_with_spec(|spec| {
+        spec.chains[0].quota = Quota { exits_per_second: 30, burst_seconds: 1 };
+    });
+    let network = network.await;
+    let rows = Vec::from_iter(
+        (1..=100).map(|amount| PayoutRow::from(network.build_output(amount, ClaimMode::Automatic))),
+    );
+    let build_payout = |client| {
+        Payout::new(client, &network.alice, ChainId(0), &rows, PayoutOptions::default()).unwrap()
+    };
+    let late_client =
+        Client::connect(&[network.get_url()], ClientSettings::default()).await.unwrap();
+    let (early_payout, late_payout) = (build_payout(&network.client), build_payout(&late_client));
+    let late_run = late_payout.look_up().await.unwrap();
+    early_payout.look_up().await.unwrap().pay().await.unwrap();
+
+    network.run("operator set-quota 0 --exits-per-second 5000 --deployment .").expect_json();
+    late_client.get_network_info().await.unwrap();
+    assert_eq!(
+        late_client.get_registry().get_chain(ChainId(0)).unwrap().quota.exits_per_second,
+        5_000
+    );
+    late_run.pay_and_settle().await.unwrap();
+    assert_eq!(late_payout.count_rows(PaymentStatus::Settled), 100);
+    network.check_balances(5_050, 5_050).await;
 }

@@ -1,10 +1,13 @@
 // Requests to the gateway that served the page.
 
-/** @import { Responses, Summary } from "./types.js" */
+/** @import { ErrorBody, Responses, Summary } from "./types.js" */
 
 /** Above the 16 s that the gateway waits for a chain, so that its own error arrives first. */
 const CALL_TIMEOUT_MS = 20_000;
 const SUMMARY_TIMEOUT_MS = 6_000;
+
+/** The same request would fail again. */
+export class FinalError extends Error {}
 
 /**
  * @param {string} path
@@ -25,8 +28,10 @@ async function fetchJson(path, options, timeoutMs) {
     throw new Error(`the gateway does not answer${detail}`, { cause });
   }
   if (response.ok) return body;
-  const error = /** @type {{ message?: string } | null} */ (body);
-  throw new Error(error?.message ?? `HTTP ${response.status}`);
+  const error = /** @type {ErrorBody | null} */ (body);
+  const detail = error?.details?.[0]?.debug;
+  const message = detail?.message ?? error?.message ?? `HTTP ${response.status}`;
+  throw detail?.retriable === false ? new FinalError(message) : new Error(message);
 }
 
 /**

@@ -4,7 +4,6 @@
 import { callApi } from "./api.js";
 import {
   buildRoute,
-  createAlert,
   createBadge,
   createElement,
   createFigures,
@@ -18,6 +17,7 @@ import { formatCount, formatDuration, formatRate, formatTime } from "./format.js
 import { createLoadedView, createPagedView } from "./loading.js";
 import { createStateBadge, createSummaryView } from "./summary.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
+import { createValidatedView } from "./validation.js";
 
 const EPOCH_PAGE_SIZE = 15;
 const TOKEN_PAGE_SIZE = 100;
@@ -42,7 +42,8 @@ function renderState(chain) {
  * @param {AbortSignal} signal
  */
 function createBalanceTree(chain, signal) {
-  return createPagedView({
+  return createPagedView(signal, {
+    pageSize: TOKEN_PAGE_SIZE,
     async fetchPage(pageToken) {
       const request = { chain, pageToken, pageSize: TOKEN_PAGE_SIZE };
       const page = await callApi("GetBalanceTree", request, signal);
@@ -133,25 +134,35 @@ async function loadEpochs(chain, fromHeight, signal) {
  * @param {string | undefined} fromHeight
  * @param {AbortSignal} signal
  */
-export function createChainPage(chain, fromHeight, signal) {
+function createChainSections(chain, fromHeight, signal) {
   const state = createSummaryView(signal, (chains) => {
     const found = chains[chain];
-    if (found) return renderState(found);
-    return [createAlert(`There is no chain ${chain}. The chains are 0 to ${chains.length - 1}.`)];
+    return found ? renderState(found) : [];
   });
   const form = createNumberForm("From height", 1, (height) =>
     buildRoute(["chain", chain], { height }),
   );
   form.append(createElement("a", { href: buildRoute(["chain", chain]) }, "Latest epochs"));
   return [
-    createElement("h1", {}, `Chain ${chain}`),
     state,
     createNote(`The tables were requested at ${formatTime(Date.now())} and do not update.`),
     createSection(
       "Epochs",
       form,
-      createLoadedView(() => loadEpochs(chain, fromHeight, signal)),
+      createLoadedView(signal, () => loadEpochs(chain, fromHeight, signal)),
     ),
     createSection("Balance tree", createBalanceTree(chain, signal)),
+  ];
+}
+
+/**
+ * @param {number} chain
+ * @param {string | undefined} fromHeight
+ * @param {AbortSignal} signal
+ */
+export function createChainPage(chain, fromHeight, signal) {
+  return [
+    createElement("h1", {}, `Chain ${chain}`),
+    createValidatedView({ chain }, signal, () => createChainSections(chain, fromHeight, signal)),
   ];
 }

@@ -2,97 +2,160 @@
 
 /** @import { Content } from "./dom.js" */
 /** @import { Page } from "./types.js" */
+import { FinalError } from "./api.js";
 import { createAlert, createElement, createNote, createWarning, patchChildren } from "./dom.js";
 import { formatError, formatTime } from "./format.js";
 
-/** The API may return an empty page before the end. This many are read before the user is asked. */
-const MAX_EMPTY_PAGES = 4;
+/** The API may return empty pages before the end. This many are read before the user is asked. */
+const MAX_PAGES_PER_LOAD = 1_000;
 const MAX_NAMED_CHAINS = 10;
 /** A live view whose update takes longer than this is marked as stale meanwhile. */
 const MAX_UPDATE_DURATION_MS = 3_000;
 const RETRY_INTERVAL_MS = 3_000;
+/** A search asks every chain, so the interval between its repeats grows to this. */
+const MAX_SEARCH_INTERVAL_MS = 15_000;
+const SEARCH_INTERVAL_FACTOR = 1.25;
 
 function createProgress() {
   return createElement("p", { class: "muted", role: "status" }, "Loading…");
 }
 
 /**
- * Replaces the contents of `container` with the result of `load`, or with its error and a retry.
+ * Replaces the contents of `container` with the result of `load`. Until that succeeds or fails for
+ * good, it shows the error and tries again.
  * @param {HTMLElement} container
+ * @param {AbortSignal} signal
  * @param {() => Promise<Content[]>} load
  */
-async function fillContainer(container, load) {
-  // The focused button is about to be removed.
-  if (container.contains(document.activeElement)) container.focus({ preventScroll: true });
-  container.replaceChildren(createProgress());
-  try {
-    container.replaceChildren(...(await load()));
-  } catch (error) {
-    const alert = createAlert(`Cannot load this: ${formatError(error)}`);
-    container.replaceChildren(alert, createLoadButton("Try again", container, load));
-  }
+async function fillContainer(container, signal, load) {
+  do {
+    try {
+      container.replaceChildren(...(await load()));
+      return;
+    } catch (error) {
+      const advice = error instanceof FinalError ? "" : " Trying again…";
+      patchChildren(container, [createAlert(`Cannot load this: ${formatError(error)}.${advice}`)]);
+      if (error instanceof FinalError) return;
+    }
+  } while (await waitForRetry(signal, RETRY_INTERVAL_MS));
 }
 
 /**
- * @param {string} label
- * @param {HTMLElement} container
+ * @param {AbortSignal} signal
  * @param {() => Promise<Content[]>} load
  */
-function createLoadButton(label, container, load) {
-  const button = createElement("button", { type: "button" }, label);
-  button.addEventListener("click", () => void fillContainer(container, load));
-  return button;
-}
-
-/** @param {(container: HTMLElement) => Promise<Content[]>} load */
-export function createLoadedView(load) {
-  const container = createElement("div", { tabindex: "-1" });
-  void fillContainer(container, () => load(container));
+export function createLoadedView(signal, load) {
+  const container = createElement("div", {}, createProgress());
+  void fillContainer(container, signal, load);
   return container;
 }
 
-/** @param {number[]} chains */
-function createIncompleteWarning(chains) {
+/**
+ * @param {number[]} chains
+ * @param {[singular: string, plural: string]} predicates
+ */
+function describeChains(chains, [singular, plural]) {
   const excessCount = chains.length - MAX_NAMED_CHAINS;
   const names = chains.slice(0, MAX_NAMED_CHAINS).join(", ");
   const rest = excessCount > 0 ? ` and ${excessCount} more` : "";
-  const noun = chains.length === 1 ? "chain" : "chains";
-  return createWarning(`The search is incomplete: ${noun} ${names}${rest} did not answer.`);
+  if (chains.length === 0) return [];
+  return [chains.length === 1 ? `chain ${names} ${singular}` : `chains ${names}${rest} ${plural}`];
+}
+
+/** @param {Map<number, string>} errorCodes By chain. */
+function createIncompleteWarning(errorCodes) {
+  /** @param {boolean} isStopped */
+  const listChains = (isStopped) =>
+    [...errorCodes.keys()].filter(
+      (chain) => (errorCodes.get(chain) === "CHAIN_STOPPED") === isStopped,
+    );
+  const causes = [
+    ...describeChains(listChains(true), ["is paused or stopped", "are paused or stopped"]),
+    ...describeChains(listChains(false), ["did not answer", "did not answer"]),
+  ];
+  return createWarning(`The search is incomplete: ${causes.join(", and ")}. Trying again…`);
 }
 
 /**
- * Shows the first page of a listing, and further ones on request.
+ * Shows the first items of a listing, and further ones on request. It searches again for as long as
+ * a chain's items are missing.
  * @template Item
+ * @param {AbortSignal} signal
  * @param {object} listing
  * @param {(pageToken: string) => Promise<Page & { items: Item[] }>} listing.fetchPage
  * @param {(items: Item[]) => Node[]} listing.render Gets the items of all pages so far.
  * @param {string} listing.emptyText
+ * @param {number} listing.pageSize One load reads pages until it has this many more items.
+ * @param {boolean} [listing.waitsForItems] Whether it also searches again while it has none.
  */
-export function createPagedView({ fetchPage, render, emptyText }) {
-  /** @type {Item[]} */
-  const items = [];
-  /** @type {Set<number>} */
-  const unansweredChains = new Set();
-  let pageToken = "";
+export function createPagedView(signal, { fetchPage, render, emptyText, pageSize, waitsForItems }) {
+  /** @typedef {{ items: Item[], errorCodes: Map<number, string>, pageToken: string }} Search */
+  /** @type {() => Search} */
+  const startSearch = () => ({ items: [], errorCodes: new Map(), pageToken: "" });
+  let shown = startSearch();
   const content = createElement("div");
-  /** @type {(footer: HTMLElement) => Promise<Content[]>} */
-  const loadMore = async (footer) => {
-    for (let pageCount = 0; pageCount < MAX_EMPTY_PAGES; pageCount++) {
-      const page = await fetchPage(pageToken);
-      items.push(...page.items);
-      for (const { chain } of page.unansweredChains ?? []) unansweredChains.add(chain);
-      pageToken = page.nextPageToken ?? "";
-      if (page.items.length > 0 || pageToken === "") break;
-    }
-    const isComplete = pageToken === "" && unansweredChains.size === 0;
+  const footer = createElement("div", { tabindex: "-1" });
+
+  function showItems() {
+    const { items, errorCodes, pageToken } = shown;
+    const isComplete = pageToken === "" && errorCodes.size === 0;
     const emptyNote = createNote(isComplete ? emptyText : "Nothing found so far.");
     patchChildren(content, [
       ...(items.length > 0 ? render(items) : [emptyNote]),
-      ...(unansweredChains.size > 0 ? [createIncompleteWarning([...unansweredChains])] : []),
+      ...(errorCodes.size > 0 ? [createIncompleteWarning(errorCodes)] : []),
     ]);
-    return pageToken ? [createLoadButton("Show more", footer, () => loadMore(footer))] : [];
-  };
-  return createElement("div", {}, content, createLoadedView(loadMore));
+  }
+  /** @type {(search: Search, itemCount: number) => Promise<void>} */
+  async function readPages(search, itemCount) {
+    for (let pageCount = 0; pageCount < MAX_PAGES_PER_LOAD; pageCount++) {
+      const page = await fetchPage(search.pageToken);
+      search.items.push(...page.items);
+      for (const { chain, error } of page.unansweredChains ?? [])
+        search.errorCodes.set(chain, error.code);
+      search.pageToken = page.nextPageToken ?? "";
+      if (search === shown) showItems();
+      if (search.items.length >= itemCount || search.pageToken === "") return;
+    }
+  }
+  async function loadMore() {
+    const itemCount = shown.items.length + pageSize;
+    const click = new AbortController();
+    const loadSignal = AbortSignal.any([signal, click.signal]);
+    const button = createElement("button", { type: "button" }, "Show more");
+    button.addEventListener("click", () => {
+      click.abort();
+      // The focused button is about to be removed.
+      footer.focus({ preventScroll: true });
+      void loadMore();
+    });
+    footer.replaceChildren(createProgress());
+    let [search, intervalMs] = [shown, RETRY_INTERVAL_MS];
+    do {
+      await fillContainer(footer, loadSignal, async () => {
+        await readPages(search, itemCount);
+        if (loadSignal.aborted) return [...footer.childNodes];
+        shown = search;
+        showItems();
+        return shown.pageToken ? [button] : [];
+      });
+      if (shown.errorCodes.size === 0 && !(waitsForItems && shown.items.length === 0)) return;
+      search = startSearch();
+      intervalMs = Math.min(intervalMs * SEARCH_INTERVAL_FACTOR, MAX_SEARCH_INTERVAL_MS);
+    } while (await waitForRetry(loadSignal, intervalMs));
+  }
+  void loadMore();
+  return createElement("div", {}, content, footer);
+}
+
+/**
+ * Waits for `intervalMs` and until the tab is visible. Returns `false` if `signal` has aborted.
+ * @param {AbortSignal} signal
+ * @param {number} intervalMs
+ */
+async function waitForRetry(signal, intervalMs) {
+  await waitForEvent("visibilitychange", signal, intervalMs);
+  if (document.hidden) await waitForEvent("visibilitychange", signal);
+  return !signal.aborted;
 }
 
 /**

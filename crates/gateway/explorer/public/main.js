@@ -18,11 +18,17 @@ function parseChain(text) {
   return text !== null && /^\d{1,9}$/.test(text) ? Number(text) : undefined;
 }
 
+/** Also reads a UUID, which has the same 32 digits. @param {string} text In lower case. */
+function parseTransferId(text) {
+  const isUuid = /^\w{8}(-\w{4}){3}-\w{12}$/.test(text);
+  return /^(?:0x)?([0-9a-f]{32})$/.exec(isUuid ? text.replaceAll("-", "") : text)?.[1];
+}
+
 /** @param {string} query */
 function findSearchRoute(query) {
   const text = query.toLowerCase();
   const chain = parseChain(text.replace(/^chain[\s-]*/, ""));
-  const transferId = /^(?:0x)?([0-9a-f]{32})$/.exec(text)?.[1];
+  const transferId = parseTransferId(text);
   if (chain !== undefined) return buildRoute(["chain", chain]);
   if (transferId !== undefined) return buildRoute(["transfer", transferId]);
   if (/^bw1[0-9a-z]+$/.test(text)) return buildRoute(["wallet", text]);
@@ -47,13 +53,14 @@ function createPage(fragment, signal) {
   }
   if (kind === "transfer") {
     const [source, sender] = [parseChain(parameters.get("source")), parameters.get("sender")];
+    const transferId = parseTransferId(identifier) ?? identifier;
     if (source === undefined || sender === null)
-      return createTransferSearchPage(identifier, signal);
-    return createTransferPage({ transferId: identifier, source, sender }, signal);
+      return createTransferSearchPage(transferId, signal);
+    return createTransferPage({ transferId, source, sender }, signal);
   }
   const message =
     kind === "search"
-      ? `“${parameters.get("query") ?? ""}” is not a transfer id (32 hexadecimal digits), an address (bw1…) or a chain number.`
+      ? `“${parameters.get("query") ?? ""}” is not a transfer id (32 hexadecimal digits or a UUID), an address (bw1…) or a chain number.`
       : "The explorer has no such page.";
   return [createElement("h1", {}, "Not found"), createAlert(message)];
 }

@@ -3,6 +3,7 @@
 /** @import { Chain } from "./summary.js" */
 import {
   buildRoute,
+  createAlert,
   createChainLink,
   createElement,
   createFigures,
@@ -81,6 +82,7 @@ export function createOverviewPage(signal) {
     const totalClaims = chains.reduce((sum, chain) => sum + chain.totalClaims, 0);
     return [
       createNote(`Checkpoint ${formatCount(summary.sequence)}, ${formatTime(summary.timeMs)}`),
+      ...summary.problems.map((problem) => createAlert(`The network has a problem: ${problem}.`)),
       createFigures([
         [
           "Healthy chains",

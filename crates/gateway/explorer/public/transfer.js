@@ -1,6 +1,6 @@
 // Finds a transfer by its id, and shows where it is and what it waits for.
 
-/** @import { Exit, OutputStatus, TransferStatus } from "./types.js" */
+/** @import { Exit, OutputStatus, Responses, TransferStatus } from "./types.js" */
 import { callApi } from "./api.js";
 import {
   createBadge,
@@ -13,11 +13,13 @@ import {
   createTable,
   createTransferLink,
   createWalletLink,
+  patchChildren,
 } from "./dom.js";
 import { formatTime } from "./format.js";
-import { createLiveView, createLoadedView, createPagedView } from "./loading.js";
+import { createLiveView, createPagedView } from "./loading.js";
 import { createSummaryView } from "./summary.js";
 import { createAmount, loadListings } from "./tokens.js";
+import { createValidatedView } from "./validation.js";
 
 const MIN_POLL_INTERVAL_MS = 1_000;
 /** A transfer may wait for days, so the interval grows to this. */
@@ -25,9 +27,9 @@ const MAX_POLL_INTERVAL_MS = 10_000;
 const POLL_INTERVAL_FACTOR = 1.25;
 /** The gateway asks a chain about each output, so a transfer with many is polled less often. */
 const POLL_INTERVAL_PER_OUTPUT_MS = 30;
-/** These bound the search for a local operation in its sender's history. */
-const HISTORY_PAGE_SIZE = 250;
-const MAX_HISTORY_PAGE_COUNT = 20;
+
+const NOT_FOUND_ADVICE =
+  "The id may be mistyped, or the transfer may still arrive, so do not pay again under another id. Check the sender's history. This page updates by itself.";
 
 /** In their order. A local operation has only the first two. */
 const STAGES = new Map([
@@ -80,18 +82,21 @@ function describeOutput({ source, destination, position }, output) {
 /**
  * @param {TransferStatus} status
  * @param {number} source
+ * @param {boolean} isLocal
  */
-function renderStatus({ stage, waitingFor = "", sourceHeight, receipt, outputs = [] }, source) {
+function renderStatus({ stage, waitingFor = "", sourceHeight, receipt }, source, isLocal) {
   if (sourceHeight === undefined) {
     return [
       createSection(
         "Status",
-        createElement("p", {}, `Chain ${source} has no transfer with this id from this sender.`),
+        createElement(
+          "p",
+          {},
+          `Chain ${source} has no transfer with this id from this sender. ${NOT_FOUND_ADVICE}`,
+        ),
       ),
     ];
   }
-  const exits = receipt?.exits ?? [];
-  const isLocal = receipt !== undefined && exits.length === 0;
   const reachedIndex = [...STAGES.keys()].indexOf(stage);
   const steps = [...STAGES.values()].slice(0, isLocal ? 2 : undefined).map((name, index) => {
     const [severity, state] =
@@ -111,48 +116,36 @@ function renderStatus({ stage, waitingFor = "", sourceHeight, receipt, outputs =
     createElement("p", {}, "Source: ", createEpochLink(source, sourceHeight), time),
   );
   if (isLocal) summary.append(createNote("This operation stays on its chain."));
-  const rows = exits.flatMap((exit, index) => {
-    const output = outputs[index];
-    const recipient = createWalletLink(exit.recipient, exit.destination);
-    return output
-      ? [[createAmount(exit), recipient, exit.position, describeOutput(exit, output)]]
-      : [];
+  return [summary];
+}
+
+/**
+ * @param {Responses["GetPayments"]} operation
+ * @param {TransferStatus | undefined} status Absent while a destination does not answer.
+ * @param {boolean} isLocal
+ */
+function renderPayments({ payments = [], mint }, status, isLocal) {
+  if (payments.length === 0) return [];
+  const rows = payments.map((payment, index) => {
+    const cells = [createAmount(payment), createWalletLink(payment.recipient, payment.destination)];
+    if (isLocal) return [...cells, mint ? "mint" : "local"];
+    const [exit, output] = [status?.receipt?.exits?.[index], status?.outputs?.[index]];
+    if (exit && output) return [...cells, exit.position, describeOutput(exit, output)];
+    return [
+      ...cells,
+      "",
+      status?.sourceHeight ? `${describeWait(status.waitingFor ?? "")}.` : "Not known yet.",
+    ];
   });
-  if (rows.length === 0) return [summary];
+  if (isLocal)
+    return [
+      createSection("Payment", createTable({ Amount: "number", To: "text", Kind: "prose" }, rows)),
+    ];
   const table = createTable(
     { Amount: "number", To: "text", Position: "number", Status: "prose" },
     rows,
   );
-  return [summary, createSection("Outputs", table)];
-}
-
-/**
- * A local operation's receipt has only a hash of its payment, so this reads the sender's history.
- * @param {{ transferId: string, source: number, sender: string }} transfer
- * @param {AbortSignal} signal
- */
-async function loadLocalPayment({ transferId, source, sender }, signal) {
-  const kinds = ["ENTRY_KIND_LOCAL", "ENTRY_KIND_MINT"];
-  const request = { chain: source, wallet: sender, kinds, pageSize: HISTORY_PAGE_SIZE };
-  let pageToken = "";
-  for (let pageCount = 0; pageCount < MAX_HISTORY_PAGE_COUNT; pageCount++) {
-    const page = await callApi("ListHistory", { ...request, pageToken }, signal);
-    // The history also has payments to the wallet, whose senders may have used the same id.
-    const entry = page.entries?.find(
-      (candidate) =>
-        candidate.transferId === transferId.trim().toLowerCase() &&
-        candidate.sender === sender.trim().toLowerCase(),
-    );
-    if (entry) {
-      await loadListings([entry], signal);
-      const kind = entry.kind === "ENTRY_KIND_MINT" ? "mint" : "local";
-      const row = [createAmount(entry), createWalletLink(entry.recipient, source), kind];
-      return [createTable({ Amount: "number", To: "text", Kind: "prose" }, [row])];
-    }
-    if (!page.nextPageToken) break;
-    pageToken = page.nextPageToken;
-  }
-  return [createNote("The amount is not in the sender's recent history. See the sender's page.")];
+  return [createSection("Outputs", table)];
 }
 
 /** @param {string} transferId */
@@ -176,22 +169,34 @@ function createStatusView(transfer, signal) {
       ),
   );
   problems.className = "supplement";
+  const paymentView = createElement("div");
+  /** @type {Responses["GetPayments"]} */
+  let operation = {};
+  const isLocal = () => operation.payments?.[0]?.destination === transfer.source;
+  /** Needs only the source, so it shows a transfer whose status cannot be read. */
+  async function loadPayments() {
+    if (operation.payments) return;
+    const found = await callApi("GetPayments", transfer, signal);
+    await loadListings(found.payments ?? [], signal);
+    operation = found;
+    for (const { destination } of found.payments ?? []) awaitedChains.add(destination);
+    patchChildren(paymentView, renderPayments(operation, undefined, isLocal()));
+  }
   const view = createLiveView(signal, async () => {
+    await loadPayments();
     const status = await callApi("GetTransferStatus", transfer, signal);
+    // It may have executed between the two calls.
+    if (status.sourceHeight) await loadPayments();
+    patchChildren(paymentView, renderPayments(operation, status, isLocal()));
     const exits = status.receipt?.exits ?? [];
-    await loadListings(exits, signal);
     const intervalMs = Math.max(backoffMs, exits.length * POLL_INTERVAL_PER_OUTPUT_MS);
     backoffMs = Math.min(backoffMs * POLL_INTERVAL_FACTOR, MAX_POLL_INTERVAL_MS);
-    const nodes = renderStatus(status, transfer.source);
+    const nodes = renderStatus(status, transfer.source, isLocal());
     const openExits = exits.filter(
       (_, index) => status.outputs?.[index]?.stage !== "STAGE_SETTLED",
     );
     if (openExits.length > 0) awaitedChains = new Set(openExits.map((exit) => exit.destination));
     if (status.stage !== "STAGE_SETTLED") return { nodes, intervalMs };
-    if (exits.length === 0) {
-      const payment = createLoadedView(() => loadLocalPayment(transfer, signal));
-      nodes.push(createSection("Payment", payment));
-    }
     settlement.abort();
     problems.remove();
     return { nodes };
@@ -200,6 +205,7 @@ function createStatusView(transfer, signal) {
     createElement("p", {}, "From ", createWalletLink(transfer.sender, transfer.source)),
     problems,
     view,
+    paymentView,
   ];
 }
 
@@ -208,7 +214,12 @@ function createStatusView(transfer, signal) {
  * @param {AbortSignal} signal
  */
 export function createTransferPage(transfer, signal) {
-  return [createHeading(transfer.transferId), ...createStatusView(transfer, signal)];
+  return [
+    createHeading(transfer.transferId),
+    createValidatedView({ address: transfer.sender, chain: transfer.source }, signal, () =>
+      createStatusView(transfer, signal),
+    ),
+  ];
 }
 
 /**
@@ -218,7 +229,9 @@ export function createTransferPage(transfer, signal) {
  */
 export function createTransferSearchPage(transferId, signal) {
   const onlyMatchStatus = createElement("div");
-  const matches = createPagedView({
+  const matches = createPagedView(signal, {
+    pageSize: 2,
+    waitsForItems: true,
     async fetchPage(pageToken) {
       const page = await callApi("FindTransfers", { transferId, pageToken }, signal);
       return { ...page, items: page.matches ?? [] };
@@ -247,7 +260,7 @@ export function createTransferSearchPage(transferId, signal) {
         ),
       ];
     },
-    emptyText: "No chain has a transfer with this id. It was not submitted, or it was refused.",
+    emptyText: `No chain has a transfer with this id. ${NOT_FOUND_ADVICE}`,
   });
   return [createHeading(transferId), matches, onlyMatchStatus];
 }

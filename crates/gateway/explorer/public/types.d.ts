@@ -6,6 +6,8 @@ export interface Summary {
   timeMs: number;
   exitsPerSecond: number;
   claimsPerSecond: number;
+  /** Of the network as a whole. */
+  problems: string[];
   /** By chain id. */
   chains: [
     height: number,
@@ -16,6 +18,11 @@ export interface Summary {
     totalClaims: number,
     problems: [kind: string, cause: string][],
   ][];
+}
+
+export interface ErrorBody {
+  message?: string;
+  details?: { debug?: { message: string; retriable: boolean } }[];
 }
 
 export interface Payment {
@@ -44,7 +51,7 @@ export interface Certificate {
 
 export interface Page {
   nextPageToken?: string;
-  unansweredChains?: { chain: number }[];
+  unansweredChains?: { chain: number; error: { code: string } }[];
 }
 
 export interface OutputStatus {
@@ -70,7 +77,7 @@ export interface TokenListing {
 
 /** By method of the public API. */
 export interface Responses {
-  GetNetworkInfo: { listedTokens?: TokenListing[] };
+  GetNetworkInfo: { chainCount: number; listedTokens?: TokenListing[] };
   ListCertificates: {
     epochs: { certificate: Certificate; operationCount: number; witnessBytes: number }[];
     nextHeight?: string;
@@ -82,7 +89,11 @@ export interface Responses {
   };
   FindTransfers: Page & { matches?: { source: number; sender: string }[] };
   GetTransferStatus: TransferStatus;
-  FindWallet: Page & { chains?: number[] };
+  FindWallet: Page & { chains?: number[]; incomingChains?: number[] };
+  GetPayments: {
+    payments?: Pick<Payment, "destination" | "recipient" | "token" | "amount">[];
+    mint?: boolean;
+  };
   GetBalances: { height: string; wallets: { balances?: { token: string; amount: string }[] }[] };
   ListHistory: Page & {
     entries?: (Payment & { kind: string; height: string; timestampMs: string })[];

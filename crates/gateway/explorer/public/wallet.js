@@ -15,6 +15,7 @@ import { formatCount, formatTime } from "./format.js";
 import { createLoadedView, createPagedView } from "./loading.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
 import { describeWait } from "./transfer.js";
+import { createValidatedView } from "./validation.js";
 
 const PAGE_SIZE = 25;
 
@@ -41,7 +42,8 @@ async function loadBalances({ wallet, chain }, signal) {
  */
 function createUnclaimedView(account, role, signal) {
   const isSender = role === "WALLET_ROLE_SENDER";
-  return createPagedView({
+  return createPagedView(signal, {
+    pageSize: PAGE_SIZE,
     async fetchPage(pageToken) {
       const request = { ...account, role, pageToken, pageSize: PAGE_SIZE };
       const page = await callApi("ListUnclaimedTransfers", request, signal);
@@ -84,7 +86,8 @@ function createUnclaimedView(account, role, signal) {
  * @param {AbortSignal} signal
  */
 function createHistoryView(account, signal) {
-  return createPagedView({
+  return createPagedView(signal, {
+    pageSize: PAGE_SIZE,
     async fetchPage(pageToken) {
       const request = { ...account, pageToken, pageSize: PAGE_SIZE };
       const page = await callApi("ListHistory", request, signal);
@@ -129,7 +132,7 @@ function createAccountSections(account, signal) {
     createNote(`The tables were requested at ${formatTime(Date.now())} and do not update.`),
     createSection(
       `Balances ${onChain}`,
-      createLoadedView(() => loadBalances(account, signal)),
+      createLoadedView(signal, () => loadBalances(account, signal)),
     ),
     createSection(
       `Unclaimed transfers to this wallet ${onChain}`,
@@ -148,23 +151,34 @@ function createAccountSections(account, signal) {
  * @param {number | undefined} requestedChain Default: the wallet's first chain.
  * @param {AbortSignal} signal
  */
-export function createWalletPage(wallet, requestedChain, signal) {
+function createWalletSections(wallet, requestedChain, signal) {
   const details = createElement("div");
+  let shownChain = requestedChain;
   /** @param {number} chain */
   const getRoute = (chain) => buildRoute(["wallet", wallet], { chain });
   /** @param {number | undefined} chain */
   function showChain(chain) {
     if (chain === undefined || details.hasChildNodes()) return;
-    details.append(...createAccountSections({ wallet, chain }, signal));
+    details.append(
+      createValidatedView({ chain }, signal, () =>
+        createAccountSections({ wallet, chain }, signal),
+      ),
+    );
   }
   showChain(requestedChain);
-  const chainList = createPagedView({
+  const chainList = createPagedView(signal, {
+    pageSize: Infinity,
     async fetchPage(pageToken) {
-      const page = await callApi("FindWallet", { wallet, pageToken }, signal);
-      return { ...page, items: page.chains ?? [] };
+      const page = await callApi(
+        "FindWallet",
+        { wallet, pageToken, includeIncoming: true },
+        signal,
+      );
+      return { ...page, items: [...(page.chains ?? []), ...(page.incomingChains ?? [])] };
     },
-    render(chains) {
-      const shownChain = requestedChain ?? chains[0];
+    render(found) {
+      const chains = [...new Set(found)].sort((left, right) => left - right);
+      shownChain ??= found[0];
       showChain(shownChain);
       const links = chains.map((chain) => {
         const link = createElement("a", { href: getRoute(chain) }, String(chain));
@@ -173,14 +187,27 @@ export function createWalletPage(wallet, requestedChain, signal) {
       });
       return [createElement("div", { class: "row choices" }, ...links)];
     },
-    emptyText: "This wallet has no balance or history on any chain.",
+    emptyText: "This wallet has no balance, history or recent incoming transfer on any chain.",
   });
   const form = createNumberForm("Another chain", 0, getRoute);
-  const hint = "An unclaimed transfer may wait for the wallet on a chain that is not listed.";
+  const hint = "An old unclaimed transfer may wait for the wallet on a chain that is not listed.";
   form.append(createElement("span", { class: "muted" }, hint));
   return [
-    createElement("h1", {}, "Wallet ", createElement("code", {}, wallet)),
-    createSection("Chains with a balance or history", chainList, form),
+    createSection("Chains with a balance, history or incoming transfer", chainList, form),
     details,
+  ];
+}
+
+/**
+ * @param {string} wallet
+ * @param {number | undefined} requestedChain
+ * @param {AbortSignal} signal
+ */
+export function createWalletPage(wallet, requestedChain, signal) {
+  return [
+    createElement("h1", {}, "Wallet ", createElement("code", {}, wallet)),
+    createValidatedView({ address: wallet }, signal, () =>
+      createWalletSections(wallet, requestedChain, signal),
+    ),
   ];
 }

@@ -13,6 +13,7 @@ import { connectAlice, generateAddress, startTraffic } from "./traffic.js";
 
 const TIMEOUT_MS = 120_000;
 const MAX_AMOUNT = 2n ** 128n - 1n;
+const CHAIN_2_REPLICAS = [0, 1, 2].map((index) => `chain-2-replica-${index}`);
 
 const devnet = await startDevnet(3);
 const browser = await launchBrowser();
@@ -167,9 +168,6 @@ test("a search follows a manual transfer until it settles", async (context) => {
   const page = await openPage(context);
   await page.keyboard.press("/");
   await page.keyboard.type(`  ${recipient.toUpperCase()} \n`);
-  await waitForText(page, "no balance or history on any chain");
-  await page.getByLabel("Another chain").fill("1");
-  await page.keyboard.press("Enter");
   await waitForText(findSection(page, "Unclaimed transfers to"), "1,234.000001 DEV0");
   const walletUrl = page.url();
 
@@ -257,12 +255,62 @@ test("a search that finds nothing says why, and markup stays text", async (conte
   const wrongChecksum = alice.address.slice(0, -1) + (alice.address.endsWith("q") ? "p" : "q");
   for (const [query, expected] of [
     ["3", "There is no chain 3. The chains are 0 to 2."],
-    ["0".repeat(32), "No chain has a transfer with this id"],
-    [wrongChecksum, "INVALID_ADDRESS"],
+    [wrongChecksum, "is not a valid address"],
     ["<b>100% & more</b>", "“<b>100% & more</b>” is not a transfer id"],
   ] as const) {
     await submitSearch(page, query);
     await waitForText(page, expected);
+    assert.equal(await page.locator("[role=alert], section").count(), 1, query);
+  }
+  const wallet = await openPage(context, `#/wallet/${alice.address}?chain=3`);
+  await waitForText(wallet, "There is no chain 3.");
+  assert.equal(await wallet.getByRole("alert").count(), 1);
+});
+
+test("a search for a UUID that is not found warns, and updates when it arrives", async (context) => {
+  const transferId = generateTransferId();
+  const page = await openPage(context);
+  await submitSearch(page, transferId.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"));
+  await waitForText(page, /^No chain has a transfer with this id.*do not pay again/);
+  await submitAction(0, buildWithdrawal(alice.address, [7_000_000n], "automatic"), transferId);
+  await waitForText(findSection(page, "Outputs"), "7 DEV0");
+});
+
+test("a busy sender's old unclaimed transfer is shown without a click", async (context) => {
+  const recipient = await generateAddress();
+  await submitAction(0, buildWithdrawal(recipient, [4_321_000_000n], "manual"));
+  for (let index = 0; index < 6; index++) {
+    const action = buildWithdrawal(recipient, Array<bigint>(1_000).fill(1n), "automatic");
+    const { receipt } = await submitAction(0, action);
+    if (index === 5) await client.waitForSettlement(receipt);
+  }
+  const page = await openPage(context, `#/wallet/${alice.address}`);
+  await waitForText(findSection(page, "Unclaimed transfers from"), "4,321 DEV0");
+});
+
+test("a stuck transfer shows its payments, and names the chain that holds it up", async (context) => {
+  const recipient = await generateAddress();
+  const sent = await submitAction(0, buildWithdrawal(recipient, [5_000_000n], "manual", 2));
+  await runWhileSuspended(CHAIN_2_REPLICAS, async () => {
+    const page = await openPage(context, `#/transfer/${sent.transferId}`);
+    await waitForText(findSection(page, "Outputs"), "5 DEV0");
+    const wallet = await openPage(context, `#/wallet/${recipient}?chain=2`);
+    await waitForText(findSection(wallet, "Unclaimed transfers to"), "chain 2 did not answer");
+  });
+
+  const transferId = generateTransferId();
+  const payment = { kind: "transfer", recipient, token: "2:0", amount: 6_000_000n } as const;
+  await devnet.runCommand("operator", "pause-chain", "2");
+  const submission = submitAction(2, payment, transferId);
+  try {
+    const page = await openPage(context, `#/transfer/${transferId}`);
+    await waitForText(findSection(page, "Payment"), "6 DEV2");
+    await waitForText(page, "Chain 2 is not healthy (paused)");
+    const wallet = await openPage(context, `#/wallet/${alice.address}`);
+    await waitForText(wallet, "chain 2 is paused or stopped");
+  } finally {
+    await devnet.runCommand("operator", "resume-chain", "2");
+    await submission;
   }
 });
 
@@ -296,16 +344,13 @@ test("a paused or dead chain is listed as a problem, and a search says that it i
   await devnet.runCommand("operator", "resume-chain", "2");
   await transfer.getByRole("status").getByText("Settled").waitFor();
   await waitForText(overview, "3 of 3");
-  await runWhileSuspended(
-    [0, 1, 2].map((index) => `chain-2-replica-${index}`),
-    async () => {
-      const page = await openPage(context, `#/transfer/${"0".repeat(32)}`);
-      await waitForText(page, /incomplete: chains? (\d, )*2 did not answer/);
-      assert.equal(await page.getByText("No chain has").count(), 0);
-      await waitForText(problems, /no certificate for \d+ s; replica 0 is unreachable/);
-      await overview.getByRole("link", { name: "Chain 2: behind" }).waitFor();
-    },
-  );
+  await runWhileSuspended(CHAIN_2_REPLICAS, async () => {
+    const page = await openPage(context, `#/transfer/${"0".repeat(32)}`);
+    await waitForText(page, /incomplete: chains? (\d, )*2 did not answer/);
+    assert.equal(await page.getByText("No chain has").count(), 0);
+    await waitForText(problems, /no certificate for \d+ s; replica 0 is unreachable/);
+    await overview.getByRole("link", { name: "Chain 2: behind" }).waitFor();
+  });
   await waitForText(overview, "3 of 3");
 });
 
@@ -324,12 +369,19 @@ test("figures are marked as stale while the gateway or the aggregator is down", 
   }
 });
 
-test("a table that failed to load can be loaded again", async (context) => {
+test("a page that was opened during an outage recovers by itself", async (context) => {
   const page = await openPage(context);
-  await page.route("**/ListCertificates", (route) => route.abort(), { times: 1 });
+  await page.route("**/ListCertificates", (route) => route.abort());
   await submitSearch(page, "1");
   const epochs = findSection(page, "Epochs");
   await waitForText(epochs, "Cannot load this: the gateway does not answer");
-  await epochs.getByRole("button", { name: "Try again" }).click();
+  await page.unroute("**/ListCertificates");
   assert.ok((await readColumn(epochs, 1)).length > 0);
+
+  await runWhileSuspended(CHAIN_2_REPLICAS, async () => {
+    await submitSearch(page, alice.address);
+    await waitForText(findSection(page, "Chains"), /2 did not answer/);
+  });
+  await findSection(page, "Chains").getByRole("link", { name: "2" }).waitFor();
+  await waitUntil("no warning", async () => (await page.getByRole("alert").count()) === 0);
 });

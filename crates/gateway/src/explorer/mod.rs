@@ -39,6 +39,7 @@ const FILES: &[(&str, &[u8])] = embed_files![
     "throughput.js",
     "tokens.js",
     "transfer.js",
+    "validation.js",
     "wallet.js",
 ];
 

@@ -112,3 +112,18 @@ fn truncation_removes_exactly_the_later_items_across_batches() {
         }
     }
 }
+
+#[test]
+fn the_latest_items_of_many_keys_are_found_in_full_and_partial_batches() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open_native_store(directory.path());
+    let mut index = PostingIndex::load(&store, PREFIX);
+    let select_key = |item| match item {
+        0..100 => b"frequent",
+        20_000 | 20_001 => b"uncommon",
+        _ => b"the rest",
+    };
+    (0..40_000).for_each(|item| index.add_item(&mut store, item, &[select_key(item)]));
+    let items = index.find_latest_items(&store, &["frequent", "uncommon", "the rest", "absent"]);
+    assert_eq!(items, [Some(99), Some(20_001), Some(39_999), None]);
+}
