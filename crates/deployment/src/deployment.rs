@@ -6,28 +6,20 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use buttonwood_protocol::{Genesis, NetworkId, NodeId, SecretKey, SignedNodeRecord};
+use buttonwood_protocol::{
+    Genesis, NetworkId, NodeId, Registry, RegistryVersion, SecretKey, SignedNodeRecord,
+};
 use buttonwood_runtime::LockedFile;
 use parking_lot::Mutex;
 
 use crate::error::{IoContext, refuse_spec};
-use crate::files::{NODE_RECORDS, PUBLIC_MODE, lock_file, replace_file, sync_parent_directory};
-use crate::layout;
+use crate::files::{
+    NODE_RECORDS, PUBLIC_MODE, REGISTRY, lock_file, replace_file, sync_parent_directory,
+};
+use crate::layout::{self, list_names, list_node_directories};
 use crate::loaded_node::read_genesis;
+use crate::membership_files::read_registry;
 use crate::{DeploymentError, LoadedNode, NodeConfig, read_key_file};
-
-fn list_names(directory: &Path) -> io::Result<Vec<String>> {
-    let entries = fs::read_dir(directory)?;
-    entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
-}
-
-/// Returns the nodes that have a configuration file in `directory`.
-pub(crate) fn list_node_directories(directory: &Path) -> Result<BTreeSet<NodeId>, DeploymentError> {
-    let nodes = list_names(directory).with_path("list", directory)?.into_iter();
-    let has_config =
-        |node: &NodeId| directory.join(node.to_string()).join(layout::CONFIG_FILE).exists();
-    Ok(nodes.filter_map(|name| name.parse().ok()).filter(has_config).collect())
-}
 
 /// Returns the nodes in each bundle. A copy of the deployment may lack the bundles.
 fn read_hosts(root: &Path) -> Result<BTreeMap<String, BTreeSet<NodeId>>, DeploymentError> {
@@ -195,6 +187,19 @@ impl Deployment {
     /// Returns the node's configuration with its secrets.
     pub fn load_node(&self, node: NodeId) -> Result<LoadedNode, DeploymentError> {
         Ok(LoadedNode::load(&self.get_config_path(node))?)
+    }
+
+    /// Returns the registry as the last operator command saw it.
+    pub fn read_registry(&self) -> Result<Registry, DeploymentError> {
+        Ok(read_registry(&self.get_root().join(layout::REGISTRY_FILE), self.get_genesis())?)
+    }
+
+    pub(crate) fn write_registry(&self, registry: &Registry) -> Result<(), DeploymentError> {
+        let entries = registry.get_entries_after(RegistryVersion(0));
+        self.write_network_file(
+            layout::REGISTRY_FILE,
+            &REGISTRY.encode(self.get_network_id(), &entries),
+        )
     }
 
     /// Returns the key that signs node records and registry updates.

@@ -19,7 +19,7 @@ use crate::files::{
     sync_parent_directory,
 };
 use crate::layout::{self, get_chain_genesis_file, get_node_directory};
-use crate::monitoring::encode_prometheus_targets;
+use crate::prometheus_targets::encode_prometheus_targets;
 use crate::topology::get_preferred_leader;
 use crate::{
     Deployment, DeploymentError, NetworkSpec, NodeAddresses, NodeConfig, RoleSettings,

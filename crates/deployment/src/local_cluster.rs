@@ -7,12 +7,11 @@ use std::process::Child;
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_supervisor::{STOP_TIMEOUT, Spawner};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
-use super::process::Spawner;
-use super::supervisor::STOP_TIMEOUT;
 use crate::error::IoContext;
 use crate::{
     Deployment, DeploymentError, LoopbackPorts, NodeCommand, Operator, raise_open_file_limit,

@@ -36,11 +36,11 @@ pub struct BackupSummary {
     pub node: NodeId,
     pub last_log_index: u64,
     /// That of the last frame, which covers the whole file.
-    pub(super) hash: Hash,
+    pub hash: Hash,
 }
 
 impl BackupSummary {
-    pub(super) fn check_hash(&self, expected: Option<Hash>) -> Result<(), BackupError> {
+    pub fn check_hash(&self, expected: Option<Hash>) -> Result<(), BackupError> {
         if expected.is_some_and(|expected| expected != self.hash) {
             let cause = "the file is not the one that the backup's manifest lists";
             return Err(BackupError::Invalid(cause.to_owned()));
@@ -117,7 +117,7 @@ fn describe_group(node: NodeId) -> Result<String, BackupError> {
 /// Streams `replica` into a synced temporary file beside `path`. Before each chunk,
 /// `get_min_last_index` learns whether the replica is idle, and returns the log index that the
 /// backup must reach.
-pub(super) async fn copy_replica(
+pub async fn copy_replica(
     endpoint: &Endpoint,
     replica: NodeId,
     path: &Path,
@@ -149,7 +149,7 @@ pub(super) async fn copy_replica(
 }
 
 /// Runs `task`, which may block, on a thread and runtime of its own.
-pub(super) async fn run_isolated<T: Send + 'static>(
+pub async fn run_isolated<T: Send + 'static>(
     task: impl AsyncFnOnce() -> Result<T, BackupError> + Send + 'static,
 ) -> Result<T, BackupError> {
     let run = move || {
@@ -160,7 +160,7 @@ pub(super) async fn run_isolated<T: Send + 'static>(
 }
 
 /// A data directory that is deleted when this value is dropped.
-pub(super) struct UnpackedBackup {
+pub struct UnpackedBackup {
     pub summary: BackupSummary,
     pub data_directory: DataDirectory,
     pub temporary_directory: TempDir,
@@ -168,7 +168,7 @@ pub(super) struct UnpackedBackup {
 
 /// Builds the data directory of `identity` under `parent`, from a backup of any replica of its
 /// group. It blocks its runtime.
-pub(super) async fn unpack_backup(
+pub async fn unpack_backup(
     path: &Path,
     identity: DirectoryIdentity,
     parent: &Path,

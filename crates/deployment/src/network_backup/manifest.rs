@@ -20,8 +20,7 @@ use buttonwood_storage::{DataDirectory, DirectoryIdentity};
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
-use super::BackupError;
-use super::file::{run_isolated, unpack_backup};
+use crate::backup::{BackupError, run_isolated, unpack_backup};
 use crate::files::{BACKUP_MANIFEST, CHAIN_GENESIS, PUBLIC_MODE, replace_file};
 use crate::{ConfigErrorCode, DeploymentError};
 

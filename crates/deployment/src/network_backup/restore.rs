@@ -11,13 +11,12 @@ use buttonwood_storage::{DataDirectory, StorageError};
 use futures::{StreamExt, stream};
 use tempfile::TempDir;
 
-use super::file::run_isolated;
+use super::NetworkBackup;
 use super::manifest::{MAX_CONCURRENT_RESTORES, get_group_path};
-use super::replica::has_files;
-use super::{BackupError, NetworkBackup};
-use crate::deployment::list_node_directories;
+use crate::backup::{BackupError, has_files, run_isolated};
 use crate::error::IoContext;
 use crate::files::get_parent;
+use crate::layout::list_node_directories;
 use crate::{Deployment, DeploymentError, LoadedNode, layout};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -51,11 +51,11 @@ pub struct ConfigError {
 }
 
 impl ConfigError {
-    pub(crate) fn new(code: ConfigErrorCode, file: &Path, cause: impl fmt::Display) -> Self {
+    pub fn new(code: ConfigErrorCode, file: &Path, cause: impl fmt::Display) -> Self {
         Self { code, file: file.to_owned(), key: None, cause: cause.to_string() }
     }
 
-    pub(crate) fn with_key(self, key: &str) -> Self {
+    pub fn with_key(self, key: &str) -> Self {
         Self { key: Some(key.to_owned()), ..self }
     }
 }
@@ -97,7 +97,7 @@ pub enum DeploymentError {
     Timeout { condition: String, last_error: String },
 }
 
-pub(crate) trait IoContext<T> {
+pub trait IoContext<T> {
     /// Names the `action`, such as "write", and the `path` of a failed call.
     fn with_path(self, action: &str, path: &Path) -> Result<T, DeploymentError>;
     fn with_action(self, action: impl fmt::Display) -> Result<T, DeploymentError>;
@@ -116,10 +116,10 @@ impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
     }
 }
 
-pub(crate) fn refuse_spec(cause: impl ToString) -> DeploymentError {
+pub fn refuse_spec(cause: impl ToString) -> DeploymentError {
     DeploymentError::InvalidSpec(cause.to_string())
 }
 
-pub(crate) fn refuse_change(cause: impl ToString) -> DeploymentError {
+pub fn refuse_change(cause: impl ToString) -> DeploymentError {
     DeploymentError::ChangeRefused(cause.to_string())
 }

@@ -6,22 +6,22 @@
 use std::path::{Path, PathBuf};
 
 use buttonwood_node::MembershipUpdate;
-use buttonwood_protocol::{Genesis, NetworkId, Registry, RegistryVersion};
+use buttonwood_protocol::{Genesis, NetworkId, Registry};
 use buttonwood_runtime::Host;
 
+use crate::ConfigError;
 use crate::ConfigErrorCode::Malformed;
 use crate::files::{LEARNED, REGISTRY};
 use crate::layout::REGISTRY_FILE;
-use crate::{ConfigError, Deployment, DeploymentError};
 
-pub(crate) const LEARNED_FILE: &str = "learned.bin";
+pub const LEARNED_FILE: &str = "learned.bin";
 
-pub(crate) fn get_registry_path(node_records_path: &Path) -> PathBuf {
+pub fn get_registry_path(node_records_path: &Path) -> PathBuf {
     node_records_path.with_file_name(Path::new(REGISTRY_FILE).file_name().expect("it names a file"))
 }
 
 /// The file does not exist until the first update.
-pub(crate) fn read_registry(path: &Path, genesis: &Genesis) -> Result<Registry, ConfigError> {
+pub fn read_registry(path: &Path, genesis: &Genesis) -> Result<Registry, ConfigError> {
     let refuse = |error| ConfigError::new(Malformed, path, error);
     let mut registry = Registry::from_genesis(genesis).map_err(refuse)?;
     if path.exists() {
@@ -31,25 +31,13 @@ pub(crate) fn read_registry(path: &Path, genesis: &Genesis) -> Result<Registry, 
     Ok(registry)
 }
 
-impl Deployment {
-    /// Returns the registry as the last operator command saw it.
-    pub fn read_registry(&self) -> Result<Registry, DeploymentError> {
-        Ok(read_registry(&self.get_root().join(REGISTRY_FILE), self.get_genesis())?)
-    }
-
-    pub(crate) fn write_registry(&self, registry: &Registry) -> Result<(), DeploymentError> {
-        let entries = registry.get_entries_after(RegistryVersion(0));
-        self.write_network_file(REGISTRY_FILE, &REGISTRY.encode(self.get_network_id(), &entries))
-    }
-}
-
 /// Returns nothing for a missing or damaged file: the node pulls its contents again.
-pub(crate) fn read_learned(path: &Path, network: NetworkId) -> MembershipUpdate {
+pub fn read_learned(path: &Path, network: NetworkId) -> MembershipUpdate {
     let bytes = Host::real().get_file_system().read_file(path).ok().flatten().unwrap_or_default();
     LEARNED.decode(path, &bytes, Some(network)).map(|(_, learned)| learned).unwrap_or_default()
 }
 
-pub(crate) fn write_learned(
+pub fn write_learned(
     host: &Host,
     path: &Path,
     network: NetworkId,

@@ -7,6 +7,10 @@ use std::time::Duration;
 use std::{fmt, fs, io};
 
 use buttonwood_protocol::NodeId;
+use buttonwood_server::error::IoContext;
+use buttonwood_server::files::create_directory;
+use buttonwood_server::layout::{self, list_node_directories};
+use buttonwood_server::{DeploymentError, raise_open_file_limit};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::unix::pipe;
 use tokio::task::JoinSet;
@@ -14,11 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::process::Spawner;
 use super::rotating_log::RotatingLog;
-use crate::deployment::list_node_directories;
-use crate::error::IoContext;
-use crate::files::create_directory;
-use crate::layout;
-use crate::{DeploymentError, NodeCommand, raise_open_file_limit};
+use crate::NodeCommand;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// A node is stopped once it has been absent for this long, so that its directory can be copied anew.
@@ -27,7 +27,7 @@ const REMOVAL_DELAY: Duration = Duration::from_secs(5);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(16);
 /// How long a node may take to exit after SIGTERM.
-pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
 pub struct SupervisorOptions {

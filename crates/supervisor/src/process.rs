@@ -12,8 +12,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, SyncSender};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
 pub(super) const LOG_TAIL_BYTES: u64 = 4096;
 
 /// How to start a node. `--config FILE --exit-with-parent` follow `arguments`.
@@ -32,18 +30,8 @@ impl NodeCommand {
     }
 }
 
-/// Raises the soft limit to the hard limit: a node holds a connection to each of its peers.
-pub fn raise_open_file_limit() {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    if current != maximum
-        && let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-    {
-        tracing::warn!(%error, "cannot raise the open-file limit to {maximum:?}");
-    }
-}
-
 /// Holds two file descriptors, whatever the number of nodes. Dropping it ends them all.
-pub(crate) struct Spawner {
+pub struct Spawner {
     requests: SyncSender<(Command, SyncSender<io::Result<Child>>)>,
     pipe_reader: PipeReader,
     _pipe_writer: PipeWriter,

@@ -20,10 +20,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{Instant, sleep};
 
-use super::file::copy_replica;
+use super::NetworkBackupReport;
 use super::manifest::{BackupFiles, BackupManifest, get_group_path};
-use super::replica::has_files;
-use super::{BackupError, NetworkBackupReport};
+use crate::backup::{BackupError, copy_replica, has_files};
 use crate::error::{IoContext, refuse_spec};
 use crate::files::{
     CHAIN_GENESIS, PUBLIC_MODE, create_directory, lock_file, replace_file, sync_parent_directory,

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use buttonwood_protocol::NodeId;
 
-pub(crate) fn has_public_api(node: NodeId) -> bool {
+pub fn has_public_api(node: NodeId) -> bool {
     matches!(node, NodeId::Gateway(_)) || node.get_chain().is_some()
 }
 
@@ -34,7 +34,7 @@ impl NodeAddresses {
         }
     }
 
-    pub(crate) fn validate(&self, node: NodeId) -> Result<(), String> {
+    pub fn validate(&self, node: NodeId) -> Result<(), String> {
         let public_addresses = [&self.public_address, &self.public_listen_address];
         if public_addresses.iter().any(|address| address.is_some() != has_public_api(node)) {
             return Err(format!(
@@ -49,7 +49,7 @@ impl NodeAddresses {
 }
 
 /// Checks the form `host:port` without resolving the host.
-pub(crate) fn parse_port(address: &str) -> Result<u16, String> {
+pub fn parse_port(address: &str) -> Result<u16, String> {
     address
         .rsplit_once(':')
         .filter(|(host, _)| {
@@ -61,16 +61,16 @@ pub(crate) fn parse_port(address: &str) -> Result<u16, String> {
 }
 
 /// Returns the host of `host:port`.
-pub(crate) fn remove_port(address: &str) -> &str {
+pub fn remove_port(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
-pub(crate) fn replace_port(address: &str, port: u16) -> String {
+pub fn replace_port(address: &str, port: u16) -> String {
     format!("{}:{port}", remove_port(address))
 }
 
 /// A node listens on every interface, unless `host` is a loopback address.
-pub(crate) fn get_default_interface(host: &str) -> IpAddr {
+pub fn get_default_interface(host: &str) -> IpAddr {
     host.parse().ok().filter(IpAddr::is_loopback).unwrap_or(get_wildcard(host))
 }
 
@@ -82,6 +82,6 @@ fn get_wildcard(host: &str) -> IpAddr {
     }
 }
 
-pub(crate) fn join_port(host: &str, port: u16) -> String {
+pub fn join_port(host: &str, port: u16) -> String {
     if get_wildcard(host).is_ipv6() { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }

@@ -1,7 +1,6 @@
 //! A node's monitoring port: `/metrics`, `/healthz` and `/readyz`, and its report to the operator.
 
 mod process;
-mod targets;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -20,7 +19,6 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
-pub(crate) use targets::encode_prometheus_targets;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 

@@ -13,7 +13,7 @@ pub fn remove_byte_order_mark(text: &str) -> &str {
     text.strip_prefix('\u{feff}').unwrap_or(text)
 }
 
-pub(crate) fn read_bounded_file(path: &Path, max_bytes: u64) -> Result<Vec<u8>, ConfigError> {
+pub fn read_bounded_file(path: &Path, max_bytes: u64) -> Result<Vec<u8>, ConfigError> {
     let check_length = |length: u64| {
         let cause = format!("the file has more than {max_bytes} bytes");
         (length <= max_bytes).then_some(()).ok_or(ConfigError::new(
@@ -37,7 +37,7 @@ pub fn read_text_file(path: &Path) -> Result<String, ConfigError> {
 }
 
 /// An error names the line or the key.
-pub(crate) fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let text = read_text_file(path)?;
     let table = text.parse::<toml::Table>().map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);

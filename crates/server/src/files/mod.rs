@@ -11,18 +11,15 @@ use std::path::Path;
 
 use buttonwood_runtime::LockedFile;
 
-pub(crate) use self::binary::*;
-pub(crate) use self::durable::*;
+pub use self::binary::*;
+pub use self::durable::*;
 pub use self::key::*;
 pub use self::text::*;
 use crate::error::IoContext;
 use crate::{ConfigError, ConfigErrorCode, DeploymentError};
 
 /// Excludes other commands until the result is dropped. `file` is the result of opening `path`.
-pub(crate) fn lock_file(
-    file: io::Result<File>,
-    path: &Path,
-) -> Result<LockedFile, DeploymentError> {
+pub fn lock_file(file: io::Result<File>, path: &Path) -> Result<LockedFile, DeploymentError> {
     match file.and_then(LockedFile::try_lock) {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
             Err(DeploymentError::Locked(path.to_owned()))

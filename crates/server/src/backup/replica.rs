@@ -13,16 +13,16 @@ use crate::LoadedNode;
 use crate::error::IoContext;
 use crate::files::{create_directory, get_parent, sync_parent_directory};
 
-pub(super) fn has_files(directory: &Path) -> bool {
+pub fn has_files(directory: &Path) -> bool {
     fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some())
 }
 
 impl LoadedNode {
-    pub(super) fn get_identity(&self) -> DirectoryIdentity {
+    pub fn get_identity(&self) -> DirectoryIdentity {
         DirectoryIdentity { network: self.config.network, node: self.config.node }
     }
 
-    pub(super) fn get_data_path(&self) -> Result<PathBuf, BackupError> {
+    pub fn get_data_path(&self) -> Result<PathBuf, BackupError> {
         let path = self.config.data_directory.as_ref();
         Ok(self.resolve_state_path(path.ok_or(BackupError::NotReplica(self.config.node))?))
     }

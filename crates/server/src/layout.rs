@@ -1,8 +1,13 @@
 //! The paths below a deployment's root, and then below a node's directory.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use buttonwood_protocol::{ChainId, NodeId};
+
+use crate::DeploymentError;
+use crate::error::IoContext;
 
 pub const DIRECTORIES: [&str; 4] =
     ["operator", NETWORK_DIRECTORY, NODES_DIRECTORY, HOSTS_DIRECTORY];
@@ -43,4 +48,16 @@ pub fn get_host_root(root: &Path, host: Option<&str>) -> PathBuf {
 
 pub fn get_node_directory(root: &Path, node: NodeId) -> PathBuf {
     root.join(NODES_DIRECTORY).join(node.to_string())
+}
+
+pub fn list_names(directory: &Path) -> io::Result<Vec<String>> {
+    let entries = fs::read_dir(directory)?;
+    entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// Returns the nodes that have a configuration file in `directory`.
+pub fn list_node_directories(directory: &Path) -> Result<BTreeSet<NodeId>, DeploymentError> {
+    let nodes = list_names(directory).with_path("list", directory)?.into_iter();
+    let has_config = |node: &NodeId| directory.join(node.to_string()).join(CONFIG_FILE).exists();
+    Ok(nodes.filter_map(|name| name.parse().ok()).filter(has_config).collect())
 }

@@ -1,16 +1,12 @@
-//! Backups of one replica and of a whole network, and their restores.
+//! The backup of one group: its file, and how it is taken from and restored to a replica.
 
 mod file;
-mod manifest;
-mod network;
 mod replica;
-mod restore;
 
 use buttonwood_protocol::NodeId;
 
-pub use self::file::{BACKUP_MAGIC, BackupSummary};
-pub use self::manifest::{NetworkBackup, NetworkBackupReport};
-pub use self::restore::RestoreOutcome;
+pub use self::file::{BACKUP_MAGIC, BackupSummary, copy_replica, run_isolated, unpack_backup};
+pub use self::replica::has_files;
 use crate::DeploymentError;
 
 #[derive(Debug, thiserror::Error)]

@@ -8,17 +8,17 @@ use std::path::Path;
 use crate::DeploymentError;
 use crate::error::IoContext;
 
-pub(crate) const PUBLIC_MODE: u32 = 0o644;
+pub const PUBLIC_MODE: u32 = 0o644;
 
 /// The caller syncs the directory.
-pub(crate) fn create_file(path: &Path, bytes: &[u8], mode: u32) -> Result<(), DeploymentError> {
+pub fn create_file(path: &Path, bytes: &[u8], mode: u32) -> Result<(), DeploymentError> {
     let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
     file.and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))
         .with_path("create", path)
 }
 
 /// A crash leaves the old or the new contents.
-pub(crate) fn replace_file(path: &Path, bytes: &[u8], mode: u32) -> Result<(), DeploymentError> {
+pub fn replace_file(path: &Path, bytes: &[u8], mode: u32) -> Result<(), DeploymentError> {
     let mut builder = tempfile::Builder::new();
     let builder = builder.permissions(Permissions::from_mode(mode));
     let mut file = builder.tempfile_in(get_parent(path)).with_path("create", path)?;
@@ -28,18 +28,18 @@ pub(crate) fn replace_file(path: &Path, bytes: &[u8], mode: u32) -> Result<(), D
 }
 
 /// Also creates its missing ancestors.
-pub(crate) fn create_directory(path: &Path) -> Result<(), DeploymentError> {
+pub fn create_directory(path: &Path) -> Result<(), DeploymentError> {
     let is_missing = |ancestor: &&Path| !ancestor.as_os_str().is_empty() && !ancestor.exists();
     let missing = Vec::from_iter(path.ancestors().take_while(is_missing));
     fs::create_dir_all(path).with_path("create", path)?;
     missing.into_iter().try_for_each(sync_parent_directory)
 }
 
-pub(crate) fn get_parent(path: &Path) -> &Path {
+pub fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-pub(crate) fn sync_parent_directory(path: &Path) -> Result<(), DeploymentError> {
+pub fn sync_parent_directory(path: &Path) -> Result<(), DeploymentError> {
     let parent = get_parent(path);
     File::open(parent).and_then(|directory| directory.sync_all()).with_path("sync", parent)
 }

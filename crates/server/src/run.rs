@@ -14,6 +14,7 @@ use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use buttonwood_runtime::Host;
 use futures::FutureExt;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
@@ -25,7 +26,7 @@ use tracing_subscriber::layer::SubscriberExt;
 
 use crate::error::IoContext;
 use crate::monitoring::Monitor;
-use crate::{DeploymentError, LoadedNode, NodeConfig, raise_open_file_limit};
+use crate::{DeploymentError, LoadedNode, NodeConfig};
 
 /// Tokio's default is a worker for each core, which a machine with hundreds of nodes cannot afford.
 const MAX_WORKER_THREADS: usize = 4;
@@ -114,6 +115,16 @@ pub fn prepare_node_process(
         bind_to_parent(&runtime).with_action("watch standard input for --exit-with-parent")?;
     }
     Ok(runtime)
+}
+
+/// Raises the soft limit to the hard limit: a node holds a connection to each of its peers.
+pub fn raise_open_file_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    if current != maximum
+        && let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+    {
+        tracing::warn!(%error, "cannot raise the open-file limit to {maximum:?}");
+    }
 }
 
 fn start_logging(config: &NodeConfig) {

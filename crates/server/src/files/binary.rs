@@ -14,7 +14,7 @@ const HEADER_BYTES: usize = 8 + 1 + 32;
 
 /// A kind of binary file: its magic, the format version, the network id and one encoded value.
 #[derive(Clone, Copy)]
-pub(crate) struct FileKind {
+pub struct FileKind {
     magic: [u8; 8],
     description: &'static str,
     /// Whether a CRC-32 of all other bytes ends the file. The genesis files need none, because the
@@ -22,19 +22,19 @@ pub(crate) struct FileKind {
     has_checksum: bool,
 }
 
-pub(crate) const GENESIS: FileKind =
+pub const GENESIS: FileKind =
     FileKind { magic: *b"BWGENESI", description: "genesis", has_checksum: false };
-pub(crate) const NODE_RECORDS: FileKind =
+pub const NODE_RECORDS: FileKind =
     FileKind { magic: *b"BWRECORD", description: "node records", has_checksum: true };
-pub(crate) const CHAIN_GENESIS: FileKind =
+pub const CHAIN_GENESIS: FileKind =
     FileKind { magic: *b"BWCHAING", description: "chain genesis", has_checksum: false };
-pub(crate) const REGISTRY: FileKind =
+pub const REGISTRY: FileKind =
     FileKind { magic: *b"BWREGIST", description: "registry", has_checksum: true };
-pub(crate) const LEARNED: FileKind =
+pub const LEARNED: FileKind =
     FileKind { magic: *b"BWLEARNT", description: "learned membership", has_checksum: true };
-pub(crate) const ADMISSION: FileKind =
+pub const ADMISSION: FileKind =
     FileKind { magic: *b"BWADMISS", description: "chain admission", has_checksum: true };
-pub(crate) const BACKUP_MANIFEST: FileKind =
+pub const BACKUP_MANIFEST: FileKind =
     FileKind { magic: *b"BWBACKUP", description: "backup manifest", has_checksum: true };
 
 impl FileKind {

@@ -10,7 +10,7 @@ use crate::{ConfigError, ConfigErrorCode, DeploymentError};
 
 const SECRET_MODE: u32 = 0o600;
 
-pub(crate) fn generate_key() -> SecretKey {
+pub fn generate_key() -> SecretKey {
     SecretKey::from_seed(Host::real().get_random_seed())
 }
 
@@ -33,12 +33,12 @@ pub fn create_key_file(path: &Path, key: &SecretKey) -> Result<(), DeploymentErr
     sync_parent_directory(path)
 }
 
-pub(crate) fn replace_key_file(path: &Path, key: &SecretKey) -> Result<(), DeploymentError> {
+pub fn replace_key_file(path: &Path, key: &SecretKey) -> Result<(), DeploymentError> {
     replace_file(path, &encode_key(key), SECRET_MODE)
 }
 
 /// An interruption leaves no file or a complete one.
-pub(crate) fn read_or_create_key_file(path: &Path) -> Result<SecretKey, DeploymentError> {
+pub fn read_or_create_key_file(path: &Path) -> Result<SecretKey, DeploymentError> {
     if !path.exists() {
         replace_key_file(path, &generate_key())?;
     }

@@ -59,7 +59,7 @@ impl NodeConfig {
     }
 
     /// `path` is named in the error.
-    pub(crate) fn validate(&self, path: &Path) -> Result<(), ConfigError> {
+    pub fn validate(&self, path: &Path) -> Result<(), ConfigError> {
         self.check_keys_of_role(path)?;
         let check_value = |key: &str, result: Option<Result<(), String>>| {
             result.unwrap_or(Ok(())).map_err(|cause| {
@@ -128,18 +128,18 @@ impl NodeConfig {
     }
 
     /// Returns whether other machines can reach the node's public API.
-    pub(crate) fn has_exposed_api(&self) -> bool {
+    pub fn has_exposed_api(&self) -> bool {
         self.public_listen_address.as_deref().is_some_and(|address| !is_loopback(address))
     }
 
     /// Makes an exposed API serve TLS, unless the settings choose otherwise.
-    pub(crate) fn enable_default_tls(&mut self) {
+    pub fn enable_default_tls(&mut self) {
         if self.has_exposed_api() {
             self.gateway.get_or_insert_default().self_signed_tls.get_or_insert(true);
         }
     }
 
-    pub(crate) fn parse_log_filter(&self) -> Result<Option<Targets>, String> {
+    pub fn parse_log_filter(&self) -> Result<Option<Targets>, String> {
         let Some(filter) = &self.log_filter else { return Ok(None) };
         // `Targets` reads a mistyped level as a module name, which would turn all logging off.
         let targets = filter.parse::<Targets>().ok();
@@ -149,7 +149,7 @@ impl NodeConfig {
     }
 
     /// Leaves out settings that have their default value, so that a later version's defaults apply.
-    pub(crate) fn to_toml(&self) -> Result<String, toml::ser::Error> {
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         let mut table = Table::try_from(self)?;
         let defaults = Table::from_iter([
             ("chain".to_owned(), Value::try_from(ChainSettings::default())?),
@@ -164,7 +164,7 @@ impl NodeConfig {
 }
 
 /// Changes the valid configuration file at `path`, and keeps its comments.
-pub(crate) fn edit_config_text(
+pub fn edit_config_text(
     path: &Path,
     edit: impl FnOnce(&mut toml_edit::DocumentMut),
 ) -> Result<(), DeploymentError> {

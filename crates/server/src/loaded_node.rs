@@ -37,7 +37,7 @@ pub struct LoadedNode {
 
 /// Resolves the paths in a configuration file, and attributes errors to its keys.
 #[derive(Clone)]
-pub(crate) struct ConfigFile(PathBuf);
+pub struct ConfigFile(PathBuf);
 
 impl ConfigFile {
     fn resolve_path(&self, path: &Path) -> PathBuf {
@@ -68,7 +68,7 @@ impl ConfigFile {
     }
 }
 
-pub(crate) fn read_genesis(
+pub fn read_genesis(
     path: &Path,
     expected_network: Option<NetworkId>,
 ) -> Result<Genesis, ConfigError> {
@@ -84,7 +84,7 @@ pub(crate) fn read_genesis(
 }
 
 /// The endpoint does not listen yet.
-pub(crate) fn create_endpoint(
+pub fn create_endpoint(
     host: Host,
     genesis: &Genesis,
     own_record: SignedNodeRecord,
@@ -172,7 +172,7 @@ impl LoadedNode {
     }
 
     /// Resolves the path of something that the node writes.
-    pub(crate) fn resolve_state_path(&self, path: &Path) -> PathBuf {
+    pub fn resolve_state_path(&self, path: &Path) -> PathBuf {
         self.state_directory.join(path)
     }
 
@@ -242,7 +242,7 @@ impl LoadedNode {
     }
 
     /// Returns an endpoint with this node's credential, for calls to the running node itself.
-    pub(crate) fn create_local_client(&self, host: Host) -> Endpoint {
+    pub fn create_local_client(&self, host: Host) -> Endpoint {
         let (record, credential) = (self.own_record.clone(), self.credential.clone());
         let endpoint = create_endpoint(host, &self.genesis, record, credential, &self.records);
         let address = match self.config.listen_address.rsplit_once(':') {
@@ -274,18 +274,13 @@ impl LoadedNode {
         Ok(context)
     }
 
-    pub(crate) fn build_listen_error(
-        &self,
-        key: &str,
-        address: &str,
-        error: io::Error,
-    ) -> ConfigError {
+    pub fn build_listen_error(&self, key: &str, address: &str, error: io::Error) -> ConfigError {
         let cause = format!("cannot listen on {address}: {error}");
         self.file.build_error(ResourceUnavailable, key, cause)
     }
 
     /// Returns the settings of the public port, with their paths resolved.
-    pub(crate) fn get_api_settings(&self) -> GatewaySettings {
+    pub fn get_api_settings(&self) -> GatewaySettings {
         let mut settings = self.config.gateway.clone().unwrap_or_default();
         for path in settings.tls_certificate_file.iter_mut().chain(&mut settings.tls_key_file) {
             *path = self.file.resolve_path(path);
@@ -293,7 +288,7 @@ impl LoadedNode {
         settings
     }
 
-    pub(crate) fn describe_api_error(&self, error: ApiStartError) -> ConfigError {
+    pub fn describe_api_error(&self, error: ApiStartError) -> ConfigError {
         match error {
             ApiStartError::Settings(cause) => self.file.build_error(InvalidValue, "gateway", cause),
             ApiStartError::Listen { address, error } => {

@@ -1,0 +1,27 @@
+//! The node server: reads a node's configuration and files, and runs its role as one process.
+//!
+//! ```text
+//! node.toml ─▶ LoadedNode::load ─▶ run_node ─▶ start_role
+//! ```
+
+pub mod addresses;
+pub mod backup;
+pub mod config;
+pub mod error;
+pub mod files;
+pub mod layout;
+pub mod loaded_node;
+pub mod membership_files;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod memory_release;
+mod monitoring;
+mod run;
+
+pub use addresses::NodeAddresses;
+pub use config::NodeConfig;
+pub use error::{ConfigError, ConfigErrorCode, DeploymentError};
+pub use files::{create_key_file, read_key_file, read_text_file, remove_byte_order_mark};
+pub use loaded_node::LoadedNode;
+pub use run::{
+    NodeLifetime, RunningRole, prepare_node_process, raise_open_file_limit, run_node, start_role,
+};
