@@ -64,8 +64,9 @@ pub(crate) fn list_credits(epoch: &CertifiedEpoch) -> impl Iterator<Item = Exit>
     })
 }
 
-/// Lists the heights that the answer to `call` shows to be certified.
-fn list_certified_heights(call: &Call) -> Vec<(ChainId, Height)> {
+/// Lists the heights that the answer to `call` shows to be certified. A credit shows that of its
+/// exit's epoch.
+fn list_certified_heights(outcome: &Outcome, call: &Call) -> Vec<(ChainId, Height)> {
     let heights = call.list_certificates().into_iter().map(|certificate| certificate.header.height);
     let heights = heights.chain(match &call.result {
         Ok(ChainReply::GetBalances(balances)) => Some(balances.height),
@@ -73,7 +74,11 @@ fn list_certified_heights(call: &Call) -> Vec<(ChainId, Height)> {
         Ok(ChainReply::GetClaimProof(proof)) => Some(proof.bundle.source.height),
         _ => None,
     });
-    heights.map(|height| (call.chain, height)).collect()
+    let sources = call.list_claim_receipts().into_iter().filter_map(|receipt| {
+        let header = &find_exit_epoch(&outcome.epochs, &receipt.exit)?.certificate.header;
+        Some((header.chain, header.height))
+    });
+    heights.map(|height| (call.chain, height)).chain(sources).collect()
 }
 
 /// `epochs` is by chain id.
@@ -129,7 +134,7 @@ impl<'a> Model<'a> {
             for heights in &mut model.acknowledged_heights {
                 heights.push(heights[heights.len() - 1]);
             }
-            for (chain, height) in list_certified_heights(call) {
+            for (chain, height) in list_certified_heights(outcome, call) {
                 let highest = model.acknowledged_heights[chain.0 as usize].last_mut();
                 highest.into_iter().for_each(|highest| *highest = height.max(*highest));
             }
@@ -199,8 +204,11 @@ impl<'a> Model<'a> {
             .map(|(other, call)| (*other, self.get_acknowledged_height(call)))
     }
 
+    /// Counts the answers of the chains and the network's statuses.
     pub fn get_height_before(&self, ChainId(chain): ChainId, start: CallStart) -> Height {
-        self.acknowledged_heights[chain as usize][start.call_count]
+        let statuses = self.outcome.checkpoints[..start.checkpoint_count].iter();
+        let heights = statuses.map(|read| read.heights[chain as usize]);
+        heights.fold(self.acknowledged_heights[chain as usize][start.call_count], Height::max)
     }
 }
 

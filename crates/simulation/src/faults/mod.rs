@@ -109,6 +109,11 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
+    /// As [`crate::Outcome::has_accurate_time`].
+    pub fn has_accurate_time(&self) -> bool {
+        self.skewed_aggregator_machines.len() <= 1
+    }
+
     /// Undoes every fault. Replaced incarnations that are still running are left running.
     pub fn heal_cluster(mut self) {
         self.cluster.log_action(format_args!("healing"));
