@@ -132,6 +132,15 @@ fn crashes_power_loss_and_wrong_clocks_lose_nothing_acknowledged() {
 }
 
 #[test]
+fn a_refused_or_expired_transfer_never_executes_when_it_is_resent() {
+    let report = run_trace(&generate_trace("final-errors", 20), "adaptive");
+    assert_counts_positive(&report, "send_expiring_transfers", "expired_count", 1);
+    let rejected_count = report["outcome_counts"]["rejected"].as_u64().unwrap();
+    let refusal_count = report["error_counts"]["INSUFFICIENT_BALANCE"].as_u64().unwrap();
+    assert!(rejected_count > 0 && refusal_count >= 2 * rejected_count, "{report}");
+}
+
+#[test]
 fn a_partition_or_stall_delays_only_its_own_chain() {
     let report = run_trace(&generate_trace("partitions", 30), "adaptive");
     // A row of a chain that stalls for 25 s cannot settle within the first 10 s.

@@ -32,14 +32,15 @@ pub(super) fn check_claims(facts: &Facts, violations: &mut Violations) {
         let index =
             credits.binary_search_by_key(&read.answer, |credit| (credit.source, credit.position));
         let Ok(credit) = index.map(|index| &credits[index]) else { continue };
-        if credit.destination == read.chain && credit.seen_us < read.sent_us {
+        let credited_us = facts.find_credited_time_us(credit);
+        if credit.destination == read.chain && credited_us < read.sent_us {
             add_violation!(
                 violations,
                 DurableClaim,
-                "chain {} acknowledged position {position} of chain {source} at {} ms, and \
+                "chain {} had credited position {position} of chain {source} at {} ms, and \
                  answered a read sent at {} ms with unclaimed",
                 read.chain,
-                facts.convert_to_trace_ms(credit.seen_us),
+                facts.convert_to_trace_ms(credited_us),
                 facts.convert_to_trace_ms(read.sent_us)
             );
         }

@@ -25,6 +25,8 @@ pub struct Facts {
     /// One for each credited position, in order of source and position.
     pub credits: Vec<Credit>,
     pub rejections: Vec<Read<(TransferIndex, ErrorCode)>>,
+    /// Of the transfers that expire during the run.
+    pub expiry_times_us: BTreeMap<TransferIndex, u64>,
     /// Answers that a position of a source is not claimed.
     pub unclaimed_reads: Vec<Read<(ChainId, Position)>>,
     pub status_reads: Vec<Read<(TransferIndex, Stage)>>,
@@ -145,6 +147,17 @@ impl Facts {
 
     pub fn get_credit(&self, progress: &TransferProgress) -> Option<&Credit> {
         progress.credit_index.map(|index| &self.credits[index as usize])
+    }
+
+    /// Returns a time by which some client had certainly seen `height` of `chain` certified.
+    pub fn find_certified_time_us(&self, chain: ChainId, height: Height) -> u64 {
+        let header = self.get_chain(chain).headers.range(height..).next();
+        header.map_or(u64::MAX, |(_, header)| header.seen_us.saturating_add(self.clock_margin_us))
+    }
+
+    /// Returns the time from which every read must show `credit`.
+    pub fn find_credited_time_us(&self, credit: &Credit) -> u64 {
+        credit.seen_us.min(self.find_certified_time_us(credit.destination, credit.height))
     }
 
     /// Converts a time of the history to the trace's clock.

@@ -68,6 +68,10 @@ impl Ingest {
                 let margin_us = &mut self.facts.clock_margin_us;
                 *margin_us = error_us.saturating_mul(2).max(*margin_us);
             }
+            Event::Expiry { transfer, time_us } => {
+                self.get_progress(transfer)?;
+                self.facts.expiry_times_us.insert(transfer, time_us);
+            }
             Event::Call(call) => self.apply_call(call)?,
             Event::Epoch { received_us, epoch, credits } => {
                 self.apply_epoch(received_us, epoch, credits)?;
@@ -164,7 +168,10 @@ impl Ingest {
                 exit.map_or(Ok(()), |exit| self.observe_execution(*transfer, exit, received_us))?;
                 credit.map_or(Ok(()), |credit| self.observe_credit(credit, received_us))?;
             }
-            (Request::GetLatestCertificate, Reply::Certificate(header)) => {
+            (
+                Request::GetLatestCertificate | Request::GetNetworkStatus,
+                Reply::Certificate(header),
+            ) => {
                 self.observe_header(header, received_us)?;
                 self.machine_height_reads.push(attach_answer(&call, header.height));
             }

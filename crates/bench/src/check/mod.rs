@@ -29,6 +29,8 @@ pub enum Check {
     DurableClaim,
     CertifiedExit,
     SingleExecution,
+    FinalError,
+    Expiry,
     HeightOrder,
     StatusOrder,
     RetriableErrors,

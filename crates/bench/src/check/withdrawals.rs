@@ -1,4 +1,5 @@
-//! Checks that each rejection is justified and final, and that statuses only move forward.
+//! Checks that each rejection is justified and final, that expired transfers stay expired, and
+//! that statuses only move forward.
 
 use buttonwood_client::{ErrorCode, Stage};
 use foldhash::HashMap;
@@ -8,8 +9,12 @@ use super::{Facts, Violations, add_violation};
 
 use crate::trace::{AccountIndex, TokenIndex, TransferIndex};
 
+/// How far checkpoint time may be from the load machine's wall clock.
+const MAX_TIME_ERROR_US: u64 = 5_000_000;
+
 pub(super) fn check_withdrawals(facts: &Facts, violations: &mut Violations) {
     check_rejections(facts, violations);
+    check_expiries(facts, violations);
     check_statuses(facts, violations);
 }
 
@@ -79,20 +84,19 @@ fn check_rejections(facts: &Facts, violations: &mut Violations) {
         let (transfer, progress) =
             (&facts.transfers[index as usize], &facts.progress[index as usize]);
         if progress.execution.is_some() || progress.credit_index.is_some() {
-            add_violation!(
-                violations,
-                SingleExecution,
-                "transfer {index} got {code}, yet executed"
-            );
+            add_violation!(violations, FinalError, "transfer {index} got {code}, yet executed");
         }
         let is_justified = match code {
             ErrorCode::InvalidDestination => transfer.source == transfer.destination,
             ErrorCode::InvalidAmount => transfer.amount == 0,
+            ErrorCode::Expired => may_have_expired(facts, index, read.received_us),
             ErrorCode::InsufficientBalance => {
                 let flows = &wallets[&(transfer.sender, transfer.token)];
                 // Other load machines may have seen the credits and sent the debits.
                 let margin_us = facts.clock_margin_us;
-                let credits = flows.credits.get_sum_until(read.sent_us.saturating_sub(margin_us));
+                // A resent transfer gets the refusal of its first attempt.
+                let sent_us = progress.first_sent_us.unwrap_or(read.sent_us);
+                let credits = flows.credits.get_sum_until(sent_us.saturating_sub(margin_us));
                 let debits = flows.debits.get_sum_until(read.received_us.saturating_add(margin_us));
                 let sums = credits.zip(debits);
                 sums.is_none_or(|(credits, debits)| {
@@ -106,6 +110,26 @@ fn check_rejections(facts: &Facts, violations: &mut Violations) {
                 violations,
                 RetriableErrors,
                 "transfer {index} is valid, but got {code}"
+            );
+        }
+    }
+}
+
+fn may_have_expired(facts: &Facts, index: TransferIndex, time_us: u64) -> bool {
+    let expiry_us = facts.expiry_times_us.get(&index);
+    expiry_us.is_some_and(|expiry_us| *expiry_us <= time_us.saturating_add(MAX_TIME_ERROR_US))
+}
+
+fn check_expiries(facts: &Facts, violations: &mut Violations) {
+    for (&index, &expiry_us) in &facts.expiry_times_us {
+        let progress = &facts.progress[index as usize];
+        let age_us = progress.first_sent_us.unwrap_or(0).saturating_sub(expiry_us);
+        if progress.execution.is_some() && age_us > MAX_TIME_ERROR_US {
+            add_violation!(
+                violations,
+                Expiry,
+                "transfer {index} was first sent {} ms after its expiry, yet executed",
+                age_us / 1000
             );
         }
     }
@@ -125,8 +149,15 @@ fn check_statuses(facts: &Facts, violations: &mut Violations) {
         }
         let other_reads = reads_by_transfer[&index].iter();
         let earlier_stage = (other_reads.map(|other| (other.received_us, other.answer.1)))
-            .chain(progress.execution.map(|exit| (exit.seen_us, Stage::ExitCertified)))
-            .chain(facts.get_credit(progress).map(|credit| (credit.seen_us, Stage::Settled)))
+            .chain(progress.execution.map(|exit| {
+                let certified_us = facts.find_certified_time_us(transfer.source, exit.height);
+                (exit.seen_us.min(certified_us), Stage::ExitCertified)
+            }))
+            .chain(
+                facts
+                    .get_credit(progress)
+                    .map(|credit| (facts.find_credited_time_us(credit), Stage::Settled)),
+            )
             .filter_map(|(seen_us, stage)| (seen_us < read.sent_us).then_some(stage))
             .max();
         if let Some(earlier_stage) = earlier_stage.filter(|earlier_stage| *earlier_stage > stage) {
@@ -138,11 +169,10 @@ fn check_statuses(facts: &Facts, violations: &mut Violations) {
             );
         }
         if progress.is_rejected && stage >= Stage::Committed {
-            add_violation!(
-                violations,
-                SingleExecution,
-                "transfer {index} is rejected and {stage:?}"
-            );
+            add_violation!(violations, FinalError, "transfer {index} is rejected and {stage:?}");
+        }
+        if stage == Stage::Expired && progress.execution.is_some() {
+            add_violation!(violations, Expiry, "transfer {index} was Expired, yet executed");
         }
     }
 }

@@ -6,6 +6,7 @@ mod commands;
 mod disk_budget;
 mod disks;
 mod duplicates;
+mod expiry;
 mod filler;
 mod injection;
 mod log_damage;
@@ -158,6 +159,9 @@ impl Injection<'_> {
             PrefillClaimHistory { claim_count, unclaimed_percent } => {
                 self.prefill_claim_history(claim_count, unclaimed_percent).await
             }
+            SendExpiringTransfers { validity_ms } => {
+                self.send_expiring_transfers(validity_ms).await
+            }
             MeasureWindow => self.measure_window().await,
             PrefillExitTree { exit_count } => {
                 anyhow::ensure!(
@@ -213,6 +217,7 @@ fn get_impact(fault: &Fault) -> FaultImpact {
             | ReplayAcknowledgedClaims { .. }
             | SkewClocks { .. }
             | MeasureWindow
+            | SendExpiringTransfers { .. }
             | PrefillExitTree { .. }
             | PrefillClaimHistory { .. },
             _,

@@ -59,6 +59,11 @@ pub enum Event {
     ClockError {
         error_us: u64,
     },
+    /// The transfer's `valid_until_ms` is at this time, by the load machine's wall clock.
+    Expiry {
+        transfer: TransferIndex,
+        time_us: u64,
+    },
 }
 
 #[derive(
@@ -133,6 +138,8 @@ pub enum Request {
     },
     /// Recorded only when it fails. The stream's items are [`Event::Epoch`].
     SubscribeCredits,
+    /// The reply holds only the header of the call's chain.
+    GetNetworkStatus,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

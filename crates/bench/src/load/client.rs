@@ -11,6 +11,7 @@ use buttonwood_client::{
     ApiError, Balances, Client, ClientSettings, OutputStatus, RetryPolicy, TransferQuery,
     TransferStatus, TransferStream,
 };
+use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_protocol::{
     Certificate, ChainId, ClaimBundle, ClaimReceipt, Exit, GroupId, Height, NetworkId, NodeId,
     OperationReceipt, Position, TransferKind,
@@ -249,7 +250,7 @@ impl RecordingClient {
             source: transfer.source,
             sender: self.table.get_wallets().get_address(transfer.sender),
             transfer_id: build_transfer_id(index),
-            valid_until_ms: None,
+            valid_until_ms: Some(self.table.get_valid_until_ms(index)),
         };
         let send = |client: Client| async move { client.get_transfer_status(query).await };
         let build_reply = |status: &TransferStatus| {
@@ -284,6 +285,17 @@ impl RecordingClient {
         let build_reply =
             |certificate: &Arc<Certificate>| Reply::Certificate((&certificate.header).into());
         self.record_call(route, chain, Request::GetLatestCertificate, send, build_reply).await
+    }
+
+    /// Records the header of `chain` in the network's status.
+    pub(super) async fn read_network_status(&self, chain: ChainId) {
+        let send = |client: Client| async move { client.get_network_status().await };
+        let build_reply = |status: &NetworkStatus| {
+            Reply::Certificate((&status.chains[chain.0 as usize].header).into())
+        };
+        let _ = self
+            .record_call(Route::Gateways, chain, Request::GetNetworkStatus, send, build_reply)
+            .await;
     }
 
     /// With `is_final`, the answer goes into `balances.csv` and the check of each token's total.

@@ -1,4 +1,5 @@
-//! After the load: reads every balance, looks up unanswered withdrawals, and audits each chain.
+//! After the load: resends rejected rows, reads every balance, looks up unanswered withdrawals, and
+//! audits each chain.
 //!
 //! A step that fails or times out leaves a gap in the history, which its check reports.
 
@@ -12,7 +13,7 @@ use tokio::time::timeout;
 
 use super::Load;
 use crate::history::{Event, Route};
-use crate::trace::{AccountIndex, Trace};
+use crate::trace::{AccountIndex, Trace, TransferIndex};
 
 /// For one read of balances, for one stream's catch-up, and for all status look-ups.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -34,6 +35,19 @@ pub async fn read_final_state(
     let (trace, shard) = (client.get_table().get_trace(), client.get_table().get_shard());
     let chains =
         Vec::from_iter(honest_chains.iter().copied().filter(|chain| shard.has_chain(*chain)));
+    let has_honest_source = |index: &TransferIndex| {
+        honest_chains.binary_search(&client.get_table().get_transfer(*index).source).is_ok()
+    };
+    let mut rejected_rows = load.probe_targets.list_rejected_rows();
+    rejected_rows.retain(has_honest_source);
+    let resends = stream::iter(rejected_rows).for_each_concurrent(
+        MAX_CONCURRENT_LOOKUPS,
+        |index| async move {
+            let _ = client.withdraw(Route::Gateways, index).await;
+        },
+    );
+    let _ = timeout(READ_TIMEOUT, resends).await;
+
     let mut accounts_by_chain = vec![Vec::new(); trace.chain_count as usize];
     for (index, account) in (0..).zip(&trace.accounts) {
         accounts_by_chain[account.chain.0 as usize].push(index);
@@ -49,9 +63,7 @@ pub async fn read_final_state(
     wait_for_shards.await?;
 
     let mut transfers = client.get_table().list_unanswered_transfers();
-    transfers.retain(|index| {
-        honest_chains.binary_search(&client.get_table().get_transfer(*index).source).is_ok()
-    });
+    transfers.retain(has_honest_source);
     let lookups =
         stream::iter(transfers).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |index| async move {
             let _ = client.get_status(index).await;

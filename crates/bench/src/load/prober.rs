@@ -1,4 +1,5 @@
-//! Low-rate reads during the load, aimed at the transfers that have just changed state.
+//! Low-rate reads during the load, aimed at the transfers that have just changed state, and
+//! resends of the rows that got a final error.
 //!
 //! The prober ignores the answers: the history holds them, and its check judges them.
 
@@ -6,17 +7,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_protocol::{ChainId, Position, REPLICA_COUNT};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::Load;
 use crate::history::{ObservedExit, Route};
 use crate::trace::TransferIndex;
 
-/// A round makes up to 13 reads.
+/// A round makes up to 14 reads and one resend.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers a read that waits for a certificate, and bounds the rounds in flight.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The network's status is large, so only one round in this many starts with it.
+const ROUNDS_PER_NETWORK_STATUS: u32 = 5;
+/// Far below a client's allowance of refused submissions.
+const MAX_RESENT_ROWS: usize = 1_000;
 
 /// Holds the latest value that has not been probed.
 struct Latest<T>(Mutex<Option<T>>);
@@ -45,6 +53,7 @@ pub(super) struct ProbeTargets {
     sent: Latest<TransferIndex>,
     withdrawn: Latest<(TransferIndex, Position)>,
     credited: Latest<(TransferIndex, Position)>,
+    rejected: Mutex<Vec<TransferIndex>>,
 }
 
 impl ProbeTargets {
@@ -54,6 +63,17 @@ impl ProbeTargets {
 
     pub fn set_withdrawn_row(&self, index: TransferIndex, position: Position) {
         self.withdrawn.set_value((index, position));
+    }
+
+    pub fn add_rejected_row(&self, index: TransferIndex) {
+        let mut rejected = self.rejected.lock();
+        if rejected.len() < MAX_RESENT_ROWS {
+            rejected.push(index);
+        }
+    }
+
+    pub fn list_rejected_rows(&self) -> Vec<TransferIndex> {
+        self.rejected.lock().clone()
     }
 
     pub fn set_credited_exit(&self, exit: &ObservedExit) {
@@ -84,11 +104,14 @@ fn draw_route() -> Route {
 
 async fn probe_once(load: Arc<Load>) {
     let (client, targets) = (load.get_client(), &load.probe_targets);
-    let probe_exit = |target: Option<(TransferIndex, Position)>| async move {
+    let probe_exit = |target: Option<(TransferIndex, Position)>, reads_network_status: bool| async move {
         let Some((index, position)) = target else { return };
         let transfer = client.get_table().get_transfer(index);
         let (source, destination) = (transfer.source, transfer.destination);
         let recipients = [transfer.recipient];
+        if reads_network_status {
+            client.read_network_status(destination).await;
+        }
         let _ = tokio::join!(
             client.get_claim(Route::Gateways, destination, source, position),
             client.get_claim(draw_replica(), destination, source, position),
@@ -102,12 +125,19 @@ async fn probe_once(load: Arc<Load>) {
             let _ = (client.get_status(index).await, client.get_status(index).await);
         }
     };
+    let rejected = targets.rejected.lock().choose(&mut rand::rng()).copied();
+    let resend_rejected_row =
+        OptionFuture::from(rejected.map(|index| client.withdraw(draw_route(), index)));
     let credited = targets.credited.take_value();
     let credited = credited.filter(|(index, _)| !client.get_table().is_later_output(*index));
     let chain = ChainId(rand::random_range(0..client.get_table().get_trace().chain_count));
     let _ = tokio::join!(
-        probe_exit(credited),
-        probe_exit(targets.withdrawn.take_value()),
+        probe_exit(credited, false),
+        probe_exit(
+            targets.withdrawn.take_value(),
+            rand::random_ratio(1, ROUNDS_PER_NETWORK_STATUS)
+        ),
+        resend_rejected_row,
         probe_status_twice,
         client.get_latest_certificate(draw_route(), chain),
     );

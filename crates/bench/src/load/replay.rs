@@ -180,7 +180,7 @@ impl Load {
                     (index, Err(error)) if error.is_retriable() => {
                         self.spawn_task(self.clone().retry_row(index));
                     }
-                    (_, Err(_)) => {}
+                    (index, Err(_)) => self.probe_targets.add_rejected_row(index),
                 },
             }
         }
@@ -188,8 +188,9 @@ impl Load {
 
     async fn retry_row(self: Arc<Self>, index: TransferIndex) {
         sleep(RetryPolicy::default().initial_backoff).await;
-        if let Ok(receipt) = self.client.withdraw(Route::Gateways, index).await {
-            self.follow_receipt(index, receipt);
+        match self.client.withdraw(Route::Gateways, index).await {
+            Ok(receipt) => self.follow_receipt(index, receipt),
+            Err(_) => self.probe_targets.add_rejected_row(index),
         }
     }
 

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use buttonwood_protocol::{
     Action, Amount, Exit, Genesis, NetworkId, Operation, Output, Position, SecretKey, Signature,
     SignedOperation, TransferId, WalletKey,
 };
+use buttonwood_runtime::Host;
 use parking_lot::RwLock;
 use rayon::prelude::*;
 use tokio::sync::Notify;
@@ -46,6 +48,8 @@ pub struct TransferTable {
     /// The certified batch withdrawals, by the index of their first output, which is their transfer
     /// id: that output's position, and the number of outputs.
     batches: RwLock<BTreeMap<TransferIndex, (Position, u32)>>,
+    /// The `valid_until_ms` of the added transfers that expire during the run.
+    expiries_ms: RwLock<BTreeMap<TransferIndex, u64>>,
     unfinished_row_count: AtomicUsize,
     rows_finished: Notify,
 }
@@ -73,6 +77,7 @@ impl TransferTable {
             flags: trace.transfers.iter().map(build_flags).collect(),
             added_transfers: RwLock::default(),
             batches: RwLock::default(),
+            expiries_ms: RwLock::default(),
             unfinished_row_count: AtomicUsize::new(row_count),
             rows_finished: Notify::new(),
             trace,
@@ -123,7 +128,7 @@ impl TransferTable {
         Operation {
             chain: transfer.source,
             transfer_id: build_transfer_id(index),
-            valid_until_ms: self.valid_until_ms,
+            valid_until_ms: self.get_valid_until_ms(index),
             action: Action::Withdraw { outputs: vec![self.build_output(transfer)] },
         }
     }
@@ -144,6 +149,22 @@ impl TransferTable {
     /// need not finish and has no latency.
     pub fn add_transfer(&self, transfer: Transfer) -> TransferIndex {
         self.add_copies(transfer, 1)
+    }
+
+    /// As [`Self::add_transfer`], for a transfer that expires `validity` from now.
+    pub fn add_expiring_transfer(&self, transfer: Transfer, validity: Duration) -> TransferIndex {
+        let index = self.add_transfer(transfer);
+        let valid_until_ms = Host::real().get_unix_time_ms() + validity.as_millis() as u64;
+        let time_us = self.recorder.get_time_us() + validity.as_micros() as u64;
+        self.expiries_ms.write().insert(index, valid_until_ms);
+        self.recorder.record_event(&Event::Expiry { transfer: index, time_us });
+        index
+    }
+
+    pub(super) fn get_valid_until_ms(&self, index: TransferIndex) -> u64 {
+        let is_row = (index as usize) < self.flags.len();
+        let expiry_ms = (!is_row).then(|| self.expiries_ms.read().get(&index).copied());
+        expiry_ms.flatten().unwrap_or(self.valid_until_ms)
     }
 
     /// Defines `count` equal transfers, and returns the index of the first.

@@ -2,14 +2,20 @@
 //!
 //! The last chain is never a target, so it has to meet every deadline.
 
+use buttonwood_protocol::ChainId;
+
+use super::performance::build_filler_row;
 use super::timeline::Timeline;
 use super::{PEAK, Scenario, Workload};
-use crate::trace::Trace;
+use crate::trace::{Account, AccountIndex, Trace, Transfer};
 
 const CLAIMS_IN_FLIGHT: u32 = 5_000;
 const PIPELINE_STEPS: [&str; 4] =
     ["before_commit", "after_commit", "after_attestation", "after_certification"];
 const CLOCK_OFFSET_MS: u32 = 6 * 3_600_000;
+const REFUSED_PAYMENT_COUNT: u32 = 100;
+/// From a refused payment until the row that funds its wallet.
+const FUNDING_DELAY_MS: u32 = 1_000;
 
 pub(super) const SEQUENCER_FAILOVER: Scenario = Scenario {
     name: "sequencer-failover",
@@ -38,6 +44,35 @@ pub(super) const PARTITIONS: Scenario = Scenario {
     workload: Workload { min_chain_count: 6, duration_s: 180, ..PEAK },
     extend_trace: Some(add_partitions),
 };
+
+pub(super) const FINAL_ERRORS: Scenario = Scenario {
+    name: "final-errors",
+    description: "Refused payments are funded and resent across failovers, and others expire in an outage",
+    workload: Workload { min_chain_count: 3, duration_s: 40, ..PEAK },
+    extend_trace: Some(add_final_errors),
+};
+
+/// `run` resends every rejected row by itself.
+fn add_final_errors(trace: &mut Trace, workload: &Workload, _seed: u64) {
+    for index in 0..REFUSED_PAYMENT_COUNT {
+        let time_ms = workload.duration_s * 250 / REFUSED_PAYMENT_COUNT * index;
+        let account = trace.accounts.len() as AccountIndex;
+        trace.accounts.push(Account { chain: ChainId(0), wallet: account.into() });
+        let payment = Transfer { sender: account, ..build_filler_row(trace, time_ms, 0, 1) };
+        let funding = build_filler_row(trace, time_ms + FUNDING_DELAY_MS, 1, 0);
+        trace.transfers.extend([payment, Transfer { recipient: account, ..funding }]);
+    }
+    trace.transfers.sort_by_key(|row| row.time_ms);
+    let mut timeline = Timeline::new(trace, workload, 20);
+    let steps = [
+        "0,duplicate_withdrawals,5000,percent=20;maximum_delay_ms=5000",
+        "2000,kill_sequencer,1000,",
+        "4000,pause_sequencer,2000,",
+        "6000,send_expiring_transfers,14000,validity_ms=2000",
+    ];
+    timeline.add_steps(0, 0, &steps);
+    timeline.add_steps(0, "aggregator", &["7000,kill_chain,11000,"]);
+}
 
 fn add_sequencer_failovers(trace: &mut Trace, workload: &Workload, _seed: u64) {
     let mut timeline = Timeline::new(trace, workload, 20);

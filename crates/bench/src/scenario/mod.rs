@@ -63,6 +63,7 @@ const SCENARIOS: &[Scenario] = &[
     faults::DISK_LOSS,
     faults::PROCESS_FAILURES,
     faults::PARTITIONS,
+    faults::FINAL_ERRORS,
     random_faults::RANDOM_FAULTS,
     random_faults::SPAM_AND_RANDOM_FAULTS,
 ];

@@ -242,7 +242,12 @@ fn add_leader_deaths(trace: &mut Trace, workload: &Workload, _seed: u64) {
 }
 
 /// Returns a row between two reserved wallets, which hold the filler token.
-fn build_filler_row(trace: &Trace, time_ms: u32, source: u32, destination: u32) -> Transfer {
+pub(super) fn build_filler_row(
+    trace: &Trace,
+    time_ms: u32,
+    source: u32,
+    destination: u32,
+) -> Transfer {
     let get_wallet =
         |chain: u32| trace.reserved_accounts[chain as usize].expect("each chain has one");
     Transfer {

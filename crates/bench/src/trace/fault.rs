@@ -56,6 +56,7 @@ pub enum FaultAction {
     FillDisk { role: ReplicaRole },
     SkewClocks { offset_ms: i64 },
     MeasureWindow,
+    SendExpiringTransfers { validity_ms: u32 },
 }
 
 const DEFAULT_UNCLAIMED_PERCENT: u8 = 50;
@@ -205,6 +206,9 @@ impl FaultAction {
                 claim_count: arguments.take("claim_count")?.parse()?,
                 unclaimed_percent: arguments.take_unclaimed_percent()?,
             },
+            "send_expiring_transfers" => {
+                Self::SendExpiringTransfers { validity_ms: arguments.take("validity_ms")?.parse()? }
+            }
             "measure_window" => Self::MeasureWindow,
             "kill_follower" => Self::KillFollower,
             "replace_replica" => Self::ReplaceReplica { role: arguments.take_choice("role")? },
@@ -244,6 +248,7 @@ impl FaultAction {
                 format!("role={role}")
             }
             Self::DamageLog { role, damage } => format!("role={role};damage={damage}"),
+            Self::SendExpiringTransfers { validity_ms } => format!("validity_ms={validity_ms}"),
             Self::SkewClocks { offset_ms } => format!("offset_ms={offset_ms}"),
             Self::PartitionChain { mode, direction: Direction::Both } => format!("mode={mode}"),
             Self::PartitionChain { mode, direction } => {

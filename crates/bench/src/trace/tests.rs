@@ -42,6 +42,7 @@ const FAULT_ROWS: &str = "\
 20,fill_disk,all,5,role=follower
 20,skew_clocks,all,0,offset_ms=-7200000
 20,measure_window,all,5,
+20,send_expiring_transfers,0,5,validity_ms=2
 ";
 
 /// Reads the clean trace after replacing some of its files.

@@ -71,10 +71,10 @@ fn a_transfer_that_executes_twice_fails() {
 
 #[test]
 fn a_rejected_transfer_that_executes_fails() {
-    assert_violations(&[Check::SingleExecution], |history| {
+    assert_violations(&[Check::FinalError], |history| {
         history.add_status(20, OVERDRAWN_ROW, Stage::Committed);
     });
-    assert_violations(&[Check::SingleExecution, Check::RetriableErrors], |history| {
+    assert_violations(&[Check::FinalError, Check::RetriableErrors], |history| {
         history.add_error(0, SOURCE, Request::Withdraw(SETTLED_ROW), ErrorCode::Expired);
     });
 }
