@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
-use buttonwood_protocol::{Certificate, CheckpointInclusion, EpochHeader, Height};
+use buttonwood_protocol::{
+    Certificate, ChainId, CheckpointInclusion, EpochHeader, Height, Registry,
+};
 
 use crate::state::Epoch;
 
@@ -67,10 +69,11 @@ impl Certification {
 
     /// Returns how many more exits are certain to be within quota. It counts no refill since the
     /// aggregator's last answer, so no clock of this chain matters.
-    pub fn get_available_exits(&self) -> u64 {
+    pub fn get_available_exits(&self, registry: &Registry, chain: ChainId) -> u64 {
+        let limit = registry.compute_bucket_limit(chain, self.quota.registry_version);
         let uncertified =
             self.uncertified.iter().map(|epoch| u64::from(epoch.get_header().exit_count));
-        self.quota.available_exits.saturating_sub(uncertified.sum())
+        self.quota.available_exits.min(limit).saturating_sub(uncertified.sum())
     }
 
     /// Returns the certificate at `height` if it is among the latest.

@@ -120,7 +120,7 @@ async fn fill_at_height(
 ) -> Result<Box<Workspace>, Box<Workspace>> {
     let chain = Arc::clone(&sequencer.chain);
     let (registry, current) = (chain.context.registry.get(), sequencer.get_policy());
-    let available_exits = sequencer.certification.borrow().get_available_exits();
+    let available_exits = sequencer.certification.borrow().get_available_exits(&registry, chain.id);
     let available_exits = available_exits.saturating_sub(uncommitted_exit_count);
     let time = *sequencer.time.lock();
     let record = registry.get_chain(chain.id).expect("the chain was in the registry at start");

@@ -90,6 +90,19 @@ impl Registry {
         self.entries.get(version.0 as usize..).unwrap_or_default()
     }
 
+    /// Returns the most exits that the bucket of `chain` has kept through its quota changes after
+    /// `version`.
+    pub fn compute_bucket_limit(&self, chain: ChainId, version: RegistryVersion) -> u64 {
+        let bursts =
+            self.get_entries_after(version).iter().filter_map(|entry| match entry.update.change {
+                RegistryChange::SetChainQuota { chain: changed, quota } if changed == chain => {
+                    Some(quota.get_burst_exits())
+                }
+                _ => None,
+            });
+        bursts.min().unwrap_or(u64::MAX)
+    }
+
     /// Returns the current key of `holder`, or the last key of a removed checker.
     pub fn get_key(&self, holder: KeyHolder) -> Option<PublicKey> {
         match holder {
