@@ -24,6 +24,7 @@ mod workload;
 pub use client::{Client, Target};
 pub use cluster::{Cluster, Task};
 pub use configuration::Configuration;
+pub use faults::forge_checkpoint;
 pub use history::{Call, CallStart, CheckpointRead, Outcome};
 pub use network::get_token;
 pub use observer::Counters;

@@ -93,8 +93,8 @@ struct Machine {
     settings: Arc<Mutex<SimulationSettings>>,
     /// What happens when the disk reaches its scheduled crash.
     scheduled_failure: Failure,
-    /// A panic whose message contains this is a process crash.
-    allowed_panic: Option<&'static str>,
+    /// A panic whose message contains one of these is a process crash.
+    allowed_panics: Vec<&'static str>,
 }
 
 pub struct Simulation {
@@ -132,7 +132,7 @@ impl Simulation {
             clock_offset_ms: Arc::default(),
             settings: Arc::new(Mutex::new(self.settings.clone())),
             scheduled_failure: Failure::PowerLoss,
-            allowed_panic: None,
+            allowed_panics: Vec::new(),
         });
         self.restart_process(machine);
         machine
@@ -229,10 +229,14 @@ impl Simulation {
         self.set_paused(id, false);
     }
 
-    /// Makes a panic on `machine` whose message contains `text` a process crash, as a disk fault
-    /// requires. Any other panic fails the simulation.
-    pub fn allow_panics(&mut self, machine: MachineId, text: Option<&'static str>) {
-        self.machines[machine.0].allowed_panic = text;
+    /// Makes a panic on `machine` whose message contains one of `texts` a process crash, as a
+    /// disk fault requires. Any other panic fails the simulation.
+    pub fn allow_panics(
+        &mut self,
+        machine: MachineId,
+        texts: impl IntoIterator<Item = &'static str>,
+    ) {
+        self.machines[machine.0].allowed_panics = texts.into_iter().collect();
     }
 
     pub fn set_clock_offset_ms(&mut self, machine: MachineId, offset_ms: i64) {
@@ -313,7 +317,7 @@ impl Simulation {
                 ProcessStatus::Failed(machine.scheduled_failure)
             } else if let Some(message) = panic_message {
                 let (name, seed) = (&machine.name, self.seed);
-                let is_allowed = machine.allowed_panic.is_some_and(|text| message.contains(text));
+                let is_allowed = machine.allowed_panics.iter().any(|text| message.contains(text));
                 assert!(is_allowed, "{name} panicked at {start_ms} ms, seed={seed}: {message}");
                 ProcessStatus::Panicked
             } else if process.has_exited() {

@@ -22,6 +22,9 @@ use crate::{Client, Task};
 
 /// How `io::ErrorKind::StorageFull` is displayed.
 const FULL_DISK_MESSAGE: &str = "no storage space";
+/// A replica exits if it cannot apply an entry without a corrupt block.
+const CORRUPTION_MESSAGE: &str = "checksum mismatch";
+const DELETION_MESSAGES: [&str; 2] = ["cannot write the Raft log", "not found"];
 const STATUS_INTERVAL: Duration = Duration::from_millis(400);
 
 impl FaultInjector<'_> {
@@ -40,15 +43,41 @@ impl FaultInjector<'_> {
         disk
     }
 
+    fn allow_panics(&mut self, machine: MachineId, texts: &[&'static str]) {
+        let allowed = self.allowed_panics.entry(machine).or_default();
+        allowed.extend(texts);
+        self.cluster.simulation.allow_panics(machine, allowed.clone());
+    }
+
     pub(super) fn fill_disk(&mut self) {
         let machine = self.draw_server();
         self.cluster.simulation.get_disk(machine).set_full(true);
-        self.cluster.simulation.allow_panics(machine, Some(FULL_DISK_MESSAGE));
+        self.allow_panics(machine, &[FULL_DISK_MESSAGE]);
         self.schedule_undo(move |injector| {
             injector.cluster.simulation.get_disk(machine).set_full(false);
             // A write may have failed already, on a blocking thread that has yet to return.
             injector.restart_machine(machine);
         });
+    }
+
+    /// Inverts bytes outside the Raft log. Each group has one disk that does so during a run.
+    pub(super) fn corrupt_stored_data(&mut self) {
+        let replicas = list_replicas(self.draw_group());
+        let node = replicas[self.cluster.network.configuration.seed as usize % replicas.len()];
+        let machine = self.cluster.get_machine(node);
+        let (disk, root) =
+            (self.cluster.simulation.get_disk(machine).clone(), Path::new(DATA_DIRECTORY));
+        let mut files = disk.list_files(root).unwrap_or_default();
+        files.retain(|(path, length)| *length > 0 && !path.starts_with(root.join("log")));
+        for (path, length) in files {
+            if self.random.random_ratio(1, 3) {
+                let offset = self.random.random_range(0..length);
+                self.cluster
+                    .log_action(format_args!("  on {node}: {} at {offset}", path.display()));
+                disk.corrupt_byte(&path, offset).expect("the file exists");
+            }
+        }
+        self.allow_panics(machine, &[CORRUPTION_MESSAGE]);
     }
 
     pub(super) fn lose_any_disk(&mut self) {
@@ -109,7 +138,11 @@ impl FaultInjector<'_> {
 
     fn draw_intact_group(&mut self) -> Option<GroupId> {
         let group = self.draw_group();
-        self.recoveries.get(&group).is_none_or(Task::is_finished).then_some(group)
+        self.is_intact(group).then_some(group)
+    }
+
+    pub(super) fn is_intact(&self, group: GroupId) -> bool {
+        self.recoveries.get(&group).is_none_or(Task::is_finished)
     }
 
     /// Returns the leader and the two followers of an intact group.
@@ -135,31 +168,55 @@ impl FaultInjector<'_> {
         });
     }
 
-    /// Makes `node` lose data in one of four ways, and starts it. A rollback goes to `backup`, or
+    /// Makes `node` lose data in one of five ways, and starts it. A rollback goes to `backup`, or
     /// else to an earlier one.
     fn lose_disk(&mut self, node: NodeId, backup: Option<SimulatedDisk>) {
         let machine = self.cluster.get_machine(node);
         let backup = backup.or_else(|| Some(choose(&mut self.random, self.backups.get(&node)?)));
-        let (name, disk) = match (self.random.random_range(0..6), backup) {
-            (0..=2, Some(backup)) => ("rollback", Some(backup)),
-            (3, _) => ("corrupt log record", Some(self.corrupt_log(node))),
-            (4, _) => ("replacement", None),
-            _ => ("empty disk", Some(SimulatedDisk::default())),
+        self.cluster.log_action(format_args!("  on {node}"));
+        let (name, loss) = match (self.random.random_range(0..7), backup) {
+            (0..=2, Some(backup)) => ("rollback", self.install_disk(machine, backup)),
+            (3, _) => {
+                let disk = self.corrupt_log(node);
+                ("corrupt log record", self.install_disk(machine, disk))
+            }
+            (4, _) => ("replacement", self.replace_replica(node, machine)),
+            (5, _) => ("deleted directory", self.delete_directory(machine)),
+            _ => ("empty disk", self.install_disk(machine, SimulatedDisk::default())),
         };
         self.record_fault(&format!("disk loss: {name}"));
-        self.cluster.log_action(format_args!("  on {node}"));
-        let replacement = disk.is_none().then(|| self.replace_replica(node, machine));
-        if let Some(disk) = disk {
-            self.cluster.simulation.replace_disk(machine, &disk);
-            self.restart_machine(machine);
-        }
         let recovery = self.cluster.spawn_task(NodeId::Operator, move |client| async move {
-            while replacement.as_ref().is_some_and(|command| !command.is_finished()) {
+            while !loss.is_finished() {
                 sleep(STATUS_INTERVAL).await;
             }
             wait_for_catch_up(client, node).await;
         });
         self.recoveries.insert(node.get_group().expect("the node is a replica"), recovery);
+    }
+
+    /// Like the next two, it returns a task that finishes when the replica starts without its data.
+    fn install_disk(&mut self, machine: MachineId, disk: SimulatedDisk) -> Task<()> {
+        self.cluster.simulation.replace_disk(machine, &disk);
+        self.restart_machine(machine);
+        let task = Task::default();
+        task.finish(());
+        task
+    }
+
+    /// The process keeps running until it notices.
+    fn delete_directory(&mut self, machine: MachineId) -> Task<()> {
+        let (disk, root) = (self.cluster.simulation.get_disk(machine), Path::new(DATA_DIRECTORY));
+        disk.schedule_crash(u64::MAX);
+        // A replica that has just started has no directory yet.
+        _ = disk.remove(root).and_then(|()| disk.sync_parent_directory(root));
+        self.allow_panics(machine, &DELETION_MESSAGES);
+        let task = Task::default();
+        let restart = task.clone();
+        self.schedule_undo(move |injector| {
+            injector.restart_machine(machine);
+            restart.finish(());
+        });
+        task
     }
 
     /// The old incarnation keeps running, cut off for a while or not at all.

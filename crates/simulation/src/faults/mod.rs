@@ -2,6 +2,7 @@
 
 mod delays;
 mod disks;
+mod forgery;
 mod operator;
 mod partitions;
 mod processes;
@@ -14,6 +15,7 @@ use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
 use buttonwood_transport::testing::list_replicas;
 use rand::{RngExt, SeedableRng};
 
+pub use self::forgery::forge_checkpoint;
 use self::operator::OperatorState;
 use self::partitions::Links;
 use crate::configuration::choose;
@@ -42,6 +44,7 @@ const FAULTS: &[(&str, usize, Inject)] = &[
     ("connection reset", 1, |injector| injector.reset_connections()),
     ("full disk", 2, |injector| injector.fill_disk()),
     ("slow syncs in a group", 2, |injector| injector.delay_syncs()),
+    ("corrupt stored byte", 3, |injector| injector.corrupt_stored_data()),
     ("disk loss", 3, |injector| injector.lose_any_disk()),
     ("disk loss beside a lagging peer", 2, |injector| injector.lose_acknowledged_entries()),
     ("disk loss beside a stale leader", 2, |injector| injector.lose_vote()),
@@ -51,6 +54,7 @@ const FAULTS: &[(&str, usize, Inject)] = &[
     ("quota change", 1, |injector| injector.change_quota()),
     ("token listing", 1, |injector| injector.list_token()),
     ("checker change", 1, |injector| injector.change_checkers()),
+    ("forged claim before a key rotation", 1, |injector| injector.forge_claim()),
     ("key rotation", 4, |injector| injector.rotate_key()),
 ];
 
@@ -65,6 +69,8 @@ pub(crate) struct FaultInjector<'a> {
     partitions: BTreeMap<u64, Links>,
     /// The stopped machines whose restart is scheduled.
     restarting: BTreeSet<MachineId>,
+    /// The messages with which each machine's disk faults may stop its process.
+    allowed_panics: BTreeMap<MachineId, BTreeSet<&'static str>>,
     backups: BTreeMap<NodeId, Vec<SimulatedDisk>>,
     /// For each group that has lost a disk, the task that ends when that replica has caught up.
     recoveries: BTreeMap<GroupId, Task<()>>,
@@ -83,6 +89,7 @@ impl<'a> FaultInjector<'a> {
             next_id: 0,
             partitions: BTreeMap::new(),
             restarting: BTreeSet::new(),
+            allowed_panics: BTreeMap::new(),
             backups: BTreeMap::new(),
             recoveries: BTreeMap::new(),
             operator: OperatorState::default(),

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use buttonwood_protocol::testing::derive_key;
-use buttonwood_protocol::{ChainId, CheckerId, KeyHolder, NodeId, Quota, TokenId};
+use buttonwood_protocol::{ChainId, CheckerId, KeyHolder, NodeId, Quota, SecretKey, TokenId};
 use buttonwood_runtime::simulation::Failure;
 use rand::RngExt;
 
@@ -22,6 +22,8 @@ pub(super) struct OperatorState {
     running: Option<(OperatorCommand, Task<()>)>,
     /// Checkers are removed in order of id.
     removed_checker_count: u16,
+    /// The key of the latest rotation of the aggregator's key.
+    pub aggregator_key: Option<SecretKey>,
 }
 
 impl OperatorState {
@@ -29,7 +31,7 @@ impl OperatorState {
         self.running.as_ref().is_some_and(|(_, task)| !task.is_finished())
     }
 
-    fn is_busy(&self) -> bool {
+    pub fn is_busy(&self) -> bool {
         self.is_running_command() || !self.queue.is_empty()
     }
 }
@@ -73,7 +75,7 @@ impl FaultInjector<'_> {
         }
     }
 
-    fn draw_chain(&mut self) -> ChainId {
+    pub(super) fn draw_chain(&mut self) -> ChainId {
         choose(&mut self.random, &Vec::from_iter(self.cluster.network.list_chains()))
     }
 
@@ -132,11 +134,18 @@ impl FaultInjector<'_> {
             _ => ("checker", KeyHolder::Checker(CheckerId(self.operator.removed_checker_count))),
         };
         self.record_fault(&format!("key rotation: {name}"));
+        self.start_rotation(holder);
+    }
+
+    pub(super) fn start_rotation(&mut self, holder: KeyHolder) {
         if holder == KeyHolder::Operator {
             return self.operator.queue.push_back(OperatorCommand::RotateOperatorKey);
         }
         let key = derive_key("rotated", self.allocate_id() as u32);
         self.cluster.add_signing_key(holder, &key);
+        if holder == KeyHolder::Aggregator {
+            self.operator.aggregator_key = Some(key.clone());
+        }
         self.operator
             .queue
             .push_back(OperatorCommand::RotateKey { holder, key: key.get_public_key() });

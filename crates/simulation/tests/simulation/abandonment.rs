@@ -10,10 +10,9 @@ use buttonwood_messages::listing::{EntryKind, ListHistory, Order};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     Action, Amount, ClaimBundle, ClaimMode, GroupId, Height, NodeId, Output, SignedOperation,
-    hash_checkpoint_leaf,
 };
 use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
-use buttonwood_simulation::{Cluster, Configuration, Task, get_token};
+use buttonwood_simulation::{Cluster, Configuration, Task, forge_checkpoint, get_token};
 use buttonwood_transport::RpcClient;
 use buttonwood_transport::testing::list_replicas;
 
@@ -30,14 +29,12 @@ fn forge_bundle(cluster: &mut Cluster, mut bundle: ClaimBundle, sequence: u64) -
     cluster.run_as_operator("forging", move |client| async move {
         let payment = &mut bundle.exits[0].payment;
         (payment.recipient, payment.amount) = (client.get_wallet(THIEF_INDEX), FORGED_AMOUNT);
-        let exit = bundle.exits[0].to_exit(SOURCE, DESTINATION);
-        bundle.source.epoch_exit_root = exit.compute_leaf_hash();
-        let mut checkpoint = *bundle.inclusion.get_checkpoint();
-        checkpoint.headers_root = hash_checkpoint_leaf(&bundle.source.compute_header_hash(), false);
-        (checkpoint.sequence, checkpoint.header_count) = (sequence, 1);
-        (bundle.inclusion.leaf_index, bundle.inclusion.proof) = (0, Vec::new());
-        bundle.inclusion.checkpoint =
-            checkpoint.sign(client.endpoint.get_network_id(), &derive_key("aggregator", 0));
+        bundle.inclusion.checkpoint.checkpoint.sequence = sequence;
+        forge_checkpoint(
+            &mut bundle,
+            client.endpoint.get_network_id(),
+            &derive_key("aggregator", 0),
+        );
         bundle
     })
 }
