@@ -21,11 +21,11 @@ each seed below comes with its commit.
 1. Draw the settings: 2 or 3 chains, cadence, flush interval, retained log, quota, attestation
    threshold, delays. One seed in 25 sends 8,000 exits at once, which fills an epoch.
 2. Two clients send about 40 requests/s for 15 s, to the leader or to a chosen replica, while about half
-   of the 20 kinds of fault are drawn. A group loses a second disk only after the operator has seen the
+   of the kinds of fault are drawn. A group loses a second disk only after the operator has seen the
    first replica catch up.
 3. Heal. Every request must get a final answer, every exit a credit, and the replicas of each group
    the same state, each within 120 s.
-4. Apply the 16 checks in `checks/mod.rs`. A test alters a good outcome once for each check, and
+4. Apply the checks in `checks/mod.rs`. A test alters a good outcome once for each check, and
    requires that check to fail.
 
 ## Choices
@@ -121,12 +121,40 @@ took 15 min 26 s, and 134 CPU-minutes.
 | Power losses of the whole network | 4,196 | 2,310 |
 | `QUOTA_EXCEEDED` answers | 486,064 | 2,378 |
 
+## Gateways, membership sync and the operator
+
+Release 0.1.0 passed 10,000 seeds and still gave wrong answers. Its simulation had no gateway, no membership sync and one
+operator action, and it checked neither that a refusal is final nor that time is right.
+
+| Question | Options | Choice |
+|---|---|---|
+| Starting a node | A second start-up function, as before; a file system parameter for all of `deployment`; real files in `/dev/shm` | Real files. `start_role`, `RegistryAdmin` and `replace_host` run unchanged. Each machine has its own copy of its bundle, so it learns of a change only as a real host does. |
+| Keys and time in that code | A `Host` parameter everywhere; `Host::real()` is the simulated machine inside a simulated process | The second: four lines, and later commands need no care. |
+| The client | The SDK; HTTP/2 on the simulated socket; HTTP/1.1 | HTTP/1.1, with responses converted back to the chain's replies, so one set of checks judges both routes. The SDK opens real sockets. HPACK would make a segment's size depend on the real `Date`. |
+| Killing a command | Dropping its future; a process of its own | A process, whose sockets close as a real one's do |
+
+Seeds 0 to 99 of the new simulation, on the nodes of `a822ae6`, which has none of the fixes:
+
+| Fault of release 0.1.0 | Check | Seeds that failed |
+|---|---|---|
+| A refused operation executes later | Final errors are final | 99 |
+| Time lags after an outage | Checkpoint time follows the true time; nothing executes long after its expiry | 16; 15 |
+| A read lags the network's status | Heights in order; acknowledged claims stay claimed | 4; 1 |
+
+With the three fixes, 2 of 200 seeds (52, 118) found a new fault. A sequencer learned of a lowered quota from the operator's
+push, but kept the bucket level of its last certificate, so its next epoch was over quota. The old simulation had no push.
+
+A seed now costs 1.8 CPU-seconds in the test profile, for 44 simulated seconds. 75 of 75 seeds replayed exactly.
+
+The check that final errors are justified had to widen: a recorded refusal is repeated after its cause has gone, and the call that
+caused it may never have been answered. So unanswered calls are recorded too.
+
 ## Not covered
 
-- The gateway, the public API and the SDK: the clients call `ChainService`.
+- The SDKs, streams, and TLS on the public port.
 - `lsm-tree`, which needs real files. The simulated store uses `SingleFileTables`.
 - Races between threads: blocking work runs at once, between two polls.
-- Lying nodes, claim policies, and registry changes other than pausing a chain.
-- Corruption outside the Raft log, and a failed `fsync`.
+- An operator's command that is killed between two of its file writes. It is killed only while it waits.
+- Lying nodes, claim policies, admitted chains, and a failed `fsync`.
 - Replicas are compared by header hash, and the aggregator's by applied index. A follower's wallet
   ledger is checked only once it leads.
