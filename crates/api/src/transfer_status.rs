@@ -73,6 +73,8 @@ pub enum ClaimWait {
     DestinationPolicy(PolicyHold),
     /// The destination has no replicas to ask, and may have claimed the exit already.
     ExternalDestination,
+    /// The operator has closed the destination, which may have claimed the exit before that.
+    ClosedDestination,
 }
 
 impl Stage {
@@ -95,6 +97,10 @@ impl fmt::Display for ClaimWait {
             Self::ExternalDestination => write!(
                 formatter,
                 "the destination, which runs other software and reports no credits here"
+            ),
+            Self::ClosedDestination => write!(
+                formatter,
+                "the destination, which is closed and may have credited it before"
             ),
             Self::ManualClaim => write!(formatter, "a manual claim"),
             Self::OverQuota => write!(formatter, "a manual claim (the source epoch is over quota)"),
@@ -147,6 +153,7 @@ impl ClaimWait {
         match self {
             Self::AutomaticDelivery => WAITING_FOR_AUTOMATIC_DELIVERY,
             Self::ExternalDestination => WAITING_FOR_EXTERNAL_DESTINATION,
+            Self::ClosedDestination => WAITING_FOR_CLOSED_DESTINATION,
             Self::ManualClaim => WAITING_FOR_MANUAL_CLAIM,
             Self::OverQuota => WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA,
             Self::DestinationPolicy(hold) => match hold {
@@ -166,6 +173,7 @@ impl ClaimWait {
         Ok(Self::DestinationPolicy(match waiting_for {
             Some(WAITING_FOR_AUTOMATIC_DELIVERY) => return Ok(Self::AutomaticDelivery),
             Some(WAITING_FOR_EXTERNAL_DESTINATION) => return Ok(Self::ExternalDestination),
+            Some(WAITING_FOR_CLOSED_DESTINATION) => return Ok(Self::ClosedDestination),
             Some(WAITING_FOR_MANUAL_CLAIM) => return Ok(Self::ManualClaim),
             Some(WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA) => return Ok(Self::OverQuota),
             Some(WAITING_FOR_POLICY_BLOCKED_SOURCE) => PolicyHold::BlockedSource(source),

@@ -119,7 +119,7 @@ pub async fn run_command(
             let page =
                 read_pages(page, async |page| client.list_history(&query, page).await).await?;
             let entries = page.items.iter().map(|entry| describe_entry(entry, registry));
-            finish_report("entries", entries.collect(), &page)
+            finish_report("entries", entries.collect(), &page, registry)
         }
         ListingCommand::Unclaimed { wallet, role, other_chain, page } => {
             let role = match role {
@@ -132,7 +132,7 @@ pub async fn run_command(
             let page = read_pages(page, read_page).await?;
             let transfers =
                 page.items.iter().map(|transfer| describe_unclaimed(transfer, registry));
-            finish_report("transfers", transfers.collect(), &page)
+            finish_report("transfers", transfers.collect(), &page, registry)
         }
         ListingCommand::FindTransfer { id, chain, page } => {
             let page =
@@ -140,13 +140,18 @@ pub async fn run_command(
             let transfers = futures::stream::iter(&page.items)
                 .map(|found| describe_match(client, id, found))
                 .buffered(MAX_CONCURRENT_STATUSES);
-            finish_report("transfers", transfers.collect().await, &page)
+            finish_report("transfers", transfers.collect().await, &page, registry)
         }
         ListingCommand::FindWallet { address } => {
             let all = PageArguments { limit: u32::MAX, page_token: None };
             let page =
                 read_pages(all, async |page| client.find_wallet(address, page).await).await?;
-            finish_report("chains", page.items.iter().map(|chain| json!(chain.0)).collect(), &page)
+            finish_report(
+                "chains",
+                page.items.iter().map(|chain| json!(chain.0)).collect(),
+                &page,
+                registry,
+            )
         }
     }
 }
@@ -172,15 +177,25 @@ async fn read_pages<T>(
     Ok(joined)
 }
 
-/// Fails, with the items that were found, if a chain did not answer.
-fn finish_report<T>(name: &str, items: Vec<Value>, page: &Page<T>) -> Result<Value, Failure> {
+/// Fails, with the items that were found, if a chain that is not closed did not answer.
+fn finish_report<T>(
+    name: &str,
+    items: Vec<Value>,
+    page: &Page<T>,
+    registry: &Registry,
+) -> Result<Value, Failure> {
     let next_page_token = page.next.as_ref().map(|next| &next.token);
     let mut report = json!({ name: items, "next_page_token": next_page_token });
-    let Some((_, first_error)) = page.unanswered_chains.first() else { return Ok(report) };
+    if page.unanswered_chains.is_empty() {
+        return Ok(report);
+    }
     let chains = page.unanswered_chains.iter();
     report["unanswered_chains"] =
         chains.map(|(chain, error)| json!({ "chain": chain.0, "cause": error.message })).collect();
-    let count = page.unanswered_chains.len();
+    let mut missing =
+        page.unanswered_chains.iter().filter(|(chain, _)| !registry.is_chain_closed(*chain));
+    let Some((_, first_error)) = missing.next() else { return Ok(report) };
+    let count = 1 + missing.count();
     let message = format!("the list lacks the results of {count} chains: {}", first_error.message);
     Err(Failure::from_code(ErrorCode::Unavailable, message).with_partial_report(report))
 }

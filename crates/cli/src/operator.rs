@@ -52,7 +52,9 @@ enum OperatorCommand {
     },
     /// Stop certifying a chain's epochs
     PauseChain { chain: ChainId },
-    /// Certify a paused chain's epochs again
+    /// Pause a chain that is gone, and make the other chains refuse transfers to it
+    CloseChain { chain: ChainId },
+    /// Certify a paused or closed chain's epochs again
     ResumeChain { chain: ChainId },
     /// Change a chain's exit quota
     SetQuota {
@@ -202,6 +204,7 @@ async fn apply_change(
             return Ok(json!({ "checkpoint_time_ms": time_ms }));
         }
         PauseChain { chain } => admin.set_chain_active(chain, false).await,
+        CloseChain { chain } => admin.close_chain(chain).await,
         ResumeChain { chain } => admin.set_chain_active(chain, true).await,
         SetQuota { chain, exits_per_second, burst_seconds } => {
             admin.set_chain_quota(chain, exits_per_second, burst_seconds).await
@@ -272,6 +275,7 @@ fn describe_registry(registry: &Registry) -> Value {
         json!({
             "chain": record.first_header.chain.0,
             "is_active": record.is_active,
+            "is_closed": record.is_closed,
             "exits_per_second": record.quota.exits_per_second,
             "burst_seconds": record.quota.burst_seconds,
             "key": record.key.to_string(),

@@ -56,8 +56,11 @@ impl Client {
             self.get_network_info().await?;
         }
         let (registry, started_at) = (self.get_registry(), Instant::now());
-        // The source refuses an unknown destination, and other software has no policy to read.
-        if registry.get_chain(destination).is_none() || registry.lacks_replicas(destination) {
+        // The source refuses an unknown or closed destination, and other software has no policy to read.
+        if registry.get_chain(destination).is_none()
+            || registry.is_chain_closed(destination)
+            || registry.lacks_replicas(destination)
+        {
             return Ok(());
         }
         let entry = self.policies.lock().entry(destination).or_default().clone();

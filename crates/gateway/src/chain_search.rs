@@ -99,7 +99,12 @@ impl Gateway {
         let query_chain = |chain| {
             let query = read_page(chain, first_cursor.filter(|_| chain == first_chain));
             self.query_chain(search.client, chain, async move {
-                match self.backend.get_registry().lacks_replicas(chain) {
+                let registry = self.backend.get_registry();
+                if registry.is_chain_closed(chain) {
+                    let message = format!("the operator has closed chain {chain}");
+                    return Err(ApiError::new(ErrorCode::NotFound, message).into());
+                }
+                match registry.lacks_replicas(chain) {
                     true => Ok(CursorPage { items: Vec::new(), next: None }),
                     false => query.await,
                 }

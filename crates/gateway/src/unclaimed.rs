@@ -145,13 +145,19 @@ impl Listing<'_> {
         let answers = destinations.into_iter().map(|(destination, ids)| {
             gateway.query_chain(client, destination, async move {
                 let positions = Vec::from_iter(ids.keys().copied());
-                let call = FilterUnclaimed { source, positions, max_count };
-                let mut unclaimed = gateway.call_chain(client, destination, 1, call).await?.items;
+                let is_closed = gateway.backend.get_registry().is_chain_closed(destination);
+                let mut unclaimed = if is_closed {
+                    positions
+                } else {
+                    let call = FilterUnclaimed { source, positions, max_count };
+                    gateway.call_chain(client, destination, 1, call).await?.items
+                };
                 // One more than a page shows whether another page follows.
                 let newest = unclaimed
                     .split_off(unclaimed.len().saturating_sub(self.page_size as usize + 1));
                 let identify = |exit: UnclaimedExit| Some((*ids.get(&exit.0.exit.position)?, exit));
-                let exits = self.describe_exits(source, destination, newest).await?.into_iter();
+                let exits =
+                    self.describe_exits(source, destination, newest, is_closed).await?.into_iter();
                 exits
                     .map(identify)
                     .collect::<Option<Vec<_>>>()
@@ -222,7 +228,7 @@ impl Listing<'_> {
                 break;
             }
         }
-        let mut exits = self.describe_exits(source, destination, unclaimed.items).await?;
+        let mut exits = self.describe_exits(source, destination, unclaimed.items, false).await?;
         exits.retain(|(certified, _)| {
             (certified.exit.destination, certified.exit.payment.recipient)
                 == (destination, recipient)
@@ -237,6 +243,7 @@ impl Listing<'_> {
         source: ChainId,
         destination: ChainId,
         positions: Vec<Position>,
+        is_destination_closed: bool,
     ) -> CallResult<Vec<UnclaimedExit>> {
         let count = positions.len();
         if positions.is_empty() {
@@ -248,6 +255,12 @@ impl Listing<'_> {
         let requested = positions.into_iter().map(|position| (source, position));
         if !exits.iter().map(|exit| (exit.source, exit.position)).eq(requested) {
             return Err(refuse_reply(source));
+        }
+        if is_destination_closed {
+            return Ok(certified
+                .into_iter()
+                .map(|exit| (exit, ClaimWait::ClosedDestination))
+                .collect());
         }
         let holds = self.call_end((destination, source), count, GetPolicyHolds { exits }).await?;
         if holds.len() != count {

@@ -134,9 +134,9 @@ impl From<OperationError> for ApiError {
             OperationError::OutputCount(0) => ErrorCode::InvalidArgument,
             OperationError::OutputCount(_) => ErrorCode::RequestTooLarge,
             OperationError::ZeroAmount => ErrorCode::InvalidAmount,
-            OperationError::SameChain(_) | OperationError::UnknownDestination(_) => {
-                ErrorCode::InvalidDestination
-            }
+            OperationError::SameChain(_)
+            | OperationError::UnknownDestination(_)
+            | OperationError::ClosedDestination(_) => ErrorCode::InvalidDestination,
         };
         Self::new(code, error)
     }

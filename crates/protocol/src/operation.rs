@@ -60,6 +60,8 @@ pub enum OperationError {
     SameChain(ChainId),
     #[error("destination chain {0} is not in the registry")]
     UnknownDestination(ChainId),
+    #[error("the operator has closed destination chain {0}")]
+    ClosedDestination(ChainId),
 }
 
 impl Output {

@@ -47,6 +47,8 @@ export class DestinationChecker {
     const tokensByDestination = new Map<number, Set<string>>();
     for (const { destination, token, claimMode } of action.outputs) {
       if (claimMode !== "automatic" || destination === source) continue;
+      // The source refuses it.
+      if (this.#verifier.registry.isChainClosed(destination)) continue;
       const tokens = tokensByDestination.get(destination) ?? new Set();
       tokensByDestination.set(destination, tokens.add(normalizeToken(token)));
     }

@@ -309,6 +309,7 @@ impl Draft {
         admission: &OperationAdmission,
     ) -> Result<(), ApiError> {
         operation.validate(operation.chain, admission.registry.get_chain_count())?;
+        admission.registry.check_open_destinations(operation)?;
         self.check_quota(operation.get_outputs().len() as u64, admission.allowance)?;
         let mut ledger = state.machine.open_ledger(self.ledger.overlay_store(&state.store));
         Ok(ledger.apply_operation(sender, operation, self.timestamp_ms)?)

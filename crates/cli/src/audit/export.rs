@@ -86,6 +86,12 @@ pub async fn run_export(
         _ => json!({ "exports": rows }),
     };
     report["network"] = json!(client.get_network_id().to_string());
+    let registry = client.get_registry();
+    let closed =
+        (0..registry.get_chain_count()).filter(|id| registry.is_chain_closed(ChainId(*id)));
+    if arguments.all_chains && closed.clone().count() > 0 {
+        report["closed_chains"] = closed.collect();
+    }
     let Some((job, failure)) = failures.first() else { return Ok(report) };
     let failure = failure.clone().with_note(format_args!("{} was not written", job.path.display()));
     report["failed_chains"] = json!(Vec::from_iter(failures.iter().map(|(job, _)| job.chain.0)));
@@ -118,7 +124,8 @@ async fn list_jobs(client: &Client, arguments: &ExportArguments) -> Result<Vec<J
     for chain in skipped.iter().map(|status| status.header.chain) {
         print_notice(&format!("skipping chain {chain}, which runs other software"));
     }
-    Ok(Vec::from_iter(served.iter().map(|status| {
+    let open = served.iter().filter(|status| !registry.is_chain_closed(status.header.chain));
+    Ok(Vec::from_iter(open.map(|status| {
         let (chain, last_height) = (status.header.chain, Some(status.header.height));
         let base_height = get_base_height(chain);
         let path = directory.join(format!("chain-{chain}-from-{}.export", base_height.next()));

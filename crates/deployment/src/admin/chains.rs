@@ -59,6 +59,13 @@ impl RegistryAdmin {
         self.submit_change(RegistryChange::SetChainActive { chain, is_active }).await
     }
 
+    pub async fn close_chain(&mut self, chain: ChainId) -> Result<(), DeploymentError> {
+        while !self.get_chain(chain)?.is_closed {
+            self.submit_change(RegistryChange::SetChainActive { chain, is_active: false }).await?;
+        }
+        Ok(())
+    }
+
     /// `None` keeps the chain's `burst_seconds`.
     pub async fn set_chain_quota(
         &mut self,

@@ -44,6 +44,7 @@ const WAITS = new Map([
   ["WAITING_FOR_SOURCE_CERTIFICATION", "the source's epoch to be certified"],
   ["WAITING_FOR_AUTOMATIC_DELIVERY", "a relayer to deliver it, and the destination to accept it"],
   ["WAITING_FOR_EXTERNAL_DESTINATION", "its destination, which does not report credits here"],
+  ["WAITING_FOR_CLOSED_DESTINATION", "its destination, which is closed and may have credited it"],
   ["WAITING_FOR_MANUAL_CLAIM", "a manual claim"],
   ["WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA", "a manual claim, because its source was over its quota"],
   ["WAITING_FOR_POLICY_BLOCKED_SOURCE", "the destination to unblock its source"],

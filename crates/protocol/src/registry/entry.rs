@@ -18,6 +18,8 @@ pub enum RegistryChange {
         ledger_hash: Hash,
         has_replicas: bool,
     },
+    /// Pausing a chain that is already paused closes it. So a verifier that predates closing still
+    /// accepts the registry.
     SetChainActive {
         chain: ChainId,
         is_active: bool,

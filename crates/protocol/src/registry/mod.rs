@@ -12,8 +12,8 @@ pub use self::entry::{KeyRetirement, RegistryChange, RegistryEntry, RegistryUpda
 pub use self::error::RegistryError;
 use crate::token_listing::TokenList;
 use crate::{
-    ChainId, CheckerId, EpochHeader, KeyHolder, NetworkId, PublicKey, RegistryVersion, TokenId,
-    TokenListing,
+    ChainId, CheckerId, EpochHeader, KeyHolder, NetworkId, Operation, OperationError, PublicKey,
+    RegistryVersion, TokenId, TokenListing,
 };
 
 /// A token bucket of exits.
@@ -40,6 +40,8 @@ pub struct ChainRecord {
     pub key: PublicKey,
     pub quota: Quota,
     pub is_active: bool,
+    /// Paused, and not expected back: honest chains send it no new exit.
+    pub is_closed: bool,
     pub first_header: EpochHeader,
     pub admitted_version: RegistryVersion,
     /// False for a chain that runs other software and takes part only through the public API.
@@ -171,6 +173,17 @@ impl Registry {
     /// Returns whether `chain` is listed as one that no node of the network serves.
     pub fn lacks_replicas(&self, chain: ChainId) -> bool {
         self.get_chain(chain).is_some_and(|record| !record.has_replicas)
+    }
+
+    pub fn is_chain_closed(&self, chain: ChainId) -> bool {
+        self.get_chain(chain).is_some_and(|record| record.is_closed)
+    }
+
+    /// A source's own rule. It is no condition of a valid witness.
+    pub fn check_open_destinations(&self, operation: &Operation) -> Result<(), OperationError> {
+        let closed =
+            operation.get_outputs().iter().find(|output| self.is_chain_closed(output.destination));
+        closed.map_or(Ok(()), |output| Err(OperationError::ClosedDestination(output.destination)))
     }
 
     pub fn get_chain_count(&self) -> u32 {

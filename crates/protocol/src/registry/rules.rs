@@ -103,7 +103,9 @@ impl Registry {
                 self.get_chain_mut(chain)?.has_replicas = has_replicas;
             }
             RegistryChange::SetChainActive { chain, is_active } => {
-                self.get_chain_mut(chain)?.is_active = is_active;
+                let record = self.get_chain_mut(chain)?;
+                record.is_closed = !record.is_active && !is_active;
+                record.is_active = is_active;
             }
             RegistryChange::SetChainQuota { chain, quota } => {
                 self.get_chain_mut(chain)?.quota = check_quota(quota)?;
@@ -158,6 +160,7 @@ impl Registry {
             key,
             quota,
             is_active: true,
+            is_closed: false,
             first_header,
             admitted_version,
         });

@@ -52,6 +52,8 @@ export class Registry {
   #currentPeriod: KeyPeriod;
   /** The `ledger_hash` of each chain's first header, by chain id. */
   readonly #chainGenesisHashes: Uint8Array[];
+  /** The pauses of each chain since it was last active. The second closes it. */
+  readonly #pauseCounts = new Map<number, number>();
   readonly #tokens: Map<string, TokenListing>;
   readonly #verifiedSignatures = new Set<string>();
   /** The receipts of a batch share a few certificates. */
@@ -97,6 +99,11 @@ export class Registry {
   /** The listed tokens, by token id. */
   get tokens(): ReadonlyMap<string, TokenListing> {
     return this.#tokens;
+  }
+
+  /** Whether the operator has closed `chain`, so that withdrawals to it are refused. */
+  isChainClosed(chain: number): boolean {
+    return (this.#pauseCounts.get(chain) ?? 0) > 1;
   }
 
   /** Takes a symbol or a token id. Throws `UNKNOWN_TOKEN` if this version does not list it. */
@@ -146,6 +153,10 @@ export class Registry {
       this.#operatorKey = change.key;
     }
     if (change.kind === "admitChain") this.#chainGenesisHashes.push(change.ledgerHash);
+    if (change.kind === "setChainActive") {
+      const count = change.isActive ? 0 : 1 + (this.#pauseCounts.get(change.chain) ?? 0);
+      this.#pauseCounts.set(change.chain, count);
+    }
     if (change.kind === "listToken") this.#tokens.set(change.listing.token, change.listing);
   }
 
