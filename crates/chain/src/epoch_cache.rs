@@ -28,8 +28,12 @@ impl<T: Clone> EpochCache<T> {
     }
 
     pub fn get_epoch(&mut self, height: Height) -> Option<T> {
-        let index = self.entries.iter().rposition(|entry| entry.0 == height)?;
-        let (_, epoch) = self.entries.remove(index)?;
+        self.find_epoch(|cached_height, _| cached_height == height)
+    }
+
+    pub fn find_epoch(&mut self, is_match: impl Fn(Height, &T) -> bool) -> Option<T> {
+        let index = self.entries.iter().rposition(|(height, epoch)| is_match(*height, epoch))?;
+        let (height, epoch) = self.entries.remove(index)?;
         self.entries.push_back((height, epoch.clone()));
         Some(epoch)
     }

@@ -100,7 +100,7 @@ impl ChainHandle {
                 ));
             }
         };
-        let call = Call { sequencer: &sequencer, client };
+        let call = Call { sequencer: &sequencer, epochs: &sequencer.epochs, client };
         tokio::select! {
             biased;
             _ = phases.changed() => Err(self.report_role()),

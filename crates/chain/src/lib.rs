@@ -2,9 +2,10 @@
 //!
 //! Every replica applies committed epochs to its [`state`]. The Raft leader also runs the
 //! [`sequencer`], which turns requests into epochs and gets them certified, and answers clients
-//! through the [`service`].
+//! through the [`service`], which reads from the [`epoch_store`].
 
 mod epoch_cache;
+mod epoch_store;
 mod handle;
 mod health;
 mod leadership;

@@ -12,24 +12,24 @@ use buttonwood_protocol::{
     Attestation, ChainId, CheckerId, CheckpointCache, HubAuthorization, NodeRecord, Registry,
     RegistryVersion, SecretKey, Witness, WitnessError, verify_witness_cached,
 };
-use buttonwood_runtime::BoxFuture;
+use buttonwood_runtime::{BoxFuture, FairSemaphore, FairSemaphoreLimits};
 use buttonwood_transport::serve_rpc;
 use tokio::time::Instant;
 
 use crate::CheckerSettings;
 use crate::metrics::CheckerMetrics;
-use crate::scheduler::{Job, SchedulerLimits};
-use crate::worker_pool::WorkerPool;
 
 const ESTIMATED_NS_PER_WITNESS_BYTE: u64 = 25;
 /// A witness up to this size has its own pool, so it never waits for a large one. Its estimated
 /// cost is low enough to run without a hand-off to a thread.
 const MAX_SMALL_WITNESS_BYTES: u64 = 16 << 10;
-const SMALL_WITNESS_LIMITS: SchedulerLimits = SchedulerLimits {
-    worker_count: 32,
-    workers_per_chain: 1,
-    chain_bytes: 2 << 20,
-    total_bytes: 64 << 20,
+const QUANTUM_BYTES: u64 = 64 << 10;
+const SMALL_WITNESS_LIMITS: FairSemaphoreLimits = FairSemaphoreLimits {
+    permit_count: 32,
+    permits_per_party: 1,
+    party_cost: 2 << 20,
+    total_cost: 64 << 20,
+    quantum: QUANTUM_BYTES,
 };
 /// Stands for the signature and the bookkeeping of any request, and bounds the number of jobs.
 const MIN_JOB_BYTES: u64 = 2 << 10;
@@ -39,8 +39,8 @@ struct Checker {
     keys: Keyring,
     checkpoint_cache: CheckpointCache,
     metrics: CheckerMetrics,
-    small_witness_pool: WorkerPool,
-    large_witness_pool: WorkerPool,
+    small_witness_pool: FairSemaphore,
+    large_witness_pool: FairSemaphore,
 }
 
 /// Serves on the current runtime, and signs as the registry's checker whose key is in `keys`.
@@ -57,12 +57,13 @@ pub fn start(
         keys: keys.into(),
         checkpoint_cache: CheckpointCache::default(),
         metrics: CheckerMetrics::new(),
-        small_witness_pool: WorkerPool::new(SMALL_WITNESS_LIMITS),
-        large_witness_pool: WorkerPool::new(SchedulerLimits {
-            worker_count,
-            workers_per_chain: settings.max_workers_per_chain.min(worker_count - 1),
-            chain_bytes: settings.max_chain_queue_bytes,
-            total_bytes: settings.max_queue_bytes,
+        small_witness_pool: FairSemaphore::new(SMALL_WITNESS_LIMITS),
+        large_witness_pool: FairSemaphore::new(FairSemaphoreLimits {
+            permit_count: worker_count,
+            permits_per_party: settings.max_workers_per_chain.min(worker_count - 1),
+            party_cost: settings.max_chain_queue_bytes,
+            total_cost: settings.max_queue_bytes,
+            quantum: QUANTUM_BYTES,
         }),
     });
     let monitored = checker.clone();
@@ -158,7 +159,7 @@ impl Checker {
         let bytes = (request.witness.len() as u64).max(MIN_JOB_BYTES);
         let is_small = bytes <= MAX_SMALL_WITNESS_BYTES;
         let pool = if is_small { &self.small_witness_pool } else { &self.large_witness_pool };
-        let permit = pool.acquire_permit(Job { chain, bytes }).await;
+        let permit = pool.acquire_permit(chain.0.into(), bytes).await;
         let permit = permit.ok_or(CheckError::Overloaded)?;
         if is_small {
             // Inline work never suspends. Without this yield, a chain's whole flood would run in

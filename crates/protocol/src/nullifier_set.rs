@@ -42,6 +42,12 @@ fn build_gap_key(source: ChainId, end: Position) -> u128 {
 }
 
 impl NullifierSet {
+    /// Returns a set in which the gaps of `source` can be found with the present node source.
+    pub fn copy_source(&mut self, source: ChainId) -> Self {
+        let [first, last] = [Position(0), Gap::OPEN_END].map(|end| build_gap_key(source, end));
+        Self(self.0.copy_range(first..=last))
+    }
+
     /// Returns the first gap of `source` that ends after `position`.
     pub fn find_gap(
         &mut self,

@@ -6,6 +6,7 @@
 
 mod congestion;
 mod fair_queue;
+mod fair_semaphore;
 mod file_system;
 mod host;
 mod local_time;
@@ -20,6 +21,7 @@ pub mod simulation;
 mod throttle;
 
 pub use fair_queue::{FairQueue, FairQueueLimits};
+pub use fair_semaphore::{FairLockGuard, FairSemaphore, FairSemaphoreLimits};
 pub use file_system::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileStatus, FileSystem};
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
 pub use local_time::LocalTime;

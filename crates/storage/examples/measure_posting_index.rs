@@ -50,7 +50,7 @@ fn main() {
                 let is_selected = &|_| true;
                 let query =
                     PostingQuery { key: &key, items, direction, max_count: 100, is_selected };
-                index.search(&store, &query).items.len()
+                index.search(&store.get_view(), &query).unwrap().items.len()
             } else {
                 let [start, end] = [0, u8::MAX].map(|byte| [&[1][..], &key, &[byte]].concat());
                 store.scan(&start, &end, 100).len()

@@ -20,12 +20,15 @@ mod data_directory;
 mod direction;
 mod error;
 mod generation;
+mod overlay;
 mod posting_index;
 mod record;
 mod snapshot;
 mod store;
+mod table;
 mod table_scan;
 mod tables;
+mod view;
 
 pub use archive::ArchiveRepairer;
 pub use archive_prefix::{ArchivePrefix, PrefixSummary};
@@ -37,7 +40,9 @@ pub use posting_index::{PostingIndex, PostingMatches, PostingQuery};
 pub use record::{MAX_RECORD_BYTES, RecordLocation};
 pub use snapshot::{ImportedSnapshot, SnapshotExporter, SnapshotImporter, StoreSnapshot};
 pub use store::{ArchiveReader, DamagedStore, FlushJob, Store, StoreSettings};
+pub use table::{KeyBuffer, OrderedKey, Table, decode_value};
 pub use table_scan::TableScan;
+pub use view::StoreView;
 
 /// A key. Up to 64 bytes are stored inline.
 pub type Key = smallvec::SmallVec<[u8; 64]>;

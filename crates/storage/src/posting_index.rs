@@ -14,7 +14,8 @@ mod latest;
 
 use std::ops::Range;
 
-use crate::{Direction, Store};
+use crate::error::Result;
+use crate::{Direction, Store, StoreView};
 
 const BUCKET_BITS: u32 = 10;
 const BATCH_POSTINGS: usize = 16 << BUCKET_BITS;
@@ -94,6 +95,7 @@ pub struct PostingMatches {
 }
 
 /// Owns the store's keys that start with `prefix`.
+#[derive(Clone)]
 pub struct PostingIndex {
     prefix: u8,
     /// The batch that is not full yet starts with this many full chunks, which are only in the store.
@@ -108,7 +110,7 @@ impl PostingIndex {
     /// Restores the index of the last flush. It is empty in an empty store.
     pub fn load(store: &Store, prefix: u8) -> Self {
         let mut index = Self { prefix, full_chunk_count: 0, pending: Vec::new(), stored_count: 0 };
-        index.pending = index.read_chunks(store, usize::MAX);
+        index.pending = store.stop_on_failure(index.read_chunks(&store.get_view(), usize::MAX));
         index.drop_full_chunks();
         index
     }
@@ -148,10 +150,10 @@ impl PostingIndex {
     }
 
     /// Returns the postings of the first `chunk_count` chunks in the store.
-    fn read_chunks(&self, store: &Store, chunk_count: usize) -> Vec<Posting> {
+    fn read_chunks(&self, view: &StoreView, chunk_count: usize) -> Result<Vec<Posting>> {
         let rows =
-            store.scan(&self.build_chunk_key(0), &self.build_chunk_key(chunk_count), chunk_count);
-        rows.iter().flat_map(|(_, row)| decode_postings(row)).collect()
+            view.scan(&self.build_chunk_key(0), &self.build_chunk_key(chunk_count), chunk_count)?;
+        Ok(rows.iter().flat_map(|(_, row)| decode_postings(row)).collect())
     }
 
     /// Removes every item from `first_item` on, so that those numbers can be posted again.
@@ -178,7 +180,8 @@ impl PostingIndex {
 
     /// Removes the batch that is not full yet from memory and from the store.
     fn take_partial_batch(&mut self, store: &mut Store) -> Vec<Posting> {
-        let mut postings = self.read_chunks(store, self.full_chunk_count);
+        let mut postings =
+            store.stop_on_failure(self.read_chunks(&store.get_view(), self.full_chunk_count));
         postings.append(&mut self.pending);
         for chunk in 0..self.full_chunk_count + self.stored_count.div_ceil(CHUNK_POSTINGS) {
             store.delete(&self.build_chunk_key(chunk));
@@ -211,39 +214,40 @@ impl PostingIndex {
     }
 
     /// Returns the first matches of `query`, as many as a bounded amount of work finds.
-    pub fn search(&self, store: &Store, query: &PostingQuery) -> PostingMatches {
+    pub fn search(&self, view: &StoreView, query: &PostingQuery) -> Result<PostingMatches> {
         let mut search =
             Search { query, tag: compute_tag(query.key), matches: PostingMatches::default() };
         match query.direction {
             Direction::Ascending => {
-                self.search_batches(store, &mut search);
-                self.search_partial_batch(store, &mut search);
+                self.search_batches(view, &mut search)?;
+                self.search_partial_batch(view, &mut search)?;
             }
             Direction::Descending => {
-                self.search_partial_batch(store, &mut search);
-                self.search_batches(store, &mut search);
+                self.search_partial_batch(view, &mut search)?;
+                self.search_batches(view, &mut search)?;
             }
         }
-        search.matches
+        Ok(search.matches)
     }
 
-    fn search_partial_batch(&self, store: &Store, search: &mut Search) {
+    fn search_partial_batch(&self, view: &StoreView, search: &mut Search) -> Result<()> {
         if search.matches.stopped_at.is_none() {
-            let stored = self.read_chunks(store, self.full_chunk_count);
+            let stored = self.read_chunks(view, self.full_chunk_count)?;
             search.add_postings(stored.iter().chain(&self.pending).copied());
         }
+        Ok(())
     }
 
-    fn search_batches(&self, store: &Store, search: &mut Search) {
+    fn search_batches(&self, view: &StoreView, search: &mut Search) -> Result<()> {
         let (tag, PostingQuery { items, direction, .. }) = (search.tag, search.query);
         if items.is_empty() || search.matches.stopped_at.is_some() {
-            return;
+            return Ok(());
         }
         let build_key = |last_item| self.build_key(RowKind::Bucket, get_bucket(tag), last_item);
         // The range ends inside the first batch whose last item is not below the range's last.
-        let last_rows = store.scan(&build_key(items.end - 1), &build_key(u64::MAX), 1);
+        let last_rows = view.scan(&build_key(items.end - 1), &build_key(u64::MAX), 1)?;
         let end = last_rows.first().map_or(items.end, |(key, _)| read_trailing_number(key) + 1);
-        store.read_range(&build_key(items.start), &build_key(end), *direction, |rows| {
+        view.read_range(&build_key(items.start), &build_key(end), *direction, |rows| {
             let (mut byte_count, mut previous_last_item) = (0, 0);
             for (key, row) in rows {
                 let last_item = read_trailing_number(&key);
@@ -252,12 +256,12 @@ impl PostingIndex {
                         Direction::Ascending => previous_last_item,
                         Direction::Descending => last_item + 1,
                     });
-                    return;
+                    return Ok(());
                 }
                 byte_count += ROW_COST_BYTES + row.len();
                 let marker = Posting::new(tag, OWN_ROW_MARKER);
                 if decode_postings(&row).any(|posting| posting.0 == marker.0) {
-                    let own_row = store.get(&self.build_key(RowKind::Own, tag, last_item));
+                    let own_row = view.get(&self.build_key(RowKind::Own, tag, last_item))?;
                     let own_row = own_row.expect(HAS_OWN_ROW);
                     byte_count += own_row.len();
                     search.add_postings(decode_postings(&own_row));
@@ -265,11 +269,12 @@ impl PostingIndex {
                     search.add_postings(decode_postings(&row));
                 }
                 if search.matches.stopped_at.is_some() {
-                    return;
+                    return Ok(());
                 }
                 previous_last_item = last_item;
             }
-        });
+            Ok(())
+        })?
     }
 
     fn build_chunk_key(&self, chunk: usize) -> [u8; 2 + POSTING_BYTES] {

@@ -1,25 +1,21 @@
 //! `Store`: an in-memory write-back overlay over durable tables, and an append-only archive.
 
-use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
-use itertools::{EitherOrBoth, Itertools};
 use parking_lot::RwLock;
 
 use crate::error::{Result, StorageError};
 use crate::generation::{ARCHIVE_LENGTH_KEY, Generation, StateDirectory};
+use crate::overlay::Overlay;
 use crate::tables::TableView;
 use crate::{
     DataDirectory, Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordLocation,
-    SnapshotImporter, StoreSnapshot, Value,
+    SnapshotImporter, StoreSnapshot, StoreView, Value,
 };
 
 /// The memory of one overlay entry apart from its value's bytes, in a B-tree that is 2/3 full.
 const OVERLAY_ENTRY_BYTES: usize = size_of::<(Key, Option<Value>)>() * 3 / 2;
-
-/// Unflushed writes. `None` is a deletion.
-type Overlay = BTreeMap<Key, Option<Value>>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct StoreSettings {
@@ -38,7 +34,7 @@ impl Default for StoreSettings {
 #[derive(Clone)]
 struct LowerLayers {
     /// The overlay that is being flushed.
-    frozen: Option<Arc<Overlay>>,
+    frozen: Option<Overlay>,
     tables: Arc<dyn TableView>,
     /// As of `tables`.
     archive_length: u64,
@@ -107,7 +103,13 @@ impl Store {
         let archive_length = generation.archive.get_length();
         let layers = LowerLayers { frozen: None, tables: generation.get_view(), archive_length };
         let (lower_layers, flush_token) = (Arc::new(RwLock::new(layers)), Arc::new(()));
-        Self { overlay: Overlay::new(), unflushed_bytes: 0, lower_layers, flush_token, generation }
+        Self {
+            overlay: Overlay::default(),
+            unflushed_bytes: 0,
+            lower_layers,
+            flush_token,
+            generation,
+        }
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Value> {
@@ -164,36 +166,20 @@ impl Store {
 
     /// Returns the first `limit` entries of the range in ascending key order.
     pub fn scan(&self, start: &[u8], end_exclusive: &[u8], limit: usize) -> Vec<(Key, Value)> {
-        self.read_range(start, end_exclusive, Direction::Ascending, |entries| {
-            entries.take(limit).collect()
-        })
+        self.stop_on_failure(self.get_view().scan(start, end_exclusive, limit))
     }
 
-    /// Passes the entries of the range to `read`, which loads only as many as it consumes.
-    pub fn read_range<T>(
-        &self,
-        start: &[u8],
-        end_exclusive: &[u8],
-        direction: Direction,
-        read: impl FnOnce(&mut dyn Iterator<Item = (Key, Value)>) -> T,
-    ) -> T {
-        if start >= end_exclusive {
-            return read(&mut std::iter::empty());
-        }
-        let range = (Bound::Included(start), Bound::Excluded(end_exclusive));
-        let layers = self.lower_layers.read();
-        let clone_entry = |(key, value): (&Key, &Option<Value>)| (key.clone(), value.clone());
-        let overlay = direction.orient(self.overlay.range::<[u8], _>(range)).map(clone_entry);
-        let frozen = layers.frozen.iter().flat_map(|frozen| frozen.range::<[u8], _>(range));
-        let frozen = direction.orient(frozen).map(clone_entry);
-        let flushed = layers.tables.iterate_range(range, direction);
-        let flushed = flushed.map(|entry| self.generation.get_tracker().stop_on_failure(entry));
-        let flushed = flushed.map(|(key, value)| (Key::from_slice(&key), Some(value)));
-        let mut entries =
-            merge_layers(overlay, merge_layers(frozen, flushed, direction), direction)
-                .filter(|(key, _)| key[..] != *ARCHIVE_LENGTH_KEY)
-                .filter_map(|(key, value)| Some((key, value?)));
-        read(&mut entries)
+    /// Returns the current contents, without IO or a copy. Later writes do not change them.
+    pub fn get_view(&self) -> StoreView {
+        let LowerLayers { frozen, tables, archive_length } = self.lower_layers.read().clone();
+        let flushed = StoreSnapshot { tables, archive_length, generation: self.generation.clone() };
+        StoreView { overlay: self.overlay.clone(), frozen: frozen.unwrap_or_default(), flushed }
+    }
+
+    /// For a read of a view without which the state cannot advance. Panics on a failure.
+    #[track_caller]
+    pub fn stop_on_failure<T>(&self, result: Result<T>) -> T {
+        self.generation.get_tracker().stop_on_failure(result)
     }
 
     /// Appends `bytes`, at most `MAX_RECORD_BYTES`, to the archive.
@@ -227,7 +213,7 @@ impl Store {
         let archive_length = self.generation.archive.get_length();
         self.put(ARCHIVE_LENGTH_KEY, &archive_length.to_le_bytes());
         self.unflushed_bytes = 0;
-        let frozen = Arc::new(std::mem::take(&mut self.overlay));
+        let frozen = std::mem::take(&mut self.overlay);
         let mut layers = self.lower_layers.write();
         let previous = layers.frozen.replace(frozen.clone());
         assert!(previous.is_none(), "the previous FlushJob was dropped before it ran");
@@ -268,20 +254,9 @@ impl Store {
     }
 }
 
-/// Merges two layers that are sorted in `direction`. Where both have a key, `newer` wins.
-fn merge_layers<T>(
-    newer: impl Iterator<Item = (Key, T)>,
-    older: impl Iterator<Item = (Key, T)>,
-    direction: Direction,
-) -> impl Iterator<Item = (Key, T)> {
-    newer
-        .merge_join_by(older, move |newer, older| direction.compare(&newer.0, &older.0))
-        .map(EitherOrBoth::into_left)
-}
-
 #[must_use = "the frozen writes become durable only when the job runs"]
 pub struct FlushJob {
-    frozen: Arc<Overlay>,
+    frozen: Overlay,
     archive_length: u64,
     lower_layers: Arc<RwLock<LowerLayers>>,
     generation: Arc<Generation>,
@@ -324,8 +299,9 @@ impl FlushJob {
         };
         // A crash after this sync leaves an archive tail that the next start truncates.
         generation.archive.sync()?;
-        let mut batch = frozen.iter().map(|(key, value)| (&key[..], value.as_ref()));
-        generation.write_batch(&mut batch)?;
+        let batch =
+            frozen.iterate_range((Bound::Unbounded, Bound::Unbounded), Direction::Ascending);
+        generation.write_batch(&mut batch.map(|(key, value)| (&key[..], value.as_ref())))?;
         drop(frozen);
         publish_tables();
         compact(&generation)?;
@@ -338,7 +314,7 @@ impl FlushJob {
 /// Reads archive records, flushed or not, from any thread and without the `Store`.
 #[derive(Clone)]
 pub struct ArchiveReader {
-    generation: Arc<Generation>,
+    pub(crate) generation: Arc<Generation>,
 }
 
 impl ArchiveReader {

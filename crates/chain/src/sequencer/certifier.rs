@@ -35,7 +35,7 @@ pub async fn run_certifier(
         let Some(Refusal { registry_version, reason, cause }) = refusal else { continue };
         chain.report_refusal(reason, &cause);
         sequencer.refusal.send_replace(Some(cause));
-        abandon_forged_epochs(chain, sequencer.get_certified_height()).await?;
+        abandon_forged_epochs(chain, sequencer.epochs.get_certified_height()).await?;
         let next_version = RegistryVersion(registry_version.0 + 1);
         while chain.context.registry.fetch_version(next_version).await.is_none() {
             tokio::time::sleep(REGISTRY_POLL_INTERVAL).await;
@@ -138,7 +138,7 @@ async fn record_certifications(
     });
     for (epoch, certificate) in epochs {
         sequencer.chain.metrics.record_certificate(&epoch, &certificate);
-        sequencer.cache_recent_epoch(epoch.clone());
+        sequencer.epochs.add_certified(epoch.clone(), certificate.clone());
         if !epoch.executed.exits.is_empty() {
             let _ = certified.send(CertifiedExits { certificate, log: epoch.load_exit_log() });
         }

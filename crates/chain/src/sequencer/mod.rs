@@ -15,8 +15,6 @@ mod claim_selection;
 mod confirmed_time;
 mod delivery_ports;
 mod draft;
-mod fair_lock;
-mod history;
 mod intake;
 mod job;
 mod lost_history;
@@ -32,31 +30,28 @@ mod waste_limiter;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
-use buttonwood_delivery::{ExitLog, run_subscriber};
+use buttonwood_delivery::run_subscriber;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Height, VersionedPolicy};
 use buttonwood_replication::NotLeader;
 use buttonwood_storage::StoreSnapshot;
+pub use certification::Certification;
 pub use chain::{Chain, Progress};
 pub use claim_selection::find_policy_hold;
 pub use draft::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES};
-pub use history::ArchivedRecord;
 pub use job::{ClaimJob, ClaimOrigin, Job, OperationJob};
 use parking_lot::Mutex;
+pub use retirement::lacks_retirement_proof;
 use tokio::sync::{broadcast, mpsc, watch};
 
 use self::call_gate::CallGate;
-use self::certification::{Certification, MAX_UNCERTIFIED_EPOCHS};
+use self::certification::MAX_UNCERTIFIED_EPOCHS;
 use self::confirmed_time::ConfirmedTime;
-use self::fair_lock::FairLock;
-use self::history::{PendingLoads, create_epoch_cache};
 use self::intake::Intake;
 use self::waste_limiter::WasteLimiter;
-use crate::EpochCache;
-use crate::state::{Epoch, State};
+use crate::epoch_store::EpochStore;
 
 /// The most verified chunks that wait for the draft. Beyond it, requests wait in the fair queues.
 const MAX_VERIFIED_CHUNKS: usize = 32;
@@ -85,6 +80,7 @@ pub struct Sequencer {
     /// any epoch up to it.
     pub inherited_height: Height,
     pub certification: watch::Sender<Certification>,
+    pub epochs: Arc<EpochStore>,
     pub call_gate: CallGate,
     pub waste_limiter: Mutex<WasteLimiter>,
     policy: watch::Receiver<Arc<VersionedPolicy>>,
@@ -96,16 +92,6 @@ pub struct Sequencer {
     intake: Intake,
     /// The store's last flush when the draft was last filled. It is read without the state's lock.
     flushed: Mutex<Option<StoreSnapshot>>,
-    /// Kept apart from `loaded_epochs`, so that requests for old epochs cannot evict those that
-    /// fresh receipts are made from.
-    recent_epochs: Mutex<EpochCache<Arc<Epoch>>>,
-    loaded_epochs: Mutex<EpochCache<Arc<Epoch>>>,
-    delivered_epochs: Mutex<EpochCache<ExitLog>>,
-    pending_loads: Mutex<PendingLoads>,
-    /// Lets one client's read at a time queue for the state, so that reads cannot starve epochs.
-    state_readers: FairLock,
-    /// Limits work on old epochs to one core.
-    archive_readers: FairLock,
 }
 
 impl Sequencer {
@@ -113,23 +99,25 @@ impl Sequencer {
     pub async fn recover(chain: Arc<Chain>) -> Result<Arc<Self>, Interruption> {
         let (certification, time) = recovery::recover_certification(&chain).await?;
         let policy = chain.replica.lock_state().await.machine.watch_policy();
+        let inherited_height = certification.get_committed_height();
+        let (certification, refusal) =
+            (watch::Sender::new(certification), watch::Sender::default());
         Ok(Arc::new(Self {
             policy,
-            inherited_height: certification.get_committed_height(),
-            certification: watch::Sender::new(certification),
+            inherited_height,
+            epochs: EpochStore::start(
+                chain.clone(),
+                certification.subscribe(),
+                refusal.subscribe(),
+            ),
+            certification,
             waste_limiter: Mutex::new(WasteLimiter::new(tokio::time::Instant::now())),
             call_gate: CallGate::new(),
-            refusal: watch::Sender::default(),
+            refusal,
             time: Mutex::new(time),
             time_renewal: Default::default(),
             intake: Intake::new(),
             flushed: Mutex::default(),
-            recent_epochs: Mutex::new(create_epoch_cache()),
-            loaded_epochs: Mutex::new(create_epoch_cache()),
-            delivered_epochs: Mutex::new(delivery_ports::create_exit_log_cache()),
-            pending_loads: Mutex::default(),
-            state_readers: FairLock::new(),
-            archive_readers: FairLock::new(),
             chain,
         }))
     }
@@ -141,7 +129,7 @@ impl Sequencer {
         let helpers = async {
             tokio::join!(
                 verifier::run_verifier(self, verified_sender),
-                publisher.serve(self.clone(), certified),
+                publisher.serve(self.epochs.clone(), certified),
                 self.subscribe_under_policy(),
             );
             std::future::pending::<Infallible>().await
@@ -175,17 +163,11 @@ impl Sequencer {
         }
     }
 
-    /// Runs a client's read of about `lookup_count` keys on the applied state, in its fair turn.
-    pub async fn read_state<T: Send + 'static>(
-        &self,
-        client: ClientId,
-        lookup_count: usize,
-        read: impl FnOnce(&mut State) -> T + Send + 'static,
-    ) -> Result<T, ApiError> {
-        const LOOKUP_COST: Duration = Duration::from_micros(5);
-        let cost = LOOKUP_COST * lookup_count as u32;
-        let _turn = self.state_readers.acquire(client, cost).await?;
-        Ok(self.chain.access_state(cost, read).await)
+    pub async fn wait_until_certified(&self, height: Height) {
+        if self.epochs.get_certified_height() < height {
+            self.epochs.wait_until_certified(height).await;
+            self.call_gate.wait_for_turn().await;
+        }
     }
 
     /// Queues a client's job, or says why the chain takes none now.

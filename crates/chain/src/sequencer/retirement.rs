@@ -8,23 +8,36 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_EPOCH_CHECKPOINTS;
 use buttonwood_protocol::{CheckpointInclusion, Hash, Registry, Witness};
+use buttonwood_runtime::{FairSemaphore, FairSemaphoreLimits};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::Chain;
-use super::fair_lock::FairLock;
 
 const MAX_CACHED_PROOFS: usize = 4 * MAX_EPOCH_CHECKPOINTS;
 /// Untrusted input can name any checkpoint, so fetches start at least this far apart. That uses less
 /// than half of the read budget that the aggregator gives a replica.
 const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(10);
+/// In fetches.
+const FETCH_LIMITS: FairSemaphoreLimits = FairSemaphoreLimits {
+    permit_count: 1,
+    permits_per_party: 1,
+    party_cost: 500,
+    total_cost: 1_000,
+    quantum: 1,
+};
 const MAX_CONCURRENT_WITNESS_FETCHES: usize = 16;
 
 /// Paths by checkpoint sequence. A pinned root never changes, so no entry becomes stale.
-#[derive(Default)]
 pub struct RetirementCache {
     entries: Mutex<Entries>,
-    fetchers: FairLock,
+    fetchers: FairSemaphore,
+}
+
+impl Default for RetirementCache {
+    fn default() -> Self {
+        Self { entries: Mutex::default(), fetchers: FairSemaphore::new(FETCH_LIMITS) }
+    }
 }
 
 #[derive(Default)]
@@ -81,12 +94,14 @@ impl Chain {
         if let Some(proof) = cache.get_proof(sequence) {
             return Ok(proof);
         }
-        let turn = cache.fetchers.acquire(client, MIN_FETCH_INTERVAL).await?;
+        let guard = cache.fetchers.acquire_permit(client.0, 1).await.ok_or_else(|| {
+            ApiError::new(ErrorCode::Overloaded, "this client waits for too many retirement proofs")
+        })?;
         if let Some(proof) = cache.get_proof(sequence) {
             return Ok(proof);
         }
         tokio::time::sleep(MIN_FETCH_INTERVAL).await;
-        drop(turn);
+        drop(guard);
         let proof = self.context.aggregator.call(GetRetirementProof { sequence }).await;
         let proof = proof.map_err(|error| {
             let message =

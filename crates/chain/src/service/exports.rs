@@ -10,14 +10,13 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
-    Certificate, CertifiedEpoch, EpochRecord, EpochTransfers, ExitTreeProof, Height, Position,
+    Certificate, CertifiedEpoch, EpochTransfers, ExitTreeProof, Hash, Height, Position,
+    measure_encoding,
 };
 
 use super::Call;
 use super::reads::check_nonzero_height;
-use crate::sequencer::ArchivedRecord;
-use crate::state::EpochReader;
-use crate::state::tables::{self, decode_value};
+use crate::state::{ChainSnapshot, EpochReader, report_read_failure, tables};
 
 /// A page of epochs ends once it has this many, or this many bytes.
 const MAX_PAGE_EPOCHS: usize = 256;
@@ -26,6 +25,7 @@ const MAX_PAGE_BYTES: usize = 2 << 20;
 pub(super) const MAX_PAGE_RETIREMENT_PROOFS: usize = 32;
 /// Longer than a slot of the fixed cadence, and shorter than the call's timeout.
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(12);
+const GENESIS_CHUNK_COST: Duration = Duration::from_millis(4);
 
 impl Call<'_> {
     pub(super) async fn get_claim_proof(
@@ -56,7 +56,7 @@ impl Call<'_> {
         };
         let item_count = 2 + max_count / 16;
         let bundle =
-            self.sequencer.read_certified(self.client, height, item_count, build_bundle).await?;
+            self.epochs.read_certified(self.client, height, item_count, build_bundle).await?;
         let exit_tree_proof = match exit_root_height {
             Some(root_height) => Some(self.prove_epoch(height, root_height).await?),
             None => None,
@@ -66,8 +66,8 @@ impl Call<'_> {
 
     async fn find_exit_height(&self, position: Position) -> Result<Option<Height>, ApiError> {
         let find_height =
-            move |state: &mut crate::state::State| tables::find_exit_height(&state.store, position);
-        self.sequencer.read_state(self.client, 1, find_height).await
+            move |state: &Arc<ChainSnapshot>| tables::find_exit_height(&state.view, position);
+        self.epochs.read_snapshot(self.client, 1, find_height).await
     }
 
     /// Proves the exits of the epoch at `height` under the `exit_root` at `root_height`.
@@ -82,18 +82,19 @@ impl Call<'_> {
             ApiError::new(ErrorCode::InvalidArgument, message)
         })?;
         self.check_height(root_height).await?;
-        let certificate = self.sequencer.load_certificate(self.client, root_height).await?;
-        let proof = self.sequencer.read_state(self.client, 2 * subtrees.len(), move |state| {
-            let mut get_perfect_subtree = |level: u32, index: u64| {
-                let location = tables::locate_epoch(&state.store, Height((index + 1) << level));
-                location.completed_subtrees[level as usize]
-            };
-            let hashes = subtrees
-                .into_iter()
-                .map(|subtree| compute_subtree_hash(subtree, &mut get_perfect_subtree));
-            hashes.collect()
-        });
-        Ok(ExitTreeProof { certificate: Certificate::clone(&certificate), proof: proof.await? })
+        let certificate = self.epochs.load_certificate(self.client, root_height).await?;
+        let mut proof = Vec::with_capacity(subtrees.len());
+        for subtree in subtrees {
+            // A subtree consists of one perfect subtree for each bit of its size.
+            let (mut hashes, mut end) = (vec![Hash::default(); u64::BITS as usize], subtree.end);
+            while end > subtree.start {
+                let level = (end - subtree.start).trailing_zeros() as usize;
+                hashes[level] = self.epochs.load_subtree(self.client, Height(end), level).await?;
+                end -= 1 << level;
+            }
+            proof.push(compute_subtree_hash(subtree, &mut |level, _| hashes[level as usize]));
+        }
+        Ok(ExitTreeProof { certificate: Certificate::clone(&certificate), proof })
     }
 
     pub(super) async fn read_epochs(
@@ -101,19 +102,20 @@ impl Call<'_> {
         request: ReadEpochs,
     ) -> Result<Vec<CertifiedEpoch>, ApiError> {
         self.check_height(request.from_height).await?;
-        self.sequencer.wait_until_certified(request.from_height).await;
+        self.epochs.wait_until_certified(request.from_height).await;
         let (mut epochs, mut byte_count) = (Vec::new(), 0);
-        let mut proof_count = 0;
+        let (mut proof_count, mut records) = (0, Vec::new().into_iter());
+        let _guard = self.epochs.acquire_bulk_permit(self.client).await?;
         for height in
             self.list_page_heights(request.from_height).take(request.max_count.max(1) as usize)
         {
-            let certificate = self.sequencer.load_certificate(self.client, height).await?;
-            let record = self.sequencer.locate_epoch(self.client, height).await?;
-            byte_count += record.location.get_length();
-            let mut record: EpochRecord = self
-                .sequencer
-                .read_archive(self.client, record, |bytes| decode_value(&bytes))
-                .await?;
+            if records.len() == 0 {
+                records = self.epochs.read_records(self.client, height).await?.into_iter();
+            }
+            let CertifiedEpoch { certificate, mut record } = records.next().expect("one was read");
+            let certificate =
+                self.epochs.complete_certificate(self.client, certificate.into()).await?;
+            byte_count += measure_encoding(&record);
             // A reader that accepts the certificate knows every key rotation up to its version.
             let chain = &self.sequencer.chain;
             let version = certificate.inclusion.get_checkpoint().registry_version;
@@ -139,7 +141,7 @@ impl Call<'_> {
         request: ReadTransfers,
     ) -> Result<Vec<EpochTransfers>, ApiError> {
         check_nonzero_height(request.from_height)?;
-        let certified = self.sequencer.wait_until_certified(request.from_height);
+        let certified = self.epochs.wait_until_certified(request.from_height);
         let _ = tokio::time::timeout(LONG_POLL_TIMEOUT, certified).await;
         let (mut epochs, mut byte_count) = (Vec::new(), 0);
         let mut proof_count = 0;
@@ -147,10 +149,8 @@ impl Call<'_> {
             let list_transfers = move |epoch: &dyn EpochReader, certificate| {
                 epoch.list_transfers(request.kind, certificate)
             };
-            let epoch = self
-                .sequencer
-                .read_certified(self.client, height, usize::MAX, list_transfers)
-                .await?;
+            let epoch =
+                self.epochs.read_certified(self.client, height, usize::MAX, list_transfers).await?;
             proof_count += usize::from(!epoch.certificate.inclusion.retirement_proof.is_empty());
             byte_count += epoch.witness_bytes as usize;
             epochs.push(epoch);
@@ -163,24 +163,24 @@ impl Call<'_> {
 
     /// Lists the certified heights from `from_height` that one page may hold.
     fn list_page_heights(&self, from_height: Height) -> impl Iterator<Item = Height> + use<> {
-        (from_height.0..=self.sequencer.get_certified_height().0).map(Height).take(MAX_PAGE_EPOCHS)
+        (from_height.0..=self.epochs.get_certified_height().0).map(Height).take(MAX_PAGE_EPOCHS)
     }
 
     pub(super) async fn get_genesis_chunk(
         &self,
         GetGenesisChunk { index }: GetGenesisChunk,
     ) -> Result<GenesisChunk, ApiError> {
-        let located = self.sequencer.read_state(self.client, 1, move |state| {
-            let chunks = state.machine.get_genesis_chunks();
-            (chunks.len() as u32, chunks.get(index as usize).copied(), state.store.get_archive())
+        let located = self.epochs.read_snapshot(self.client, 1, move |state| {
+            let chunks = &state.genesis_chunks;
+            Ok((chunks.len() as u32, chunks.get(index as usize).copied(), state.view.get_archive()))
         });
         let (chunk_count, location, archive) = located.await?;
         let location = location.ok_or_else(|| {
             let message = format!("chunk index {index} is not below the chunk count {chunk_count}");
             ApiError::new(ErrorCode::NotFound, message)
         })?;
-        let record = ArchivedRecord { archive, location };
-        let bytes = self.sequencer.read_archive(self.client, record, Into::into).await?;
+        let read = move || archive.try_read_record(location).map_err(report_read_failure);
+        let bytes = self.epochs.run_work(self.client, GENESIS_CHUNK_COST, read).await?.into();
         Ok(GenesisChunk { chunk_count, bytes })
     }
 }

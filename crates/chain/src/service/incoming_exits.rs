@@ -12,13 +12,11 @@ impl Call<'_> {
         &self,
         GetIncomingExits { destination, from }: GetIncomingExits,
     ) -> Result<Option<ClaimBundle>, ApiError> {
-        let sequencer = self.sequencer;
-        let Some(height) =
-            sequencer.find_delivery_for_client(self.client, destination, from).await?
+        let Some(height) = self.epochs.find_delivery_height(self.client, destination, from).await?
         else {
             return Ok(None);
         };
-        let (epoch, _) = sequencer.load_certified(self.client, height).await?;
+        let (epoch, _) = self.epochs.load_certified(self.client, height).await?;
         let exits = &epoch.executed.exits;
         let start =
             exits.partition_point(|exit| exit.destination < destination || exit.position < from);

@@ -1,19 +1,34 @@
 //! Paged reads of a chain as a whole: a transfer id's senders, certificates and the balance tree.
 
+use std::sync::Arc;
+
+use buttonwood_merkle::map::MapError;
 use buttonwood_messages::listing::{
     BalanceTreePage, CursorPage, EpochSummary, GetBalanceTree, ListCertificates, ListSenders,
-    MAX_PAGE_ITEMS, Order,
+    MAX_PAGE_ITEMS, Order, TokenHolding,
 };
 use buttonwood_messages::{ApiError, check_length};
-use buttonwood_protocol::{Address, Height, TokenId};
+use buttonwood_protocol::{Address, BalanceTree, Height, TokenId};
 
 use super::Call;
 use super::exports::MAX_PAGE_RETIREMENT_PROOFS;
-use crate::state::State;
-use crate::state::tables::{self, EpochLocation};
+use crate::state::tables::{self, ViewedNodes};
+use crate::state::{ChainMachine, ChainSnapshot, report_read_failure};
 
-fn get_next_token(token: TokenId) -> Option<TokenId> {
-    u64::from(token).checked_add(1).map(TokenId::from)
+fn list_holdings(
+    tree: &mut BalanceTree,
+    nodes: &ViewedNodes,
+    from_token: TokenId,
+    max_count: usize,
+) -> Result<CursorPage<TokenHolding, TokenId>, MapError> {
+    let mut page = CursorPage { items: Vec::new(), next: tree.find_token(from_token, nodes)? };
+    while let Some(token) = page.next.filter(|_| page.items.len() < max_count) {
+        let (amount, supply) = (tree.get_balance(token, nodes)?, tree.get_supply(token, nodes)?);
+        page.items.push(TokenHolding { token, amount, supply });
+        let next_token = u64::from(token).checked_add(1).map(TokenId::from);
+        page.next = next_token.map_or(Ok(None), |start| tree.find_token(start, nodes))?;
+    }
+    Ok(page)
 }
 
 impl Call<'_> {
@@ -24,10 +39,10 @@ impl Call<'_> {
         let max_count = max_count.max(1) as usize;
         check_length("senders", max_count, MAX_PAGE_ITEMS)?;
         self.confirm_recency().await?;
-        let list = move |state: &mut State| {
-            tables::list_senders(&state.store, transfer_id, after, max_count + 1)
+        let list = move |state: &Arc<ChainSnapshot>| {
+            tables::list_senders(&state.view, transfer_id, after, max_count + 1)
         };
-        let mut items = self.sequencer.read_state(self.client, 16, list).await?;
+        let mut items = self.epochs.read_snapshot(self.client, 16, list).await?;
         let next = (items.len() > max_count).then(|| items[max_count - 1].0);
         items.truncate(max_count);
         Ok(CursorPage { items, next })
@@ -51,18 +66,15 @@ impl Call<'_> {
             && page.items.len() < max_count.max(1) as usize
             && proof_count < MAX_PAGE_RETIREMENT_PROOFS
         {
-            let certificate = self.sequencer.load_certificate(self.client, height).await?;
-            let locate = move |state: &mut State| tables::locate_epoch(&state.store, height);
-            let EpochLocation { operation_count, witness_bytes, .. } =
-                self.sequencer.read_state(self.client, 1, locate).await?;
-            proof_count += usize::from(!certificate.inclusion.retirement_proof.is_empty());
-            page.items.push(EpochSummary { certificate, operation_count, witness_bytes });
+            let summary = self.epochs.load_summary(self.client, height).await?;
+            proof_count += usize::from(!summary.certificate.inclusion.retirement_proof.is_empty());
+            page.items.push(summary);
             let next = match order {
                 Order::NewestFirst => Height(height.0 - 1),
                 Order::OldestFirst => height.next(),
             };
             page.next =
-                (Height(1)..=self.sequencer.get_certified_height()).contains(&next).then_some(next);
+                (Height(1)..=self.epochs.get_certified_height()).contains(&next).then_some(next);
         }
         Ok(page)
     }
@@ -74,18 +86,25 @@ impl Call<'_> {
         let max_count = max_count.max(1) as usize;
         check_length("tokens", max_count, MAX_PAGE_ITEMS)?;
         self.confirm_recency().await?;
-        let read_page = move |State { machine, store }: &mut State| {
-            let mut holdings =
-                std::iter::successors(machine.find_holding(store, from_token), |last| {
-                    machine.find_holding(store, get_next_token(last.token)?)
-                });
-            let items = holdings.by_ref().take(max_count).collect();
-            let holdings = CursorPage { items, next: holdings.next().map(|next| next.token) };
-            let header = machine.get_header();
-            BalanceTreePage { holdings, height: header.height, balance_root: header.balance_root }
+        let copy_tree = |machine: &mut ChainMachine| {
+            (machine.copy_balance_tree(), machine.get_header().clone())
         };
-        let page = self.sequencer.read_state(self.client, 2 * max_count, read_page).await?;
-        self.sequencer.wait_until_readable(page.height).await?;
+        let page = self.epochs.read_map(
+            self.client,
+            2 * max_count,
+            copy_tree,
+            move |(mut tree, header), view| {
+                let holdings = list_holdings(&mut tree, &ViewedNodes(view), from_token, max_count);
+                let holdings = holdings.map_err(report_read_failure)?;
+                Ok(BalanceTreePage {
+                    holdings,
+                    height: header.height,
+                    balance_root: header.balance_root,
+                })
+            },
+        );
+        let page = page.await?;
+        self.epochs.wait_until_readable(page.height).await?;
         Ok(page)
     }
 }

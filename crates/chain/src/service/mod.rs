@@ -1,5 +1,6 @@
 //! The sequencer's answers to the calls of the chain service.
 
+mod balances;
 mod exports;
 mod incoming_exits;
 mod listings;
@@ -14,15 +15,14 @@ use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId};
 
 pub use self::recency::HeightFetches;
+use crate::epoch_store::EpochStore;
 use crate::health::build_delivery_report;
 use crate::sequencer::Sequencer;
-
-/// A long read releases the state after this many look-ups, so that it delays no epoch.
-pub const MAX_TURN_LOOKUPS: usize = 64;
 
 /// One client's call. The caller bounds its time and cancels it when the term ends.
 pub struct Call<'a> {
     pub sequencer: &'a Sequencer,
+    pub epochs: &'a EpochStore,
     pub client: ClientId,
 }
 

@@ -2,10 +2,11 @@
 
 use buttonwood_messages::ApiError;
 use buttonwood_messages::listing::{GetAction, ListExitDestinations, ReadExits};
-use buttonwood_protocol::{Action, ChainId, Position};
+use buttonwood_protocol::{Action, ChainId};
 
-use super::{Call, MAX_TURN_LOOKUPS};
-use crate::state::{ArchivedEpoch, State, tables};
+use super::Call;
+use crate::epoch_store::MAX_READ_LOOKUPS;
+use crate::state::tables::{self, ItemLocation};
 
 impl Call<'_> {
     /// Waits for no certificate, so it also answers on a paused chain.
@@ -14,18 +15,19 @@ impl Call<'_> {
         GetAction { sender, transfer_id }: GetAction,
     ) -> Result<Option<Action>, ApiError> {
         self.confirm_leadership().await?;
-        let find =
-            move |state: &mut State| tables::OPERATIONS.get(&state.store, &(sender, transfer_id));
-        let location = self.sequencer.read_state(self.client, 1, find).await?;
-        let item = location.map(|location| (location.height, location.index));
+        // One snapshot, because an uncertified epoch may be replaced.
+        let located = self.epochs.read_snapshot(self.client, 4, move |state| {
+            let location = tables::OPERATIONS.read(&state.view, &(sender, transfer_id))?;
+            location.map(|item| Ok((item, state.locate_epoch(item.height)?))).transpose()
+        });
+        let Some((ItemLocation { height, index }, source)) = located.await? else {
+            return Ok(None);
+        };
         let operations =
-            self.sequencer.read_items(self.client, item.as_slice(), ArchivedEpoch::read_operation);
-        let operation =
-            operations.await?.pop().map(|signed| (signed.compute_sender(), signed.operation));
-        // An uncertified epoch may have been replaced between the two reads.
-        let operation =
-            operation.filter(|found| (found.0, found.1.transfer_id) == (sender, transfer_id));
-        Ok(operation.map(|(_, operation)| operation.action))
+            self.epochs.run_work(self.client, source.estimate_item_cost(1), move || {
+                source.read_items(&[(height, index)], |epoch, index| epoch.read_operation(index))
+            });
+        Ok(operations.await?.pop().map(|signed| signed.operation.action))
     }
 
     pub(super) async fn list_exit_destinations(
@@ -33,16 +35,15 @@ impl Call<'_> {
         ListExitDestinations { recipient }: ListExitDestinations,
     ) -> Result<Vec<ChainId>, ApiError> {
         self.confirm_recency().await?;
-        let end = self.sequencer.certification.borrow().get_certified_header().get_next_position();
+        let end = self.epochs.get_certification().get_certified_header().get_next_position();
         let chain_count = self.sequencer.chain.context.registry.get().get_chain_count();
         let chains = Vec::from_iter((0..chain_count).map(ChainId));
         let mut destinations = Vec::new();
-        for chunk in chains.chunks(MAX_TURN_LOOKUPS).map(<[_]>::to_vec) {
-            let find_exits = move |state: &mut State| {
-                state.machine.get_wallet_index().find_latest_exits(&state.store, &chunk, recipient)
-            };
-            let mut positions: Vec<Position> =
-                self.sequencer.read_state(self.client, 4 * MAX_TURN_LOOKUPS, find_exits).await?;
+        for chunk in chains.chunks(MAX_READ_LOOKUPS).map(<[_]>::to_vec) {
+            let positions = self.epochs.read_snapshot(self.client, chunk.len(), move |state| {
+                state.wallet_index.find_latest_exits(&state.view, &chunk, recipient)
+            });
+            let mut positions = positions.await?;
             positions.retain(|position| *position < end);
             let exits = self
                 .read_exits(ReadExits { positions })

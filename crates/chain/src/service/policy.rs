@@ -1,12 +1,17 @@
 //! Reads and changes the chain's claim policy.
 
+use std::time::Duration;
+
 use buttonwood_messages::chain::SetClaimPolicy;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{PolicyUpdate, VersionedPolicy};
 
 use super::Call;
 use crate::handle::report_not_sequencer;
-use crate::state::{Command, State};
+use crate::state::Command;
+
+/// Hashing the largest policy and verifying its signature.
+const AUTHORIZATION_COST: Duration = Duration::from_millis(1);
 
 impl Call<'_> {
     pub(super) async fn get_claim_policy(&self) -> Result<VersionedPolicy, ApiError> {
@@ -49,10 +54,12 @@ impl Call<'_> {
             return Err(ApiError::new(ErrorCode::WrongChain, message));
         }
         let network = chain.context.endpoint.get_network_id();
-        // In the client's fair turn, because anyone can send an invalid signature.
-        let check = move |state: &mut State| {
+        let authority =
+            self.epochs.read_snapshot(self.client, 1, |state| Ok(state.token_authority)).await?;
+        // In the client's queue, because anyone can send an invalid signature.
+        let check = move || {
             let signer = update.signer.compute_address();
-            if signer != state.machine.get_token_authority() {
+            if signer != authority {
                 let message =
                     format!("{signer} is not the token authority of chain {}", update.chain);
                 return Err(ApiError::new(ErrorCode::PermissionDenied, message));
@@ -63,6 +70,6 @@ impl Call<'_> {
             }
             Ok(update.next)
         };
-        self.sequencer.read_state(self.client, super::MAX_TURN_LOOKUPS, check).await?
+        self.epochs.run_work(self.client, AUTHORIZATION_COST, check).await
     }
 }

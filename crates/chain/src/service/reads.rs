@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use buttonwood_messages::chain::{
-    Balances, ExitStatus, GetBalances, GetCertificate, GetClaim, GetExitStatus, GetOperation,
-    GetPendingClaim, MAX_BATCH_WALLETS, MAX_REPLY_BALANCES, OperationStatus,
+    ExitStatus, GetCertificate, GetClaim, GetExitStatus, GetOperation, GetPendingClaim,
+    OperationStatus,
 };
-use buttonwood_messages::{ApiError, ErrorCode, check_length};
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Certificate, ChainId, ClaimReceipt, Height, Position};
 
 use super::Call;
@@ -20,8 +20,8 @@ impl Call<'_> {
     ) -> Result<OperationStatus, ApiError> {
         self.confirm_recency().await?;
         let find_operation = || {
-            self.sequencer.read_state(self.client, 1, move |state| {
-                tables::OPERATIONS.get(&state.store, &(sender, transfer_id))
+            self.epochs.read_snapshot(self.client, 1, move |state| {
+                tables::OPERATIONS.read(&state.view, &(sender, transfer_id))
             })
         };
         let (mut location, mut certified_timestamp_ms) = (find_operation().await?, 0);
@@ -29,7 +29,7 @@ impl Call<'_> {
             self.confirm_certified_height().await?;
             // Read before the look-up: an operation that is absent then is absent from this header.
             certified_timestamp_ms =
-                self.sequencer.certification.borrow().get_certified_header().timestamp_ms;
+                self.epochs.get_certification().get_certified_header().timestamp_ms;
             location = find_operation().await?;
         }
         Ok(match location {
@@ -38,7 +38,7 @@ impl Call<'_> {
                 OperationStatus::Committed { height }
             }
             Some(ItemLocation { height, index }) => {
-                let receipt = self.sequencer.read_certified(
+                let receipt = self.epochs.read_certified(
                     self.client,
                     height,
                     4,
@@ -89,7 +89,7 @@ impl Call<'_> {
         GetPendingClaim { source, position }: GetPendingClaim,
     ) -> Result<Option<Height>, ApiError> {
         let height = self.find_claim(source, position).await?.map(|location| location.height);
-        Ok(height.filter(|height| *height > self.sequencer.get_certified_height()))
+        Ok(height.filter(|height| *height > self.epochs.get_certified_height()))
     }
 
     async fn find_claim(
@@ -98,48 +98,20 @@ impl Call<'_> {
         position: Position,
     ) -> Result<Option<ItemLocation>, ApiError> {
         self.confirm_recency().await?;
-        self.sequencer
-            .read_state(self.client, 1, move |state| {
-                tables::find_claim(&state.store, source, position)
+        self.epochs
+            .read_snapshot(self.client, 1, move |state| {
+                tables::find_claim(&state.view, source, position)
             })
             .await
     }
 
     async fn load_claim_receipt(&self, location: ItemLocation) -> Result<ClaimReceipt, ApiError> {
         let ItemLocation { height, index } = location;
-        self.sequencer
+        self.epochs
             .read_certified(self.client, height, 4, move |epoch, certificate| {
                 epoch.build_claim_receipt(index, certificate)
             })
             .await
-    }
-
-    pub(super) async fn get_balances(
-        &self,
-        GetBalances { wallets, token }: GetBalances,
-    ) -> Result<Balances, ApiError> {
-        check_length("wallets", wallets.len(), MAX_BATCH_WALLETS)?;
-        self.confirm_recency().await?;
-        let balances = self.sequencer.read_state(self.client, wallets.len(), move |state| {
-            let mut balance_count = 0;
-            let read_wallet = |wallet| {
-                let balances = match token {
-                    Some(token) => {
-                        let amount = tables::BALANCES.get(&state.store, &(wallet, token));
-                        Vec::from_iter(amount.map(|amount| (token, amount)))
-                    }
-                    None => tables::list_balances(&state.store, wallet, MAX_REPLY_BALANCES + 1),
-                };
-                balance_count += balances.len();
-                check_length("balances to return", balance_count, MAX_REPLY_BALANCES)
-                    .map(|()| balances)
-            };
-            let wallets = wallets.into_iter().map(read_wallet).collect::<Result<_, _>>()?;
-            Ok::<_, ApiError>(Balances { height: state.machine.get_header().height, wallets })
-        });
-        let balances = balances.await??;
-        self.sequencer.wait_until_readable(balances.height).await?;
-        Ok(balances)
     }
 
     pub(super) async fn get_certificate(
@@ -154,13 +126,13 @@ impl Call<'_> {
         if height != Height(1) {
             self.check_height(height).await?;
         }
-        self.sequencer.load_certificate(self.client, height).await
+        self.epochs.load_certificate(self.client, height).await
     }
 
     /// Refuses a `height` that no committed epoch has. The caller waits for its certificate.
     pub(super) async fn check_height(&self, height: Height) -> Result<(), ApiError> {
         check_nonzero_height(height)?;
-        if height <= self.sequencer.get_certified_height() {
+        if height <= self.epochs.get_certified_height() {
             return Ok(());
         }
         let committed_height = self.read_committed_height().await?;
@@ -173,7 +145,7 @@ impl Call<'_> {
 
     pub(super) async fn read_committed_height(&self) -> Result<Height, ApiError> {
         self.confirm_recency().await?;
-        self.sequencer.read_state(self.client, 1, |state| state.machine.get_header().height).await
+        self.epochs.read_snapshot(self.client, 1, |state| Ok(state.height)).await
     }
 }
 

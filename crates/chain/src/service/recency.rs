@@ -29,7 +29,7 @@ impl Call<'_> {
     /// sequencer has acknowledged an epoch that this one takes for uncertified.
     pub(super) async fn confirm_recency(&self) -> Result<(), ApiError> {
         self.confirm_leadership().await?;
-        self.sequencer.wait_until_readable(self.sequencer.inherited_height).await
+        self.epochs.wait_until_readable(self.sequencer.inherited_height).await
     }
 
     /// After this, the applied state has every entry that was committed before the call.
@@ -44,25 +44,24 @@ impl Call<'_> {
     /// Returns a certified height that is at least the aggregator's at the start of the call. It
     /// requires [`Self::confirm_leadership`].
     pub(super) async fn confirm_certified_height(&self) -> Result<Height, ApiError> {
-        let submitted_height = self.sequencer.certification.borrow().submitted_height;
+        let submitted_height = self.epochs.get_certification().submitted_height;
         self.is_certified(submitted_height).await?;
-        Ok(self.sequencer.get_certified_height())
+        Ok(self.epochs.get_certified_height())
     }
 
     /// Returns `false` only if the aggregator had not certified `height` at the start of the call.
     /// It requires [`Self::confirm_leadership`].
     pub(super) async fn is_certified(&self, height: Height) -> Result<bool, ApiError> {
-        let sequencer = self.sequencer;
-        let submitted_height = sequencer.certification.borrow().submitted_height;
-        if sequencer.get_certified_height() < height && height <= submitted_height {
+        let submitted_height = self.epochs.get_certification().submitted_height;
+        if self.epochs.get_certified_height() < height && height <= submitted_height {
             tokio::select! {
                 biased;
-                () = sequencer.wait_until_certified(height) => {}
+                () = self.epochs.wait_until_certified(height) => {}
                 // Boxed, because this rare path would otherwise enlarge every call's future.
                 result = Box::pin(self.catch_up_with_aggregator(height)) => result?,
             }
         }
-        Ok(height <= sequencer.get_certified_height())
+        Ok(height <= self.epochs.get_certified_height())
     }
 
     async fn catch_up_with_aggregator(&self, max_height: Height) -> Result<(), ApiError> {
@@ -76,7 +75,7 @@ impl Call<'_> {
                 ApiError::new(ErrorCode::ChainStopped, message)
             })
         });
-        self.sequencer.wait_until_readable(height.await?.min(max_height)).await
+        self.epochs.wait_until_readable(height.await?.min(max_height)).await
     }
 
     /// Fetches the latest registry if the policy would refuse one of `exits` for an unlisted token.

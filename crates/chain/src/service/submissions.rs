@@ -125,14 +125,14 @@ impl Call<'_> {
         self.charge_waste(exits.len().max(1), credited_count);
 
         let decisions = decisions?.results;
-        let locations = self.sequencer.read_state(self.client, exits.len(), move |state| {
-            let find_credit = |(decision, exit): (Result<(), _>, Exit)| {
-                decision?;
-                let location = tables::find_claim(&state.store, exit.source, exit.position);
-                Ok((location.ok_or_else(|| report_spent_range(&exit))?, exit))
-            };
-            let locations = Vec::from_iter(decisions.into_iter().zip(exits).map(find_credit));
-            (locations, state.machine.get_header().height)
+        let locations = self.epochs.read_snapshot(self.client, exits.len(), move |state| {
+            let mut locations = Vec::with_capacity(exits.len());
+            for (decision, exit) in decisions.into_iter().zip(exits) {
+                let location = tables::find_claim(&state.view, exit.source, exit.position)?;
+                let location = location.ok_or_else(|| report_spent_range(&exit));
+                locations.push(decision.and(location).map(|location| (location, exit)));
+            }
+            Ok((locations, state.height))
         });
         let (locations, height) = locations.await?;
         let is_spent_range = |error: &ApiError| error.code == ErrorCode::InvalidProof;
@@ -162,7 +162,7 @@ impl Call<'_> {
                         let build = move |epoch: &dyn EpochReader, certificate| {
                             Ok(build_receipt(epoch, certificate, index, item))
                         };
-                        self.sequencer.read_certified(self.client, height, 4, build).await?
+                        self.epochs.read_certified(self.client, height, 4, build).await?
                     }
                     Err(error) => Err(error),
                 });
@@ -181,7 +181,7 @@ impl Call<'_> {
         }
         let mut loads = FuturesUnordered::new();
         for &height in items_by_height.keys() {
-            loads.push(self.sequencer.load_certified(self.client, height));
+            loads.push(self.epochs.load_certified(self.client, height));
         }
         while let Some((epoch, certificate)) = loads.try_next().await? {
             let items = items_by_height.remove(&certificate.header.height).unwrap_or_default();

@@ -1,7 +1,9 @@
 //! Reads by wallet: its history, and the steps that find its unclaimed exits.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use buttonwood_merkle::map::MapError;
 use buttonwood_messages::chain::PolicyHold;
 use buttonwood_messages::listing::{
     CertifiedExit, CursorPage, EntryId, EntryKind, FilterUnclaimed, GetPolicyHolds, HistoryEntry,
@@ -9,20 +11,22 @@ use buttonwood_messages::listing::{
     ReadExits,
 };
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
-use buttonwood_protocol::{Action, ChainId, Exit, Gap, Height, Position, TokenId};
-use buttonwood_storage::{Direction, PostingMatches};
+use buttonwood_protocol::{Action, ChainId, Exit, Gap, NullifierSet, Position, TokenId};
+use buttonwood_storage::{Direction, PostingMatches, StorageError};
 
-use super::{Call, MAX_TURN_LOOKUPS};
+use super::Call;
+use crate::epoch_store::MAX_READ_LOOKUPS;
 use crate::sequencer::find_policy_hold;
-use crate::state::{ArchivedEpoch, EntryLocation, State, tables};
+use crate::state::tables::{self, ViewedNodes};
+use crate::state::{ChainMachine, ChainSnapshot, EntryLocation, ItemReader, report_read_failure};
 
-/// One call runs at most this many searches of an index, each in a turn of its own.
+/// One call runs at most this many searches of an index, each as a read of its own.
 const MAX_CALL_SEARCHES: usize = 64;
 /// One call looks up at most this many gaps. It thus examines every position of a full page.
 const MAX_CALL_GAP_LOOKUPS: usize = 2 * MAX_PAGE_ITEMS;
 
 fn read_entry(
-    epoch: &ArchivedEpoch,
+    epoch: &dyn ItemReader,
     chain: ChainId,
     id: EntryId,
 ) -> Result<HistoryEntry, ApiError> {
@@ -73,12 +77,40 @@ fn read_entry(
     })
 }
 
+fn report_unknown_position() -> ApiError {
+    ApiError::new(ErrorCode::NotFound, "the chain has no exit at one of the positions")
+}
+
 /// Narrows `range` to what follows `item` in `direction`.
 fn skip_through(range: &mut Range<u64>, direction: Direction, item: u64) {
     match direction {
         Direction::Ascending => range.start = item.saturating_add(1),
         Direction::Descending => range.end = range.end.min(item),
     }
+}
+
+/// Returns the first unclaimed ones of the ascending `positions`, and how many it has examined.
+fn list_unclaimed(
+    set: &mut NullifierSet,
+    nodes: &ViewedNodes,
+    source: ChainId,
+    positions: &[Position],
+    max_count: usize,
+) -> Result<(Vec<Position>, usize), MapError> {
+    let (mut unclaimed, mut examined_count) = (Vec::new(), 0);
+    for _ in 0..MAX_CALL_GAP_LOOKUPS {
+        let remaining = &positions[examined_count..];
+        let Some(&position) = remaining.first().filter(|_| unclaimed.len() < max_count) else {
+            break;
+        };
+        let gap = set.find_gap(source, position, nodes)?;
+        let claimed_count = remaining.partition_point(|position| *position < gap.start);
+        let open = remaining[claimed_count..].iter().take_while(|open| **open < gap.end);
+        let previous_count = unclaimed.len();
+        unclaimed.extend(open.take(max_count - previous_count));
+        examined_count += claimed_count + unclaimed.len() - previous_count;
+    }
+    Ok((unclaimed, examined_count))
 }
 
 impl Call<'_> {
@@ -92,9 +124,8 @@ impl Call<'_> {
             Order::NewestFirst => Direction::Descending,
             Order::OldestFirst => Direction::Ascending,
         };
-        let search = move |state: &State, range, max_count| {
-            let index = state.machine.get_wallet_index();
-            index.search_entries(&state.store, wallet, &kinds, range, max_count)
+        let search = move |state: &ChainSnapshot, range, max_count| {
+            state.wallet_index.search_entries(&state.view, wallet, &kinds, range, max_count)
         };
         let range = (0..EntryLocation::compute_id_bound(height), direction);
         let matches =
@@ -103,8 +134,8 @@ impl Call<'_> {
         let ids = matches.items.into_iter().map(EntryId);
         let items = Vec::from_iter(ids.map(|id| (EntryLocation::from_id(id).height, id)));
         let chain = self.sequencer.chain.id;
-        let read = move |epoch: &ArchivedEpoch, id| read_entry(epoch, chain, id);
-        let mut items = self.sequencer.read_items(self.client, &items, read).await?;
+        let read = move |epoch: &dyn ItemReader, id| read_entry(epoch, chain, id);
+        let mut items = self.epochs.read_items(self.client, &items, read).await?;
         items.retain(|entry| {
             entry.kind != EntryKind::Received && entry.sender == wallet
                 || entry.kind != EntryKind::Sent && entry.recipient == wallet
@@ -119,10 +150,9 @@ impl Call<'_> {
     ) -> Result<CursorPage<Position, Position>, ApiError> {
         self.confirm_recency().await?;
         self.confirm_certified_height().await?;
-        let end = self.sequencer.certification.borrow().get_certified_header().get_next_position();
-        let search = move |state: &State, range, max_count| {
-            let index = state.machine.get_wallet_index();
-            index.search_exits(&state.store, (destination, recipient), range, max_count)
+        let end = self.epochs.get_certification().get_certified_header().get_next_position();
+        let search = move |state: &ChainSnapshot, range, max_count| {
+            state.wallet_index.search_exits(&state.view, (destination, recipient), range, max_count)
         };
         let (range, after) = ((0..end.0, Direction::Ascending), after.map(|position| position.0));
         let matches = self.search_index(range, after, MAX_PAGE_POSITIONS, search).await?;
@@ -136,20 +166,22 @@ impl Call<'_> {
         (mut range, direction): (Range<u64>, Direction),
         after: Option<u64>,
         max_count: usize,
-        search: impl Fn(&State, (Range<u64>, Direction), usize) -> PostingMatches
+        search: impl Fn(
+            &ChainSnapshot,
+            (Range<u64>, Direction),
+            usize,
+        ) -> Result<PostingMatches, StorageError>
         + Clone
         + Send
         + 'static,
     ) -> Result<PostingMatches, ApiError> {
         let mut found = PostingMatches { items: Vec::new(), stopped_at: after };
-        for round in 0..MAX_CALL_SEARCHES {
+        for _ in 0..MAX_CALL_SEARCHES {
             found.stopped_at.inspect(|item| skip_through(&mut range, direction, *item));
             let (search, range) = (search.clone(), (range.clone(), direction));
             let count = max_count.max(1) - found.items.len();
-            // A first search is mostly short. A later one is long, so it leaves the main thread.
-            let lookup_count = if round == 0 { MAX_TURN_LOOKUPS } else { 4 * MAX_TURN_LOOKUPS };
-            let read = move |state: &mut State| search(state, range, count);
-            let matches = self.sequencer.read_state(self.client, lookup_count, read).await?;
+            let read = move |state: &Arc<ChainSnapshot>| search(state, range, count);
+            let matches = self.epochs.read_snapshot(self.client, MAX_READ_LOOKUPS, read).await?;
             found.items.extend(matches.items);
             found.stopped_at = matches.stopped_at;
             if found.stopped_at.is_none() || found.items.len() >= max_count.max(1) {
@@ -169,28 +201,29 @@ impl Call<'_> {
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
         }
         self.confirm_recency().await?;
-        let (mut unclaimed, mut examined_count, mut height) = (Vec::new(), 0, Height(0));
-        let max_count = max_count.max(1) as usize;
-        for _ in 0..MAX_CALL_GAP_LOOKUPS {
-            let remaining = &positions[examined_count..];
-            let Some(&position) = remaining.first().filter(|_| unclaimed.len() < max_count) else {
-                break;
-            };
-            let find_gap = move |State { machine, store }: &mut State| {
-                (machine.find_gap(store, source, position), machine.get_header().height)
-            };
-            let (gap, applied_height) = self.sequencer.read_state(self.client, 4, find_gap).await?;
-            let claimed_count = remaining.partition_point(|position| *position < gap.start);
-            let open = remaining[claimed_count..].iter().take_while(|open| **open < gap.end);
-            let previous_count = unclaimed.len();
-            unclaimed.extend(open.take(max_count - previous_count));
-            examined_count += claimed_count + unclaimed.len() - previous_count;
-            height = if claimed_count > 0 { applied_height } else { height };
-        }
+        let lookup_count = positions.len().min(MAX_CALL_GAP_LOOKUPS);
+        let copy_set = |machine: &mut ChainMachine| {
+            (machine.copy_nullifiers(source), machine.get_header().height)
+        };
+        let filtered = self.epochs.read_map(
+            self.client,
+            lookup_count,
+            copy_set,
+            move |(mut set, height), view| {
+                let (nodes, max_count) = (&ViewedNodes(view), max_count.max(1) as usize);
+                let (items, examined_count) =
+                    list_unclaimed(&mut set, nodes, source, &positions, max_count)
+                        .map_err(report_read_failure)?;
+                let next =
+                    (examined_count < positions.len()).then(|| positions[examined_count - 1]);
+                let claimed_height = (items.len() < examined_count).then_some(height);
+                Ok((CursorPage { items, next }, claimed_height))
+            },
+        );
+        let (page, claimed_height) = filtered.await?;
         // To leave a position out is to acknowledge its claim.
-        self.sequencer.wait_until_readable(height).await?;
-        let next = (examined_count < positions.len()).then(|| positions[examined_count - 1]);
-        Ok(CursorPage { items: unclaimed, next })
+        self.epochs.wait_until_readable(claimed_height.unwrap_or_default()).await?;
+        Ok(page)
     }
 
     pub(super) async fn read_exits(
@@ -200,32 +233,25 @@ impl Call<'_> {
         check_length("positions", positions.len(), MAX_PAGE_ITEMS)?;
         self.confirm_leadership().await?;
         let mut items = Vec::with_capacity(positions.len());
-        for chunk in positions.chunks(MAX_TURN_LOOKUPS / 4).map(<[_]>::to_vec) {
-            let located = self.sequencer.read_state(self.client, 4 * chunk.len(), move |state| {
-                let locate_exit = |position: Position| {
-                    let height = tables::find_exit_height(&state.store, position)?;
-                    let first_position = tables::locate_epoch(&state.store, height).first_position;
-                    Some((height, position.0.checked_sub(first_position.0)? as u32))
+        for chunk in positions.chunks(MAX_READ_LOOKUPS).map(<[_]>::to_vec) {
+            let located = self.epochs.read_snapshot(self.client, chunk.len(), move |state| {
+                let locate_exit = |position| {
+                    let height = tables::find_exit_height(&state.view, position)?;
+                    Ok(height.map(|height| (height, (height, position))))
                 };
-                chunk.into_iter().map(locate_exit).collect::<Option<Vec<_>>>()
+                chunk.into_iter().map(locate_exit).collect::<Result<Option<Vec<_>>, _>>()
             });
-            items.extend(located.await?.ok_or_else(|| {
-                ApiError::new(ErrorCode::NotFound, "the chain has no exit at one of the positions")
-            })?);
+            items.extend(located.await?.ok_or_else(report_unknown_position)?);
         }
-        let exits =
-            self.sequencer.read_items(self.client, &items, ArchivedEpoch::read_exit).await?;
-        let (mut exits, mut certified) = (exits.into_iter(), Vec::with_capacity(items.len()));
-        for group in items.chunk_by(|left, right| left.0 == right.0) {
-            let height = group[0].0;
-            self.sequencer.wait_until_readable(height).await?;
-            let certificate = self.sequencer.read_certificate(self.client, height).await?;
-            let (timestamp_ms, is_over_quota) =
-                (certificate.header.timestamp_ms, certificate.inclusion.is_over_quota);
-            let describe = |exit| CertifiedExit { exit, height, timestamp_ms, is_over_quota };
-            certified.extend(exits.by_ref().take(group.len()).map(describe));
-        }
-        Ok(certified)
+        let last_height = items.iter().map(|(height, _)| *height).max();
+        self.epochs.wait_until_readable(last_height.unwrap_or_default()).await?;
+        let read_exit = |epoch: &dyn ItemReader, (height, position): (_, Position)| {
+            let index = position.0.checked_sub(epoch.get_first_position().0);
+            let exit = epoch.read_exit(index.ok_or_else(report_unknown_position)? as u32)?;
+            let (timestamp_ms, is_over_quota) = (epoch.get_timestamp_ms(), epoch.is_over_quota());
+            Ok(CertifiedExit { exit, height, timestamp_ms, is_over_quota })
+        };
+        self.epochs.read_items(self.client, &items, read_exit).await
     }
 
     pub(super) async fn get_policy_holds(

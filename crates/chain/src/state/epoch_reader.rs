@@ -5,20 +5,30 @@ use std::sync::Arc;
 use buttonwood_delivery::ExitLog;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Certificate, ClaimBundle, ClaimReceipt, EpochTransfers, Hash, OperationReceipt, Position,
-    TransferKind,
+    Certificate, ClaimBundle, ClaimReceipt, EpochTransfers, Exit, Hash, OperationReceipt, Position,
+    SignedOperation, TransferKind,
 };
-use buttonwood_storage::StorageError;
 
 use super::Epoch;
 
 /// Returns the retriable error for a failed read of stored data, which the replica then repairs.
-pub fn report_read_failure(error: StorageError) -> ApiError {
+pub fn report_read_failure(error: impl std::fmt::Display) -> ApiError {
     tracing::warn!(%error, "a read of stored data failed");
     ApiError::new(
         ErrorCode::Unavailable,
         "the sequencer is repairing the stored data that this call needs",
     )
+}
+
+/// An epoch's items, without proofs. Every index is in the epoch. Every error is retriable.
+pub trait ItemReader {
+    fn get_timestamp_ms(&self) -> u64;
+    fn get_first_position(&self) -> Position;
+    /// `false` for an uncertified epoch.
+    fn is_over_quota(&self) -> bool;
+    fn read_exit(&self, index: u32) -> Result<Exit, ApiError>;
+    fn read_credit(&self, index: u32) -> Result<Exit, ApiError>;
+    fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError>;
 }
 
 /// What receipts and proofs are made from. Every index and position is in the epoch. Every error is

@@ -9,11 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_messages::listing::TokenHolding;
 use buttonwood_protocol::{
-    Address, Certificate, ChainGenesis, ChainId, ChainState, CheckpointInclusion, EpochHeader,
-    EpochInput, EpochRecord, Exit, Gap, Hash, Height, Ledger, LedgerBatch, LedgerState, Position,
-    SignedOperation, TokenId, VersionedPolicy, Witness, encode,
+    Address, BalanceTree, Certificate, ChainGenesis, ChainId, ChainState, CheckpointInclusion,
+    EpochHeader, EpochInput, EpochRecord, Exit, Gap, Hash, Height, Ledger, LedgerBatch,
+    LedgerState, NullifierSet, Position, SignedOperation, VersionedPolicy, Witness, encode,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::join_computations;
@@ -41,7 +40,7 @@ pub struct ChainMachine {
     delivery_cursors: BTreeMap<ChainId, Position>,
     /// The epochs above `stored_height`, in order.
     unstored_epochs: VecDeque<Arc<Epoch>>,
-    wallet_index: WalletIndex,
+    wallet_index: Arc<WalletIndex>,
     policy: watch::Sender<Arc<VersionedPolicy>>,
 }
 
@@ -76,7 +75,7 @@ impl ChainMachine {
             policy: watch::Sender::new(Arc::new(
                 tables::POLICY.get(store, &()).unwrap_or_default(),
             )),
-            wallet_index: WalletIndex::load(store),
+            wallet_index: Arc::new(WalletIndex::load(store)),
         })
     }
 
@@ -98,7 +97,7 @@ impl ChainMachine {
             delivery_cursors: BTreeMap::new(),
             unstored_epochs: VecDeque::new(),
             policy: watch::Sender::default(),
-            wallet_index: WalletIndex::load(store),
+            wallet_index: Arc::new(WalletIndex::load(store)),
         };
         machine.prepare_flush(store);
         machine
@@ -132,20 +131,18 @@ impl ChainMachine {
         &self.unstored_epochs
     }
 
-    pub fn get_wallet_index(&self) -> &WalletIndex {
+    pub fn get_wallet_index(&self) -> &Arc<WalletIndex> {
         &self.wallet_index
     }
 
-    /// Returns the balance tree's first entry from the token `start` on.
-    pub fn find_holding(&mut self, store: &Store, start: TokenId) -> Option<TokenHolding> {
-        const HAS_NODES: &str = "the store holds every node of the balance tree";
-        let (tree, nodes) = (&mut self.state.balances, &StoredNodes(store));
-        let token = tree.find_token(start, nodes).expect(HAS_NODES)?;
-        Some(TokenHolding {
-            token,
-            amount: tree.get_balance(token, nodes).expect(HAS_NODES),
-            supply: tree.get_supply(token, nodes).expect(HAS_NODES),
-        })
+    /// Returns a balance tree whose other nodes are in the store as it is now.
+    pub fn copy_balance_tree(&mut self) -> BalanceTree {
+        self.state.balances.copy_unstored()
+    }
+
+    /// Likewise returns the nullifier set of `source`.
+    pub fn copy_nullifiers(&mut self, source: ChainId) -> NullifierSet {
+        self.state.nullifiers.copy_source(source)
     }
 
     /// Returns the first open gap of `source` that ends after `position`.
@@ -191,7 +188,7 @@ impl ChainMachine {
         let (executed, previous) = execution.expect("a sequencer commits only valid epochs");
         self.header_hash = executed.header.compute_hash();
         self.index_credits(store, &executed.credits);
-        self.wallet_index.add_epoch(store, &executed, &entry.operations);
+        Arc::make_mut(&mut self.wallet_index).add_epoch(store, &executed, &entry.operations);
 
         let record =
             EpochRecord { witness: Witness::new(previous, input), operations: entry.operations };
@@ -278,7 +275,7 @@ impl StateMachine for ChainMachine {
                 None => tables::MAP_NODES.delete(store, hash),
             });
         }
-        self.wallet_index.prepare_flush(store);
+        Arc::make_mut(&mut self.wallet_index).prepare_flush(store);
         let snapshot = MachineSnapshot {
             header: self.get_header().clone(),
             frontier: self.state.get_frontier().to_vec(),

@@ -6,9 +6,11 @@ mod cache_limit;
 mod entry;
 mod epoch;
 mod epoch_reader;
+mod epoch_source;
 mod ledger;
 mod machine;
 mod refusal;
+mod snapshot;
 pub mod tables;
 #[cfg(test)]
 pub mod testing;
@@ -18,10 +20,12 @@ pub use archived_epoch::ArchivedEpoch;
 pub use balance_cache::BalanceCache;
 pub use entry::{Command, EpochEntry};
 pub use epoch::Epoch;
-pub use epoch_reader::{EpochReader, report_read_failure};
+pub use epoch_reader::{EpochReader, ItemReader, report_read_failure};
+pub use epoch_source::{ArchivedSource, EpochSource, LoadedEpoch};
 pub use ledger::DraftLedger;
 pub use machine::{Abandonment, ChainMachine, Rewind, check_backup_holds_header};
 pub use refusal::{Refusal, RefusalChanges, list_refusals};
+pub use snapshot::ChainSnapshot;
 pub use wallet_index::{EntryLocation, WalletIndex};
 
 pub type State = buttonwood_replication::ReplicatedState<ChainMachine>;

@@ -6,7 +6,9 @@ use buttonwood_messages::listing::{EntryId, EntryKind};
 use buttonwood_protocol::{
     Action, Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height, Position, SignedOperation,
 };
-use buttonwood_storage::{Direction, PostingIndex, PostingMatches, PostingQuery, Store};
+use buttonwood_storage::{
+    Direction, PostingIndex, PostingMatches, PostingQuery, StorageError, Store, StoreView,
+};
 
 use super::tables::{ENTRY_INDEX_PREFIX, RECIPIENT_INDEX_PREFIX};
 
@@ -60,6 +62,7 @@ fn build_recipient_key(destination: ChainId, recipient: Address) -> [u8; 24] {
 }
 
 /// A search may also return items of other wallets, which the caller drops when it reads them.
+#[derive(Clone)]
 pub struct WalletIndex {
     /// From an address to entry ids.
     entries: PostingIndex,
@@ -117,43 +120,44 @@ impl WalletIndex {
 
     pub fn search_entries(
         &self,
-        store: &Store,
+        view: &StoreView,
         wallet: Address,
         kinds: &[EntryKind],
         (ids, direction): (Range<u64>, Direction),
         max_count: usize,
-    ) -> PostingMatches {
+    ) -> Result<PostingMatches, StorageError> {
         let is_selected = &|id| kinds.contains(&EntryLocation::from_id(EntryId(id)).kind);
         let query = PostingQuery { key: &wallet.0, items: ids, direction, max_count, is_selected };
-        self.entries.search(store, &query)
+        self.entries.search(view, &query)
     }
 
     /// Returns the latest exit to `recipient` on each of `destinations` that has a recent one.
     pub fn find_latest_exits(
         &self,
-        store: &Store,
+        view: &StoreView,
         destinations: &[ChainId],
         recipient: Address,
-    ) -> Vec<Position> {
+    ) -> Result<Vec<Position>, StorageError> {
         let keys =
             Vec::from_iter(destinations.iter().map(|chain| build_recipient_key(*chain, recipient)));
-        self.recipients
-            .find_latest_items(store, &keys)
+        Ok(self
+            .recipients
+            .find_latest_items(view, &keys)?
             .into_iter()
             .flatten()
             .map(Position)
-            .collect()
+            .collect())
     }
 
     pub fn search_exits(
         &self,
-        store: &Store,
+        view: &StoreView,
         (destination, recipient): (ChainId, Address),
         (positions, direction): (Range<u64>, Direction),
         max_count: usize,
-    ) -> PostingMatches {
+    ) -> Result<PostingMatches, StorageError> {
         let (key, is_selected) = (&build_recipient_key(destination, recipient), &|_| true);
         let query = PostingQuery { key, items: positions, direction, max_count, is_selected };
-        self.recipients.search(store, &query)
+        self.recipients.search(view, &query)
     }
 }

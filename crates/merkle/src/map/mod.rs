@@ -8,6 +8,8 @@ mod node;
 mod pruned;
 mod trie;
 
+use std::ops::RangeInclusive;
+
 use node::{Content, Node};
 pub use node::{StoredNode, compute_empty_root};
 pub use pruned::{PrunedMap, PrunedNode};
@@ -97,6 +99,12 @@ impl MerkleMap {
             self.root = None;
         }
         Ok(())
+    }
+
+    /// Returns a map on which `keys` can be read with this map's present node source. It copies only
+    /// the nodes above them that the source lacks.
+    pub fn copy_range(&mut self, keys: RangeInclusive<u128>) -> Self {
+        Self { root: self.root.as_mut().map(|root| root.copy_unstored(&keys)), ..Self::default() }
     }
 
     /// Lists the entries that are in memory.

@@ -1,5 +1,7 @@
 //! The nodes of the Merkle map and their hashes.
 
+use std::ops::RangeInclusive;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Hash, hash_parts};
@@ -87,6 +89,22 @@ impl Node {
         };
         let node = LoadedNode { content, hash: Some(hash), is_stored: true, recording_id: 0 };
         Self::Loaded(Box::new(node))
+    }
+
+    pub fn copy_unstored(&mut self, keys: &RangeInclusive<u128>) -> Self {
+        let hash = self.compute_hash();
+        match self {
+            Self::Loaded(node) if !node.is_stored => match node.content {
+                Content::Branch { split, ref mut children }
+                    if is_under_branch(split, split.clamp(*keys.start(), *keys.end())) =>
+                {
+                    let children = children.each_mut().map(|child| child.copy_unstored(keys));
+                    Self::new(Content::Branch { split, children })
+                }
+                _ => Self::from_stored(hash, node.compute_stored_form()),
+            },
+            _ => Self::Pruned(hash),
+        }
     }
 
     pub fn compute_hash(&mut self) -> Hash {

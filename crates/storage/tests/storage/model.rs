@@ -100,9 +100,12 @@ fn run_process(
                 let keys = store.scan(&start, &end, limit).into_iter().map(|(key, _)| key.to_vec());
                 let expected = model.entries.keys().filter(|key| **key >= start && **key < end);
                 assert!(keys.eq(expected.clone().take(limit).cloned()));
-                store.read_range(&start, &end, Direction::Descending, |entries| {
-                    assert!(entries.map(|(key, _)| key.to_vec()).eq(expected.rev().cloned()));
-                });
+                store
+                    .get_view()
+                    .read_range(&start, &end, Direction::Descending, |entries| {
+                        assert!(entries.map(|(key, _)| key.to_vec()).eq(expected.rev().cloned()));
+                    })
+                    .unwrap();
             }
             Operation::Append { length, byte } => {
                 let bytes = vec![byte; length];

@@ -24,7 +24,7 @@ fn add_items(index: &mut PostingIndex, store: &mut Store, items: std::ops::Range
 fn search_to_end(index: &PostingIndex, store: &Store, mut query: PostingQuery) -> (Vec<u64>, u32) {
     let (mut items, mut search_count) = (Vec::new(), 0);
     loop {
-        let matches = index.search(store, &query);
+        let matches = index.search(&store.get_view(), &query).unwrap();
         assert!(matches.items.len() <= query.max_count);
         items.extend(matches.items);
         search_count += 1;
@@ -124,6 +124,8 @@ fn the_latest_items_of_many_keys_are_found_in_full_and_partial_batches() {
         _ => b"the rest",
     };
     (0..40_000).for_each(|item| index.add_item(&mut store, item, &[select_key(item)]));
-    let items = index.find_latest_items(&store, &["frequent", "uncommon", "the rest", "absent"]);
+    let items = index
+        .find_latest_items(&store.get_view(), &["frequent", "uncommon", "the rest", "absent"])
+        .unwrap();
     assert_eq!(items, [Some(99), Some(20_001), Some(39_999), None]);
 }

@@ -20,7 +20,7 @@ use buttonwood_storage::ArchiveReader;
 use self::layout::{CLAIMED_EXIT_BYTES, EpochLayout, GROUP_LEVEL, GROUP_SIZE, WITHDRAWAL_BYTES};
 pub(super) use self::layout::{EncodedOperations, archive_epoch};
 use super::tables::{EpochLocation, decode_value};
-use super::{EpochReader, report_read_failure};
+use super::{ArchivedSource, EpochReader, ItemReader, report_read_failure};
 
 /// Returns the indexes of the group that holds `index`, in a log of `size` leaves.
 fn find_group(index: u32, size: u32) -> Range<u32> {
@@ -51,33 +51,43 @@ pub struct ArchivedEpoch {
     chain: ChainId,
     location: EpochLocation,
     layout: EpochLayout,
+    is_over_quota: bool,
 }
 
-impl ArchivedEpoch {
-    pub fn open(
-        archive: &ArchiveReader,
-        chain: ChainId,
-        location: EpochLocation,
-    ) -> Result<Self, ApiError> {
-        let layout =
-            decode_value(&archive.try_read_record(location.layout).map_err(report_read_failure)?);
-        Ok(Self { archive: archive.clone(), chain, location, layout })
-    }
-
-    pub fn get_timestamp_ms(&self) -> u64 {
+impl ItemReader for ArchivedEpoch {
+    fn get_timestamp_ms(&self) -> u64 {
         self.layout.timestamp_ms
     }
 
-    pub fn read_exit(&self, index: u32) -> Result<Exit, ApiError> {
+    fn get_first_position(&self) -> Position {
+        self.location.first_position
+    }
+
+    fn is_over_quota(&self) -> bool {
+        self.is_over_quota
+    }
+
+    fn read_exit(&self, index: u32) -> Result<Exit, ApiError> {
         Ok(self.read_exits(index..index + 1)?[0])
     }
 
-    pub fn read_credit(&self, index: u32) -> Result<Exit, ApiError> {
+    fn read_credit(&self, index: u32) -> Result<Exit, ApiError> {
         Ok(self.read_credits(index..index + 1)?[0])
     }
 
-    pub fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError> {
+    fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError> {
         Ok(self.read_operation_group(index)?.swap_remove((index % GROUP_SIZE) as usize))
+    }
+}
+
+impl ArchivedEpoch {
+    pub(super) fn open(source: ArchivedSource) -> Result<Self, ApiError> {
+        let ArchivedSource { archive, chain, location, certificate, .. } = source;
+        let layout =
+            decode_value(&archive.try_read_record(location.layout).map_err(report_read_failure)?);
+        let is_over_quota =
+            certificate.is_some_and(|certificate| certificate.inclusion.is_over_quota);
+        Ok(Self { archive, chain, location, layout, is_over_quota })
     }
 
     fn read_bytes(&self, range: Range<usize>) -> Result<Vec<u8>, ApiError> {

@@ -34,7 +34,7 @@ impl ChainMachine {
         while self.get_header().height > height {
             keep_epoch(self.revert_epoch(store));
         }
-        self.wallet_index.truncate_epochs(store, self.state.get_header());
+        Arc::make_mut(&mut self.wallet_index).truncate_epochs(store, self.state.get_header());
         // A cursor that stayed above a source's last claim would skip that source's next exits.
         for (source, cursor) in std::mem::take(&mut self.delivery_cursors) {
             let open_gap = self.find_gap(store, source, Position(Gap::OPEN_END.0 - 1));

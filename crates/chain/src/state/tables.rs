@@ -1,17 +1,14 @@
 //! The layout of a chain's store: each table's key and value, and the look-ups on it.
 
-mod table;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{NodeSource, StoredNode};
 use buttonwood_protocol::{
     Address, Amount, ChainId, Hash, Height, Position, TokenId, TokenSupply, TransferId,
     VersionedPolicy,
 };
-use buttonwood_storage::{RecordLocation, Store};
+pub use buttonwood_storage::decode_value;
+use buttonwood_storage::{RecordLocation, StorageError, Store, StoreView, Table};
 
-pub use self::table::decode_value;
-use self::table::{Buffer, OrderedKey, Table};
 use super::Refusal;
 use super::machine::MachineSnapshot;
 
@@ -72,10 +69,16 @@ pub struct EpochLocation {
 }
 
 /// Returns where `position` of `source` was credited, if it was.
-pub fn find_claim(store: &Store, source: ChainId, position: Position) -> Option<ItemLocation> {
-    let run = CLAIM_RUNS.find_first(store, &(source, position), &(source, Position(u64::MAX)))?;
-    let offset = position.0.checked_sub(run.first_position.0)?;
-    Some(ItemLocation { index: run.first_credit.index + offset as u32, ..run.first_credit })
+pub fn find_claim(
+    view: &StoreView,
+    source: ChainId,
+    position: Position,
+) -> Result<Option<ItemLocation>, StorageError> {
+    let run = CLAIM_RUNS.find_first(view, &(source, position), &(source, Position(u64::MAX)))?;
+    Ok(run.and_then(|run| {
+        let offset = position.0.checked_sub(run.first_position.0)?;
+        Some(ItemLocation { index: run.first_credit.index + offset as u32, ..run.first_credit })
+    }))
 }
 
 /// Returns the location of the applied epoch at `height`.
@@ -84,17 +87,20 @@ pub fn locate_epoch(store: &Store, height: Height) -> EpochLocation {
 }
 
 /// Returns the height of the first epoch with an exit at or after `position`.
-pub fn find_exit_height(store: &Store, position: Position) -> Option<Height> {
-    EXIT_EPOCHS.find_first(store, &position, &Position(u64::MAX))
+pub fn find_exit_height(
+    view: &StoreView,
+    position: Position,
+) -> Result<Option<Height>, StorageError> {
+    EXIT_EPOCHS.find_first(view, &position, &Position(u64::MAX))
 }
 
 /// Returns, in order, up to `limit` of the senders above `after` that have used `transfer_id`.
 pub fn list_senders(
-    store: &Store,
+    view: &StoreView,
     transfer_id: TransferId,
     after: Option<Address>,
     limit: usize,
-) -> Vec<(Address, Height)> {
+) -> Result<Vec<(Address, Height)>, StorageError> {
     let [mut start, mut end] = [after.unwrap_or(Address([0; _])), Address([u8::MAX; _])]
         .map(|sender| OPERATIONS.build_key(&(sender, transfer_id)));
     // A key followed by a zero byte is its successor.
@@ -104,14 +110,22 @@ pub fn list_senders(
         let sender = Address(*key.last_chunk().expect("the key ends with a sender"));
         (sender, decode_value::<ItemLocation>(value).height)
     };
-    store.scan(&start, &end, limit).iter().map(|(key, value)| decode_row(key, value)).collect()
+    Ok(view.scan(&start, &end, limit)?.iter().map(|(key, value)| decode_row(key, value)).collect())
 }
 
-/// Returns up to `limit` nonzero balances of `wallet`, in token order.
-pub fn list_balances(store: &Store, wallet: Address, limit: usize) -> Vec<(TokenId, Amount)> {
-    let build_key = |issuer| BALANCES.build_key(&(wallet, TokenId { issuer, index: 0 }));
-    let rows = store.scan(&build_key(ChainId(0)), &build_key(ChainId(u32::MAX)), limit);
-    rows.iter().map(|(key, value)| (decode_balance_key(key).1, decode_value(value))).collect()
+/// Returns up to `limit` nonzero balances of `wallet`, of the tokens above `after`, in token order.
+pub fn list_balances(
+    view: &StoreView,
+    wallet: Address,
+    after: Option<TokenId>,
+    limit: usize,
+) -> Result<Vec<(TokenId, Amount)>, StorageError> {
+    let [mut start, mut end] = [after.unwrap_or(0.into()), u64::MAX.into()]
+        .map(|token| BALANCES.build_key(&(wallet, token)));
+    start.extend(after.map(|_| 0));
+    end.push(0);
+    let rows = view.scan(&start, &end, limit)?;
+    Ok(rows.iter().map(|(key, value)| (decode_balance_key(key).1, decode_value(value))).collect())
 }
 
 /// Returns up to `limit` nonzero balances in key order from `first`, of the wallets whose address
@@ -142,9 +156,11 @@ impl NodeSource for StoredNodes<'_> {
     }
 }
 
-impl OrderedKey for OperationKey {
-    fn write_key(&self, bytes: &mut Buffer) {
-        bytes.extend_from_slice(&self.1.0);
-        self.0.write_key(bytes);
+/// Likewise from a view. A failed read is a missing node, which fails the map's operation.
+pub struct ViewedNodes<'a>(pub &'a StoreView);
+
+impl NodeSource for ViewedNodes<'_> {
+    fn load_node(&self, hash: &Hash) -> Option<StoredNode> {
+        MAP_NODES.read(self.0, hash).ok()?
     }
 }

@@ -3,8 +3,10 @@
 use std::marker::PhantomData;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Address, ChainId, Hash, Height, Position, TokenId, decode};
-use buttonwood_storage::{Store, StoreSnapshot};
+use buttonwood_protocol::{Address, ChainId, Hash, Height, Position, TokenId, TransferId, decode};
+
+use crate::error::Result;
+use crate::{Store, StoreSnapshot, StoreView};
 
 pub fn decode_value<V: BorshDeserialize>(bytes: &[u8]) -> V {
     decode(bytes).expect("a checksummed value has the format in which it was stored")
@@ -12,26 +14,30 @@ pub fn decode_value<V: BorshDeserialize>(bytes: &[u8]) -> V {
 
 /// The keys that start with one byte, with Borsh values.
 pub struct Table<K, V> {
-    pub(super) prefix: u8,
+    pub prefix: u8,
     types: PhantomData<(K, V)>,
 }
 
 /// Room for the longest key, and for every value on the hot path, without an allocation.
-pub(super) type Buffer = smallvec::SmallVec<[u8; 48]>;
+pub type KeyBuffer = smallvec::SmallVec<[u8; 48]>;
 
 impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
-    pub(super) const fn new(prefix: u8) -> Self {
+    pub const fn new(prefix: u8) -> Self {
         Self { prefix, types: PhantomData }
     }
 
-    pub(super) fn build_key(&self, key: &K) -> Buffer {
-        let mut bytes = Buffer::from_slice(&[self.prefix]);
+    pub fn build_key(&self, key: &K) -> KeyBuffer {
+        let mut bytes = KeyBuffer::from_slice(&[self.prefix]);
         key.write_key(&mut bytes);
         bytes
     }
 
     pub fn get(&self, store: &Store, key: &K) -> Option<V> {
         store.get(&self.build_key(key)).map(|value| decode_value(&value))
+    }
+
+    pub fn read(&self, view: &StoreView, key: &K) -> Result<Option<V>> {
+        Ok(view.get(&self.build_key(key))?.map(|value| decode_value(&value)))
     }
 
     /// See [`Store::get_since`].
@@ -49,7 +55,7 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
     }
 
     pub fn put(&self, store: &mut Store, key: &K, value: &V) {
-        let mut bytes = Buffer::new();
+        let mut bytes = KeyBuffer::new();
         value.serialize(&mut bytes).expect("a value can be encoded in memory");
         store.put(&self.build_key(key), &bytes);
     }
@@ -60,7 +66,8 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
 
     /// Returns the values of up to `limit` keys above `after`, in key order.
     pub fn list_after(&self, store: &Store, after: Option<&K>, limit: usize) -> Vec<V> {
-        let mut start = after.map_or(Buffer::from_slice(&[self.prefix]), |key| self.build_key(key));
+        let mut start =
+            after.map_or(KeyBuffer::from_slice(&[self.prefix]), |key| self.build_key(key));
         // A key followed by a zero byte is its successor.
         start.extend(after.map(|_| 0));
         let rows = store.scan(&start, &[self.prefix + 1], limit);
@@ -68,21 +75,21 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
     }
 
     /// Returns the value of the smallest key from `start` up to, but not including, `end`.
-    pub fn find_first(&self, store: &Store, start: &K, end: &K) -> Option<V> {
-        let rows = store.scan(&self.build_key(start), &self.build_key(end), 1);
-        rows.first().map(|(_, value)| decode_value(value))
+    pub fn find_first(&self, view: &StoreView, start: &K, end: &K) -> Result<Option<V>> {
+        let rows = view.scan(&self.build_key(start), &self.build_key(end), 1)?;
+        Ok(rows.first().map(|(_, value)| decode_value(value)))
     }
 }
 
 /// A key whose bytes sort as its values do.
 pub trait OrderedKey {
-    fn write_key(&self, bytes: &mut Buffer);
+    fn write_key(&self, bytes: &mut KeyBuffer);
 }
 
 macro_rules! implement_ordered_key {
     ($($key:ty: |$value:ident| $bytes:expr;)*) => {
         $(impl OrderedKey for $key {
-            fn write_key(&self, bytes: &mut Buffer) {
+            fn write_key(&self, bytes: &mut KeyBuffer) {
                 let $value = self;
                 bytes.extend_from_slice(&$bytes);
             }
@@ -102,8 +109,16 @@ implement_ordered_key! {
 }
 
 impl<A: OrderedKey, B: OrderedKey> OrderedKey for (A, B) {
-    fn write_key(&self, bytes: &mut Buffer) {
+    fn write_key(&self, bytes: &mut KeyBuffer) {
         self.0.write_key(bytes);
         self.1.write_key(bytes);
+    }
+}
+
+/// The transfer id comes first, so that one range holds every sender of an id.
+impl OrderedKey for (Address, TransferId) {
+    fn write_key(&self, bytes: &mut KeyBuffer) {
+        bytes.extend_from_slice(&self.1.0);
+        self.0.write_key(bytes);
     }
 }

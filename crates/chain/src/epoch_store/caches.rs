@@ -1,0 +1,94 @@
+//! The certified epochs that an epoch store has in memory.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use buttonwood_delivery::CertifiedExits;
+use buttonwood_messages::chain::ClientId;
+use buttonwood_protocol::Height;
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+use crate::EpochCache;
+use crate::state::LoadedEpoch;
+
+/// An epoch in memory takes about three times its witness.
+const MAX_CACHED_WITNESS_BYTES: usize = 16 << 20;
+/// About 13 MB with their logs.
+const MAX_CACHED_EXITS: usize = 64 << 10;
+/// Two slots of the fixed cadence, and a margin.
+const MAX_RECENT_AGE_MS: u64 = 25_000;
+/// Old epochs are dropped when none has been read for this long.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(3);
+
+/// The consecutive epochs of one source.
+pub type LoadedEpochs = Arc<[LoadedEpoch]>;
+type Load = OnceCell<LoadedEpochs>;
+
+pub fn find_epoch(epochs: &[LoadedEpoch], height: Height) -> Option<&LoadedEpoch> {
+    epochs.get(
+        height.0.checked_sub(epochs.first()?.1.header.height.0)?.try_into().unwrap_or(usize::MAX),
+    )
+}
+
+pub struct Caches {
+    /// Apart from `old`, so that no request evicts the epochs that fresh receipts are made from.
+    recent: EpochCache<LoadedEpoch>,
+    /// By their first height.
+    old: EpochCache<LoadedEpochs>,
+    old_read_at: Instant,
+    pub deliveries: EpochCache<CertifiedExits>,
+    /// The loads that are under way. After a failover, thousands of retries need the same few
+    /// epochs, more than a cache holds. Clients do not share a load, because it waits in the queue
+    /// of the client that started it.
+    pending_loads: BTreeMap<(ClientId, Height), Weak<Load>>,
+}
+
+impl Caches {
+    pub fn new() -> Self {
+        Self {
+            recent: EpochCache::new(MAX_CACHED_WITNESS_BYTES, |(epoch, _)| epoch.witness.len()),
+            old: EpochCache::new(MAX_CACHED_WITNESS_BYTES, |epochs| {
+                epochs.iter().map(|(epoch, _)| epoch.witness.len()).sum()
+            }),
+            old_read_at: Instant::now(),
+            deliveries: EpochCache::new(MAX_CACHED_EXITS, |exits| exits.log.get_exits().len()),
+            pending_loads: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_recent_epoch(&mut self, epoch: LoadedEpoch) {
+        let header = &epoch.1.header;
+        let min_timestamp_ms = header.timestamp_ms.saturating_sub(MAX_RECENT_AGE_MS);
+        self.recent.retain_epochs(|(_, cached)| cached.header.timestamp_ms >= min_timestamp_ms);
+        self.recent.insert_epoch(header.height, epoch);
+        let is_in_use = self.old_read_at.elapsed() < MAX_IDLE_TIME;
+        self.old.retain_epochs(|_| is_in_use);
+    }
+
+    pub fn add_old_epochs(&mut self, first_height: Height, epochs: LoadedEpochs) {
+        self.old_read_at = Instant::now();
+        self.old.insert_epoch(first_height, epochs);
+    }
+
+    pub fn get_epoch(&mut self, height: Height) -> Option<LoadedEpoch> {
+        self.recent.get_epoch(height).or_else(|| {
+            let epochs = self.old.find_epoch(|_, epochs| find_epoch(epochs, height).is_some())?;
+            self.old_read_at = Instant::now();
+            find_epoch(&epochs, height).cloned()
+        })
+    }
+
+    pub fn join_load(&mut self, client: ClientId, first_height: Height) -> Arc<Load> {
+        let loads = &mut self.pending_loads;
+        loads.get(&(client, first_height)).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if loads.len().is_power_of_two() {
+                loads.retain(|_, load| load.strong_count() > 0);
+            }
+            let load = Arc::default();
+            loads.insert((client, first_height), Arc::downgrade(&load));
+            load
+        })
+    }
+}

@@ -1,0 +1,218 @@
+//! Reads of certified epochs: recent ones from memory, and older ones from the archive, in part or
+//! rebuilt whole. Every height is above 0.
+
+use std::sync::Arc;
+
+use buttonwood_messages::ApiError;
+use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::listing::EpochSummary;
+use buttonwood_protocol::{Certificate, CertifiedEpoch, Hash, Height};
+use futures::future::try_join_all;
+
+use super::caches::find_epoch;
+use super::{EpochStore, MAX_READ_LOOKUPS};
+use crate::sequencer::lacks_retirement_proof;
+use crate::state::{
+    ArchivedSource, Epoch, EpochReader, EpochSource, ItemReader, LoadedEpoch, report_read_failure,
+};
+
+/// What it takes to locate an epoch and read its certificate.
+const LOOKUPS_PER_EPOCH: usize = 4;
+
+enum OpenEpoch {
+    Loaded(Arc<Epoch>),
+    Archived(ArchivedSource),
+}
+
+impl EpochStore {
+    /// Keeps a newly certified epoch in memory for a while.
+    pub fn add_certified(&self, epoch: Arc<Epoch>, certificate: Arc<Certificate>) {
+        self.caches.lock().add_recent_epoch((epoch, certificate));
+    }
+
+    /// Waits until the epoch at `height` is certified, and lets `read` take about `item_count` items
+    /// or proofs from it. An epoch that is in memory is read on the caller's thread.
+    pub async fn read_certified<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        height: Height,
+        item_count: usize,
+        read: impl FnOnce(&dyn EpochReader, Arc<Certificate>) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (epoch, certificate) = self.open_epoch(client, height, true).await?;
+        let certificate = self.complete_certificate(client, certificate).await?;
+        match epoch {
+            OpenEpoch::Loaded(epoch) => read(&*epoch, certificate),
+            OpenEpoch::Archived(source) => {
+                let cost = source.estimate_cost(item_count);
+                self.run_work(client, cost, move || read(&source.open()?, certificate)).await
+            }
+        }
+    }
+
+    /// Waits until the epoch at `height` is certified, and returns all of it.
+    pub async fn load_certified(
+        &self,
+        client: ClientId,
+        height: Height,
+    ) -> Result<LoadedEpoch, ApiError> {
+        let (epoch, certificate) = self.open_epoch(client, height, false).await?;
+        let OpenEpoch::Loaded(epoch) = epoch else { unreachable!("the epoch was opened whole") };
+        Ok((epoch, self.complete_certificate(client, certificate).await?))
+    }
+
+    /// Waits until the epoch at `height` is certified.
+    pub async fn load_certificate(
+        &self,
+        client: ClientId,
+        height: Height,
+    ) -> Result<Arc<Certificate>, ApiError> {
+        Ok(self.load_summary(client, height).await?.certificate)
+    }
+
+    pub async fn load_summary(
+        &self,
+        client: ClientId,
+        height: Height,
+    ) -> Result<EpochSummary, ApiError> {
+        let (epoch, certificate) = self.open_epoch(client, height, true).await?;
+        let (operation_count, witness_bytes) = match epoch {
+            OpenEpoch::Loaded(epoch) => {
+                (epoch.batch.content_hashes.len() as u32, epoch.witness.len() as u32)
+            }
+            OpenEpoch::Archived(ArchivedSource { location, .. }) => {
+                (location.operation_count, location.witness_bytes)
+            }
+        };
+        let certificate = self.complete_certificate(client, certificate).await?;
+        Ok(EpochSummary { certificate, operation_count, witness_bytes })
+    }
+
+    /// Returns the exit tree's perfect subtree of `level` that ends with the epoch at `height`.
+    pub async fn load_subtree(
+        &self,
+        client: ClientId,
+        height: Height,
+        level: usize,
+    ) -> Result<Hash, ApiError> {
+        Ok(match self.open_epoch(client, height, true).await?.0 {
+            OpenEpoch::Loaded(epoch) => epoch.executed.completed_subtrees[level],
+            OpenEpoch::Archived(source) => source.location.completed_subtrees[level],
+        })
+    }
+
+    /// Returns the certified epoch at `height`, and those after it that are stored with it. They have
+    /// no retirement proofs.
+    pub async fn read_records(
+        &self,
+        client: ClientId,
+        height: Height,
+    ) -> Result<Vec<CertifiedEpoch>, ApiError> {
+        let source = self.locate_epoch(client, height).await?;
+        let cost = source.estimate_load_cost();
+        let read = move || {
+            let mut epochs = source.read_records().map_err(report_read_failure)?;
+            epochs.retain(|epoch| epoch.certificate.header.height >= height);
+            Ok(epochs)
+        };
+        self.run_work(client, cost, read).await
+    }
+
+    /// Calls `read` on each of `items`, with the certified epoch at its height. Each epoch is read
+    /// once if `items` are sorted by height, in either direction.
+    pub async fn read_items<I: Copy + Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        client: ClientId,
+        items: &[(Height, I)],
+        read: impl Fn(&dyn ItemReader, I) -> Result<T, ApiError> + Copy + Send + 'static,
+    ) -> Result<Vec<T>, ApiError> {
+        let mut outputs = Vec::with_capacity(items.len());
+        while outputs.len() < items.len() {
+            let items = items[outputs.len()..].to_vec();
+            let groups = self.read_snapshot(client, MAX_READ_LOOKUPS, move |snapshot| {
+                let (mut groups, mut items) = (Vec::new(), &items[..]);
+                while !items.is_empty() && groups.len() < MAX_READ_LOOKUPS / LOOKUPS_PER_EPOCH {
+                    let source = snapshot.locate_epoch(items[0].0)?;
+                    let count = items.iter().take_while(|item| source.has_epoch(item.0)).count();
+                    groups.push((source, items[..count].to_vec()));
+                    items = &items[count..];
+                }
+                Ok(groups)
+            });
+            let mut reads = Vec::new();
+            for (source, items) in groups.await? {
+                let cost = source.estimate_item_cost(items.len());
+                reads.push(self.run_work(client, cost, move || source.read_items(&items, read)));
+            }
+            outputs.extend(try_join_all(reads).await?.into_iter().flatten());
+        }
+        Ok(outputs)
+    }
+
+    /// Adds the retirement proof if the certificate's key is retired.
+    pub async fn complete_certificate(
+        &self,
+        client: ClientId,
+        mut certificate: Arc<Certificate>,
+    ) -> Result<Arc<Certificate>, ApiError> {
+        if lacks_retirement_proof(&certificate.inclusion, &self.chain.context.registry.get()) {
+            let inclusion = &mut Arc::make_mut(&mut certificate).inclusion;
+            // Boxed, because this rare path would otherwise enlarge every call's future.
+            Box::pin(self.chain.complete_inclusion(client, inclusion)).await?;
+        }
+        Ok(certificate)
+    }
+
+    async fn open_epoch(
+        &self,
+        client: ClientId,
+        height: Height,
+        is_partial: bool,
+    ) -> Result<(OpenEpoch, Arc<Certificate>), ApiError> {
+        self.wait_until_certified(height).await;
+        let cached = self.caches.lock().get_epoch(height);
+        match cached {
+            Some((epoch, certificate)) => Ok((OpenEpoch::Loaded(epoch), certificate)),
+            None => Box::pin(self.open_stored_epoch(client, height, is_partial)).await,
+        }
+    }
+
+    async fn open_stored_epoch(
+        &self,
+        client: ClientId,
+        height: Height,
+        is_partial: bool,
+    ) -> Result<(OpenEpoch, Arc<Certificate>), ApiError> {
+        let source = match self.locate_epoch(client, height).await? {
+            EpochSource::Archived(source) if is_partial => {
+                let certificate = source.get_certificate().map_err(report_read_failure)?;
+                return Ok((OpenEpoch::Archived(source), certificate));
+            }
+            source => source,
+        };
+        let (first_height, cost) = (source.get_first_height(), source.estimate_load_cost());
+        let load = {
+            let mut caches = self.caches.lock();
+            if let Some((epoch, certificate)) = caches.get_epoch(height) {
+                return Ok((OpenEpoch::Loaded(epoch), certificate));
+            }
+            caches.join_load(client, first_height)
+        };
+        let epochs = load.get_or_try_init(|| async {
+            let load = move || source.load_epochs().map_err(report_read_failure);
+            let epochs = Arc::<[_]>::from(self.run_work(client, cost, load).await?);
+            self.caches.lock().add_old_epochs(first_height, epochs.clone());
+            Ok::<_, ApiError>(epochs)
+        });
+        let (epoch, certificate) = find_epoch(epochs.await?, height).expect("it was located there");
+        Ok((OpenEpoch::Loaded(epoch.clone()), certificate.clone()))
+    }
+
+    async fn locate_epoch(
+        &self,
+        client: ClientId,
+        height: Height,
+    ) -> Result<EpochSource, ApiError> {
+        self.read_snapshot(client, LOOKUPS_PER_EPOCH, move |state| state.locate_epoch(height)).await
+    }
+}

@@ -1,0 +1,139 @@
+//! [`ReadQueue`]: runs clients' reads on snapshots, off Raft's thread, and fairly by their cost.
+//!
+//! Short and long reads have a lane each, so a look-up never waits for the rebuild of an epoch. A
+//! lane runs one batch at a time: all reads together use two threads, and take the state's lock only
+//! to capture a snapshot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_runtime::{FairQueue, FairQueueLimits, Host};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::JoinSet;
+
+/// The most that a read in the short lane costs, and the cost at which a batch is full.
+const BATCH_COST: Duration = Duration::from_millis(1);
+/// In microseconds.
+const LANE_LIMITS: FairQueueLimits =
+    FairQueueLimits { per_key_cost: 5_000_000, total_cost: 10_000_000, quantum: 200 };
+
+type ReadFunction<S> = Box<dyn FnOnce(&Arc<S>) + Send>;
+
+struct Read<S> {
+    cost: Duration,
+    run: ReadFunction<S>,
+}
+
+struct Lane<S> {
+    reads: Mutex<FairQueue<ClientId, Read<S>>>,
+    has_reads: Notify,
+}
+
+pub struct ReadQueue<S> {
+    lanes: [Arc<Lane<S>>; 2],
+    _workers: JoinSet<()>,
+}
+
+impl<S: Send + Sync + 'static> ReadQueue<S> {
+    pub fn start<F: Future<Output = S> + Send + 'static>(
+        host: &Host,
+        capture_snapshot: impl Fn() -> F + Clone + Send + 'static,
+    ) -> Self {
+        let mut workers = JoinSet::new();
+        let lanes = [(); 2].map(|()| {
+            let reads = Mutex::new(FairQueue::new(LANE_LIMITS));
+            let lane = Arc::new(Lane { reads, has_reads: Notify::new() });
+            workers.spawn(lane.clone().run_batches(host.clone(), capture_snapshot.clone()));
+            lane
+        });
+        Self { lanes, _workers: workers }
+    }
+
+    /// Runs `read` on a snapshot that is captured after this call. A cancelled read does not run.
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        cost: Duration,
+        read: impl FnOnce(&Arc<S>) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (sender, receiver) = oneshot::channel();
+        let run = Box::new(move |snapshot: &Arc<S>| {
+            if !sender.is_closed() {
+                _ = sender.send(read(snapshot));
+            }
+        });
+        let lane = &self.lanes[usize::from(cost > BATCH_COST)];
+        // A refused read is dropped, which fails the receiver.
+        _ = lane.reads.lock().push(client, cost.as_micros() as u64, Read { cost, run });
+        lane.has_reads.notify_one();
+        let message = "this client has too many reads waiting at the chain";
+        receiver.await.map_err(|_| ApiError::new(ErrorCode::Overloaded, message))?
+    }
+}
+
+impl<S: Send + Sync + 'static> Lane<S> {
+    async fn run_batches<F: Future<Output = S>>(
+        self: Arc<Self>,
+        host: Host,
+        capture_snapshot: impl Fn() -> F,
+    ) {
+        loop {
+            let batch = self.take_batch();
+            if batch.is_empty() {
+                self.has_reads.notified().await;
+                continue;
+            }
+            let snapshot = Arc::new(capture_snapshot().await);
+            let run_batch = move || batch.into_iter().for_each(|read| (read.run)(&snapshot));
+            host.run_blocking(run_batch).await;
+        }
+    }
+
+    fn take_batch(&self) -> Vec<Read<S>> {
+        let (mut reads, mut batch, mut cost) = (self.reads.lock(), Vec::new(), Duration::ZERO);
+        while cost < BATCH_COST
+            && let Some((_, read)) = reads.pop()
+        {
+            cost += read.cost;
+            batch.push(read);
+        }
+        batch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_client_that_fills_a_lane_is_refused_and_delays_another_by_one_read() {
+        let queue = ReadQueue::start(&Host::real(), || async {});
+        let read_count = Arc::new(AtomicUsize::new(0));
+        let count_read = |client| {
+            let read_count = read_count.clone();
+            let count = move |_: &_| Ok(read_count.fetch_add(1, Ordering::Relaxed));
+            queue.run_read(ClientId(client), 50 * BATCH_COST, count)
+        };
+        let flood = join_all((0..101).map(|_| count_read(1)));
+        let (mut flood, preceding_count) = tokio::join!(biased; flood, count_read(2));
+        assert!(preceding_count.unwrap() <= 1);
+        assert_eq!(flood.pop().unwrap().unwrap_err().code, ErrorCode::Overloaded);
+        assert!(flood.iter().all(Result::is_ok));
+    }
+
+    #[tokio::test]
+    async fn a_short_read_finishes_while_a_long_one_runs() {
+        let queue = ReadQueue::start(&Host::real(), || async {});
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let long = queue.run_read(ClientId(1), 2 * BATCH_COST, move |_| Ok(receiver.recv()));
+        let short = queue.run_read(ClientId(1), BATCH_COST, move |_| Ok(sender.send(7)));
+        assert_eq!(tokio::join!(biased; long, short), (Ok(Ok(7)), Ok(Ok(()))));
+    }
+}

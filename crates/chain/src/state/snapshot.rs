@@ -1,0 +1,70 @@
+//! [`ChainSnapshot`]: the applied state at one height, for reads on another thread.
+
+use std::sync::Arc;
+
+use buttonwood_protocol::{Address, Certificate, ChainId, Gap, Height, Position};
+use buttonwood_storage::{RecordLocation, StorageError, StoreView};
+
+use super::{Epoch, EpochSource, State, WalletIndex, tables};
+
+pub struct ChainSnapshot {
+    pub view: StoreView,
+    pub height: Height,
+    pub token_authority: Address,
+    pub genesis_chunks: Vec<RecordLocation>,
+    pub wallet_index: Arc<WalletIndex>,
+    chain: ChainId,
+    /// The epochs whose certificates are not stored, with those that the sequencer has.
+    unstored_epochs: Vec<(Arc<Epoch>, Option<Arc<Certificate>>)>,
+}
+
+impl ChainSnapshot {
+    /// Does no IO.
+    pub fn capture(
+        State { machine, store }: &State,
+        get_certificate: impl Fn(Height) -> Option<Arc<Certificate>>,
+    ) -> Self {
+        let unstored_epochs = machine.get_unstored_epochs().iter();
+        Self {
+            view: store.get_view(),
+            height: machine.get_header().height,
+            token_authority: machine.get_token_authority(),
+            genesis_chunks: machine.get_genesis_chunks().to_vec(),
+            wallet_index: machine.get_wallet_index().clone(),
+            chain: machine.get_header().chain,
+            unstored_epochs: unstored_epochs
+                .map(|epoch| (epoch.clone(), get_certificate(epoch.get_header().height)))
+                .collect(),
+        }
+    }
+
+    /// Every uncertified epoch is among these.
+    pub fn get_unstored_epoch(
+        &self,
+        height: Height,
+    ) -> Option<&(Arc<Epoch>, Option<Arc<Certificate>>)> {
+        self.unstored_epochs.iter().find(|(epoch, _)| epoch.get_header().height == height)
+    }
+
+    pub fn locate_epoch(&self, height: Height) -> Result<EpochSource, StorageError> {
+        let certificate = self.get_unstored_epoch(height).and_then(|epoch| epoch.1.clone());
+        EpochSource::locate(&self.view, self.chain, height, certificate)
+    }
+
+    /// Returns the first certified epoch within quota that has an automatic exit to `destination`
+    /// at `from` or later.
+    pub fn find_delivery_height(
+        &self,
+        destination: ChainId,
+        from: Position,
+    ) -> Result<Option<Height>, StorageError> {
+        let (start, end) = ((destination, from), (destination, Gap::OPEN_END));
+        Ok(tables::DELIVERY_EPOCHS.find_first(&self.view, &start, &end)?.or_else(|| {
+            self.unstored_epochs.iter().find_map(|(epoch, certificate)| {
+                let is_delivered = !certificate.as_ref()?.inclusion.is_over_quota
+                    && epoch.find_last_delivery(destination)? >= from;
+                is_delivered.then_some(epoch.get_header().height)
+            })
+        }))
+    }
+}
