@@ -1,5 +1,7 @@
 //! Ed25519 keys and signatures under ZIP-215 rules, and the statements that they sign.
 
+mod wallet_verifier;
+
 use std::fmt;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -7,6 +9,7 @@ use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+pub use self::wallet_verifier::WalletVerifier;
 use crate::encoding::{Domain, hash_value};
 use crate::units::define_bytes;
 use crate::{Hash, NetworkId};

@@ -59,7 +59,9 @@ pub use genesis::{
 pub use header::{EpochHeader, ExitSummary};
 pub use hub_authorization::{HubAuthorization, HubMethod, HubNonce};
 pub use key_holder::KeyHolder;
-pub use keys::{PublicKey, SecretKey, Signature, SignatureCheck, verify_signatures};
+pub use keys::{
+    PublicKey, SecretKey, Signature, SignatureCheck, WalletVerifier, verify_signatures,
+};
 pub use ledger::{Ledger, LedgerBatch, LedgerError, LedgerState};
 pub use node_record::{
     GroupId, NodeId, NodeRecord, NodeRecordError, REPLICA_COUNT, SignedNodeRecord, is_loopback,

@@ -4,6 +4,7 @@ mod api;
 mod files;
 mod messages;
 mod proofs;
+mod signatures;
 mod storage;
 
 use crate::Target;
@@ -19,6 +20,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("witness", proofs::list_witnesses, proofs::run_witness),
     Target::new("consistent-witness", proofs::list_witnesses, proofs::run_consistent_witness),
     Target::new("receipts", proofs::list_receipts, proofs::run_receipt),
+    Target::new("signatures", signatures::list_batches, signatures::run_batch),
     Target::new("registry", proofs::list_registries, proofs::run_registry),
     Target::new("node-messages", messages::list_messages, messages::run_message),
     Target::new("handshake", messages::list_hellos, messages::run_hello),
