@@ -5,8 +5,8 @@ use buttonwood_merkle::log::MerkleLog;
 
 use crate::encoding::{Domain, hash_log_leaf, hash_value};
 use crate::{
-    Action, Address, Amount, ChainGenesis, ChainId, Hash, Operation, Payment, SignedOperation,
-    SupplyError, TokenId, TokenOperation, TokenSupply, Withdrawal,
+    Action, Address, Amount, ChainGenesis, ChainId, Hash, Operation, OperationHashes, Payment,
+    SignedOperation, SupplyError, TokenId, TokenOperation, TokenSupply, Withdrawal,
 };
 
 /// Where a ledger keeps its balances and the supplies of the chain's own tokens.
@@ -187,14 +187,22 @@ pub(crate) fn hash_ledger(operation_count: u32, root: &Hash, authorizations_hash
 
 impl LedgerBatch {
     pub fn new(operations: &[SignedOperation]) -> Self {
+        Self::from_hashes(
+            operations,
+            &Vec::from_iter(operations.iter().map(SignedOperation::compute_hashes)),
+        )
+    }
+
+    /// [`Self::new`] for a caller that has each operation's `hashes`.
+    pub fn from_hashes(operations: &[SignedOperation], hashes: &[OperationHashes]) -> Self {
+        assert_eq!(operations.len(), hashes.len(), "each operation has its hashes");
         let (mut token_operations, mut outputs) =
             (Vec::new(), Vec::with_capacity(operations.len()));
-        for signed in operations {
+        for (signed, &OperationHashes { sender, .. }) in operations.iter().zip(hashes) {
             let Operation { transfer_id, action, .. } = &signed.operation;
             if let Action::Issue { operation, .. } = action {
                 token_operations.push(*operation);
             }
-            let sender = signed.compute_sender();
             let withdrawals = signed.operation.get_outputs().iter();
             outputs.extend(withdrawals.map(|output| output.to_withdrawal(sender, *transfer_id)));
         }
@@ -204,8 +212,7 @@ impl LedgerBatch {
         for (exit_index, (_, output_index)) in (0..).zip(&order) {
             exit_indexes[*output_index] = exit_index;
         }
-        let content_hashes =
-            Vec::from_iter(operations.iter().map(SignedOperation::compute_content_hash));
+        let content_hashes = Vec::from_iter(hashes.iter().map(|hashes| hashes.content_hash));
         let authorizations = Vec::from_iter(
             operations.iter().map(|signed| (signed.operation.valid_until_ms, &signed.signature)),
         );

@@ -68,7 +68,7 @@ pub use node_record::{
     list_replicas,
 };
 pub use nullifier_set::{Gap, NullifierSet};
-pub use operation::{Action, Operation, OperationError, Output, SignedOperation};
+pub use operation::{Action, Operation, OperationError, OperationHashes, Output, SignedOperation};
 pub use receipt::{
     ClaimReceipt, EpochTransfers, OperationInclusion, OperationReceipt, ReceiptError, TransferKind,
 };

@@ -47,6 +47,13 @@ pub struct SignedOperation {
     pub signature: Signature,
 }
 
+/// The hashes of a signed operation that several steps need.
+#[derive(Clone, Copy, Debug)]
+pub struct OperationHashes {
+    pub sender: Address,
+    pub content_hash: Hash,
+}
+
 /// Why an operation is invalid whatever the balances are.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OperationError {
@@ -75,7 +82,8 @@ impl Output {
 impl Operation {
     pub fn sign(self, network: NetworkId, wallet_key: &SecretKey) -> SignedOperation {
         let signer = WalletKey::Ed25519(wallet_key.get_public_key());
-        let signature = wallet_key.sign(self.build_statement(&signer, network));
+        let signature =
+            wallet_key.sign(self.build_statement(&self.compute_content_hash(&signer), network));
         SignedOperation { signer, operation: self, signature }
     }
 
@@ -83,8 +91,8 @@ impl Operation {
         hash_value(Domain::Operation, &(signer, self.chain, self.transfer_id, &self.action))
     }
 
-    fn build_statement(&self, signer: &WalletKey, network: NetworkId) -> Statement {
-        let signed = (self.compute_content_hash(signer), self.valid_until_ms);
+    fn build_statement(&self, content_hash: &Hash, network: NetworkId) -> Statement {
+        let signed = (content_hash, self.valid_until_ms);
         Statement::new(Domain::Authorization, network, &hash_value(Domain::Authorization, &signed))
     }
 
@@ -136,8 +144,17 @@ impl SignedOperation {
         self.operation.compute_content_hash(&self.signer)
     }
 
+    pub fn compute_hashes(&self) -> OperationHashes {
+        OperationHashes { sender: self.compute_sender(), content_hash: self.compute_content_hash() }
+    }
+
     pub fn build_check(&self, network: NetworkId) -> SignatureCheck {
+        self.build_check_from_hash(network, &self.compute_content_hash())
+    }
+
+    /// [`Self::build_check`] for a caller that has the operation's `content_hash`.
+    pub fn build_check_from_hash(&self, network: NetworkId, content_hash: &Hash) -> SignatureCheck {
         let WalletKey::Ed25519(key) = self.signer;
-        self.operation.build_statement(&self.signer, network).to_check(key, self.signature)
+        self.operation.build_statement(content_hash, network).to_check(key, self.signature)
     }
 }

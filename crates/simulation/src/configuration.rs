@@ -89,6 +89,7 @@ fn draw_chain_settings(random: &mut Random) -> ChainSettings {
     ChainSettings {
         epoch_cadence: if is_fixed { EpochCadence::Fixed } else { EpochCadence::Adaptive },
         min_epoch_interval_ms: choose(random, &[10, 100, 100, 400]),
+        seal_delay_ms: ChainSettings::default().seal_delay_ms,
         max_epoch_bytes: 1 << 20,
         replication: draw_replication_settings(random),
     }

@@ -4,21 +4,39 @@
 //! together would delay each step of a heartbeat until the leader steps down, and their retries would
 //! depose the next one too.
 
+use buttonwood_runtime::RateLimiter;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 /// The calls that pass before every other ready task has been polled.
 const MAX_CALLS_PER_ROUND: usize = 64;
+/// Yielding costs a system call, and calls at this rate are no crowd, so they pass at once.
+const UNGATED_CALLS_PER_SECOND: u64 = 2_000;
+const UNGATED_CALL_BURST: u64 = 32;
 
-pub struct CallGate(Semaphore);
+pub struct CallGate {
+    turns: Semaphore,
+    ungated_calls: Mutex<RateLimiter>,
+}
 
 impl CallGate {
     pub fn new() -> Self {
-        Self(Semaphore::new(MAX_CALLS_PER_ROUND))
+        let ungated_calls =
+            RateLimiter::new(UNGATED_CALLS_PER_SECOND, UNGATED_CALL_BURST, Instant::now());
+        Self {
+            turns: Semaphore::new(MAX_CALLS_PER_ROUND),
+            ungated_calls: Mutex::new(ungated_calls),
+        }
     }
 
     /// Returns in the order of the calls.
     pub async fn wait_for_turn(&self) {
-        let _permit = self.0.acquire().await;
+        let is_idle = self.turns.available_permits() == MAX_CALLS_PER_ROUND;
+        if is_idle && self.ungated_calls.lock().try_take(1, Instant::now()) {
+            return;
+        }
+        let _permit = self.turns.acquire().await;
         tokio::task::yield_now().await;
     }
 }

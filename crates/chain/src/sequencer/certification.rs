@@ -5,16 +5,9 @@ use std::sync::Arc;
 
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
-use buttonwood_protocol::{
-    Certificate, ChainId, CheckpointInclusion, EpochHeader, Height, Registry,
-};
+use buttonwood_protocol::{Certificate, CheckpointInclusion, EpochHeader, Height};
 
 use crate::state::Epoch;
-
-/// The most committed epochs without a certificate. Each entry stores every known certificate, so
-/// this also bounds `height - stored_height`.
-pub const MAX_UNCERTIFIED_EPOCHS: usize = 16;
-const _: () = assert!(MAX_UNCERTIFIED_EPOCHS as u64 <= MAX_UNSTORED_EPOCHS);
 
 pub struct Certification {
     /// The latest certified header, or the first header.
@@ -23,7 +16,6 @@ pub struct Certification {
     certificates: VecDeque<Arc<Certificate>>,
     /// The committed epochs above `certified_header`, in order.
     uncertified: VecDeque<Arc<Epoch>>,
-    stored_height: Height,
     /// No sequencer of this or an earlier term has sent a higher header to the aggregator. So the
     /// aggregator's height is from the certified height to this one.
     pub submitted_height: Height,
@@ -38,7 +30,6 @@ impl Certification {
         quota: QuotaLevel,
     ) -> Self {
         Self {
-            stored_height: stored_header.height,
             submitted_height: Height(stored_header.height.0 + unstored.len() as u64),
             certified_header: stored_header,
             certificates: VecDeque::new(),
@@ -63,19 +54,6 @@ impl Certification {
         self.uncertified.back().map_or(&self.certified_header, |epoch| epoch.get_header())
     }
 
-    pub fn is_pipeline_full(&self) -> bool {
-        self.uncertified.len() >= MAX_UNCERTIFIED_EPOCHS
-    }
-
-    /// Returns how many more exits are certain to be within quota. It counts no refill since the
-    /// aggregator's last answer, so no clock of this chain matters.
-    pub fn get_available_exits(&self, registry: &Registry, chain: ChainId) -> u64 {
-        let limit = registry.compute_bucket_limit(chain, self.quota.registry_version);
-        let uncertified =
-            self.uncertified.iter().map(|epoch| u64::from(epoch.get_header().exit_count));
-        self.quota.available_exits.min(limit).saturating_sub(uncertified.sum())
-    }
-
     /// Returns the certificate at `height` if it is among the latest.
     pub fn get_certificate(&self, height: Height) -> Option<&Arc<Certificate>> {
         let offset = height.0.checked_sub(self.certificates.front()?.header.height.0)?;
@@ -89,15 +67,13 @@ impl Certification {
 
     /// Lists what the next entry has to store.
     pub fn list_unstored_inclusions(&self) -> Vec<CheckpointInclusion> {
-        let unstored = self
-            .certificates
-            .iter()
-            .filter(|certificate| certificate.header.height > self.stored_height);
+        let unstored = self.certificates.iter().filter(|certificate| {
+            certificate.header.height > self.get_committed_header().stored_height
+        });
         unstored.map(|certificate| certificate.inclusion.clone()).collect()
     }
 
     pub fn add_committed(&mut self, epoch: Arc<Epoch>) {
-        self.stored_height = epoch.get_header().stored_height;
         self.uncertified.push_back(epoch);
     }
 

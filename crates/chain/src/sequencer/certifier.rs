@@ -17,6 +17,7 @@ use tokio::sync::broadcast;
 use super::abandonment::abandon_forged_epochs;
 use super::attester::{Attester, Refusal};
 use super::confirmed_time::ConfirmedTime;
+use super::core::Event;
 use super::{Chain, Interruption, Progress, Sequencer};
 
 /// A second call lets a new header leave while the first waits for a distant aggregator.
@@ -136,12 +137,16 @@ async fn record_certifications(
         let certified_height = certification.get_certified_height();
         *sequencer.chain.progress.lock() = Progress { certified_height, problem: None };
     });
+    let certificates = Vec::from_iter(epochs.iter().map(|(_, certificate)| certificate.clone()));
     for (epoch, certificate) in epochs {
         sequencer.chain.metrics.record_certificate(&epoch, &certificate);
         sequencer.epochs.add_certified(epoch.clone(), certificate.clone());
         if !epoch.executed.exits.is_empty() {
             let _ = certified.send(CertifiedExits { certificate, log: epoch.load_exit_log() });
         }
+    }
+    if !certificates.is_empty() {
+        sequencer.shell.handle_event(Event::Certified(certificates, reply.quota));
     }
     sequencer.chain.context.registry.fetch_version(reply.quota.registry_version).await;
 }

@@ -25,7 +25,6 @@ impl ClaimSink for Sequencer {
         path: DeliveryPath,
         report: Box<dyn FnOnce(DeliveryOutcome) + Send>,
     ) {
-        self.intake
-            .push_delivery(ClaimJob { bundle, origin: ClaimOrigin::Relayer { path, report } });
+        self.submit_delivery(ClaimJob { bundle, origin: ClaimOrigin::Relayer { path, report } });
     }
 }

@@ -1,50 +1,56 @@
-//! The units of work that pass from the intake to the draft, and how each is answered.
+//! The units of work that pass from the intake to the draft, and their replies.
 
 use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, DeliveryPath};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_protocol::{Address, ClaimBundle, Height, SignedOperation, VerifiedClaims};
-use buttonwood_storage::StoreSnapshot;
+use buttonwood_protocol::{
+    ClaimBundle, Height, OperationHashes, SignedOperation, TransferId, VerifiedClaims,
+};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
-use crate::state::tables::ItemLocation;
+use crate::state::tables::{ItemLocation, OperationKey};
 
-/// Dropping a job, or its answer, leaves a client with a retriable error.
+/// Dropping a job, or its reply, leaves a client with a retriable error.
 #[allow(clippy::large_enum_variant, reason = "claims are the common case")]
-pub enum Job<B = ClaimBundle> {
-    Operations(OperationJob),
+pub enum Job<O = SignedOperation, B = ClaimBundle> {
+    Operations(OperationJob<O>),
     Claims(ClaimJob<B>),
 }
 
 /// A job whose signatures or proofs have been checked.
-pub type VerifiedJob = Job<VerifiedClaims>;
+pub type VerifiedJob = Job<CheckedOperation, VerifiedClaims>;
+pub type CheckedOperation = Result<VerifiedOperation, ApiError>;
 
-/// An operation with its signer's address, which every later step needs and which costs a hash.
-pub struct QueuedOperation {
-    pub sender: Address,
+pub struct VerifiedOperation {
     pub signed: SignedOperation,
+    pub hashes: OperationHashes,
+    /// Where the applied state has its transfer id. Each execution task looks that up first.
+    pub applied_location: Option<ItemLocation>,
 }
 
-pub struct OperationJob {
+pub struct OperationJob<O = SignedOperation> {
     pub client: ClientId,
-    /// The operations that are not yet decided. An error stands for one that failed a check.
-    pub operations: std::vec::IntoIter<Result<QueuedOperation, ApiError>>,
-    /// A flush that holds none of the operations' transfer ids.
-    pub absent_from: Option<StoreSnapshot>,
+    pub received_at: Instant,
+    /// The operations that are not yet decided.
+    pub operations: std::vec::IntoIter<O>,
     pub decisions: OperationDecisions,
-    pub reply: oneshot::Sender<OperationDecisions>,
+    pub reply: ReplySender<OperationDecisions>,
 }
 
 #[derive(Default)]
 pub struct OperationDecisions {
-    /// For each operation, the committed one that has its transfer id, or why there is none.
-    pub results: Vec<Result<ItemLocation, ApiError>>,
+    /// For each operation, the executed one that has its transfer id, or why there is none.
+    pub results: Vec<Result<(ItemLocation, SubmittedContent), ApiError>>,
     /// The results may be reported once this height is certified. For a refusal by the ledger, that
-    /// proves that it was decided on the chain's real state.
+    /// proves that it was decided on the chain's real state, and is recorded.
     pub required_height: Height,
     /// How many of the operations were executed for the first time.
     pub executed_count: usize,
 }
+
+/// Tells a repeat from a conflict.
+pub type SubmittedContent = (TransferId, OperationHashes);
 
 pub struct ClaimJob<B = ClaimBundle> {
     pub bundle: B,
@@ -52,7 +58,7 @@ pub struct ClaimJob<B = ClaimBundle> {
 }
 
 pub enum ClaimOrigin {
-    Client(oneshot::Sender<Result<ClaimDecisions, ApiError>>),
+    Client(ReplySender<ClaimDecisions>),
     Relayer { path: DeliveryPath, report: Box<dyn FnOnce(DeliveryOutcome) + Send> },
 }
 
@@ -63,41 +69,43 @@ pub struct ClaimDecisions {
     pub credited_count: usize,
 }
 
-impl From<SignedOperation> for QueuedOperation {
-    fn from(signed: SignedOperation) -> Self {
-        Self { sender: signed.compute_sender(), signed }
+type ReplySender<T> = oneshot::Sender<Result<T, ApiError>>;
+pub type ReplyReceiver<T> = oneshot::Receiver<Result<T, ApiError>>;
+
+/// A job's result, which may depend on an epoch that is not committed yet.
+pub enum PendingReply {
+    Operations(ReplySender<OperationDecisions>, Result<OperationDecisions, ApiError>),
+    Claims(ClaimOrigin, Result<ClaimDecisions, ApiError>),
+}
+
+impl VerifiedOperation {
+    pub fn get_key(&self) -> OperationKey {
+        (self.hashes.sender, self.signed.operation.transfer_id)
     }
 }
 
 impl OperationJob {
     pub fn new(
         client: ClientId,
-        operations: Vec<Result<QueuedOperation, ApiError>>,
-    ) -> (Self, oneshot::Receiver<OperationDecisions>) {
+        operations: Vec<SignedOperation>,
+        received_at: Instant,
+    ) -> (Self, ReplyReceiver<OperationDecisions>) {
         let (reply, receiver) = oneshot::channel();
-        let decisions = OperationDecisions::default();
-        (
-            Self {
-                client,
-                operations: operations.into_iter(),
-                absent_from: None,
-                decisions,
-                reply,
-            },
-            receiver,
-        )
-    }
-
-    pub fn send_answer(self) {
-        let _ = self.reply.send(self.decisions);
+        let (operations, decisions) = (operations.into_iter(), OperationDecisions::default());
+        (Self { client, received_at, operations, decisions, reply }, receiver)
     }
 }
 
-impl ClaimOrigin {
-    pub fn send_answer(self, answer: Result<ClaimDecisions, ApiError>) {
+impl PendingReply {
+    pub fn is_for_relayer(&self) -> bool {
+        matches!(self, Self::Claims(ClaimOrigin::Relayer { .. }, _))
+    }
+
+    pub fn send(self) {
         match self {
-            Self::Client(reply) => drop(reply.send(answer)),
-            Self::Relayer { report, .. } => report(match answer {
+            Self::Operations(reply, result) => drop(reply.send(result)),
+            Self::Claims(ClaimOrigin::Client(reply), result) => drop(reply.send(result)),
+            Self::Claims(ClaimOrigin::Relayer { report, .. }, result) => report(match result {
                 Ok(ClaimDecisions { credited_count, .. }) => {
                     DeliveryOutcome::Committed { credited_count }
                 }
@@ -113,21 +121,27 @@ impl Job {
     pub fn get_cost(&self) -> u64 {
         match self {
             Self::Operations(job) => {
-                let operations = job.operations.as_slice().iter().flatten();
-                operations
-                    .map(|queued| queued.signed.operation.get_outputs().len().max(1) as u64)
-                    .sum()
+                let operations = job.operations.as_slice().iter();
+                let costs = operations.map(|signed| signed.operation.get_outputs().len().max(1));
+                costs.sum::<usize>().max(1) as u64
             }
             Self::Claims(job) => job.bundle.exits.len() as u64 + BUNDLE_CREDIT_OVERHEAD,
         }
     }
 
-    /// Returns whether the client has stopped waiting for the answer.
+    /// Returns whether the client has stopped waiting for the reply.
     pub fn is_abandoned(&self) -> bool {
         match self {
             Self::Operations(job) => job.reply.is_closed(),
             Self::Claims(ClaimJob { origin: ClaimOrigin::Client(reply), .. }) => reply.is_closed(),
             Self::Claims(_) => false,
+        }
+    }
+
+    pub fn into_refusal(self, error: ApiError) -> PendingReply {
+        match self {
+            Self::Operations(job) => PendingReply::Operations(job.reply, Err(error)),
+            Self::Claims(job) => PendingReply::Claims(job.origin, Err(error)),
         }
     }
 }

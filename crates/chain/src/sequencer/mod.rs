@@ -1,7 +1,8 @@
 //! The sequencer: what a replica runs for one term of leadership.
 //!
-//! A request passes the fair [`intake`] queues and the [`verifier`], and joins the [`draft`] epoch.
-//! The [`sealer`] commits the draft, and the [`certifier`] gets it checked and certified. Nothing
+//! The pure [`core`] decides. A job passes its fair queues, the [`verifier`] and the [`execution`], and
+//! its epoch becomes a [`proposal`]. The [`shell`] runs those stages and commits each epoch, and the
+//! [`certifier`] gets it checked and certified. Nothing
 //! here outlives the term, so a request is either in a committed epoch or nowhere.
 
 mod abandonment;
@@ -10,25 +11,20 @@ mod call_gate;
 mod certification;
 mod certifier;
 mod chain;
-mod claim_budget;
-mod claim_selection;
 mod confirmed_time;
+mod core;
 mod delivery_ports;
-mod draft;
-mod intake;
+mod execution;
 mod job;
 mod lost_history;
-mod prefetch;
+mod proposal;
 mod recovery;
-mod refusal_table;
 mod retirement;
-mod schedule;
-mod sealer;
+mod shell;
 mod time_renewal;
 mod verifier;
 mod waste_limiter;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use buttonwood_delivery::run_subscriber;
@@ -36,25 +32,22 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Height, VersionedPolicy};
 use buttonwood_replication::NotLeader;
-use buttonwood_storage::StoreSnapshot;
 pub use certification::Certification;
 pub use chain::{Chain, Progress};
-pub use claim_selection::find_policy_hold;
-pub use draft::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES};
+pub use execution::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES, find_policy_hold};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 pub use job::{ClaimJob, ClaimOrigin, Job, OperationJob};
 use parking_lot::Mutex;
 pub use retirement::lacks_retirement_proof;
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{broadcast, watch};
 
 use self::call_gate::CallGate;
-use self::certification::MAX_UNCERTIFIED_EPOCHS;
 use self::confirmed_time::ConfirmedTime;
-use self::intake::Intake;
+use self::core::{Event, MAX_UNCERTIFIED_EPOCHS};
+use self::shell::Shell;
 use self::waste_limiter::WasteLimiter;
 use crate::epoch_store::EpochStore;
-
-/// The most verified chunks that wait for the draft. Beyond it, requests wait in the fair queues.
-const MAX_VERIFIED_CHUNKS: usize = 32;
 
 /// Why a sequencer stops.
 #[derive(Debug, thiserror::Error)]
@@ -89,9 +82,7 @@ pub struct Sequencer {
     time: Mutex<ConfirmedTime>,
     /// Held while the aggregator is asked for the time.
     time_renewal: tokio::sync::Mutex<()>,
-    intake: Intake,
-    /// The store's last flush when the draft was last filled. It is read without the state's lock.
-    flushed: Mutex<Option<StoreSnapshot>>,
+    shell: Shell,
 }
 
 impl Sequencer {
@@ -99,10 +90,12 @@ impl Sequencer {
     pub async fn recover(chain: Arc<Chain>) -> Result<Arc<Self>, Interruption> {
         let (certification, time) = recovery::recover_certification(&chain).await?;
         let policy = chain.replica.lock_state().await.machine.watch_policy();
+        let shell = Shell::new(&chain, &certification).await;
         let inherited_height = certification.get_committed_height();
         let (certification, refusal) =
             (watch::Sender::new(certification), watch::Sender::default());
         Ok(Arc::new(Self {
+            shell,
             policy,
             inherited_height,
             epochs: EpochStore::start(
@@ -116,30 +109,24 @@ impl Sequencer {
             refusal,
             time: Mutex::new(time),
             time_renewal: Default::default(),
-            intake: Intake::new(),
-            flushed: Mutex::default(),
             chain,
         }))
     }
 
     pub async fn run(self: &Arc<Self>) -> Interruption {
-        let (verified_sender, verified) = mpsc::channel(MAX_VERIFIED_CHUNKS);
         let (certified_sender, certified) = broadcast::channel(2 * MAX_UNCERTIFIED_EPOCHS);
-        let publisher = &self.chain.publisher;
-        let helpers = async {
-            tokio::join!(
-                verifier::run_verifier(self, verified_sender),
-                publisher.serve(self.epochs.clone(), certified),
-                self.subscribe_under_policy(),
-            );
-            std::future::pending::<Infallible>().await
-        };
-        let Err(interruption) = tokio::select! {
-            biased;
-            result = certifier::run_certifier(self, certified_sender) => result,
-            result = sealer::run_sealer(self, verified) => result,
-            never = helpers => match never {},
-        };
+        // Unlike `select!`, this polls only the part that was woken.
+        let mut parts = FuturesUnordered::from_iter([
+            certifier::run_certifier(self, certified_sender).boxed(),
+            shell::run_shell(self).boxed(),
+            self.chain
+                .publisher
+                .serve(self.epochs.clone(), certified)
+                .then(|_| std::future::pending())
+                .boxed(),
+            self.subscribe_under_policy().then(|()| std::future::pending()).boxed(),
+        ]);
+        let Err(interruption) = parts.select_next_some().await;
         interruption
     }
 
@@ -173,7 +160,7 @@ impl Sequencer {
     /// Queues a client's job, or says why the chain takes none now.
     pub fn submit_job(&self, client: ClientId, job: Job) -> Result<(), ApiError> {
         let id = self.chain.id;
-        if self.certification.borrow().is_pipeline_full() {
+        if self.shell.is_pipeline_full() {
             let message = format!("chain {id} has {MAX_UNCERTIFIED_EPOCHS} uncertified epochs");
             return Err(match &self.chain.progress.lock().problem {
                 Some(problem) => {
@@ -182,14 +169,12 @@ impl Sequencer {
                 None => ApiError::new(ErrorCode::Overloaded, message),
             });
         }
-        let cause = if !self.waste_limiter.lock().admits_client(client, tokio::time::Instant::now())
-        {
-            "has sent too many invalid or repeated requests to"
-        } else if !self.intake.push_request(client, job) {
-            "has filled its queue at"
-        } else {
-            return Ok(());
-        };
-        Err(ApiError::new(ErrorCode::Overloaded, format!("this client {cause} chain {id}")))
+        if !self.waste_limiter.lock().admits_client(client, tokio::time::Instant::now()) {
+            let message =
+                format!("this client has sent too many invalid or repeated requests to chain {id}");
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        self.shell.handle_event(Event::Requested(client, job));
+        Ok(())
     }
 }

@@ -24,7 +24,6 @@ use crate::state::tables::{self, ItemLocation};
 
 /// A call with up to this many items reads each from its archived epoch without rebuilding that.
 const MAX_PARTIAL_READS: usize = 8;
-const CONTENT_HASH_COST: Duration = Duration::from_micros(1);
 const RECEIPT_COST: Duration = Duration::from_micros(2);
 
 type BuildReceipt<I, R> = fn(&dyn EpochReader, Arc<Certificate>, u32, I) -> Result<R, ApiError>;
@@ -50,38 +49,19 @@ impl Call<'_> {
             operations.iter().map(|signed| signed.operation.get_outputs().len()).sum();
         check_length("outputs", output_count, MAX_BATCH_OUTPUTS)?;
         self.fetch_destinations(&operations).await?;
-        let (chain, client) = (self.sequencer.chain.id, self.client);
-        let cost = CONTENT_HASH_COST * operations.len() as u32;
-        let host = self.sequencer.chain.context.get_host();
-        let prepared = host.run_computation(cost, move || {
-            let identities = Vec::from_iter(operations.iter().map(|signed| {
-                (signed.signer, signed.operation.transfer_id, signed.compute_content_hash())
-            }));
-            let validated = operations.into_iter().map(|signed| {
-                // The registry can grow, so the draft decides about unknown destinations.
-                signed.operation.validate(chain, u32::MAX)?;
-                Ok(signed.into())
-            });
-            (identities, OperationJob::new(client, validated.collect()))
-        });
-        let (identities, (job, decisions)) = prepared.await;
         self.sequencer.renew_time().await;
+        let (job, decisions) = OperationJob::new(self.client, operations, received_at);
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
-        let decisions = decisions.await.map_err(report_dropped_job)?;
-        self.charge_waste(identities.len(), decisions.executed_count);
-        if decisions.executed_count > 0 {
-            let monitor = &self.sequencer.chain.metrics.delivery;
-            monitor.record_operation(decisions.required_height, received_at);
-        }
+        let decisions = decisions.await.map_err(report_dropped_job)??;
+        self.charge_waste(decisions.results.len(), decisions.executed_count);
 
         self.sequencer.wait_until_certified(decisions.required_height).await;
-        let items = decisions.results.into_iter().zip(identities);
-        let items = items.map(|(decision, identity)| Ok((decision?, identity))).collect();
-        self.build_receipts(items, |epoch, certificate, index, (signer, transfer_id, content_hash)| {
-            if epoch.get_content_hash(index)? == content_hash {
+        self.sequencer.call_gate.wait_for_turn().await;
+        self.build_receipts(decisions.results, |epoch, certificate, index, (transfer_id, hashes)| {
+            if epoch.get_content_hash(index)? == hashes.content_hash {
                 return epoch.build_operation_receipt(index, certificate);
             }
-            let (sender, height) = (signer.compute_address(), certificate.header.height);
+            let (sender, height) = (hashes.sender, certificate.header.height);
             let message = format!(
                 "wallet {sender} used transfer id {transfer_id} for other contents at height {height}"
             );
@@ -125,6 +105,7 @@ impl Call<'_> {
         self.charge_waste(exits.len().max(1), credited_count);
 
         let decisions = decisions?.results;
+        self.sequencer.call_gate.wait_for_turn().await;
         let locations = self.epochs.read_snapshot(self.client, exits.len(), move |state| {
             let mut locations = Vec::with_capacity(exits.len());
             for (decision, exit) in decisions.into_iter().zip(exits) {

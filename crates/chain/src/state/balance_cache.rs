@@ -100,7 +100,8 @@ impl BalanceCache {
     }
 
     /// Returns whether no look-up reads the store.
-    pub fn is_complete(&self) -> bool {
+    #[cfg(test)]
+    fn is_complete(&self) -> bool {
         self.shards.iter().all(|shard| shard.first_unloaded_key.is_none())
     }
 
@@ -134,18 +135,21 @@ impl BalanceCache {
         (self.miss_count * ROWS_PER_MISS).min(MAX_ROWS_PER_SHARD_LOAD << SHARD_BITS).min(room)
     }
 
-    pub fn is_full(&self) -> bool {
-        self.count_entries() >= self.limit.get_entry_limit()
-    }
-
-    /// Loads further rows, or empties a full cache. Only then must `store` have every change that
-    /// was set.
-    pub fn load_rows(&mut self, store: &Store) {
-        if self.is_full() {
+    /// Loads further rows. A full cache keeps only the `unapplied` writes, which are those that `store`
+    /// lacks, oldest first.
+    pub fn load_rows(
+        &mut self,
+        store: &Store,
+        unapplied: impl IntoIterator<Item = (Key, Amount)>,
+        now: Instant,
+    ) {
+        self.limit.update_limit(now);
+        if self.count_entries() >= self.limit.get_entry_limit() {
             *self = Self::new(self.limit);
+            for (key, amount) in unapplied {
+                self.shards[get_shard_index(key)].balances.insert(key, amount);
+            }
         }
-        // This follows the check above, whose result the caller has predicted with `is_full`.
-        self.limit.update_limit(Instant::now());
         let (cost, row_count) = (self.estimate_load_cost(), self.count_due_rows());
         self.miss_count = 0;
         let unloaded = self.shards.iter_mut().filter(|shard| shard.first_unloaded_key.is_some());
@@ -190,7 +194,7 @@ mod tests {
             let (mut cache, mut has_emptied) = (BalanceCache::new(limit), false);
             for _ in 0..1_000 {
                 let entry_count = cache.count_entries();
-                cache.load_rows(&store);
+                cache.load_rows(&store, [], Instant::now());
                 has_emptied |= cache.count_entries() < entry_count;
                 let key = draw_key(&mut random);
                 let amount = expected.entry(key).or_default();

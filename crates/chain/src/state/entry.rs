@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    ChainId, CheckpointClaims, CheckpointInclusion, Hash, Position, RegistryVersion,
+    ChainId, CheckpointClaims, CheckpointInclusion, Hash, Height, Position, RegistryVersion,
     SignedOperation, VersionedPolicy, encode,
 };
 use bytes::Bytes;
@@ -20,10 +20,7 @@ pub enum Command {
     Epoch(EpochEntry),
     /// A no-op unless its version follows the current one.
     SetPolicy(VersionedPolicy),
-    SealedEpoch {
-        entry: EpochEntry,
-        refusals: RefusalChanges,
-    },
+    SealedEpoch(SealedEpoch),
     Abandon(Abandonment),
     Rewind(Rewind),
 }
@@ -41,6 +38,31 @@ impl Command {
     pub fn read_uncompressed_size(compressed: &[u8]) -> usize {
         uncompressed_size(compressed).expect(IS_COMPRESSED).0
     }
+}
+
+/// Drawn at random for each sequencer. A term would not do, because a sequencer can restart in one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RunId(pub u64);
+
+/// The consecutive epochs of one sequencer.
+#[derive(Clone, Copy, Debug)]
+pub struct SequencerRun {
+    pub id: RunId,
+    /// Of the header on which its first epoch builds.
+    pub base_hash: Hash,
+}
+
+/// An epoch that names its parent by run and height, because the parent's header exists only once
+/// that is applied. It is a no-op on any other parent, as its successors then are.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SealedEpoch {
+    pub run: RunId,
+    pub height: Height,
+    /// The height of the last certificate that this or an earlier entry stores.
+    pub stored_height: Height,
+    /// Its `parent_hash` is the run's `base_hash`.
+    pub entry: EpochEntry,
+    pub refusals: RefusalChanges,
 }
 
 /// All that a replica needs to build the same header and witness as every other.

@@ -1,10 +1,12 @@
 //! The wallet ledger's state: the changes of one epoch, first as a draft and then in its entry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Address, Amount, LedgerState, TokenId, TokenSupply};
+use buttonwood_protocol::{Address, Amount, Height, LedgerState, TokenId, TokenSupply};
 use buttonwood_storage::Store;
+use tokio::time::Instant;
 
 use super::BalanceCache;
 use super::tables::{BALANCES, SUPPLIES};
@@ -31,35 +33,57 @@ impl LedgerChanges {
     }
 }
 
-/// Changes that are kept apart from the store.
+/// One epoch's writes.
 #[derive(Default)]
-pub struct DraftLedger {
-    /// Every write, oldest first. `cache` has them too.
+pub struct LedgerWrites {
+    /// Oldest first.
     balances: Vec<((Address, TokenId), Amount)>,
     supplies: BTreeMap<u32, TokenSupply>,
+}
+
+impl LedgerWrites {
+    pub fn to_changes(&self) -> LedgerChanges {
+        // The sort is stable, so each key's last write comes first.
+        let mut balances = Vec::from_iter(self.balances.iter().rev().copied());
+        balances.sort_by_key(|(key, _)| *key);
+        balances.dedup_by_key(|(key, _)| *key);
+        LedgerChanges { balances, supplies: self.supplies.clone().into_iter().collect() }
+    }
+}
+
+/// The writes that the store lacks: those of the draft, and of the sealed epochs before it.
+#[derive(Default)]
+pub struct DraftLedger {
+    writes: LedgerWrites,
+    unapplied: VecDeque<(Height, Arc<LedgerWrites>)>,
+    /// It has every balance in `unapplied` and `writes`.
     pub cache: BalanceCache,
 }
 
 impl DraftLedger {
-    /// Starts without changes. `cache` has every change that `store` lacks.
-    pub fn new(mut cache: BalanceCache, store: &Store) -> Self {
-        cache.load_rows(store);
-        Self { cache, ..Self::default() }
+    /// Continues over a `store` that has the epochs up to `applied_height`.
+    pub fn advance_base(&mut self, store: &Store, applied_height: Height, now: Instant) {
+        self.unapplied.retain(|(height, _)| *height > applied_height);
+        if self.writes.balances.is_empty() {
+            let unapplied = self.unapplied.iter().flat_map(|(_, writes)| &writes.balances);
+            self.cache.load_rows(store, unapplied.copied(), now);
+        }
     }
 
-    /// Returns the ledger state that `store` has with these changes.
+    /// Returns the ledger state that `store` has with these writes.
     pub fn overlay_store<'a>(&'a mut self, store: &'a Store) -> impl LedgerState {
         Overlay { changes: self, store }
     }
 
-    /// Also returns the cache, as it is once the changes are applied.
-    pub fn into_changes(self) -> (LedgerChanges, BalanceCache) {
-        let Self { mut balances, supplies, cache } = self;
-        // The sort is stable, so each key's last write comes first.
-        balances.reverse();
-        balances.sort_by_key(|(key, _)| *key);
-        balances.dedup_by_key(|(key, _)| *key);
-        (LedgerChanges { balances, supplies: supplies.into_iter().collect() }, cache)
+    /// Ends the draft's writes, as those of the epoch at `height`.
+    pub fn seal_writes(&mut self, height: Height) -> Arc<LedgerWrites> {
+        let writes = Arc::new(std::mem::take(&mut self.writes));
+        self.unapplied.push_back((height, writes.clone()));
+        writes
+    }
+
+    pub fn into_changes(self) -> LedgerChanges {
+        self.writes.to_changes()
     }
 }
 
@@ -74,15 +98,19 @@ impl LedgerState for Overlay<'_> {
     }
 
     fn set_balance(&mut self, wallet: Address, token: TokenId, amount: Amount) {
-        self.changes.balances.push(((wallet, token), amount));
+        self.changes.writes.balances.push(((wallet, token), amount));
         self.changes.cache.set_balance((wallet, token), amount);
     }
 
     fn get_supply(&mut self, index: u32) -> Option<TokenSupply> {
-        self.changes.supplies.get(&index).copied().or_else(|| SUPPLIES.get(self.store, &index))
+        let sealed = self.changes.unapplied.iter().rev().map(|(_, writes)| &**writes);
+        let mut layers = [&self.changes.writes].into_iter().chain(sealed);
+        layers
+            .find_map(|writes| writes.supplies.get(&index).copied())
+            .or_else(|| SUPPLIES.get(self.store, &index))
     }
 
     fn set_supply(&mut self, index: u32, supply: TokenSupply) {
-        self.changes.supplies.insert(index, supply);
+        self.changes.writes.supplies.insert(index, supply);
     }
 }

@@ -5,14 +5,15 @@ mod lost_history;
 pub(super) mod rewind;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, BalanceTree, Certificate, ChainGenesis, ChainId, ChainState, CheckpointInclusion,
-    EpochHeader, EpochInput, EpochRecord, Exit, Gap, Hash, Height, Ledger, LedgerBatch,
-    LedgerState, NullifierSet, Position, SignedOperation, VersionedPolicy, Witness, encode,
+    Address, Amount, BalanceTree, Certificate, ChainGenesis, ChainId, ChainState,
+    CheckpointInclusion, EpochHeader, EpochInput, EpochRecord, Exit, Gap, Hash, Height, Ledger,
+    LedgerBatch, LedgerState, NullifierSet, Position, SignedOperation, TokenId, VersionedPolicy,
+    Witness, encode,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::join_computations;
@@ -22,19 +23,27 @@ use tokio::sync::watch;
 pub use self::abandonment::Abandonment;
 pub use self::lost_history::{Rewind, check_backup_holds_header};
 use super::archived_epoch::{EncodedOperations, archive_epoch};
+use super::prepared_epoch::DerivedOperations;
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
-use super::{Command, DraftLedger, Epoch, EpochEntry, WalletIndex};
+use super::{
+    Command, DraftLedger, Epoch, EpochEntry, PreparedEpochs, RunId, SealedEpoch, SequencerRun,
+    WalletIndex,
+};
 
 /// A Merkle map with more nodes than this in memory drops its idle ones at the next flush. A node
 /// takes about 150 bytes, and each unclaimed exit adds two to the nullifier set on every replica.
 const MAX_LOADED_MAP_NODES: usize = 1 << 10;
 const GENESIS_CHUNK_BYTES: usize = 2 << 20;
 /// The time to index, hash and encode one operation.
-const OPERATION_COST: Duration = Duration::from_micros(3);
+pub(super) const OPERATION_COST: Duration = Duration::from_micros(3);
 
 pub struct ChainMachine {
     state: ChainState,
     header_hash: Hash,
+    /// The run of the last sealed epoch, with that epoch's header hash. So any other change of the
+    /// header ends the run.
+    last_run: Option<(RunId, Hash)>,
+    prepared_epochs: Weak<PreparedEpochs>,
     token_authority: Address,
     genesis_chunks: Vec<RecordLocation>,
     delivery_cursors: BTreeMap<ChainId, Position>,
@@ -69,6 +78,8 @@ impl ChainMachine {
             header_hash: snapshot.header.compute_hash(),
             state: ChainState::open(snapshot.header, snapshot.frontier)
                 .expect("the header and its frontier are flushed together"),
+            last_run: tables::LAST_RUN.get(store, &()),
+            prepared_epochs: Weak::new(),
             token_authority: snapshot.token_authority,
             genesis_chunks: snapshot.genesis_chunks,
             delivery_cursors: snapshot.delivery_cursors,
@@ -84,11 +95,13 @@ impl ChainMachine {
         let state = genesis.build_state().expect("the genesis was validated");
         let mut ledger = DraftLedger::default();
         Ledger::from_genesis(genesis, ledger.overlay_store(store));
-        ledger.into_changes().0.write_to(store);
+        ledger.into_changes().write_to(store);
         let bytes = encode(genesis);
         let mut machine = Self {
             header_hash: state.get_header().compute_hash(),
             state,
+            last_run: None,
+            prepared_epochs: Weak::new(),
             token_authority: genesis.token_authority,
             genesis_chunks: bytes
                 .chunks(GENESIS_CHUNK_BYTES)
@@ -145,6 +158,31 @@ impl ChainMachine {
         self.state.nullifiers.copy_source(source)
     }
 
+    pub fn get_holding(&mut self, store: &Store, token: TokenId) -> Amount {
+        let holding = self.state.balances.get_balance(token, &StoredNodes(store));
+        holding.expect("the store holds every node of the balance tree")
+    }
+
+    /// Returns whether the header is the base of `run`, or one that `run` has sealed.
+    pub fn is_tip_of_run(&self, run: SequencerRun) -> bool {
+        run.base_hash == self.header_hash || self.last_run == Some((run.id, self.header_hash))
+    }
+
+    /// Returns where a sequencer leaves its proposals for this machine, until it drops the result.
+    pub fn open_prepared_epochs(&mut self) -> Arc<PreparedEpochs> {
+        let epochs = Arc::default();
+        self.prepared_epochs = Arc::downgrade(&epochs);
+        epochs
+    }
+
+    fn is_next_epoch(&self, sealed: &SealedEpoch) -> bool {
+        let header = self.get_header();
+        self.is_tip_of_run(SequencerRun { id: sealed.run, base_hash: sealed.entry.parent_hash })
+            && sealed.height == header.height.next()
+            && sealed.stored_height.0
+                == header.stored_height.0 + sealed.entry.inclusions.len() as u64
+    }
+
     /// Returns the first open gap of `source` that ends after `position`.
     pub fn find_gap(&mut self, store: &Store, source: ChainId, position: Position) -> Gap {
         let gap = self.state.nullifiers.find_gap(source, position, &StoredNodes(store));
@@ -156,7 +194,12 @@ impl ChainMachine {
         Ledger { chain: self.get_header().chain, token_authority: self.token_authority, state }
     }
 
-    fn apply_entry(&mut self, store: &mut Store, entry: EpochEntry) -> Arc<Epoch> {
+    fn apply_entry(
+        &mut self,
+        store: &mut Store,
+        entry: EpochEntry,
+        derived: Option<DerivedOperations>,
+    ) -> Arc<Epoch> {
         let stored_height =
             Height(self.get_header().stored_height.0 + entry.inclusions.len() as u64);
         for inclusion in entry.inclusions {
@@ -166,15 +209,17 @@ impl ChainMachine {
 
         let (operations, height) = (&entry.operations, self.get_header().height.next());
         let cost = OPERATION_COST * operations.len() as u32;
-        let write_ledger = || {
+        let mut write_ledger = || {
             entry.ledger_changes.write_to(store);
             index_operations(store, operations, height);
         };
         let encode_operations = || EncodedOperations::new(operations);
         let hash_and_encode =
             || join_computations(cost, || LedgerBatch::new(operations), encode_operations);
-        let ((), (mut batch, encoded_operations)) =
-            join_computations(cost, write_ledger, hash_and_encode);
+        let ((), (mut batch, encoded_operations)) = match derived {
+            Some(derived) => (write_ledger(), derived),
+            None => join_computations(cost, write_ledger, hash_and_encode),
+        };
         let input = EpochInput {
             timestamp_ms: entry.timestamp_ms,
             registry_version: entry.registry_version,
@@ -237,15 +282,17 @@ impl StateMachine for ChainMachine {
     type Output = Option<Arc<Epoch>>;
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output {
-        match Command::decompress(command) {
-            Command::Epoch(entry) => {
-                (entry.parent_hash == self.header_hash).then(|| self.apply_entry(store, entry))
-            }
-            Command::SealedEpoch { entry, refusals } => (entry.parent_hash == self.header_hash)
-                .then(|| {
-                    refusals.write_to(store);
-                    self.apply_entry(store, entry)
-                }),
+        let prepared = self.prepared_epochs.upgrade().and_then(|epochs| epochs.take_epoch(command));
+        let (decoded, derived) = prepared.unzip();
+        match decoded.unwrap_or_else(|| Command::decompress(command)) {
+            Command::Epoch(entry) => (entry.parent_hash == self.header_hash)
+                .then(|| self.apply_entry(store, entry, None)),
+            Command::SealedEpoch(sealed) => self.is_next_epoch(&sealed).then(|| {
+                sealed.refusals.write_to(store);
+                let epoch = self.apply_entry(store, sealed.entry, derived);
+                self.last_run = Some((sealed.run, self.header_hash));
+                epoch
+            }),
             Command::Abandon(abandonment) => {
                 self.abandon_epochs(store, &abandonment);
                 None
@@ -276,6 +323,9 @@ impl StateMachine for ChainMachine {
             });
         }
         Arc::make_mut(&mut self.wallet_index).prepare_flush(store);
+        if let Some(last_run) = &self.last_run {
+            tables::LAST_RUN.put(store, &(), last_run);
+        }
         let snapshot = MachineSnapshot {
             header: self.get_header().clone(),
             frontier: self.state.get_frontier().to_vec(),

@@ -9,8 +9,8 @@ use buttonwood_protocol::{
 pub use buttonwood_storage::decode_value;
 use buttonwood_storage::{RecordLocation, StorageError, Store, StoreView, Table};
 
-use super::Refusal;
 use super::machine::MachineSnapshot;
+use super::{Refusal, RunId};
 
 pub const SNAPSHOT: Table<(), MachineSnapshot> = Table::new(1);
 /// The nodes of the three Merkle maps.
@@ -36,6 +36,8 @@ pub const RECIPIENT_INDEX_PREFIX: u8 = 12;
 /// Absent until the policy is first set.
 pub const POLICY: Table<(), VersionedPolicy> = Table::new(20);
 pub const REFUSALS: Table<OperationKey, Refusal> = Table::new(21);
+/// The run of the last sealed epoch, and its header hash.
+pub const LAST_RUN: Table<(), (RunId, Hash)> = Table::new(19);
 
 /// Stored with the transfer id first, so that one range holds every sender of an id.
 pub type OperationKey = (Address, TransferId);

@@ -17,7 +17,7 @@ use super::{ChainMachine, Epoch};
 pub struct TestChain {
     pub machine: ChainMachine,
     pub store: Store,
-    network: TestNetwork,
+    pub network: TestNetwork,
     _directory: tempfile::TempDir,
 }
 

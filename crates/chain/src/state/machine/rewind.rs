@@ -55,7 +55,7 @@ impl ChainMachine {
         }
         reverted.credits.iter().for_each(|credit| ledger.revert_credit(&credit.payment));
         drop(ledger);
-        changes.into_changes().0.write_to(store);
+        changes.into_changes().write_to(store);
         for operation in &record.witness.input.token_operations {
             if let TokenOperation::Create { index, .. } = operation {
                 tables::SUPPLIES.delete(store, index);
@@ -116,9 +116,9 @@ impl ChainMachine {
             delivery_cursors: Vec::new(),
             claims: input.claims,
             operations,
-            ledger_changes: changes.into_changes().0,
+            ledger_changes: changes.into_changes(),
         };
-        self.apply_entry(store, entry)
+        self.apply_entry(store, entry, None)
     }
 }
 

@@ -7,7 +7,7 @@ use buttonwood_protocol::{ChainId, Quota, Registry, VerifiedClaims};
 use buttonwood_runtime::RateLimiter;
 use tokio::time::Instant;
 
-use super::job::{ClaimJob, ClaimOrigin};
+use crate::sequencer::job::{ClaimJob, ClaimOrigin};
 
 const OVER_QUOTA_BUDGET: Quota = Quota { exits_per_second: 1_000, burst_seconds: 1 };
 

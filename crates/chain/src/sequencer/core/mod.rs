@@ -1,0 +1,264 @@
+//! The sequencer's core: a state machine that takes an [`Event`] and the time, and returns
+//! [`Action`]s. It does no IO, reads no clock and never waits.
+//!
+//! Jobs collect in the [`intake`] until they fill a chunk or the [`schedule`] closes their batch.
+//! Chunks are verified in parallel, and executed in order into the draft. Sealed epochs and their
+//! replies wait in the [`pipeline`]. A step is always short: each longer computation is an action,
+//! whose result returns as an event.
+//!
+//! There is no event for a failure. If an epoch does not commit, the core is dropped with every
+//! pending reply, and its successor starts from the committed state.
+
+mod intake;
+mod pipeline;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use buttonwood_messages::aggregator::QuotaLevel;
+use buttonwood_messages::chain::ClientId;
+use buttonwood_protocol::Certificate;
+use tokio::time::Instant;
+
+use self::intake::Intake;
+pub use self::pipeline::MAX_UNCERTIFIED_EPOCHS;
+use self::pipeline::Pipeline;
+use self::schedule::Schedule;
+use super::certification::Certification;
+use super::execution::{ExecutionResult, ExecutionTask, Executor, estimate_job_bytes};
+use super::job::{ClaimJob, Job, PendingReply, VerifiedJob};
+use super::proposal::Proposal;
+use super::verifier::VerifiedChunk;
+use crate::ChainSettings;
+use crate::state::SequencerRun;
+
+const MAX_CONCURRENT_CHUNKS: usize = 12;
+/// No chunk is started while this much waits for the draft, so a backlog stays in the fair queues.
+const MAX_VERIFIED_BYTES: usize = 4 << 20;
+
+/// Counts a core's chunks from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChunkNumber(u64);
+
+pub enum Event {
+    Requested(ClientId, Job),
+    Delivered(ClaimJob),
+    /// The time of the last [`Action::SetTimer`] has come.
+    TimerExpired,
+    /// In any order.
+    Verified(ChunkNumber, VerifiedChunk),
+    Executed(ExecutionResult),
+    /// The oldest uncommitted proposal is committed and applied.
+    Committed,
+    /// The oldest uncertified epochs have these certificates, which left this much quota.
+    Certified(Vec<Arc<Certificate>>, QuotaLevel),
+}
+
+pub enum Action {
+    /// Replaces the previous timer.
+    SetTimer(Instant),
+    Verify(ChunkNumber, Vec<Job>),
+    /// At most one is unfinished, because it holds the executor.
+    Execute(ExecutionTask),
+    /// Proposals must enter the log in order.
+    Propose(Box<Proposal>),
+    Reply(PendingReply),
+}
+
+/// The progress of a batch that is closed. Its epoch is sealed afterwards.
+#[derive(Clone, Copy, PartialEq)]
+enum ClosedBatch {
+    /// Its jobs are in the chunks below `end`.
+    Verifying {
+        end: ChunkNumber,
+    },
+    Executing,
+}
+
+pub struct Core {
+    intake: Intake,
+    /// The chunks from `first_chunk` on. `None` is one that is being verified, as the first always is.
+    chunks: VecDeque<Option<Vec<VerifiedJob>>>,
+    first_chunk: ChunkNumber,
+    /// With the bytes that each may add to the draft, whose sum is `verified_bytes`.
+    verified: VecDeque<(usize, VerifiedJob)>,
+    verified_bytes: usize,
+    /// `None` while a task holds it.
+    executor: Option<Box<Executor>>,
+    closed_batch: Option<ClosedBatch>,
+    /// Whether the draft only waits for room in the pipeline.
+    is_seal_due: bool,
+    pipeline: Pipeline,
+    schedule: Schedule,
+    timer: Option<Instant>,
+}
+
+impl Core {
+    /// Continues the committed epochs of `certification`. The first event is a `TimerExpired`.
+    pub fn new(
+        settings: &ChainSettings,
+        run: SequencerRun,
+        certification: &Certification,
+        executor: Executor,
+        now: Instant,
+    ) -> Self {
+        let chain = certification.get_certified_header().chain;
+        Self {
+            intake: Intake::new(chain),
+            chunks: VecDeque::new(),
+            first_chunk: ChunkNumber(0),
+            verified: VecDeque::new(),
+            verified_bytes: 0,
+            executor: Some(Box::new(executor)),
+            closed_batch: None,
+            is_seal_due: false,
+            pipeline: Pipeline::new(run, certification),
+            schedule: Schedule::new(settings, chain, certification.quota.time_ms, now),
+            timer: None,
+        }
+    }
+
+    pub fn is_pipeline_full(&self) -> bool {
+        self.pipeline.get_depth().uncertified_count >= MAX_UNCERTIFIED_EPOCHS
+    }
+
+    /// A job that neither opens a batch nor fills a chunk causes no action.
+    pub fn step(&mut self, event: Event, now: Instant) -> Vec<Action> {
+        let mut actions =
+            Vec::from_iter(self.apply_event(event, now).into_iter().map(Action::Reply));
+        actions.extend(self.seal_draft(now).map(Action::Propose));
+        if self.closed_batch.is_none() && self.has_waiting_jobs() {
+            self.schedule.open_batch(now);
+        }
+        let is_closing = self.get_close_time().is_some_and(|time| time <= now);
+        while let Some(chunk) = self.take_chunk(is_closing) {
+            actions.push(Action::Verify(self.get_next_chunk(), chunk));
+            self.chunks.push_back(None);
+        }
+        if is_closing {
+            self.schedule.close_batch(now);
+            self.closed_batch = Some(ClosedBatch::Verifying { end: self.get_next_chunk() });
+        }
+        actions.extend(self.start_execution(now).map(Action::Execute));
+        if let Some(time) = self.get_close_time()
+            && self.timer.replace(time) != Some(time)
+        {
+            actions.push(Action::SetTimer(time));
+        }
+        actions
+    }
+
+    /// Returns the replies that `event` completes.
+    fn apply_event(&mut self, event: Event, now: Instant) -> Vec<PendingReply> {
+        match event {
+            Event::Requested(client, job) => {
+                self.schedule.open_batch(now);
+                Vec::from_iter(self.intake.push_request(client, job))
+            }
+            Event::Delivered(job) => {
+                self.schedule.open_batch(now);
+                Vec::from_iter(self.intake.push_delivery(job))
+            }
+            Event::TimerExpired => {
+                self.timer = None;
+                Vec::new()
+            }
+            Event::Verified(number, VerifiedChunk { jobs, refusals }) => {
+                self.chunks[(number.0 - self.first_chunk.0) as usize] = Some(jobs);
+                while let Some(Some(jobs)) = self.chunks.pop_front_if(|chunk| chunk.is_some()) {
+                    self.first_chunk.0 += 1;
+                    self.insert_verified(self.verified.len(), jobs);
+                }
+                refusals
+            }
+            Event::Executed(ExecutionResult { executor, remainder, replies }) => {
+                self.insert_verified(0, remainder);
+                if self.closed_batch.take_if(|batch| *batch == ClosedBatch::Executing).is_some() {
+                    self.schedule.set_draft_status(executor.get_draft_status());
+                    self.is_seal_due |= self.schedule.get_seal_time() <= now;
+                } else if executor.get_draft_status().has_work && self.closed_batch.is_none() {
+                    self.schedule.open_batch(now);
+                }
+                self.executor = Some(executor);
+                let hold_reply = |(height, reply)| self.pipeline.hold_reply(height, reply);
+                replies.into_iter().filter_map(hold_reply).collect()
+            }
+            Event::Committed => self.pipeline.record_commit(),
+            Event::Certified(certificates, quota) => {
+                let mut replies = Vec::new();
+                for certificate in certificates {
+                    let epoch = self.pipeline.record_certificate(&certificate, quota);
+                    if let Some(sealed_at) = epoch.sealed_at {
+                        self.schedule.record_latency(now - sealed_at, epoch.byte_count, now);
+                    }
+                    replies.extend(epoch.replies);
+                }
+                replies
+            }
+        }
+    }
+
+    fn insert_verified(&mut self, index: usize, jobs: impl IntoIterator<Item = VerifiedJob>) {
+        for (index, job) in (index..).zip(jobs) {
+            let byte_count = estimate_job_bytes(&job);
+            self.verified_bytes += byte_count;
+            self.verified.insert(index, (byte_count, job));
+        }
+    }
+
+    fn has_waiting_jobs(&self) -> bool {
+        !(self.intake.is_empty() && self.chunks.is_empty() && self.verified.is_empty())
+            || self.executor.as_ref().is_some_and(|executor| executor.has_deferred_jobs())
+    }
+
+    fn get_next_chunk(&self) -> ChunkNumber {
+        ChunkNumber(self.first_chunk.0 + self.chunks.len() as u64)
+    }
+
+    /// A seal always follows the close of a batch, if only an empty one, which renews the draft's time.
+    fn get_close_time(&self) -> Option<Instant> {
+        let seal_time = (!self.is_seal_due).then(|| self.schedule.get_seal_time());
+        let deadline = self.schedule.get_batch_deadline(self.pipeline.get_depth());
+        deadline.into_iter().chain(seal_time).min().filter(|_| self.closed_batch.is_none())
+    }
+
+    fn take_chunk(&mut self, is_closing: bool) -> Option<Vec<Job>> {
+        let has_room =
+            self.chunks.len() < MAX_CONCURRENT_CHUNKS && self.verified_bytes < MAX_VERIFIED_BYTES;
+        let is_due = self.intake.has_full_chunk() || is_closing && !self.intake.is_empty();
+        (has_room && is_due).then(|| self.intake.take_chunk())
+    }
+
+    fn start_execution(&mut self, now: Instant) -> Option<ExecutionTask> {
+        let ends_batch = matches!(self.closed_batch, Some(ClosedBatch::Verifying { end }) if end <= self.first_chunk);
+        let is_needed = ends_batch || !self.verified.is_empty();
+        let executor =
+            self.executor.take_if(|executor| is_needed && !executor.get_draft_status().is_full)?;
+        if ends_batch {
+            self.closed_batch = Some(ClosedBatch::Executing);
+        }
+        let (mut jobs, mut task_bytes) = (VecDeque::new(), 0);
+        while task_bytes <= executor.get_free_bytes()
+            && let Some((byte_count, job)) = self.verified.pop_front()
+        {
+            task_bytes += byte_count;
+            jobs.push_back(job);
+        }
+        self.verified_bytes -= task_bytes;
+        Some(ExecutionTask::new(executor, jobs, self.pipeline.get_quota_use(), now))
+    }
+
+    fn seal_draft(&mut self, now: Instant) -> Option<Box<Proposal>> {
+        let executor = self.executor.as_mut()?;
+        if !(self.is_seal_due || executor.get_draft_status().is_full) || !self.pipeline.has_room() {
+            return None;
+        }
+        self.is_seal_due = false;
+        self.schedule.record_seal(now);
+        let draft = executor.seal_draft(self.pipeline.get_certified_timestamp_ms());
+        Some(Box::new(self.pipeline.add_epoch(draft, now)))
+    }
+}

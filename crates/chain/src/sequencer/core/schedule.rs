@@ -1,0 +1,150 @@
+//! The batching policy: when waiting jobs are executed, and when the draft is sealed.
+//!
+//! A batch opens with its first job, and closes when that has waited for `seal_delay_ms`. The delay
+//! grows with this sequencer's own queue of epochs, so that a slow disk, hub or CPU gets fewer and
+//! larger epochs. Only local arrival times count, so no other chain can shorten an epoch.
+
+use std::time::Duration;
+
+use buttonwood_protocol::ChainId;
+use tokio::time::Instant;
+
+use super::pipeline::{MAX_UNCERTIFIED_EPOCHS, PipelineDepth};
+use crate::sequencer::execution::DraftStatus;
+use crate::{ChainSettings, EpochCadence};
+
+/// An idle chain seals an empty epoch this often, which leaves most of the 10 s deadline for a
+/// failover.
+const IDLE_EPOCH_INTERVAL: Duration = Duration::from_secs(3);
+const QUOTA_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const SLOT_MS: u64 = 10_000;
+/// The offset between the slots of consecutive chains. It is near the golden ratio of a slot, which
+/// spreads any number of chains evenly.
+const SLOT_STRIDE_MS: u64 = 6_181;
+/// Even without a delay, a stream of single operations is verified in batches.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// The most that a deep pipeline adds to the delay.
+const MAX_DEPTH_DELAY: Duration = Duration::from_millis(500);
+/// An epoch may take this much longer than the fastest recent one before that counts as queueing.
+const QUEUEING_TOLERANCE: Duration = Duration::from_millis(25);
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(300);
+/// The fastest epoch is that of one to two such windows.
+const LATENCY_WINDOW: Duration = Duration::from_secs(30);
+/// From this size on, an epoch's fixed cost is too small a share for a longer delay to save work.
+const MIN_LARGE_EPOCH_BYTES: usize = 256 << 10;
+
+pub struct Schedule {
+    cadence: EpochCadence,
+    min_interval: Duration,
+    seal_delay: Duration,
+    /// The start of one of this chain's slots. Checkpoint time fixes it, so a failover keeps it.
+    slot_start: Instant,
+    started_at: Instant,
+    sealed_at: Option<Instant>,
+    batch_opened_at: Option<Instant>,
+    batch_closed_at: Instant,
+    /// As the last closed batch left it.
+    draft_status: DraftStatus,
+    queueing: QueueingEstimate,
+}
+
+/// How long recent epochs have waited in queues, between their seal and their certificate.
+struct QueueingEstimate {
+    delay: Duration,
+    previous_sample: Duration,
+    /// Of the current and of the previous window.
+    min_latencies: [Duration; 2],
+    window_end: Instant,
+}
+
+impl Schedule {
+    pub fn new(
+        settings: &ChainSettings,
+        chain: ChainId,
+        checkpoint_time_ms: u64,
+        now: Instant,
+    ) -> Self {
+        let slot_elapsed_ms = (checkpoint_time_ms + u64::from(chain.0) * SLOT_STRIDE_MS) % SLOT_MS;
+        Self {
+            cadence: settings.epoch_cadence,
+            min_interval: Duration::from_millis(settings.min_epoch_interval_ms),
+            seal_delay: Duration::from_millis(settings.seal_delay_ms),
+            slot_start: now + Duration::from_millis(SLOT_MS - slot_elapsed_ms),
+            started_at: now,
+            sealed_at: None,
+            batch_opened_at: None,
+            batch_closed_at: now,
+            draft_status: DraftStatus::default(),
+            queueing: QueueingEstimate {
+                delay: Duration::ZERO,
+                previous_sample: Duration::ZERO,
+                min_latencies: [Duration::MAX; 2],
+                window_end: now,
+            },
+        }
+    }
+
+    /// Does nothing if a batch is open.
+    pub fn open_batch(&mut self, now: Instant) {
+        self.batch_opened_at.get_or_insert(now);
+    }
+
+    pub fn close_batch(&mut self, now: Instant) {
+        (self.batch_opened_at, self.batch_closed_at) = (None, now);
+    }
+
+    /// The delay doubles with each uncommitted epoch after the first, and with every second epoch in
+    /// the upper half of the pipeline. So the pipeline fills ever more slowly.
+    pub fn get_batch_deadline(&self, depth: PipelineDepth) -> Option<Instant> {
+        let doubling_count = (depth.uncertified_count.saturating_sub(MAX_UNCERTIFIED_EPOCHS / 2)
+            / 2)
+        .max(depth.uncommitted_count.saturating_sub(1));
+        let depth_delay = (self.seal_delay * ((1 << doubling_count) - 1)).min(MAX_DEPTH_DELAY);
+        let delay = self.seal_delay + depth_delay.max(self.queueing.delay);
+        Some((self.batch_opened_at? + delay).max(self.batch_closed_at + MIN_BATCH_INTERVAL))
+    }
+
+    pub fn set_draft_status(&mut self, status: DraftStatus) {
+        self.draft_status = status;
+    }
+
+    /// Returns when to seal a draft that is not full. A new sequencer seals at once, because the
+    /// failover has used up part of the deadline.
+    pub fn get_seal_time(&self) -> Instant {
+        let Some(sealed_at) = self.sealed_at else { return self.started_at };
+        match self.cadence {
+            EpochCadence::Adaptive if self.draft_status.has_work => sealed_at + self.min_interval,
+            EpochCadence::Adaptive => sealed_at + IDLE_EPOCH_INTERVAL,
+            // Only a certificate reports the quota's refill, so waiting for the slot would limit the
+            // chain to one burst in two slots.
+            EpochCadence::Fixed if self.draft_status.is_quota_exhausted => {
+                self.slot_start.min(sealed_at + QUOTA_REFRESH_INTERVAL)
+            }
+            EpochCadence::Fixed => self.slot_start,
+        }
+    }
+
+    pub fn record_seal(&mut self, now: Instant) {
+        (self.sealed_at, self.draft_status) = (Some(now), DraftStatus::default());
+        while self.slot_start <= now {
+            self.slot_start += Duration::from_millis(SLOT_MS);
+        }
+    }
+
+    /// Takes in the time from the seal to the certificate of an epoch of `byte_count` bytes.
+    pub fn record_latency(&mut self, latency: Duration, byte_count: usize, now: Instant) {
+        let QueueingEstimate { delay, previous_sample, min_latencies, window_end } =
+            &mut self.queueing;
+        if now >= *window_end {
+            (*min_latencies, *window_end) = ([latency, min_latencies[0]], now + LATENCY_WINDOW);
+        }
+        min_latencies[0] = min_latencies[0].min(latency);
+        let excess = latency - min_latencies[0].min(min_latencies[1]);
+        let sample = match byte_count < MIN_LARGE_EPOCH_BYTES {
+            true => excess.saturating_sub(QUEUEING_TOLERANCE).min(MAX_QUEUEING_DELAY),
+            false => Duration::ZERO,
+        };
+        // One slow epoch alone, such as one that met a failover, adds nothing.
+        *delay = (*delay + sample.min(std::mem::replace(previous_sample, sample))) / 2;
+    }
+}

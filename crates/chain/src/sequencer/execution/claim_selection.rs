@@ -1,0 +1,116 @@
+//! Decides which exits of a verified bundle the draft credits: those that are unspent, accepted by
+//! the policy and within their source's budget.
+
+use buttonwood_delivery::DeliveryPath;
+use buttonwood_messages::chain::PolicyHold;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{
+    ChainId, ClaimPolicy, ClaimedExit, Gap, Height, Payment, Registry, VerifiedClaims,
+};
+
+use super::Execution;
+use crate::sequencer::job::{ClaimDecisions, ClaimJob, ClaimOrigin, PendingReply};
+
+/// Returns why the policy would not claim `payment` of `source` automatically.
+pub fn find_policy_hold(
+    policy: &ClaimPolicy,
+    registry: &Registry,
+    source: ChainId,
+    payment: &Payment,
+) -> Option<PolicyHold> {
+    if policy.blocked_sources.contains(&source) {
+        Some(PolicyHold::BlockedSource(source))
+    } else if !policy.accepts_token(payment.token, registry.get_listed_tokens()) {
+        Some(PolicyHold::UnacceptedToken(payment.token))
+    } else {
+        (!policy.meets_minimum(payment)).then_some(PolicyHold::BelowMinimum(payment.token))
+    }
+}
+
+#[derive(PartialEq)]
+enum Selection {
+    Credit,
+    /// In the epoch at this height, or with height 0 in an applied one.
+    Spent(Height),
+    Refused(ApiError),
+}
+
+impl Execution<'_> {
+    /// Returns the job if it has to wait for the next draft.
+    pub(super) fn add_claims(
+        &mut self,
+        job: ClaimJob<VerifiedClaims>,
+    ) -> Option<ClaimJob<VerifiedClaims>> {
+        if !self.executor.draft.has_room_for_bundle(&job.bundle) {
+            return Some(job);
+        }
+        let source = job.bundle.source.chain;
+        let mut selections = self.select_exits(&job);
+        let unspent_count =
+            selections.iter().filter(|selection| **selection == Selection::Credit).count();
+        let (ClaimJob { bundle, origin }, credited_count) =
+            self.executor.budgets.charge_job(job, unspent_count, &self.rules.registry, self.now)?;
+        for selection in selections
+            .iter_mut()
+            .filter(|selection| **selection == Selection::Credit)
+            .skip(credited_count)
+        {
+            let message = format!("the budget for claims from chain {source} is used up for now");
+            *selection = Selection::Refused(ApiError::new(ErrorCode::Overloaded, message));
+        }
+
+        if let ClaimOrigin::Relayer { path: DeliveryPath::Subscription, .. } = origin {
+            let cursor = bundle.exits.last().map(|exit| (source, exit.position.next()));
+            self.executor.draft.content.delivery_cursors.extend(cursor);
+        }
+        let mut is_credited = selections.iter().map(|selection| *selection == Selection::Credit);
+        if let Some(bundle) = bundle.retain_exits(|_| is_credited.next() == Some(true)) {
+            let mut ledger = self.open_ledger();
+            bundle.exits.iter().for_each(|exit| ledger.apply_credit(&exit.payment));
+            drop(ledger);
+            self.executor.draft.push_bundle(bundle);
+        }
+        let (draft_height, mut required_height) = (self.executor.draft.content.height, Height(0));
+        let results = Vec::from_iter(selections.into_iter().map(|selection| {
+            required_height = match selection {
+                Selection::Credit => draft_height,
+                Selection::Spent(height) => required_height.max(height),
+                Selection::Refused(error) => return Err(error),
+            };
+            Ok(())
+        }));
+        let decisions = ClaimDecisions { results, credited_count };
+        self.add_reply(required_height, PendingReply::Claims(origin, Ok(decisions)));
+        None
+    }
+
+    fn select_exits(&mut self, job: &ClaimJob<VerifiedClaims>) -> Vec<Selection> {
+        let (source, rules) = (job.bundle.source.chain, self.rules);
+        let is_manual = matches!(job.origin, ClaimOrigin::Client(_));
+        let mut last_gap = None::<Gap>;
+        let select_exit = |exit: &ClaimedExit| {
+            last_gap.take_if(|gap| gap.end <= exit.position);
+            let gap = last_gap.get_or_insert_with(|| self.view.find_gap(source, exit.position));
+            if gap.start > exit.range_start {
+                return Selection::Spent(Height(0));
+            }
+            if let Some(overlay) = self
+                .executor
+                .iterate_overlays()
+                .find(|overlay| overlay.overlaps_range(source, exit))
+            {
+                return Selection::Spent(overlay.height);
+            }
+            match find_policy_hold(&rules.policy.policy, &rules.registry, source, &exit.payment) {
+                None => {}
+                Some(PolicyHold::BelowMinimum(_)) if is_manual => {}
+                Some(hold) => {
+                    return Selection::Refused(ApiError::new(ErrorCode::RefusedByPolicy, hold));
+                }
+            }
+            let reserved = self.reserve_holding(exit.payment.token, exit.payment.amount);
+            reserved.map_or_else(Selection::Refused, |()| Selection::Credit)
+        };
+        job.bundle.exits.iter().map(select_exit).collect()
+    }
+}

@@ -1,0 +1,183 @@
+//! The next epoch while it is being filled. It stays within every limit of a witness.
+
+use std::collections::BTreeMap;
+
+use buttonwood_protocol::limits::{
+    MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_TOKEN_OPERATIONS,
+    MAX_MAP_UPDATE_BYTES, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
+};
+use buttonwood_protocol::{
+    Action, Amount, ChainId, Checkpoint, Hash, Height, OperationHashes, Position, RegistryVersion,
+    SignedOperation, TokenId, VerifiedClaims, list_claim_runs,
+};
+use foldhash::HashSet;
+use tokio::time::Instant;
+
+use super::Rules;
+use super::overlay::Overlay;
+use crate::sequencer::job::{Job, VerifiedJob, VerifiedOperation};
+use crate::state::tables::ItemLocation;
+
+/// The range of the `max_epoch_bytes` setting. The largest operation or bundle fits the smallest.
+pub const MIN_EPOCH_BYTES: usize = 1 << 20;
+pub const MAX_EPOCH_BYTES: usize = 6 << 20;
+/// The most runs of claims, tokens and destinations together in one epoch.
+const MAX_MAP_UPDATES: usize = 3_300;
+
+// Upper bounds on what an item adds to an epoch's record, apart from pruned maps. With its ledger
+// changes, an entry is at most half as large again.
+const OPERATION_BYTES: usize = 200;
+const OUTPUT_BYTES: usize = 150;
+pub const REFUSAL_BYTES: usize = 45;
+const BUNDLE_BYTES: usize = 320;
+const CLAIM_BYTES: usize = 97;
+/// The header, the frontier and the lengths of a witness.
+const FIXED_WITNESS_BYTES: usize = 4_096;
+
+const _: () = {
+    assert!(MAX_EPOCH_BYTES / OUTPUT_BYTES <= MAX_EPOCH_EXITS);
+    assert!(MAX_EPOCH_BYTES / CLAIM_BYTES <= MAX_EPOCH_CLAIMS);
+    assert!(2 * MAX_WITHDRAWAL_OUTPUTS <= MAX_MAP_UPDATES);
+    let map_bytes = MAX_MAP_UPDATES * MAX_MAP_UPDATE_BYTES;
+    // A key rotation can add a retirement proof for each checkpoint: a length and up to 64 hashes.
+    let proof_bytes = MAX_EPOCH_CHECKPOINTS * (4 + 64 * size_of::<Hash>());
+    assert!(FIXED_WITNESS_BYTES + MAX_EPOCH_BYTES + map_bytes + proof_bytes <= MAX_WITNESS_BYTES);
+};
+
+#[derive(Clone, Copy, Default)]
+pub struct DraftStatus {
+    /// Whether the draft has something to commit, or a reply that waits for it.
+    pub has_work: bool,
+    /// Set when a withdrawal was refused for lack of quota.
+    pub is_quota_exhausted: bool,
+    /// Set when an item did not fit.
+    pub is_full: bool,
+}
+
+/// What an epoch's entry is made from.
+#[derive(Default)]
+pub struct EpochContent {
+    pub height: Height,
+    pub timestamp_ms: u64,
+    pub registry_version: RegistryVersion,
+    pub operations: Vec<SignedOperation>,
+    pub operation_hashes: Vec<OperationHashes>,
+    pub bundles: Vec<VerifiedClaims>,
+    pub delivery_cursors: BTreeMap<ChainId, Position>,
+    pub exit_count: u64,
+    pub byte_count: usize,
+    /// When the sequencer received the first of `operations`.
+    pub first_received_at: Option<Instant>,
+}
+
+pub struct Draft {
+    pub content: EpochContent,
+    pub overlay: Overlay,
+    pub status: DraftStatus,
+    pub max_bytes: usize,
+    /// The earliest `valid_until_ms` of the operations, which the timestamp may not pass.
+    max_timestamp_ms: u64,
+    destinations: HashSet<ChainId>,
+    token_operation_count: usize,
+    checkpoints: BTreeMap<u64, Checkpoint>,
+}
+
+impl Draft {
+    pub fn new(parent: &EpochContent, max_bytes: usize) -> Self {
+        let (height, &EpochContent { timestamp_ms, registry_version, .. }) =
+            (parent.height.next(), parent);
+        Self {
+            content: EpochContent { height, timestamp_ms, registry_version, ..Default::default() },
+            overlay: Overlay { height, ..Overlay::default() },
+            status: DraftStatus::default(),
+            max_bytes,
+            max_timestamp_ms: u64::MAX,
+            destinations: HashSet::default(),
+            token_operation_count: 0,
+            checkpoints: BTreeMap::new(),
+        }
+    }
+
+    /// Moves the timestamp and the registry version as far forward as the content allows.
+    pub fn renew_header(&mut self, rules: &Rules) {
+        let timestamp_ms = rules.time.confirmed_ms.min(self.max_timestamp_ms);
+        self.content.timestamp_ms = self.content.timestamp_ms.max(timestamp_ms);
+        self.content.registry_version = rules.registry.get_version();
+    }
+
+    pub fn has_room(&self, byte_count: usize, map_update_count: usize) -> bool {
+        let Overlay { claim_runs, inflows, .. } = &self.overlay;
+        let map_updates = claim_runs.len() + inflows.len() + self.destinations.len();
+        self.content.byte_count + byte_count <= self.max_bytes
+            && map_updates + map_update_count <= MAX_MAP_UPDATES
+            && self.checkpoints.len() < MAX_EPOCH_CHECKPOINTS
+            && self.token_operation_count < MAX_EPOCH_TOKEN_OPERATIONS
+    }
+
+    pub fn has_room_for_bundle(&self, bundle: &VerifiedClaims) -> bool {
+        let checkpoint = bundle.inclusion.get_checkpoint();
+        // Only a restored aggregator, or a stolen key, signs two checkpoints with one sequence.
+        self.checkpoints.get(&checkpoint.sequence).is_none_or(|held| held == checkpoint)
+            && self.has_room(estimate_bundle_bytes(bundle), 2 * bundle.exits.len())
+    }
+
+    /// Adds an operation that the ledger has executed.
+    pub fn push_operation(&mut self, verified: VerifiedOperation) -> ItemLocation {
+        let (content, operation) = (&mut self.content, &verified.signed.operation);
+        if let Action::Issue { operation: issue, .. } = &operation.action {
+            let (index, amount) = issue.get_issuance();
+            self.overlay.add_inflow(TokenId { issuer: operation.chain, index }, amount);
+            self.token_operation_count += 1;
+        }
+        for output in operation.get_outputs() {
+            self.overlay.add_inflow(output.token, Amount::ZERO);
+            self.destinations.insert(output.destination);
+        }
+        self.max_timestamp_ms = self.max_timestamp_ms.min(operation.valid_until_ms);
+        content.exit_count += operation.get_outputs().len() as u64;
+        content.byte_count += get_operation_bytes(operation.get_outputs().len());
+        let index = content.operations.len() as u32;
+        self.overlay.operation_indexes.insert(verified.get_key(), index);
+        content.operation_hashes.push(verified.hashes);
+        content.operations.push(verified.signed);
+        ItemLocation { height: content.height, index }
+    }
+
+    /// Adds a bundle that the ledger has credited.
+    pub fn push_bundle(&mut self, bundle: VerifiedClaims) {
+        for exit in &bundle.exits {
+            self.overlay.add_inflow(exit.payment.token, exit.payment.amount);
+        }
+        for (first, last) in list_claim_runs(&bundle.exits) {
+            self.overlay.claim_runs.insert((bundle.source.chain, last), first);
+        }
+        let checkpoint = bundle.inclusion.get_checkpoint();
+        self.checkpoints.insert(checkpoint.sequence, *checkpoint);
+        self.content.byte_count += estimate_bundle_bytes(&bundle);
+        self.content.bundles.push(bundle);
+    }
+}
+
+pub fn get_operation_bytes(output_count: usize) -> usize {
+    OPERATION_BYTES + OUTPUT_BYTES * output_count
+}
+
+fn estimate_bundle_bytes(bundle: &VerifiedClaims) -> usize {
+    let hash_count = bundle.exit_proof.len() + bundle.inclusion.proof.len();
+    // Narrowing the bundle replaces exits by at most one hash each, which is shorter.
+    BUNDLE_BYTES + CLAIM_BYTES * bundle.exits.len() + 32 * hash_count
+}
+
+/// Returns the most bytes that `job` can add to a draft.
+pub fn estimate_job_bytes(job: &VerifiedJob) -> usize {
+    match job {
+        Job::Operations(job) => {
+            let operations = job.operations.as_slice().iter().flatten();
+            let output_counts =
+                operations.map(|verified| verified.signed.operation.get_outputs().len());
+            OPERATION_BYTES * job.operations.len().max(1)
+                + OUTPUT_BYTES * output_counts.sum::<usize>()
+        }
+        Job::Claims(job) => estimate_bundle_bytes(&job.bundle),
+    }
+}

@@ -1,0 +1,296 @@
+//! The ordered stage: decides about verified jobs, and builds each epoch's content.
+//!
+//! It reads the applied state through a [`view`], and the epochs above that through an [`overlay`]
+//! each. It sends nothing and reads no clock.
+
+mod claim_budget;
+mod claim_selection;
+mod draft;
+mod operations;
+mod overlay;
+mod refusal_table;
+mod view;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::QuotaLevel;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{
+    Address, Amount, ChainId, EpochHeader, Height, Ledger, LedgerState, Registry, TokenId,
+    VersionedPolicy,
+};
+use buttonwood_runtime::map_computations;
+use foldhash::HashMap;
+use tokio::time::Instant;
+
+use self::claim_budget::ClaimBudgets;
+pub use self::claim_selection::find_policy_hold;
+use self::draft::Draft;
+pub use self::draft::{
+    DraftStatus, EpochContent, MAX_EPOCH_BYTES, MIN_EPOCH_BYTES, estimate_job_bytes,
+};
+use self::overlay::Overlay;
+use self::refusal_table::RefusalTable;
+pub use self::view::AppliedView;
+use super::confirmed_time::AdmissionTime;
+use super::job::{Job, PendingReply, VerifiedJob};
+use crate::state::{DraftLedger, LedgerWrites, Refusal, RefusalChanges};
+
+/// How often deliveries that wait for their source's budget are tried again.
+const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The time to decide about one operation or exit.
+const ITEM_COST: Duration = Duration::from_micros(3);
+/// The time for one look-up that misses the block cache.
+const LOOKUP_COST: Duration = Duration::from_micros(10);
+
+/// What the applied state lacks: the sealed epochs that are not applied yet, and the draft.
+pub struct Executor {
+    chain: ChainId,
+    token_authority: Address,
+    draft: Draft,
+    /// Of consecutive heights below the draft's, from at most one above the applied height.
+    overlays: VecDeque<Overlay>,
+    ledger: DraftLedger,
+    refusals: RefusalTable,
+    budgets: ClaimBudgets,
+    budget_retry_at: Option<Instant>,
+}
+
+/// The quota as of the certified height, and the exits of the sealed epochs above that.
+#[derive(Clone, Copy)]
+pub struct QuotaUse {
+    pub level: QuotaLevel,
+    pub uncertified_exits: u64,
+}
+
+/// What decides about a job, beside the chain's own state.
+pub struct Rules {
+    pub registry: Arc<Registry>,
+    pub policy: Arc<VersionedPolicy>,
+    pub time: AdmissionTime,
+}
+
+pub struct ExecutionTask {
+    executor: Box<Executor>,
+    jobs: VecDeque<VerifiedJob>,
+    quota: QuotaUse,
+    now: Instant,
+}
+
+pub struct ExecutionResult {
+    pub executor: Box<Executor>,
+    /// The jobs that wait for the next draft.
+    pub remainder: VecDeque<VerifiedJob>,
+    /// Each holds only if the epoch at its height is committed.
+    pub replies: Vec<(Height, PendingReply)>,
+}
+
+pub struct SealedDraft {
+    pub content: EpochContent,
+    pub ledger_writes: Arc<LedgerWrites>,
+    pub refusals: RefusalChanges,
+}
+
+/// A task while it runs.
+struct Execution<'a> {
+    executor: &'a mut Executor,
+    view: &'a AppliedView<'a>,
+    rules: &'a Rules,
+    now: Instant,
+    /// The exits that the draft may hold. It counts no refill since the aggregator's last answer, so
+    /// no clock of this chain matters.
+    available_exits: u64,
+    /// For each token that the jobs add to, how much more the chain's holding can take.
+    holding_capacities: HashMap<TokenId, Amount>,
+    replies: Vec<(Height, PendingReply)>,
+}
+
+impl Executor {
+    /// Starts after the applied `header`, with the refusal records that are stored then.
+    pub fn new(
+        header: &EpochHeader,
+        token_authority: Address,
+        refusals: Vec<Refusal>,
+        max_epoch_bytes: usize,
+    ) -> Self {
+        let parent = EpochContent {
+            height: header.height,
+            timestamp_ms: header.timestamp_ms,
+            registry_version: header.registry_version,
+            ..EpochContent::default()
+        };
+        Self {
+            chain: header.chain,
+            token_authority,
+            draft: Draft::new(&parent, max_epoch_bytes),
+            overlays: VecDeque::new(),
+            ledger: DraftLedger::default(),
+            refusals: RefusalTable::new(refusals, header.timestamp_ms),
+            budgets: ClaimBudgets::default(),
+            budget_retry_at: None,
+        }
+    }
+
+    pub fn get_draft_status(&self) -> DraftStatus {
+        self.draft.status
+    }
+
+    pub fn get_free_bytes(&self) -> usize {
+        self.draft.max_bytes.saturating_sub(self.draft.content.byte_count)
+    }
+
+    pub fn has_deferred_jobs(&self) -> bool {
+        self.budgets.has_deferred()
+    }
+
+    /// Ends the draft and starts the next one. It copies no item.
+    pub fn seal_draft(&mut self, certified_timestamp_ms: u64) -> SealedDraft {
+        let next = Draft::new(&self.draft.content, self.draft.max_bytes);
+        let Draft { content, overlay, .. } = std::mem::replace(&mut self.draft, next);
+        self.overlays.push_back(overlay);
+        let ledger_writes = self.ledger.seal_writes(content.height);
+        SealedDraft {
+            content,
+            ledger_writes,
+            refusals: self.refusals.take_changes(certified_timestamp_ms),
+        }
+    }
+
+    fn iterate_overlays(&self) -> impl Iterator<Item = &Overlay> {
+        self.overlays.iter().chain([&self.draft.overlay])
+    }
+}
+
+impl ExecutionTask {
+    pub fn new(
+        mut executor: Box<Executor>,
+        mut jobs: VecDeque<VerifiedJob>,
+        quota: QuotaUse,
+        now: Instant,
+    ) -> Self {
+        if executor.budget_retry_at.is_none_or(|time| time <= now) {
+            executor.budget_retry_at = Some(now + BUDGET_RETRY_INTERVAL);
+            executor
+                .budgets
+                .take_deferred()
+                .rev()
+                .for_each(|job| jobs.push_front(Job::Claims(job)));
+        }
+        Self { executor, jobs, quota, now }
+    }
+
+    pub fn get_jobs(&self) -> &VecDeque<VerifiedJob> {
+        &self.jobs
+    }
+
+    pub fn estimate_cost(&self) -> Duration {
+        let item_counts = self.jobs.iter().map(|job| match job {
+            Job::Operations(job) => job.operations.len(),
+            Job::Claims(job) => job.bundle.exits.len(),
+        });
+        ITEM_COST * item_counts.sum::<usize>() as u32
+            + self.executor.ledger.cache.estimate_load_cost()
+    }
+
+    /// Adds the jobs to the draft until it is full. `view` was captured for these jobs, and its
+    /// epochs since [`Executor::new`] are all this executor's.
+    pub fn run(self, view: &AppliedView, rules: &Rules) -> ExecutionResult {
+        let Self { mut executor, mut jobs, quota, now } = self;
+        executor.overlays.retain(|overlay| overlay.height > view.height);
+        executor.ledger.advance_base(view.store, view.height, now);
+        executor.draft.renew_header(rules);
+        prefetch_operations(&mut jobs, view, &mut executor.ledger);
+
+        let bucket_limit =
+            rules.registry.compute_bucket_limit(executor.chain, quota.level.registry_version);
+        let compute_capacity = |(token, holding): (TokenId, Amount)| {
+            let inflows =
+                executor.iterate_overlays().filter_map(|overlay| overlay.inflows.get(&token));
+            (
+                token,
+                Amount(
+                    inflows
+                        .fold(u128::MAX - holding.0, |free, inflow| free.saturating_sub(inflow.0)),
+                ),
+            )
+        };
+        let mut execution = Execution {
+            holding_capacities: view.iterate_holdings().map(compute_capacity).collect(),
+            available_exits: quota
+                .level
+                .available_exits
+                .min(bucket_limit)
+                .saturating_sub(quota.uncertified_exits),
+            executor: &mut executor,
+            view,
+            rules,
+            now,
+            replies: Vec::new(),
+        };
+        while let Some(job) = jobs.pop_front() {
+            let remainder = match job {
+                Job::Operations(job) => execution.add_operations(job).map(Job::Operations),
+                Job::Claims(job) => execution.add_claims(job).map(Job::Claims),
+            };
+            if let Some(job) = remainder {
+                jobs.push_front(job);
+                execution.executor.draft.status.is_full = true;
+                break;
+            }
+        }
+        let replies = execution.replies;
+        executor.ledger.cache.set_prefetched(HashMap::default());
+        ExecutionResult { executor, remainder: jobs, replies }
+    }
+}
+
+impl Execution<'_> {
+    fn open_ledger(&mut self) -> Ledger<impl LedgerState> {
+        let Executor { chain, token_authority, ref mut ledger, .. } = *self.executor;
+        Ledger { chain, token_authority, state: ledger.overlay_store(self.view.store) }
+    }
+
+    /// Only a claim under a forged checkpoint can take a holding past 2^128 - 1, and no replica
+    /// could apply that. The forgery is abandoned later, so the error is retriable.
+    fn reserve_holding(&mut self, token: TokenId, amount: Amount) -> Result<(), ApiError> {
+        let capacity =
+            self.holding_capacities.get_mut(&token).expect("the view has the jobs' tokens");
+        *capacity = capacity.checked_sub(amount).ok_or_else(|| {
+            let message = format!("the chain's holding of token {token} would pass 2^128 - 1");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
+        Ok(())
+    }
+
+    fn add_reply(&mut self, height: Height, reply: PendingReply) {
+        self.executor.draft.status.has_work |= height == self.executor.draft.content.height;
+        self.replies.push((height, reply));
+    }
+}
+
+/// Looks up each operation's transfer id, and the balances that it debits, on several cores. Claims
+/// are left out, because their source's budget may defer them many times.
+fn prefetch_operations(
+    jobs: &mut VecDeque<VerifiedJob>,
+    view: &AppliedView,
+    ledger: &mut DraftLedger,
+) {
+    let groups = Vec::from_iter(jobs.iter_mut().filter_map(|job| match job {
+        Job::Operations(job) => Some(job.operations.as_mut_slice()),
+        Job::Claims(_) => None,
+    }));
+    let cost = LOOKUP_COST * groups.iter().map(|group| group.len() as u32).sum();
+    let rows = map_computations(cost, groups, |operations| {
+        for operation in operations.iter_mut().flatten() {
+            operation.applied_location = view.find_operation(&operation.get_key());
+        }
+        let keys = operations.iter().flatten().flat_map(|verified| {
+            let outputs = verified.signed.operation.get_outputs().iter();
+            outputs.map(|output| (verified.hashes.sender, output.token))
+        });
+        ledger.cache.read_missing(view.store, keys)
+    });
+    ledger.cache.set_prefetched(rows.into_iter().flatten().collect());
+}

@@ -1,0 +1,120 @@
+//! Decides about wallet operations: a repeat, a refusal, or a new item of the draft.
+
+use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{Action, Height, LedgerError, LedgerState, TokenId};
+
+use super::Execution;
+use super::draft::{REFUSAL_BYTES, get_operation_bytes};
+use crate::sequencer::job::{CheckedOperation, OperationJob, PendingReply, VerifiedOperation};
+use crate::state::tables::ItemLocation;
+
+impl Execution<'_> {
+    /// Returns the job if some of its operations have to wait for the next draft.
+    pub(super) fn add_operations(
+        &mut self,
+        mut job: OperationJob<CheckedOperation>,
+    ) -> Option<OperationJob<CheckedOperation>> {
+        job.decisions.results.reserve_exact(job.operations.len());
+        while let Some(next) = job.operations.as_slice().first() {
+            let output_count =
+                next.as_ref().map_or(0, |verified| verified.signed.operation.get_outputs().len());
+            if !self
+                .executor
+                .draft
+                .has_room(get_operation_bytes(output_count), (2 * output_count).max(1))
+            {
+                return Some(job);
+            }
+            let count_before = self.executor.draft.content.operations.len();
+            let result = job.operations.next()?.and_then(|verified| {
+                let content = (verified.signed.operation.transfer_id, verified.hashes);
+                let result = self.add_operation(job.client, verified);
+                let height = match &result {
+                    Ok(location) => location.height,
+                    Err(error) if error.is_retriable() => Height(0),
+                    Err(_) => self.executor.draft.content.height,
+                };
+                job.decisions.required_height = job.decisions.required_height.max(height);
+                Ok((result?, content))
+            });
+            job.decisions.results.push(result);
+            let content = &mut self.executor.draft.content;
+            if content.operations.len() > count_before {
+                job.decisions.executed_count += 1;
+                content.first_received_at.get_or_insert(job.received_at);
+            }
+        }
+        let height = job.decisions.required_height;
+        self.add_reply(height, PendingReply::Operations(job.reply, Ok(job.decisions)));
+        None
+    }
+
+    /// Returns the location of the operation that has this transfer id, adding it if it is new.
+    fn add_operation(
+        &mut self,
+        client: ClientId,
+        verified: VerifiedOperation,
+    ) -> Result<ItemLocation, ApiError> {
+        let (key, operation, time) =
+            (verified.get_key(), &verified.signed.operation, self.rules.time);
+        let find_unapplied =
+            || self.executor.iterate_overlays().find_map(|overlay| overlay.find_operation(&key));
+        if let Some(location) = verified.applied_location.or_else(find_unapplied) {
+            return Ok(location);
+        }
+        // Neither time ever decreases, so an expiry is final without a record.
+        let time_ms = self.executor.draft.content.timestamp_ms.max(time.confirmed_ms);
+        operation.check_expiry(time_ms)?;
+        self.executor.refusals.check_signing(&key, operation.valid_until_ms)?;
+        // The next certificate brings a later time.
+        let expiry = time.check_expiry_is_known(operation.valid_until_ms);
+        expiry.inspect_err(|_| self.executor.draft.status.has_work = true)?;
+        match self.execute_operation(&verified) {
+            Ok(()) => Ok(self.executor.draft.push_operation(verified)),
+            Err(error) if error.is_retriable() => Err(error),
+            Err(error) => {
+                self.executor.draft.content.byte_count += REFUSAL_BYTES;
+                let signing = (key, operation.valid_until_ms);
+                Err(self.executor.refusals.record_refusal(client, signing, error, time_ms))
+            }
+        }
+    }
+
+    /// Every check here depends on state that can change.
+    fn execute_operation(&mut self, verified: &VerifiedOperation) -> Result<(), ApiError> {
+        let (sender, operation) = (verified.hashes.sender, &verified.signed.operation);
+        operation.validate(operation.chain, self.rules.registry.get_chain_count())?;
+        self.rules.registry.check_open_destinations(operation)?;
+        self.check_quota(operation.get_outputs().len() as u64)?;
+        if let Action::Issue { operation: issue, .. } = operation.action
+            && sender == self.executor.token_authority
+        {
+            let (index, amount) = issue.get_issuance();
+            issue.apply(self.open_ledger().state.get_supply(index)).map_err(LedgerError::from)?;
+            self.reserve_holding(TokenId { issuer: operation.chain, index }, amount)?;
+        }
+        let timestamp_ms = self.executor.draft.content.timestamp_ms;
+        Ok(self.open_ledger().apply_operation(sender, operation, timestamp_ms)?)
+    }
+
+    fn check_quota(&mut self, output_count: u64) -> Result<(), ApiError> {
+        let record = self.rules.registry.get_chain(self.executor.chain);
+        let burst_exits =
+            record.expect("the chain was in the registry at start").quota.get_burst_exits();
+        if output_count > burst_exits {
+            let message = format!(
+                "the withdrawal has {output_count} outputs, but the chain's quota allows {burst_exits} at once"
+            );
+            return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
+        }
+        let draft = &mut self.executor.draft;
+        if output_count > self.available_exits.saturating_sub(draft.content.exit_count) {
+            // The next certificate brings the bucket's new level.
+            (draft.status.has_work, draft.status.is_quota_exhausted) = (true, true);
+            let message = "the chain has used up its exit quota, which refills every second";
+            return Err(ApiError::new(ErrorCode::QuotaExceeded, message));
+        }
+        Ok(())
+    }
+}

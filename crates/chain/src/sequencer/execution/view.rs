@@ -1,0 +1,74 @@
+//! [`AppliedView`]: the applied state at one height, as far as an execution task reads it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use buttonwood_protocol::{Action, Amount, ChainId, Gap, Height, Position, TokenId};
+use buttonwood_storage::Store;
+use foldhash::HashMap;
+
+use crate::sequencer::job::{Job, VerifiedJob};
+use crate::state::ChainMachine;
+use crate::state::tables::{ItemLocation, OPERATIONS, OperationKey};
+
+pub struct AppliedView<'a> {
+    pub(super) height: Height,
+    pub(super) store: &'a Store,
+    /// The start of each gap that the jobs' exits need, by its source and end.
+    gap_starts: BTreeMap<(ChainId, Position), Position>,
+    /// The chain's holding of each token that the jobs credit or issue.
+    holdings: HashMap<TokenId, Amount>,
+}
+
+impl<'a> AppliedView<'a> {
+    /// Copies what `jobs` need from the Merkle maps, which the next entry changes in place.
+    pub fn capture(
+        machine: &mut ChainMachine,
+        store: &'a Store,
+        jobs: &VecDeque<VerifiedJob>,
+    ) -> Self {
+        let (mut gap_starts, mut holdings) = (BTreeMap::new(), HashMap::default());
+        for job in jobs {
+            match job {
+                Job::Claims(job) => {
+                    let (source, mut covered_end) = (job.bundle.source.chain, Position(0));
+                    for exit in &job.bundle.exits {
+                        holdings.insert(exit.payment.token, Amount::ZERO);
+                        if exit.position >= covered_end {
+                            let gap = machine.find_gap(store, source, exit.position);
+                            gap_starts.insert((source, gap.end), gap.start);
+                            covered_end = gap.end;
+                        }
+                    }
+                }
+                Job::Operations(job) => {
+                    for verified in job.operations.as_slice().iter().flatten() {
+                        if let Action::Issue { operation, .. } = verified.signed.operation.action {
+                            let (issuer, index) =
+                                (machine.get_header().chain, operation.get_issuance().0);
+                            holdings.insert(TokenId { issuer, index }, Amount::ZERO);
+                        }
+                    }
+                }
+            }
+        }
+        holdings
+            .iter_mut()
+            .for_each(|(token, amount)| *amount = machine.get_holding(store, *token));
+        Self { height: machine.get_header().height, store, gap_starts, holdings }
+    }
+
+    /// Returns the first gap of `source` that ends after the `position` of one of the jobs' exits.
+    pub(super) fn find_gap(&self, source: ChainId, position: Position) -> Gap {
+        let mut gaps = self.gap_starts.range((source, position.next())..=(source, Gap::OPEN_END));
+        let (&(_, end), &start) = gaps.next().expect("the view has the jobs' gaps");
+        Gap { start, end }
+    }
+
+    pub(super) fn find_operation(&self, key: &OperationKey) -> Option<ItemLocation> {
+        OPERATIONS.get(self.store, key)
+    }
+
+    pub(super) fn iterate_holdings(&self) -> impl Iterator<Item = (TokenId, Amount)> {
+        self.holdings.iter().map(|(token, amount)| (*token, *amount))
+    }
+}

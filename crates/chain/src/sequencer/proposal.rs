@@ -1,0 +1,44 @@
+//! Turns a sealed draft into its Raft command. Nothing later depends on that, so it runs beside the
+//! execution of the next draft.
+
+use std::time::Duration;
+
+use buttonwood_protocol::{CheckpointInclusion, Height, merge_claims};
+
+use super::execution::SealedDraft;
+use crate::state::{EpochEntry, PreparedEpoch, SealedEpoch, SequencerRun};
+
+const BYTE_COST: Duration = Duration::from_nanos(4);
+
+pub struct Proposal {
+    pub run: SequencerRun,
+    /// `inclusions` are of the heights that end with this one.
+    pub stored_height: Height,
+    pub inclusions: Vec<CheckpointInclusion>,
+    pub draft: SealedDraft,
+}
+
+impl Proposal {
+    pub fn estimate_cost(&self) -> Duration {
+        BYTE_COST * self.draft.content.byte_count as u32
+    }
+
+    pub fn prepare_epoch(self) -> PreparedEpoch {
+        let SealedDraft { content, ledger_writes, refusals } = self.draft;
+        let entry = EpochEntry {
+            parent_hash: self.run.base_hash,
+            timestamp_ms: content.timestamp_ms,
+            registry_version: content.registry_version,
+            inclusions: self.inclusions,
+            delivery_cursors: content.delivery_cursors.into_iter().collect(),
+            claims: merge_claims(content.bundles),
+            operations: content.operations,
+            ledger_changes: ledger_writes.to_changes(),
+        };
+        let (run, height, stored_height) = (self.run.id, content.height, self.stored_height);
+        PreparedEpoch::new(
+            SealedEpoch { run, height, stored_height, entry, refusals },
+            &content.operation_hashes,
+        )
+    }
+}

@@ -1,0 +1,57 @@
+//! Lets a leader apply its own entry without decompressing, decoding and hashing it again.
+
+use std::collections::VecDeque;
+
+use buttonwood_protocol::{LedgerBatch, OperationHashes};
+use buttonwood_runtime::join_computations;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::archived_epoch::EncodedOperations;
+use super::machine::OPERATION_COST;
+use super::{Command, SealedEpoch};
+
+/// What applying derives from an entry's operations alone.
+pub(super) type DerivedOperations = (LedgerBatch, EncodedOperations);
+
+/// Each field is a function of `compressed`, so a replica without it gets the same state.
+pub struct PreparedEpoch {
+    compressed: Bytes,
+    command: Command,
+    derived: DerivedOperations,
+}
+
+/// A sequencer's proposals that are not applied yet, in order.
+#[derive(Default)]
+pub struct PreparedEpochs(Mutex<VecDeque<PreparedEpoch>>);
+
+impl PreparedEpoch {
+    /// `hashes` are those of the entry's operations.
+    pub fn new(sealed: SealedEpoch, hashes: &[OperationHashes]) -> Self {
+        let command = Command::SealedEpoch(sealed);
+        let Command::SealedEpoch(SealedEpoch { entry, .. }) = &command else { unreachable!() };
+        let derive = || {
+            (
+                LedgerBatch::from_hashes(&entry.operations, hashes),
+                EncodedOperations::new(&entry.operations),
+            )
+        };
+        let cost = OPERATION_COST * hashes.len() as u32;
+        let (compressed, derived) = join_computations(cost, || command.compress(), derive);
+        Self { compressed, command, derived }
+    }
+}
+
+impl PreparedEpochs {
+    /// Returns the command to propose.
+    pub fn add_epoch(&self, epoch: PreparedEpoch) -> Bytes {
+        let compressed = epoch.compressed.clone();
+        self.0.lock().push_back(epoch);
+        compressed
+    }
+
+    pub(super) fn take_epoch(&self, compressed: &[u8]) -> Option<(Command, DerivedOperations)> {
+        let epoch = self.0.lock().pop_front_if(|epoch| epoch.compressed == compressed)?;
+        Some((epoch.command, epoch.derived))
+    }
+}
