@@ -21,6 +21,8 @@ use crate::output::print_notice;
 
 /// `deploy status` names this many of a host's nodes that are not ready.
 const MAX_LISTED_PROBLEMS: usize = 3;
+const STRANDED_CAUSE: &str = "it ran on the replaced machine but is in no bundle, so its \
+    member must move it with `buttonwood member replace`";
 
 #[derive(Args)]
 pub struct DeployArguments {
@@ -86,18 +88,18 @@ pub async fn run_command(
     match arguments.command {
         DeployCommand::Generate { topology_file } => generate_bundles(&topology_file, root),
         DeployCommand::Init => {
-            let deployment = Deployment::open(root)?;
+            let deployment = open_deployment(root).await?;
             let operator = Operator::new(&deployment)?;
             operator.initialize_network(deadline).await.map_err(Failure::from_admin_error)?;
             operator.wait_until_ready(deadline).await.map_err(Failure::from_admin_error)?;
             Ok(json!({ "state": "ready", "gateways": deployment.list_gateway_urls() }))
         }
-        DeployCommand::Status => get_status(&open_with_hosts(root)?).await,
+        DeployCommand::Status => get_status(&open_with_hosts(root).await?).await,
         DeployCommand::Wait { host } => {
-            let deployment = open_with_hosts(root)?;
+            let deployment = open_with_hosts(root).await?;
             let mut nodes = Vec::new();
             for host in host.map_or_else(|| deployment.list_hosts(), |host| vec![host]) {
-                nodes.extend(deployment.list_host_nodes(&host).map_err(Failure::from_admin_error)?);
+                nodes.extend(list_checked_nodes(&deployment, &host)?);
             }
             let (operator, node_count) = (Operator::new(&deployment)?, nodes.len());
             operator
@@ -107,8 +109,13 @@ pub async fn run_command(
             Ok(json!({ "state": "caught up", "node_count": node_count }))
         }
         DeployCommand::Backup { output_directory, member_chains } => {
-            back_up_network(&Deployment::open(root)?, &output_directory, &member_chains, options)
-                .await
+            back_up_network(
+                &open_deployment(root).await?,
+                &output_directory,
+                &member_chains,
+                options,
+            )
+            .await
         }
         DeployCommand::VerifyBackup { backup_directory, scratch_directory } => {
             verify_network_backup(&backup_directory, scratch_directory, options).await
@@ -127,19 +134,25 @@ async fn replace_host(
     new_host: &str,
     addresses: &HostAddresses,
 ) -> Result<Value, Failure> {
-    let deployment = Deployment::open(root)?;
-    let nodes = deployment.list_host_nodes(old_host).map_err(Failure::from_admin_error)?;
+    let deployment = open_deployment(root).await?;
+    // An interrupted command may have renamed the host.
+    let nodes = deployment.list_host_nodes(old_host).unwrap_or_default();
     let operator = Operator::new(&deployment)?;
     let probes = join_all(nodes.iter().map(|node| operator.probe_node(*node))).await;
     let is_old_host_running = probes.iter().any(Result::is_ok);
     let deployment = deployment
         .replace_host(old_host, new_host, addresses)
         .map_err(Failure::from_admin_error)?;
+    let nodes = deployment.list_host_nodes(new_host)?;
+    let stranded =
+        Vec::from_iter(deployment.list_stranded_replicas(new_host).iter().map(NodeId::to_string));
+    stranded.iter().for_each(|node| print_notice(&format!("{node}: {STRANDED_CAUSE}")));
     let report = json!({
         "bundle": deployment.get_bundle_directory(new_host).display().to_string(),
         "node_count": nodes.len(),
         "gateways": deployment.list_gateway_urls(),
         "is_old_host_running": is_old_host_running,
+        "stranded_replicas": stranded,
     });
     // The new records shut the old nodes out. While another host is down, that would stop groups.
     if is_old_host_running {
@@ -153,9 +166,21 @@ async fn replace_host(
     Ok(add_publication(report, publication.map_err(Failure::from_admin_error)?))
 }
 
+/// After an interrupted rotation of the operator's key, the nodes refuse the key in the files.
+async fn open_deployment(root: &Path) -> Result<Deployment, Failure> {
+    let deployment = RegistryAdmin::complete_interrupted_rotation(&Deployment::open(root)?).await;
+    deployment.map_err(Failure::from_admin_error)
+}
+
+/// Returns the nodes that must be ready for `host` to count as ready.
+fn list_checked_nodes(deployment: &Deployment, host: &str) -> Result<Vec<NodeId>, Failure> {
+    let nodes = deployment.list_host_nodes(host).map_err(Failure::from_admin_error)?;
+    Ok([deployment.list_stranded_replicas(host), nodes].concat())
+}
+
 /// A check of no host would always succeed.
-fn open_with_hosts(root: &Path) -> Result<Deployment, Failure> {
-    let deployment = Deployment::open(root)?;
+async fn open_with_hosts(root: &Path) -> Result<Deployment, Failure> {
+    let deployment = open_deployment(root).await?;
     if deployment.list_hosts().is_empty() {
         let message = format!(
             "{} has no bundle in hosts/; expected the directory that `deploy generate` wrote",
@@ -198,17 +223,22 @@ fn generate_bundles(topology_file: &Path, root: &Path) -> Result<Value, Failure>
 }
 
 async fn get_status(deployment: &Deployment) -> Result<Value, Failure> {
-    let mut nodes = deployment.list_nodes();
-    nodes.retain(|node| deployment.get_host_name(*node).is_some());
+    let host_nodes =
+        deployment.list_hosts().into_iter().map(|host| list_checked_nodes(deployment, &host));
+    let nodes = host_nodes.collect::<Result<Vec<_>, _>>()?.concat();
     let health = Operator::new(deployment)?.check_health(&nodes).await;
     let (mut hosts, mut problems, mut problem_count) = (Vec::new(), Vec::new(), 0);
     for host in deployment.list_hosts() {
-        let nodes = deployment.list_host_nodes(&host)?;
+        let nodes = list_checked_nodes(deployment, &host)?;
         let leaders = nodes.iter().filter(|node| health[node] == NodeHealth::Leader);
         let (sequencers, hub_leaders): (Vec<NodeId>, _) =
             leaders.partition(|node| node.get_chain().is_some());
         let host_problems = Vec::from_iter(nodes.iter().filter_map(|node| {
             let NodeHealth::NotReady(cause) = &health[node] else { return None };
+            let cause = match deployment.get_host_name(*node) {
+                Some(_) => cause.clone(),
+                None => format!("{STRANDED_CAUSE}; {cause}"),
+            };
             Some(json!({ "host": host, "node": node.to_string(), "cause": cause }))
         }));
         hosts.push(json!({

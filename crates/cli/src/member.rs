@@ -1,9 +1,10 @@
 //! `member`: how a chain joins a running network without sharing a secret.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use buttonwood_client::ErrorCode;
-use buttonwood_deployment::{Admission, Deployment, Member, ReplicaAddresses};
+use buttonwood_deployment::{Admission, Deployment, Member, MonitoringOptions, ReplicaAddresses};
 use buttonwood_protocol::{Address, Hash, NetworkId};
 use clap::{Args, Subcommand};
 use hex::FromHex;
@@ -35,7 +36,15 @@ enum MemberCommand {
         replicas: Vec<ReplicaAddresses>,
     },
     /// Check the operator's answer, and write a bundle for each host
-    Install { admission_file: PathBuf },
+    Install {
+        admission_file: PathBuf,
+        /// Each replica serves its metrics on its node port plus this
+        #[arg(long, default_value_t = MonitoringOptions::DEFAULT_PORT_OFFSET, allow_negative_numbers = true)]
+        monitoring_port_offset: i32,
+        /// The IP address on which they do [default: each replica's own address]
+        #[arg(long)]
+        monitoring_listen_address: Option<IpAddr>,
+    },
     /// Initialize the running replicas, and wait for the chain's first certificate; safe to repeat
     Init,
     /// Change the request so that a replica on a new machine replaces a dead one
@@ -68,7 +77,11 @@ pub async fn run_command(
             member.request_replacement(index, replica).map_err(Failure::from_admin_error)?;
             Ok(describe_request(&member))
         }
-        MemberCommand::Install { admission_file } => {
+        MemberCommand::Install {
+            admission_file,
+            monitoring_port_offset: port_offset,
+            monitoring_listen_address: listen_address,
+        } => {
             let admission = Admission::read(&admission_file)?;
             let network = admission.genesis.compute_network_id();
             let expected = find_expected_network(root, options)?;
@@ -76,8 +89,9 @@ pub async fn run_command(
                 let message = format!("the admission is to network {network}, not {expected}");
                 return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
             }
-            let bundles =
-                Member::open(root)?.install(&admission).map_err(Failure::from_admin_error)?;
+            let bundles = Member::open(root)?
+                .install(&admission, MonitoringOptions { port_offset, listen_address })
+                .map_err(Failure::from_admin_error)?;
             let replicas = bundles.iter().map(|(node, bundle)| {
                 json!({ "node": node.to_string(), "bundle": bundle.display().to_string() })
             });

@@ -145,8 +145,16 @@ pub async fn run_command(
     arguments: OperatorArguments,
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
-    let deployment = open_deployment(options, Devnet::open_running)?;
+    let mut deployment = open_deployment(options, Devnet::open_running)?;
     let timeout = options.get_timeout();
+    if let OperatorCommand::Publish = arguments.command {
+        // The aggregator may have no leader until its replicas have the records.
+        let publish = async {
+            deployment = RegistryAdmin::complete_interrupted_rotation(&deployment).await?;
+            RegistryAdmin::publish_records(&deployment, &[]).await
+        };
+        publish.await.map_err(Failure::from_admin_error)?;
+    }
     if let OperatorCommand::AcceptLoss { public_key, force } = arguments.command {
         let accepted = RegistryAdmin::accept_loss(&deployment, timeout, public_key, force).await;
         let (admin, loss) = accepted.map_err(Failure::from_admin_error)?;

@@ -108,10 +108,11 @@ impl Deployment {
         self.genesis.chains.len() as u32
     }
 
-    /// Returns every node that the operator runs as a process, so no replica of an admitted chain.
+    /// Returns every node that the operator runs as a process. A replica of an admitted chain
+    /// counts only if it is in a host's bundle.
     pub fn list_nodes(&self) -> Vec<NodeId> {
         let is_operated = |node: &NodeId| match node.get_chain() {
-            Some(chain) => chain.0 < self.get_chain_count(),
+            Some(chain) => chain.0 < self.get_chain_count() || self.get_host_name(*node).is_some(),
             None => *node != NodeId::Operator,
         };
         self.records.lock().keys().copied().filter(is_operated).collect()

@@ -33,7 +33,9 @@ pub use deployment::Deployment;
 pub use generate::{NodeLocation, SigningKeys, generate_files, generate_network};
 pub use local_cluster::{ClusterOptions, LocalCluster};
 pub use loopback_ports::{LoopbackPorts, PortRange};
-pub use member::{Admission, AdmissionRequest, Member, ReplicaAddresses, RequestedReplica};
+pub use member::{
+    Admission, AdmissionRequest, Member, MonitoringOptions, ReplicaAddresses, RequestedReplica,
+};
 pub use network_backup::{NetworkBackup, NetworkBackupReport, RestoreOutcome};
 pub use network_health::NodeHealth;
 pub use operator::Operator;

@@ -1,6 +1,6 @@
 //! Whether each node runs, has caught up and does its job, which decides whether a host may be stopped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use buttonwood_messages::health::HealthService;
@@ -80,8 +80,7 @@ impl Operator {
 
     pub async fn check_health(&self, nodes: &[NodeId]) -> BTreeMap<NodeId, NodeHealth> {
         let get_status = |replica| self.get_replica_status(replica);
-        let mut groups = Vec::from_iter(nodes.iter().copied().filter_map(NodeId::get_group));
-        groups.dedup();
+        let groups = BTreeSet::from_iter(nodes.iter().copied().filter_map(NodeId::get_group));
         let earlier =
             &map_concurrently(groups.into_iter().flat_map(list_replicas), get_status).await;
         sleep(MAX_LAG).await;

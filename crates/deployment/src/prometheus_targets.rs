@@ -1,5 +1,7 @@
 //! The targets file for Prometheus's file-based service discovery.
 
+use std::path::Path;
+
 use buttonwood_protocol::{GroupId, NodeId, NodeRecord};
 use serde_json::{Value, json};
 
@@ -39,19 +41,19 @@ impl Deployment {
     /// Rewrites the targets file with the nodes whose configuration is in this directory, except
     /// removed checkers.
     pub(crate) fn write_prometheus_targets(&self) -> Result<(), DeploymentError> {
+        self.write_prometheus_targets_to(&self.get_root().join(layout::PROMETHEUS_TARGETS_FILE))
+    }
+
+    pub(crate) fn write_prometheus_targets_to(&self, path: &Path) -> Result<(), DeploymentError> {
         let (mut nodes, registry) = (Vec::new(), self.read_registry()?);
-        let is_removed = |node| {
-            let NodeId::Checker(id) = node else { return false };
-            registry.get_checkers().get(usize::from(id)).is_some_and(|record| !record.is_active)
-        };
         for signed in self.list_records() {
             let path = self.get_config_path(signed.record.node);
-            if path.exists() && !is_removed(signed.record.node) {
+            if path.exists() && !registry.is_removed_checker(signed.record.node) {
                 nodes.push((NodeConfig::read(&path)?, signed.record));
             }
         }
         let bytes =
             encode_prometheus_targets(nodes.iter().map(|(config, record)| (config, record)));
-        replace_file(&self.get_root().join(layout::PROMETHEUS_TARGETS_FILE), &bytes, PUBLIC_MODE)
+        replace_file(path, &bytes, PUBLIC_MODE)
     }
 }

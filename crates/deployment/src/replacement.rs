@@ -1,16 +1,31 @@
 //! Issues the records and credentials that replace a node, or all nodes of a dead host.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::path::PathBuf;
 
+use buttonwood_node::FIRST_INCARNATION;
 use buttonwood_protocol::{NodeId, NodeRecord, SignedNodeRecord};
 use rayon::prelude::*;
 
 use crate::addresses::{join_port, parse_port, remove_port};
-use crate::error::{IoContext, refuse_spec};
-use crate::files::{generate_key, replace_key_file, sync_parent_directory};
+use crate::error::{IoContext, refuse_change, refuse_spec};
+use crate::files::{
+    PUBLIC_MODE, create_directory, generate_key, get_parent, remove_path, replace_file,
+    replace_key_file, sync_parent_directory,
+};
 use crate::layout;
 use crate::topology::check_name;
 use crate::{Deployment, DeploymentError, HostAddresses, NodeAddresses, NodeConfig};
+
+/// In a bundle. Has a file `NODE.INCARNATION` for each replica that a member ran at a former address
+/// of the host.
+const STRANDED_DIRECTORY: &str = "stranded";
+
+/// Returns whether the node of `record` is reached at the host name or IP address `host`.
+pub(crate) fn is_at_host(record: &NodeRecord, host: &str) -> bool {
+    remove_port(&record.address).eq_ignore_ascii_case(remove_port(&join_port(host, 0)))
+}
 
 impl Deployment {
     /// Turns the bundle of `old_host` into that of `new_host`, which may be the same name. Each node
@@ -23,6 +38,9 @@ impl Deployment {
         addresses: &HostAddresses,
     ) -> Result<Self, DeploymentError> {
         let (deployment, _lock) = self.lock_and_reopen()?;
+        if deployment.has_renamed_host(old_host, new_host, addresses) {
+            return Ok(deployment);
+        }
         let nodes = deployment.list_host_nodes(old_host)?;
         check_name("name", new_host).and(addresses.validate()).map_err(refuse_spec)?;
         let new_directory = deployment.get_bundle_directory(new_host);
@@ -30,6 +48,7 @@ impl Deployment {
             return Err(refuse_spec(format!("there already is a host {new_host:?}")));
         }
         deployment.check_address_is_free(addresses, &nodes)?;
+        deployment.mark_stranded_replicas(old_host, &nodes)?;
         let mut replacements = Vec::new();
         for node in nodes {
             let config = NodeConfig::read(&deployment.get_config_path(node))?;
@@ -45,9 +64,57 @@ impl Deployment {
         deployment.issue_replacements(replacements)?;
         deployment.write_prometheus_targets()?;
         let old_directory = deployment.get_bundle_directory(old_host);
+        remove_path(&old_directory.join(layout::REMOVED_CONFIG_FILE))?;
         fs::rename(&old_directory, &new_directory).with_path("rename", &old_directory)?;
         sync_parent_directory(&new_directory)?;
         Self::open(deployment.get_root())
+    }
+
+    /// The rename is the last step of [`Self::replace_host`].
+    fn has_renamed_host(&self, old_host: &str, new_host: &str, addresses: &HostAddresses) -> bool {
+        let is_moved = |node: &NodeId| {
+            self.get_record(*node).is_ok_and(|SignedNodeRecord { record, .. }| {
+                record.incarnation > FIRST_INCARNATION && is_at_host(&record, &addresses.address)
+            })
+        };
+        self.list_host_nodes(old_host).is_err()
+            && self.list_host_nodes(new_host).is_ok_and(|nodes| nodes.iter().all(is_moved))
+    }
+
+    fn get_stranded_path(&self, host: &str, record: &NodeRecord) -> PathBuf {
+        let name = format!("{}.{}", record.node, record.incarnation);
+        self.get_bundle_directory(host).join(STRANDED_DIRECTORY).join(name)
+    }
+
+    /// Lists the records of the replicas that members run themselves.
+    fn list_member_records(&self) -> Vec<NodeRecord> {
+        let own_nodes = BTreeSet::from_iter(self.list_nodes());
+        let records = self.list_records().into_iter().map(|signed| signed.record);
+        records
+            .filter(|record| record.node.get_chain().is_some() && !own_nodes.contains(&record.node))
+            .collect()
+    }
+
+    /// The operator lacks the keys of a replica that is in no bundle, and so cannot move it.
+    fn mark_stranded_replicas(&self, host: &str, nodes: &[NodeId]) -> Result<(), DeploymentError> {
+        let Some(&node) = nodes.first() else { return Ok(()) };
+        let address = self.get_record(node)?.record.address;
+        for record in self.list_member_records() {
+            if is_at_host(&record, remove_port(&address)) {
+                let path = self.get_stranded_path(host, &record);
+                create_directory(get_parent(&path))?;
+                replace_file(&path, &[], PUBLIC_MODE)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the members' replicas that ran on a machine that `host` has replaced, and have not
+    /// been replaced themselves.
+    pub fn list_stranded_replicas(&self, host: &str) -> Vec<NodeId> {
+        let records = self.list_member_records().into_iter();
+        let stranded = records.filter(|record| self.get_stranded_path(host, record).exists());
+        stranded.map(|record| record.node).collect()
     }
 
     /// Gives `node` a record with a higher incarnation, a new credential and, optionally, new
@@ -66,7 +133,16 @@ impl Deployment {
         replacements: Vec<(NodeId, Option<NodeAddresses>)>,
     ) -> Result<(), DeploymentError> {
         let operator_key = self.read_operator_key()?;
-        let key_index = self.read_registry()?.get_operator_key_index();
+        let registry = self.read_registry()?;
+        if operator_key.get_public_key() != registry.get_operator_key() {
+            return Err(refuse_change(format!(
+                "{} is not the operator's current key {}; `buttonwood operator publish` completes an \
+                 interrupted rotation",
+                layout::OPERATOR_KEY_FILE,
+                registry.get_operator_key()
+            )));
+        }
+        let key_index = registry.get_operator_key_index();
         let new_records = replacements.into_par_iter().map(|(node, addresses)| {
             let previous = self.get_record(node)?;
             let record = self.write_replacement(&previous.record, key_index, addresses)?;
@@ -113,12 +189,13 @@ impl Deployment {
         addresses: &HostAddresses,
         replaced_nodes: &[NodeId],
     ) -> Result<(), DeploymentError> {
-        let new_address = join_port(&addresses.address, 0);
-        for record in self.list_records().into_iter().map(|signed| signed.record) {
-            if remove_port(&record.address).eq_ignore_ascii_case(remove_port(&new_address))
-                && !replaced_nodes.contains(&record.node)
+        let address = &addresses.address;
+        let registry = self.read_registry()?;
+        for node in self.list_nodes().into_iter().filter(|node| !registry.is_removed_checker(*node))
+        {
+            if is_at_host(&self.get_record(node)?.record, address)
+                && !replaced_nodes.contains(&node)
             {
-                let (node, address) = (record.node, &addresses.address);
                 return Err(refuse_spec(format!("address {address:?} is that of {node}")));
             }
         }

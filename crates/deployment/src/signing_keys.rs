@@ -7,6 +7,7 @@ use buttonwood_protocol::{KeyHolder, NodeId, PublicKey};
 use crate::config::edit_config_text;
 use crate::error::refuse_change;
 use crate::files::{read_or_create_key_file, replace_key_file};
+use crate::layout::get_added_key_file;
 use crate::{Deployment, DeploymentError, NodeConfig};
 
 impl Deployment {
@@ -28,7 +29,7 @@ impl Deployment {
             )));
         }
         let key = read_or_create_key_file(key_file)?;
-        let name = format!("signing-{}.key", key.get_public_key());
+        let name = get_added_key_file(key.get_public_key());
         for node in &nodes {
             let config_path = self.get_config_path(*node);
             let files = NodeConfig::read(&config_path)?.signing_key_files;

@@ -2,19 +2,21 @@
 //!
 //! The operator pushes each change to every node. A node that missed one gets it from an aggregator
 //! replica, which it asks when it starts and then about once a minute. Neither path needs the
-//! aggregator to have a leader, because it may be waiting for the replica that a record is about.
+//! aggregator to have a leader, because it may be waiting for the replica that a record is about. A
+//! node that reaches no aggregator replica asks other nodes where they are now.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    GroupId, KeyHolder, NodeId, NodeRecord, PublicKey, RegistryEntry, RegistryVersion,
-    SignedNodeRecord, list_replicas,
+    GroupId, KeyHolder, NodeId, NodeRecord, PublicKey, REPLICA_COUNT, RegistryEntry,
+    RegistryVersion, SignedNodeRecord, list_replicas,
 };
 use buttonwood_runtime::RateLimiter;
 use buttonwood_transport::{Endpoint, RpcClient, Service, TransportError, serve_rpc};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -26,7 +28,10 @@ const MIN_PULL_INTERVAL: Duration = Duration::from_secs(40);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 const PULL_TIMEOUT: Duration = Duration::from_secs(5);
-/// The pulls that an aggregator replica answers for one node.
+/// After this many failed pulls in a row, a node also asks its group and a few random nodes.
+const MAX_FAILED_PULLS: u32 = 2;
+const RANDOM_SOURCE_COUNT: usize = 4;
+/// The pulls that a node answers for one other.
 const PULLS_PER_SECOND: u64 = 1;
 const PULL_BURST: u64 = 8;
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -46,9 +51,9 @@ impl Service for PullService {
     const MAX_CONNECTIONS_PER_PEER: usize = 1;
     const MAX_IN_FLIGHT_BYTES: usize = 4 << 10;
 
-    /// After a restore, the operator asks other nodes for the entries that the aggregator has lost.
+    /// Between any two nodes, except those of different chains.
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        client == NodeId::Operator || server.get_group() == Some(GroupId::Aggregator)
+        client.get_chain().zip(server.get_chain()).is_none_or(|(left, right)| left == right)
     }
 }
 
@@ -169,7 +174,7 @@ fn serve_pulls(context: NodeContext) {
 enum Source {
     Operator(PushScope),
     /// It may pass on a record that it accepted before the signing operator key was retired.
-    Aggregator,
+    Node,
 }
 
 impl MembershipSync {
@@ -219,21 +224,53 @@ impl MembershipSync {
         let replicas =
             Vec::from_iter(replicas.filter(|replica| *replica != endpoint.get_node_id()));
         let first_index = host.get_random_u64() as usize % replicas.len();
-        let mut retry_interval = MIN_RETRY_INTERVAL;
+        let (mut retry_interval, mut failure_count) = (MIN_RETRY_INTERVAL, 0u32);
         for replica in replicas.iter().cycle().skip(first_index) {
-            // Dropping the client closes its connection, so a quiet node holds none.
-            let client = RpcClient::<PullService>::new(endpoint, *replica);
-            let reply = client.call(&compute_digest(&self.context), PULL_TIMEOUT).await;
-            drop(client);
-            if let Ok(Some(update)) = reply {
-                self.apply_update(update, Source::Aggregator);
+            if let Some(update) = self.pull_update(*replica).await {
+                self.apply_update(update, Source::Node);
+                failure_count = 0;
                 retry_interval = MIN_RETRY_INTERVAL;
                 let jitter_ms = host.get_random_u64() % MIN_PULL_INTERVAL.as_millis() as u64;
                 sleep(MIN_PULL_INTERVAL + Duration::from_millis(jitter_ms)).await;
             } else {
+                failure_count = failure_count.saturating_add(1);
+                if failure_count >= MAX_FAILED_PULLS {
+                    self.find_aggregator().await;
+                }
                 sleep(retry_interval).await;
                 retry_interval = MAX_RETRY_INTERVAL.min(2 * retry_interval);
             }
+        }
+    }
+
+    /// Dropping the client closes its connection, so a quiet node holds none.
+    async fn pull_update(&self, node: NodeId) -> Option<MembershipUpdate> {
+        let client = RpcClient::<PullService>::new(&self.context.endpoint, node);
+        client.call(&compute_digest(&self.context), PULL_TIMEOUT).await.ok()?
+    }
+
+    /// Takes only the aggregator's records from other nodes, and the registry that verifies them.
+    async fn find_aggregator(&self) {
+        let (endpoint, host) = (&self.context.endpoint, self.context.get_host());
+        let own_node = endpoint.get_node_id();
+        let mut others = endpoint.get_directory().list_nodes();
+        others.retain(|node| *node != NodeId::Operator && PullService::is_allowed(own_node, *node));
+        let draw_node =
+            |_| others.get(host.get_random_u64().checked_rem(others.len() as u64)? as usize);
+        let mut sources =
+            BTreeSet::from_iter((0..RANDOM_SOURCE_COUNT).filter_map(draw_node).copied());
+        sources.extend(own_node.get_group().into_iter().flat_map(list_replicas));
+        sources.remove(&own_node);
+        for mut update in join_all(sources.into_iter().map(|node| self.pull_update(node)))
+            .await
+            .into_iter()
+            .flatten()
+        {
+            update
+                .node_records
+                .retain(|signed| signed.record.node.get_group() == Some(GroupId::Aggregator));
+            update.node_records.truncate(REPLICA_COUNT.into());
+            self.apply_update(update, Source::Node);
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use buttonwood_protocol::{ChainId, NodeId};
+use buttonwood_protocol::{ChainId, NodeId, PublicKey};
 
 use crate::DeploymentError;
 use crate::error::IoContext;
@@ -25,6 +25,9 @@ pub const TOKEN_AUTHORITY_KEY_FILE: &str = "operator/token-authority.key";
 pub const LOCK_FILE: &str = "operator/operator.lock";
 /// Exists until every Raft group has been initialized.
 pub const UNINITIALIZED_MARKER: &str = "operator/uninitialized";
+/// In a bundle: the configuration of its last removed checker, which keeps the host's addresses known
+/// when it has no other node.
+pub const REMOVED_CONFIG_FILE: &str = "removed-checker.toml";
 
 pub const ROOT_FROM_NODE_DIRECTORY: &str = "../..";
 pub const CONFIG_FILE: &str = "node.toml";
@@ -35,6 +38,10 @@ pub const LOG_FILE: &str = "node.log";
 
 pub fn get_chain_genesis_file(chain: ChainId) -> String {
     format!("network/chain-{chain}-genesis.bin")
+}
+
+pub fn get_added_key_file(key: PublicKey) -> String {
+    format!("signing-{key}.key")
 }
 
 pub fn get_bundle_directory(root: &Path, host: &str) -> PathBuf {

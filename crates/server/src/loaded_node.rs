@@ -17,6 +17,7 @@ use crate::ConfigErrorCode::{
     ForeignData, InvalidValue, KeyMismatch, Malformed, ResourceUnavailable,
 };
 use crate::files::{CHAIN_GENESIS, GENESIS, NODE_RECORDS};
+use crate::layout::get_added_key_file;
 use crate::membership_files::{
     LEARNED_FILE, get_registry_path, read_learned, read_registry, write_learned,
 };
@@ -184,6 +185,11 @@ impl LoadedNode {
         // A checker starts before the registry lists it.
         let Some(expected) = listed_keys.last() else { return Ok(()) };
         if self.signing_keys.iter().any(|key| listed_keys.contains(&key.get_public_key())) {
+            return Ok(());
+        }
+        // A key from `add-key` may be listed by a registry version that these files lack.
+        let mut files = self.config.signing_key_files.iter().zip(&self.signing_keys);
+        if files.any(|(path, key)| path.ends_with(get_added_key_file(key.get_public_key()))) {
             return Ok(());
         }
         let version = self.registry.get_version();

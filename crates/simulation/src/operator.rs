@@ -55,6 +55,7 @@ impl OperatorCommand {
             let address = files.allocate_host_address();
             let addresses = HostAddresses { address, public_address: None, listen_address: None };
             let host = node.to_string();
+            let deployment = RegistryAdmin::complete_interrupted_rotation(deployment).await?;
             let deployment = deployment.replace_host(&host, &host, &addresses)?;
             if publishes_records {
                 RegistryAdmin::publish_records(&deployment, &[node]).await?;

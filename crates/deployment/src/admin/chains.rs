@@ -140,7 +140,9 @@ impl RegistryAdmin {
         for record in request.build_records(chain, FIRST_INCARNATION) {
             let current = self.deployment.get_record(record.node)?.record;
             let incarnation = current.incarnation;
-            if (NodeRecord { incarnation, ..record.clone() }) == current {
+            // The operator moves the replicas that it hosts, without the member's request.
+            let is_hosted = self.deployment.get_host_name(record.node).is_some();
+            if is_hosted || (NodeRecord { incarnation, ..record.clone() }) == current {
                 continue;
             }
             if record.credential == current.credential {

@@ -7,14 +7,16 @@ use buttonwood_protocol::{CheckerId, NodeId, NodeRecord, RegistryChange};
 
 use super::RegistryAdmin;
 use super::rotation::join_failures;
-use crate::addresses::{parse_port, replace_port};
+use crate::addresses::{parse_port, remove_port, replace_port};
 use crate::error::refuse_change;
 use crate::files::{PUBLIC_MODE, create_directory, read_or_create_key_file, replace_file};
 use crate::generate::build_config;
-use crate::layout;
+use crate::layout::{self, REMOVED_CONFIG_FILE};
+use crate::replacement::is_at_host;
 use crate::retry::retry_until;
 use crate::{
     Deployment, DeploymentError, LoopbackPorts, NodeAddresses, NodeConfig, PortRange, RoleSettings,
+    read_text_file,
 };
 
 impl RegistryAdmin {
@@ -98,12 +100,26 @@ impl RegistryAdmin {
             return LoopbackPorts::new(PortRange::Persistent).allocate_node_addresses(node);
         };
         let nodes = self.deployment.list_host_nodes(host)?.into_iter();
-        let configs = nodes.map(|node| NodeConfig::read(&self.deployment.get_config_path(node)));
+        let saved_path = self.deployment.get_bundle_directory(host).join(REMOVED_CONFIG_FILE);
+        let paths = nodes.map(|node| self.deployment.get_config_path(node));
+        let configs = paths
+            .chain(saved_path.exists().then_some(saved_path))
+            .map(|path| NodeConfig::read(&path));
         let configs = configs.collect::<Result<Vec<_>, _>>()?.into_iter();
         let last = configs.max_by_key(|config| parse_port(&config.listen_address).ok());
         let last = last.ok_or_else(|| refuse_change(format!("host {host:?} has no node")))?;
+        // A removed checker's record outlasts its files.
+        let address = self.deployment.get_record(last.node)?.record.address;
+        let records = self.deployment.list_records().into_iter().map(|signed| signed.record);
+        let records = records.filter(|record| {
+            matches!(record.node, NodeId::Checker(_)) && is_at_host(record, remove_port(&address))
+        });
+        let highest_port = records.filter_map(|record| parse_port(&record.address).ok()).max();
+        let step =
+            highest_port.unwrap_or(0).saturating_sub(parse_port(&address).map_err(refuse_change)?)
+                + 1;
         let increment_port = |address: &str| {
-            let port = parse_port(address).map_err(refuse_change)?.checked_add(1);
+            let port = parse_port(address).map_err(refuse_change)?.checked_add(step);
             let port = port.ok_or_else(|| refuse_change(format!("no port follows {address}")))?;
             Ok::<_, DeploymentError>(replace_port(address, port))
         };
@@ -111,10 +127,7 @@ impl RegistryAdmin {
         Ok(NodeAddresses {
             listen_address: increment_port(&last.listen_address)?,
             monitoring_address: monitoring_address.transpose()?,
-            ..NodeAddresses::new(
-                increment_port(&self.deployment.get_record(last.node)?.record.address)?,
-                None,
-            )
+            ..NodeAddresses::new(increment_port(&address)?, None)
         })
     }
 
@@ -124,6 +137,12 @@ impl RegistryAdmin {
             let change = RegistryChange::RemoveChecker { checker };
             self.check_change(&change)?;
             self.check_checker_is_spare(checker).await?;
+            let node = NodeId::Checker(checker.0);
+            if let Some(host) = self.deployment.get_host_name(node) {
+                let text = read_text_file(&self.deployment.get_config_path(node))?;
+                let path = self.deployment.get_bundle_directory(host).join(REMOVED_CONFIG_FILE);
+                replace_file(&path, text.as_bytes(), PUBLIC_MODE)?;
+            }
             self.submit_change(change).await?;
         }
         self.deployment.write_prometheus_targets()

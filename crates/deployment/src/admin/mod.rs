@@ -189,9 +189,11 @@ impl RegistryAdmin {
         Ok(())
     }
 
-    /// Returns every node of the network, members' replicas included.
+    /// Returns every node of the network, members' replicas included and removed checkers not.
     fn list_all_nodes(&self) -> Vec<NodeId> {
         let nodes = self.endpoint.get_directory().list_nodes().into_iter();
-        nodes.filter(|node| *node != NodeId::Operator).collect()
+        nodes
+            .filter(|node| *node != NodeId::Operator && !self.registry.is_removed_checker(*node))
+            .collect()
     }
 }

@@ -5,10 +5,13 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
+use buttonwood_node::pull_registry_entries;
 use buttonwood_protocol::{NodeId, NodeRecord, RegistryChange, SecretKey, SignedNodeRecord};
 use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
+use futures::{StreamExt, stream};
 
 use super::RegistryAdmin;
 use crate::error::IoContext;
@@ -17,11 +20,12 @@ use crate::files::{
 };
 use crate::layout::{OPERATOR_CREDENTIAL_FILE, OPERATOR_KEY_FILE};
 use crate::loaded_node::create_endpoint;
-use crate::{DeploymentError, read_key_file};
+use crate::{Deployment, DeploymentError, read_key_file};
 
 /// Written second and removed first.
 const NEXT_KEY_FILE: &str = "operator/next-operator.key";
 const NEXT_CREDENTIAL_FILE: &str = "operator/next-credential.key";
+const MAX_CONCURRENT_PULLS: usize = 128;
 
 struct NextIdentity {
     key: SecretKey,
@@ -42,6 +46,34 @@ impl RegistryAdmin {
         }
         let key = read_or_create_key_file(&self.get_path(NEXT_KEY_FILE))?.get_public_key();
         self.submit_change(RegistryChange::RotateOperatorKey { key }).await
+    }
+
+    /// Completes an interrupted rotation if any reachable node knows of it. It does not need the
+    /// aggregator, which may be waiting for a record that only the next key can sign.
+    pub async fn complete_interrupted_rotation(
+        deployment: &Deployment,
+    ) -> Result<Deployment, DeploymentError> {
+        if !deployment.get_root().join(NEXT_KEY_FILE).exists() {
+            return Ok(deployment.clone());
+        }
+        let mut admin = Self::open_offline(deployment, Duration::ZERO)?;
+        // Only the nodes that know of the rotation accept the next identity.
+        if let Some(endpoint) = &admin.create_next_endpoint()? {
+            let digest = &admin.compute_digest();
+            let pulls = stream::iter(admin.list_all_nodes())
+                .map(|node| pull_registry_entries(endpoint, node, digest));
+            let mut pulls = pulls.buffer_unordered(MAX_CONCURRENT_PULLS);
+            let key_index = admin.registry.get_operator_key_index();
+            while admin.registry.get_operator_key_index() == key_index
+                && let Some(entries) = pulls.next().await
+            {
+                // A member may answer with anything.
+                _ = admin.registry.apply_later_entries(&entries.unwrap_or_default());
+            }
+        }
+        admin.deployment.write_registry(&admin.registry)?;
+        admin.complete_operator_rotation().await?;
+        Ok(admin.deployment)
     }
 
     fn get_path(&self, name: &str) -> PathBuf {

@@ -1,7 +1,7 @@
 //! Checks the operator's answer against the request, writes the replicas' files, and initializes them.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use buttonwood_messages::aggregator::GetChain;
@@ -12,7 +12,7 @@ use buttonwood_protocol::{
 use tokio::time::Instant;
 
 use super::{Admission, Member};
-use crate::addresses::{get_default_interface, parse_port, remove_port};
+use crate::addresses::{get_default_interface, parse_port, remove_port, replace_port};
 use crate::config::edit_config_text;
 use crate::error::{IoContext, refuse_change};
 use crate::files::{
@@ -24,6 +24,37 @@ use crate::layout;
 use crate::retry::retry_until;
 use crate::topology::get_preferred_leader;
 use crate::{Deployment, DeploymentError, NodeAddresses, Operator, RoleSettings};
+
+const PROMETHEUS_TARGETS_FILE: &str = "prometheus-targets.json";
+
+/// Where a member's replicas serve their metrics.
+#[derive(Clone, Copy, Debug)]
+pub struct MonitoringOptions {
+    /// Added to the port at which other nodes reach a replica.
+    pub port_offset: i32,
+    /// Metrics have no authentication, so without it they stay on the replica's own address.
+    pub listen_address: Option<IpAddr>,
+}
+
+impl MonitoringOptions {
+    /// As between a host's default `first_port` and `first_monitoring_port`.
+    pub const DEFAULT_PORT_OFFSET: i32 = 6_000;
+
+    fn build_address(self, record: &NodeRecord) -> Result<String, DeploymentError> {
+        let port = i32::from(parse_port(&record.address).map_err(refuse_change)?)
+            .saturating_add(self.port_offset);
+        let port = u16::try_from(port).ok().filter(|port| *port != 0).ok_or_else(|| {
+            refuse_change(format!(
+                "the monitoring port of {} would be {port}; pass another --monitoring-port-offset",
+                record.node
+            ))
+        })?;
+        Ok(match self.listen_address {
+            Some(address) => SocketAddr::new(address, port).to_string(),
+            None => replace_port(&record.address, port),
+        })
+    }
+}
 
 /// Returns the host of `address` as the name of a directory.
 fn get_host_name(address: &str) -> String {
@@ -44,6 +75,7 @@ impl Member {
     pub fn install(
         &self,
         admission: &Admission,
+        monitoring: MonitoringOptions,
     ) -> Result<Vec<(NodeId, PathBuf)>, DeploymentError> {
         let registry = admission.build_registry().map_err(refuse_change)?;
         let (network, records) =
@@ -64,10 +96,14 @@ impl Member {
         let install_replica = |record: NodeRecord| {
             let bundle = deployment.get_bundle_directory(&get_host_name(&record.address));
             self.write_network_files(&bundle, admission, network)?;
-            self.write_replica(&deployment, &bundle, &record)?;
+            self.write_replica(&deployment, &bundle, &record, monitoring.build_address(&record)?)?;
             Ok((record.node, bundle))
         };
-        records.into_iter().map(install_replica).collect()
+        let bundles =
+            records.into_iter().map(install_replica).collect::<Result<_, DeploymentError>>()?;
+        Deployment::open(&self.root)?
+            .write_prometheus_targets_to(&self.root.join(PROMETHEUS_TARGETS_FILE))?;
+        Ok(bundles)
     }
 
     /// Returns the records of the member's replicas.
@@ -130,6 +166,7 @@ impl Member {
         deployment: &Deployment,
         bundle: &Path,
         record: &NodeRecord,
+        monitoring_address: String,
     ) -> Result<(), DeploymentError> {
         let (node, directory) = (record.node, layout::get_node_directory(bundle, record.node));
         let (previous, config_path) =
@@ -146,19 +183,23 @@ impl Member {
         let listen_address = get_listen_address(&record.address);
         let public_listen_address = record.public_address.as_deref().map(get_listen_address);
         if is_installed {
-            if deployment.get_record(node)?.record.incarnation == FIRST_INCARNATION {
-                return Ok(());
-            }
+            let is_replacement = record.incarnation > FIRST_INCARNATION;
             return edit_config_text(&config_path, |document| {
-                document["listen_address"] = toml_edit::value(listen_address);
-                document["public_listen_address"] =
-                    toml_edit::value(public_listen_address.unwrap_or_default());
+                if is_replacement {
+                    document["listen_address"] = toml_edit::value(listen_address);
+                    document["public_listen_address"] =
+                        toml_edit::value(public_listen_address.unwrap_or_default());
+                }
+                if is_replacement || !document.contains_key("monitoring_listen_address") {
+                    document["monitoring_listen_address"] = toml_edit::value(monitoring_address);
+                }
             });
         }
         write_secret(layout::SIGNING_KEY_FILE, self.request.key)?;
         let addresses = NodeAddresses {
             listen_address,
             public_listen_address,
+            monitoring_address: Some(monitoring_address),
             ..NodeAddresses::new(record.address.clone(), record.public_address.clone())
         };
         let network = deployment.get_network_id();

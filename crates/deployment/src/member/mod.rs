@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 pub use admission::{Admission, AdmissionRequest, RequestedReplica};
 use buttonwood_protocol::{Address, Hash, PublicKey, SecretKey};
+pub use installation::MonitoringOptions;
 
 use crate::error::refuse_change;
 use crate::files::{create_directory, generate_key};

@@ -25,7 +25,8 @@ use super::manifest::{BackupFiles, BackupManifest, get_group_path};
 use crate::backup::{BackupError, copy_replica, has_files};
 use crate::error::{IoContext, refuse_spec};
 use crate::files::{
-    CHAIN_GENESIS, PUBLIC_MODE, create_directory, lock_file, replace_file, sync_parent_directory,
+    CHAIN_GENESIS, PUBLIC_MODE, create_directory, lock_file, remove_path, replace_file,
+    sync_parent_directory,
 };
 use crate::retry::retry_until;
 use crate::{Deployment, DeploymentError, Operator};
@@ -104,10 +105,7 @@ fn lock_empty_directory(directory: &Path) -> Result<LockedFile, DeploymentError>
     create_directory(directory)?;
     let lock = lock_file(File::open(directory), directory)?;
     for entry in fs::read_dir(directory).with_path("list", directory)? {
-        let path = entry.with_path("list", directory)?.path();
-        let removed =
-            if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
-        removed.with_path("remove", &path)?;
+        remove_path(&entry.with_path("list", directory)?.path())?;
     }
     Ok(lock)
 }

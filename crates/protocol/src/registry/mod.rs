@@ -12,8 +12,8 @@ pub use self::entry::{KeyRetirement, RegistryChange, RegistryEntry, RegistryUpda
 pub use self::error::RegistryError;
 use crate::token_listing::TokenList;
 use crate::{
-    ChainId, CheckerId, EpochHeader, KeyHolder, NetworkId, Operation, OperationError, PublicKey,
-    RegistryVersion, TokenId, TokenListing,
+    ChainId, CheckerId, EpochHeader, KeyHolder, NetworkId, NodeId, Operation, OperationError,
+    PublicKey, RegistryVersion, TokenId, TokenListing,
 };
 
 /// A token bucket of exits.
@@ -164,6 +164,11 @@ impl Registry {
     pub fn get_checker_key(&self, checker: CheckerId) -> Option<PublicKey> {
         let record = self.checkers.get(usize::from(checker.0))?;
         record.is_active.then_some(record.key)
+    }
+
+    pub fn is_removed_checker(&self, node: NodeId) -> bool {
+        let NodeId::Checker(id) = node else { return false };
+        self.checkers.get(usize::from(id)).is_some_and(|record| !record.is_active)
     }
 
     pub fn get_chain(&self, chain: ChainId) -> Option<&ChainRecord> {

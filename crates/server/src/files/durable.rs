@@ -35,6 +35,16 @@ pub fn create_directory(path: &Path) -> Result<(), DeploymentError> {
     missing.into_iter().try_for_each(sync_parent_directory)
 }
 
+/// Removes a file, or a directory with its contents, if it exists.
+pub fn remove_path(path: &Path) -> Result<(), DeploymentError> {
+    if !path.exists() {
+        return Ok(());
+    }
+    let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+    removed.with_path("remove", path)?;
+    sync_parent_directory(path)
+}
+
 pub fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

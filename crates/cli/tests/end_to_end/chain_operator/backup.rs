@@ -122,7 +122,9 @@ async fn a_backup_finds_a_corrupt_archive_block_and_succeeds_after_its_repair() 
 
     let backup = "backup --output-file chain.backup";
     network.run_on_node(backup, node).expect_error(4, "NOT_READY", "checksum mismatch");
-    assert_eq!(fs::read(&archive_path).unwrap()[CORRUPT_OFFSET], original);
+    wait_until("the block is repaired", || {
+        fs::read(&archive_path).unwrap()[CORRUPT_OFFSET] == original
+    });
     network.run_on_node(backup, node).expect_json();
     let paid = payments.stop().await;
     network.check_balances(paid, paid).await;

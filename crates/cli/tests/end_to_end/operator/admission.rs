@@ -48,7 +48,7 @@ async fn exchange_own_token(client: &Client) {
     }
 }
 
-fn install_admission(hosts: &Hosts, arguments: &str) -> Outcome {
+pub fn install_admission(hosts: &Hosts, arguments: &str) -> Outcome {
     let admission = Admission::read(&hosts.get_path("admission.bin")).unwrap();
     let network = admission.genesis.compute_network_id();
     hosts.run(&format!("member install {arguments} --network {network}"))

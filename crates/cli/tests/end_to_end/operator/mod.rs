@@ -4,6 +4,7 @@ mod admission;
 mod devnet;
 mod forged_records;
 mod registry;
+mod repairs;
 mod rotation;
 mod status;
 

@@ -13,7 +13,7 @@ use crate::hosts::{HOSTS, Hosts, Load, get_wallet};
 const HOLDERS: [&str; 3] = ["chain-0", "checker-0", "aggregator"];
 
 /// Returns the arguments of the rotation.
-fn add_key(hosts: &Hosts, holder: &str) -> String {
+pub fn add_key(hosts: &Hosts, holder: &str) -> String {
     let arguments = format!("add-key {holder} --key-file {holder}.key --deployment deployment");
     let report = hosts.run(&arguments).expect_json();
     assert_eq!(hosts.run(&arguments).expect_json(), report);
