@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use buttonwood_bench::check::check_history;
+use buttonwood_bench::check::{Conclusion, check_history};
 use buttonwood_bench::faults::{SkewedNodeOptions, run_skewed_node};
 use buttonwood_bench::recovery_drill::{DrillOptions, run_drill};
 use buttonwood_bench::run::{
@@ -60,8 +60,7 @@ enum Command {
     },
 }
 
-/// Returns whether every promise held.
-fn execute_command(command: Command) -> anyhow::Result<bool> {
+fn execute_command(command: Command) -> anyhow::Result<Conclusion> {
     match command {
         Command::Generate { options, output_directory } => {
             let trace = generate_trace(&options)?;
@@ -74,27 +73,27 @@ fn execute_command(command: Command) -> anyhow::Result<bool> {
                 trace.faults.len(),
                 output_directory.display()
             );
-            Ok(true)
+            Ok(Conclusion::Passed)
         }
         Command::Run(options) => {
             let report = run_benchmark(&options)?;
             println!("{report}");
-            Ok(report.is_success)
+            Ok(report.conclusion)
         }
         Command::Prepare(options) => {
             let deployment = prepare_deployment(&options)?;
             let (node_count, root) = (deployment.list_nodes().len(), deployment.get_root());
             println!("wrote {node_count} nodes to {}", root.display());
-            Ok(true)
+            Ok(Conclusion::Passed)
         }
         Command::RecoveryDrill(options) => {
             println!("{:#}", run_drill(&options)?);
-            Ok(true)
+            Ok(Conclusion::Passed)
         }
-        Command::Join(options) => join_run(options).map(|()| true),
-        Command::Monitor(options) => monitor_host(options).map(|()| true),
-        Command::MarkFault(options) => mark_fault(options).map(|()| true),
-        Command::SkewedNode(options) => Ok(run_skewed_node(&options).map(|()| true)?),
+        Command::Join(options) => join_run(options).map(|()| Conclusion::Passed),
+        Command::Monitor(options) => monitor_host(options).map(|()| Conclusion::Passed),
+        Command::MarkFault(options) => mark_fault(options).map(|()| Conclusion::Passed),
+        Command::SkewedNode(options) => Ok(run_skewed_node(&options).map(|()| Conclusion::Passed)?),
         Command::RogueNode { config, .. } => match buttonwood_rogue::run_rogue_node(&config)? {},
         Command::CheckHistory { result } => {
             let verdict = check_history(&result)?;
@@ -106,20 +105,19 @@ fn execute_command(command: Command) -> anyhow::Result<bool> {
             }
             println!(
                 "{}: {} violations in {} calls and {} credits",
-                if verdict.is_success() { "PASSED" } else { "FAILED" },
+                verdict.get_conclusion(),
                 verdict.violations.get_count(),
                 verdict.facts.call_count,
                 verdict.facts.credits.len()
             );
-            Ok(verdict.is_success())
+            Ok(verdict.get_conclusion())
         }
     }
 }
 
 fn main() -> ExitCode {
     match execute_command(Command::parse()) {
-        Ok(true) => ExitCode::SUCCESS,
-        Ok(false) => ExitCode::from(1),
+        Ok(conclusion) => ExitCode::from(conclusion as u8),
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::from(2)

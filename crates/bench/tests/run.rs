@@ -29,6 +29,8 @@ fn a_generated_trace_settles_and_leaves_only_the_outputs() {
     assert_eq!(get_count("settled") + get_count("unclaimed"), row_count);
     assert_eq!(report["violations"], serde_json::json!([]));
     assert!(report["latency"]["overall"]["p99_ms"].is_f64());
+    // Three replicas each keep at least the signed operation.
+    assert!(report["disk_bytes_stored"].as_u64().unwrap() > 3 * 150 * row_count, "{summary}");
     if cfg!(target_os = "linux") {
         assert!(report["peak_rss_bytes"]["chain"].as_u64().unwrap() > 0);
         assert!(report["cpu_seconds"]["chain"].as_f64().unwrap() > 0.0);

@@ -34,6 +34,7 @@ mod settings;
 mod snapshot_transfer;
 mod startup;
 mod state;
+mod stored_size;
 mod types;
 
 pub use admin::{ReplicaStatus, get_replica_status, initialize_group};
@@ -47,4 +48,5 @@ pub use replica::Replica;
 pub use role::Role;
 pub use settings::ReplicationSettings;
 pub use state::{ReplicatedState, StateMachine};
+pub use stored_size::measure_stored_bytes;
 pub use types::MAX_COMMAND_BYTES;

@@ -117,6 +117,7 @@ impl<M: StateMachine> Replica<M> {
     ) where
         F: Future<Output = Result<(), String>> + Send + 'static,
     {
+        tokio::spawn(crate::stored_size::serve_stored_size(self.handle.context.clone()));
         serve_admin(
             &self.handle.context,
             Box::new(move || check_initialization().boxed()),

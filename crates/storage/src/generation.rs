@@ -4,7 +4,7 @@
 //! switches to it. Any other generation is removed once nothing reads it, or at the next start.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use buttonwood_runtime::FileSystem;
@@ -158,6 +158,19 @@ fn parse_generation_name(name: &str) -> Option<u64> {
 }
 
 impl Generation {
+    /// Sums the lengths of its files. One that a compaction removes meanwhile counts as empty.
+    pub fn measure_stored_bytes(&self) -> u64 {
+        fn sum_lengths(file_system: &dyn FileSystem, path: &Path) -> u64 {
+            match file_system.list(path) {
+                Ok(names) => {
+                    names.iter().map(|name| sum_lengths(file_system, &path.join(name))).sum()
+                }
+                Err(_) => file_system.get_status(path).map_or(0, |status| status.length),
+            }
+        }
+        sum_lengths(&**self.parent.get_file_system(), &self.path)
+    }
+
     pub fn get_tracker(&self) -> &DamageTracker {
         &self.archive.tracker
     }

@@ -48,6 +48,11 @@ impl StoreSnapshot {
         self.generation.get_tracker().observe_result(self.tables.get(key))
     }
 
+    /// Returns the current size of the store's tables and archive. Blocks.
+    pub fn measure_stored_bytes(&self) -> u64 {
+        self.generation.measure_stored_bytes()
+    }
+
     /// The damage is that of the whole store, until an import replaces it.
     pub fn watch_damage(&self) -> watch::Receiver<Damage> {
         self.generation.get_tracker().damage.subscribe()

@@ -16,6 +16,7 @@ pub struct Facts {
     /// Of two times from different load machines, one is known to be the earlier only if they differ
     /// by more than this. All times of one row come from one machine.
     pub clock_margin_us: u64,
+    pub generator_backlog_us: u64,
     pub faults: Vec<FaultRecord>,
     /// By chain id.
     pub chains: Vec<ChainFacts>,
@@ -125,6 +126,10 @@ impl Facts {
 
     pub fn iterate_chains(&self) -> impl Iterator<Item = (ChainId, &ChainFacts)> {
         (0..).map(ChainId).zip(&self.chains)
+    }
+
+    pub fn has_generator_fallen_behind(&self) -> bool {
+        self.generator_backlog_us > super::MAX_GENERATOR_BACKLOG_US
     }
 
     pub fn is_honest(&self, chain: ChainId) -> bool {

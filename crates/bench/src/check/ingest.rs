@@ -68,6 +68,9 @@ impl Ingest {
                 let margin_us = &mut self.facts.clock_margin_us;
                 *margin_us = error_us.saturating_mul(2).max(*margin_us);
             }
+            Event::GeneratorBacklog { duration_us } => {
+                self.facts.generator_backlog_us = self.facts.generator_backlog_us.max(duration_us);
+            }
             Event::Expiry { transfer, time_us } => {
                 self.get_progress(transfer)?;
                 self.facts.expiry_times_us.insert(transfer, time_us);

@@ -20,6 +20,8 @@ pub use facts::{Facts, Outcome};
 
 /// The most violations of one check that are described. The others are counted.
 const MAX_DESCRIPTIONS: usize = 10;
+/// A load generator with a longer backlog has fallen behind.
+const MAX_GENERATOR_BACKLOG_US: u64 = 5_000_000;
 
 /// `docs/benchmark.md` says what each one checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
@@ -88,6 +90,9 @@ pub struct Verdict {
     pub violations: Violations,
     /// By the chains that no fault targets.
     pub missed_deadline_count: u64,
+    /// The unfinished rows and late certificates of a run whose load generator fell behind. They
+    /// fail the run, but say nothing about the network.
+    pub inconclusive_count: u64,
 }
 
 impl Verdict {
@@ -96,9 +101,17 @@ impl Verdict {
         withdrawals::check_withdrawals(&facts, &mut violations);
         epochs::check_epochs(&facts, &mut violations);
         balances::check_balances(&facts, &mut violations);
-        liveness::check_completion(&facts, &mut violations);
-        let missed_deadline_count = liveness::check_deadlines(&facts, &mut violations);
-        Self { facts, violations, missed_deadline_count }
+        let mut inconclusive = Violations::default();
+        let delays =
+            if facts.has_generator_fallen_behind() { &mut inconclusive } else { &mut violations };
+        liveness::check_completion(&facts, delays);
+        let missed_deadline_count = liveness::check_deadlines(&facts, delays);
+        Self {
+            facts,
+            violations,
+            missed_deadline_count,
+            inconclusive_count: inconclusive.get_count(),
+        }
     }
 
     pub fn list_skipped_faults(&self) -> Vec<String> {
@@ -108,10 +121,27 @@ impl Verdict {
             .collect()
     }
 
-    /// Returns whether every fault was performed and no promise was broken.
-    pub fn is_success(&self) -> bool {
-        self.violations.get_count() == 0 && self.list_skipped_faults().is_empty()
+    pub fn get_conclusion(&self) -> Conclusion {
+        if self.violations.get_count() > 0 || !self.list_skipped_faults().is_empty() {
+            Conclusion::Failed
+        } else if self.inconclusive_count > 0 {
+            Conclusion::Inconclusive
+        } else {
+            Conclusion::Passed
+        }
     }
+}
+
+/// Its value is the exit code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+pub enum Conclusion {
+    /// Every fault was performed and no promise was broken.
+    #[strum(to_string = "PASSED")]
+    Passed = 0,
+    #[strum(to_string = "FAILED")]
+    Failed = 1,
+    #[strum(to_string = "INCONCLUSIVE, because the load generator fell behind")]
+    Inconclusive = 2,
 }
 
 /// Merges and checks the load machines' histories in a run's output directory.

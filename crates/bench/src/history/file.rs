@@ -12,10 +12,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lz4_flex::frame::{FrameDecoder, FrameEncoder, FrameInfo};
 use parking_lot::Mutex;
 
-use super::Event;
+use super::{Call, Event};
 
 const FORMAT_TAG: &[u8; 16] = b"bw-history-v001\n";
 const BLOCK_BYTES: usize = 1 << 20;
+const CALL_BUFFER_BYTES: usize = 64 << 10;
 /// Recording blocks only when the disk is this many blocks behind.
 const MAX_QUEUED_BLOCKS: usize = 1_024;
 
@@ -41,7 +42,11 @@ impl Output {
     /// `None` is the end marker.
     fn append_event(&mut self, event: Option<&Event>) {
         event.serialize(&mut self.block).expect("an event can be encoded");
-        if self.block.len() >= BLOCK_BYTES || event.is_none() {
+        self.send_block_from(if event.is_some() { BLOCK_BYTES } else { 0 });
+    }
+
+    fn send_block_from(&mut self, min_bytes: usize) {
+        if self.block.len() >= min_bytes {
             let block = std::mem::replace(&mut self.block, Vec::with_capacity(2 * BLOCK_BYTES));
             // The writer stops only on an error, which `finish` returns.
             let _ = self.blocks.send(block);
@@ -92,6 +97,61 @@ impl Recorder {
         drop(output.blocks);
         let result = output.writer.join().expect("the writer does not panic");
         result.context("cannot write the history")
+    }
+}
+
+pub trait CallSink: Sync {
+    fn get_time_us(&self) -> u64;
+    fn record_call(&self, call: Call);
+}
+
+impl CallSink for Recorder {
+    fn get_time_us(&self) -> u64 {
+        self.get_time_us()
+    }
+
+    fn record_call(&self, call: Call) {
+        self.record_event(&Event::Call(call));
+    }
+}
+
+/// Collects the calls of one task, so that tasks rarely contend for the recorder. The last ones are
+/// recorded when it is dropped.
+pub struct CallBuffer<'a> {
+    recorder: &'a Recorder,
+    encoded_events: Mutex<Vec<u8>>,
+}
+
+impl<'a> CallBuffer<'a> {
+    pub fn new(recorder: &'a Recorder) -> Self {
+        Self { recorder, encoded_events: Mutex::default() }
+    }
+
+    fn move_events(&self, encoded_events: &mut Vec<u8>) {
+        if let Some(output) = &mut *self.recorder.output.lock() {
+            output.block.append(encoded_events);
+            output.send_block_from(BLOCK_BYTES);
+        }
+    }
+}
+
+impl CallSink for CallBuffer<'_> {
+    fn get_time_us(&self) -> u64 {
+        self.recorder.get_time_us()
+    }
+
+    fn record_call(&self, call: Call) {
+        let encoded_events = &mut *self.encoded_events.lock();
+        Some(Event::Call(call)).serialize(encoded_events).expect("an event can be encoded");
+        if encoded_events.len() >= CALL_BUFFER_BYTES {
+            self.move_events(encoded_events);
+        }
+    }
+}
+
+impl Drop for CallBuffer<'_> {
+    fn drop(&mut self) {
+        self.move_events(&mut self.encoded_events.lock());
     }
 }
 

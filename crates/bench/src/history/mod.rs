@@ -15,7 +15,7 @@ use buttonwood_protocol::{
 };
 
 use crate::trace::{Account, AccountIndex, Allocation, Transfer, TransferIndex};
-pub use file::{Recorder, get_history_file_name, read_history};
+pub use file::{CallBuffer, CallSink, Recorder, get_history_file_name, read_history};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Event {
@@ -64,6 +64,10 @@ pub enum Event {
         transfer: TransferIndex,
         time_us: u64,
     },
+    /// The longest time for which a sender of this machine never ran out of work.
+    GeneratorBacklog {
+        duration_us: u64,
+    },
 }
 
 #[derive(
@@ -98,7 +102,7 @@ pub struct Setup {
     pub dishonest_chains: Vec<ChainId>,
 }
 
-/// A failed attempt, or a call's result. A result's `sent_us` is that of the call's first attempt.
+/// A failed attempt, or a call's result. Its `sent_us` may be that of an earlier attempt.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Call {
     pub sent_us: u64,

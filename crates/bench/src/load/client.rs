@@ -139,7 +139,7 @@ impl RecordingClient {
             }
             Route::Replica(index) => self.get_replica_client(chain, index)?,
         };
-        let call = PendingCall::start(&self.recorder, route, chain, request);
+        let call = PendingCall::start(&*self.recorder, route, chain, request);
         let result = send(client).await;
         call.record_result(&result, build_reply);
         result
@@ -149,7 +149,7 @@ impl RecordingClient {
         Receipt { header: (&certificate.header).into(), exit: self.table.match_exit(exit) }
     }
 
-    pub(super) fn build_withdrawal_reply(&self, receipt: &OperationReceipt) -> Reply {
+    fn build_withdrawal_reply(&self, receipt: &OperationReceipt) -> Reply {
         let exit = receipt.get_exits().first().expect("the SDK matches a receipt with its request");
         Reply::Withdrawn(self.build_receipt(&receipt.certificate, exit))
     }

@@ -15,7 +15,7 @@ use super::Load;
 use crate::history::{Event, Route};
 use crate::trace::{AccountIndex, Trace, TransferIndex};
 
-/// For one read of balances, for one stream's catch-up, and for all status look-ups.
+/// For one read of balances, for one stream's catch-up, and between two status look-ups.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// For one chain, beyond the time that its transfers take.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -40,13 +40,10 @@ pub async fn read_final_state(
     };
     let mut rejected_rows = load.probe_targets.list_rejected_rows();
     rejected_rows.retain(has_honest_source);
-    let resends = stream::iter(rejected_rows).for_each_concurrent(
-        MAX_CONCURRENT_LOOKUPS,
-        |index| async move {
-            let _ = client.withdraw(Route::Gateways, index).await;
-        },
-    );
-    let _ = timeout(READ_TIMEOUT, resends).await;
+    run_while_progressing(
+        rejected_rows.into_iter().map(|index| client.withdraw(Route::Gateways, index)),
+    )
+    .await;
 
     let mut accounts_by_chain = vec![Vec::new(); trace.chain_count as usize];
     for (index, account) in (0..).zip(&trace.accounts) {
@@ -64,11 +61,7 @@ pub async fn read_final_state(
 
     let mut transfers = client.get_table().list_unanswered_transfers();
     transfers.retain(has_honest_source);
-    let lookups =
-        stream::iter(transfers).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |index| async move {
-            let _ = client.get_status(index).await;
-        });
-    let _ = timeout(READ_TIMEOUT, lookups).await;
+    run_while_progressing(transfers.into_iter().map(|index| client.get_status(index))).await;
 
     let audit_timeout = AUDIT_TIMEOUT + AUDIT_TIMEOUT_PER_TRANSFER * trace.transfers.len() as u32;
     stream::iter(&chains)
@@ -84,6 +77,12 @@ pub async fn read_final_state(
         })
         .await;
     Ok(())
+}
+
+/// A fixed timeout would leave the rows of a large backlog unknown, and so cause false violations.
+async fn run_while_progressing(calls: impl Iterator<Item = impl Future>) {
+    let mut results = stream::iter(calls).buffer_unordered(MAX_CONCURRENT_LOOKUPS);
+    while let Ok(Some(_)) = timeout(READ_TIMEOUT, results.next()).await {}
 }
 
 /// Returns, by account, how many tokens it can hold at most. Faults add only the filler token.

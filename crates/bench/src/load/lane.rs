@@ -1,11 +1,16 @@
-//! [`Lane`]: makes and records the first attempt of many rows' withdrawals, from one task.
+//! [`Lane`]: sends, retries and records many rows' withdrawals, from one task.
 
-use buttonwood_client::{Answer, ApiError, Submitter};
-use buttonwood_protocol::OperationReceipt;
+use std::pin::pin;
+use std::sync::Arc;
 
-use super::RecordingClient;
+use buttonwood_client::{Answer, Submitter};
+use buttonwood_protocol::Certificate;
+use tokio::time::{Instant, sleep_until};
+
 use super::pending_call::PendingCall;
-use crate::history::{Request, Route};
+use super::retries::{Attempt, Retries};
+use super::{Load, RecordingClient};
+use crate::history::{CallBuffer, HeaderId, Receipt, Reply, Request, Route};
 use crate::trace::TransferIndex;
 
 /// Enough that no single core has to send and verify all rows.
@@ -29,41 +34,101 @@ pub(super) fn assign_rows(client: &RecordingClient) -> Vec<Vec<TransferIndex>> {
     lanes
 }
 
-type RowCall<'a> = (TransferIndex, PendingCall<'a>);
+type RowCall<'a> = (Attempt, PendingCall<'a>);
 
-pub(super) struct Lane<'a> {
-    client: &'a RecordingClient,
+struct Lane<'a> {
+    load: &'a Arc<Load>,
+    calls: &'a CallBuffer<'a>,
     submitter: Submitter<RowCall<'a>>,
+    /// In order of time.
+    unsent_rows: &'a [TransferIndex],
+    retries: Retries,
+    /// Consecutive receipts share a certificate, whose header is hashed once.
+    last_header: Option<(Arc<Certificate>, HeaderId)>,
+}
+
+/// Returns once each of `rows` has a receipt or a final error.
+pub(super) async fn run_lane(load: &Arc<Load>, lane_index: usize, rows: &[TransferIndex]) {
+    let calls = &CallBuffer::new(load.get_recorder());
+    let submitter = load.get_client().open_connection(lane_index).open_submitter();
+    let mut lane = Lane {
+        load,
+        calls,
+        submitter,
+        unsent_rows: rows,
+        retries: Retries::default(),
+        last_header: None,
+    };
+    let (mut timer, mut row_time) = (pin!(sleep_until(Instant::now())), lane.get_next_row_time());
+    loop {
+        let send_time = row_time.into_iter().chain(lane.retries.get_next_time()).min();
+        match send_time {
+            Some(time) if time != timer.deadline() => timer.as_mut().reset(time),
+            None if lane.submitter.count_pending() == 0 => return,
+            _ => {}
+        }
+        tokio::select! {
+            biased;
+            () = &mut timer, if send_time.is_some() => {
+                lane.send_due_rows().await;
+                row_time = lane.get_next_row_time();
+            }
+            answer = lane.submitter.receive_answer() => lane.handle_answer(answer).await,
+        }
+    }
 }
 
 impl<'a> Lane<'a> {
-    pub fn new(client: &'a RecordingClient, lane_index: usize) -> Self {
-        Self { client, submitter: client.open_connection(lane_index).open_submitter() }
+    fn get_next_row_time(&self) -> Option<Instant> {
+        let row = &self.load.get_trace().transfers[*self.unsent_rows.first()? as usize];
+        Some(self.load.convert_to_instant(row.time_ms.into()))
     }
 
-    pub async fn send_row(&mut self, index: TransferIndex) {
-        let (table, recorder) = (self.client.get_table(), self.client.get_recorder());
-        let (chain, request) = (table.get_transfer(index).source, Request::Withdraw(index));
-        let call = PendingCall::start(recorder, Route::Gateways, chain, request);
-        self.submitter.send_operation((index, call), table.build_signed_operation(index)).await;
+    async fn send_due_rows(&mut self) {
+        let now = Instant::now();
+        while let Some(attempt) = self.retries.take_due_attempt(now) {
+            self.send_attempt(attempt).await;
+        }
+        let mut last_row = None;
+        while self.get_next_row_time().is_some_and(|time| time <= now) {
+            let row = *self.unsent_rows.split_off_first().expect("a row is due");
+            self.send_attempt(Attempt { row, failure_count: 0 }).await;
+            last_row = Some(row);
+        }
+        if let Some(row) = last_row {
+            self.load.probe_targets.set_sent_row(row);
+        }
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.submitter.count_pending() == 0
+    async fn send_attempt(&mut self, attempt: Attempt) {
+        let signed = self.load.get_client().get_table().build_signed_operation(attempt.row);
+        let (chain, request) = (signed.operation.chain, Request::Withdraw(attempt.row));
+        let call = PendingCall::start(self.calls, Route::Gateways, chain, request);
+        self.submitter.send_operation((attempt, call), signed).await;
     }
 
-    /// Cancel-safe.
-    pub async fn receive_answer(&mut self) -> Answer<RowCall<'a>> {
-        self.submitter.receive_answer().await
+    async fn handle_answer(&mut self, answer: Answer<RowCall<'a>>) {
+        let ((attempt, call), signed, result) = self.submitter.verify_answer(answer).await;
+        let (client, source) = (self.load.get_client(), signed.operation.chain);
+        call.record_result(&result, |receipt| {
+            let exit = client.get_table().match_exit(&receipt.get_exits()[0]);
+            Reply::Withdrawn(Receipt { header: self.identify_header(&receipt.certificate), exit })
+        });
+        client.mark_answered(attempt.row, &result);
+        match result {
+            Err(error) if error.is_retriable() => {
+                return self.retries.record_failure(source, attempt, Instant::now());
+            }
+            Err(_) => self.load.probe_targets.add_rejected_row(attempt.row),
+            Ok(receipt) => self.load.follow_receipt(attempt.row, receipt),
+        }
+        self.retries.record_final_answer(source, attempt, Instant::now());
     }
 
-    pub async fn record_answer(
-        &self,
-        answer: Answer<RowCall<'a>>,
-    ) -> (TransferIndex, Result<OperationReceipt, ApiError>) {
-        let ((index, call), _, result) = self.submitter.verify_answer(answer).await;
-        call.record_result(&result, |receipt| self.client.build_withdrawal_reply(receipt));
-        self.client.mark_answered(index, &result);
-        (index, result)
+    fn identify_header(&mut self, certificate: &Arc<Certificate>) -> HeaderId {
+        self.last_header.take_if(|(last, _)| !Arc::ptr_eq(last, certificate));
+        self.last_header
+            .get_or_insert_with(|| (certificate.clone(), (&certificate.header).into()))
+            .1
     }
 }

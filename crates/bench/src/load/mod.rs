@@ -1,5 +1,6 @@
 //! The load generator: replays a trace through the SDK, and records all of it in the history.
 
+mod backlog;
 mod batch;
 mod client;
 mod final_state;
@@ -7,7 +8,9 @@ mod lane;
 mod pending_call;
 mod prober;
 mod replay;
+mod retries;
 mod shard;
+mod transfer_id;
 mod transfers;
 mod wallets;
 
@@ -15,5 +18,6 @@ pub use client::RecordingClient;
 pub use final_state::read_final_state;
 pub use replay::Load;
 pub use shard::Shard;
-pub use transfers::{TransferTable, build_transfer_id};
+pub use transfer_id::build_transfer_id;
+pub use transfers::TransferTable;
 pub use wallets::{Wallets, derive_wallet_key};

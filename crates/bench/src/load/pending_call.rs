@@ -3,12 +3,12 @@
 use buttonwood_client::ApiError;
 use buttonwood_protocol::ChainId;
 
-use crate::history::{Call, Event, Failure, Recorder, Reply, Request, Route};
+use crate::history::{Call, CallSink, Failure, Reply, Request, Route};
 
 /// Is recorded as cancelled if it is dropped without a result. Each row in flight has one, so it
 /// reserves no memory for the reply.
 pub(super) struct PendingCall<'a> {
-    recorder: &'a Recorder,
+    sink: &'a dyn CallSink,
     sent_us: u64,
     route: Route,
     chain: ChainId,
@@ -17,8 +17,8 @@ pub(super) struct PendingCall<'a> {
 }
 
 impl<'a> PendingCall<'a> {
-    pub fn start(recorder: &'a Recorder, route: Route, chain: ChainId, request: Request) -> Self {
-        Self { recorder, sent_us: recorder.get_time_us(), route, chain, request: Some(request) }
+    pub fn start(sink: &'a dyn CallSink, route: Route, chain: ChainId, request: Request) -> Self {
+        Self { sink, sent_us: sink.get_time_us(), route, chain, request: Some(request) }
     }
 
     pub fn record_result<T>(
@@ -32,10 +32,10 @@ impl<'a> PendingCall<'a> {
 
     fn record_once(&mut self, result: Result<Reply, Failure>) {
         let Some(request) = self.request.take() else { return };
-        let Self { recorder, sent_us, route, chain, .. } = *self;
-        let received_us = recorder.get_time_us();
+        let Self { sink, sent_us, route, chain, .. } = *self;
+        let received_us = sink.get_time_us();
         let call = Call { sent_us, received_us, route, chain, request, result };
-        recorder.record_event(&Event::Call(call));
+        sink.record_call(call);
     }
 }
 

@@ -1,12 +1,11 @@
 //! [`Load`]: sends each row at its time, makes its claim if it needs one, and follows the credit
 //! stream of each of its shard's chains.
 
-use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
-use buttonwood_client::RetryPolicy;
 use buttonwood_protocol::{ChainId, Height, OperationReceipt};
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -16,7 +15,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::RecordingClient;
-use super::lane::{Lane, assign_rows};
+use super::backlog::measure_backlog;
+use super::lane::{assign_rows, run_lane};
 use super::prober::{ProbeTargets, run_prober};
 use crate::history::{Call, Epoch, Event, Failure, Recorder, Request, Route};
 use crate::trace::{Trace, TransferIndex};
@@ -60,6 +60,7 @@ pub struct Load {
     streamed_heights: Vec<watch::Sender<Height>>,
     pub(super) probe_targets: ProbeTargets,
     receipt_observers: RwLock<Vec<ReceiptObserver>>,
+    max_backlog_us: AtomicU64,
     requests: TaskGroup,
     streams: TaskGroup,
 }
@@ -75,6 +76,7 @@ impl Load {
             streamed_heights: chains.map(|_| watch::Sender::new(Height(0))).collect(),
             probe_targets: ProbeTargets::default(),
             receipt_observers: RwLock::default(),
+            max_backlog_us: AtomicU64::new(0),
             requests: TaskGroup::default(),
             streams: TaskGroup::default(),
         });
@@ -127,7 +129,11 @@ impl Load {
         self.started_at.set(recorder.convert_to_instant(time_us).into()).expect("it starts once");
         recorder.record_event(&Event::LoadStarted { time_us });
         for lane_index in 0..self.rows_by_lane.len() {
-            self.spawn_task(self.clone().run_lane(lane_index));
+            let load = self.clone();
+            self.spawn_task(async move {
+                let lane = run_lane(&load, lane_index, &load.rows_by_lane[lane_index]);
+                measure_backlog(lane, &load.max_backlog_us).await;
+            });
         }
     }
 
@@ -154,48 +160,17 @@ impl Load {
         let recorder = self.client.get_recorder();
         recorder.record_event(&Event::LoadEnded { time_us: recorder.get_time_us() });
         self.requests.cancel_after(DRAIN_TIMEOUT).await;
-    }
-
-    async fn run_lane(self: Arc<Self>, lane_index: usize) {
-        let rows = &self.rows_by_lane[lane_index];
-        let (table, mut lane) = (self.client.get_table(), Lane::new(&self.client, lane_index));
-        let get_time_ms = |index: TransferIndex| table.get_transfer(index).time_ms;
-        let mut batches = rows.chunk_by(|left, right| get_time_ms(*left) == get_time_ms(*right));
-        let mut batch = batches.next();
-        let get_send_time = |rows: &[_]| self.convert_to_instant(get_time_ms(rows[0]).into());
-        let mut timer = pin!(sleep_until(batch.map_or_else(Instant::now, get_send_time)));
-        while batch.is_some() || !lane.is_idle() {
-            tokio::select! {
-                biased;
-                () = &mut timer, if batch.is_some() => {
-                    let rows = std::mem::replace(&mut batch, batches.next()).unwrap_or_default();
-                    self.probe_targets.set_sent_row(rows[0]);
-                    for index in rows {
-                        lane.send_row(*index).await;
-                    }
-                    timer.as_mut().reset(batch.map_or_else(Instant::now, get_send_time));
-                }
-                answer = lane.receive_answer() => match lane.record_answer(answer).await {
-                    (index, Ok(receipt)) => self.follow_receipt(index, receipt),
-                    (index, Err(error)) if error.is_retriable() => {
-                        self.spawn_task(self.clone().retry_row(index));
-                    }
-                    (index, Err(_)) => self.probe_targets.add_rejected_row(index),
-                },
-            }
-        }
-    }
-
-    async fn retry_row(self: Arc<Self>, index: TransferIndex) {
-        sleep(RetryPolicy::default().initial_backoff).await;
-        match self.client.withdraw(Route::Gateways, index).await {
-            Ok(receipt) => self.follow_receipt(index, receipt),
-            Err(_) => self.probe_targets.add_rejected_row(index),
-        }
+        recorder.record_event(&Event::GeneratorBacklog {
+            duration_us: self.max_backlog_us.load(Ordering::Relaxed),
+        });
     }
 
     /// Shows a row's receipt to the observers, and schedules its claim if it needs one.
-    fn follow_receipt(self: &Arc<Self>, index: TransferIndex, receipt: OperationReceipt) {
+    pub(super) fn follow_receipt(
+        self: &Arc<Self>,
+        index: TransferIndex,
+        receipt: OperationReceipt,
+    ) {
         let row = self.client.get_table().get_transfer(index);
         self.probe_targets.set_withdrawn_row(index, receipt.get_exits()[0].position);
         for observer in self.receipt_observers.read().iter() {

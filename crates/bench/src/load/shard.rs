@@ -30,9 +30,13 @@ impl Shard {
         let mut chains = Vec::from_iter(0..weights.len());
         chains.sort_by_key(|chain| Reverse(weights[*chain]));
         let (mut owners, mut sums) = (vec![0; weights.len()], vec![0; shard_count as usize]);
+        // The first shard's machine sends the floods. Nodes would take its rows for the same client's.
+        let has_flood = trace.faults.iter().any(|fault| fault.action.is_flood());
+        let first_shard = u32::from(has_flood && shard_count > 1);
         for chain in chains {
             // The first shard also coordinates, so it is the last choice among equals.
-            let lightest = (0..shard_count).rev().min_by_key(|shard| sums[*shard as usize]);
+            let lightest =
+                (first_shard..shard_count).rev().min_by_key(|shard| sums[*shard as usize]);
             owners[chain] = lightest.expect("shard_count is at least 1");
             sums[owners[chain] as usize] += weights[chain];
         }

@@ -14,7 +14,8 @@ use parking_lot::RwLock;
 use rayon::prelude::*;
 use tokio::sync::Notify;
 
-use super::{Shard, Wallets, derive_wallet_key};
+use super::transfer_id::invert_transfer_id;
+use super::{Shard, Wallets, build_transfer_id, derive_wallet_key};
 use crate::history::{Event, ObservedExit, Recorder};
 use crate::trace::{Trace, Transfer, TransferIndex};
 
@@ -28,10 +29,6 @@ const ANSWERED: u8 = 1;
 /// The exit is credited, or no credit is expected.
 const RESOLVED: u8 = 2;
 const CREDITED: u8 = 4;
-
-pub fn build_transfer_id(index: TransferIndex) -> TransferId {
-    TransferId(u128::from(index).to_be_bytes())
-}
 
 pub struct TransferTable {
     trace: Arc<Trace>,
@@ -208,7 +205,7 @@ impl TransferTable {
     }
 
     fn find_transfer_index(&self, id: TransferId, position: Position) -> Option<TransferIndex> {
-        let index = TransferIndex::try_from(u128::from_be_bytes(id.0)).ok()?;
+        let index = invert_transfer_id(id)?;
         if (index as usize) < self.flags.len() {
             return Some(index);
         }

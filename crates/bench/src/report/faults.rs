@@ -24,6 +24,8 @@ pub(super) struct FaultSummary {
     /// Of the rows from or to the target, if that is one chain.
     target_p99_ms: Option<Latency>,
     others_p99_ms: Option<Latency>,
+    /// The same for the window before the fault.
+    others_before_p99_ms: Option<Latency>,
     /// Of all rows that were due while it lasted, or in the window after its end.
     lasting_p99_ms: Option<Latency>,
     /// The target's longest time without a new certificate, until 5 s after the fault is undone.
@@ -55,7 +57,6 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
     let summarize_fault = |fault: &FaultRecord| {
         let injected_ms = facts.convert_to_trace_ms(fault.injected_us);
         let find_row = |time_ms| rows.partition_point(|(due_ms, ..)| *due_ms < time_ms);
-        let window = &rows[find_row(injected_ms)..find_row(injected_ms + WINDOW_MS)];
         let concurrent = facts.faults.iter().filter(|other| {
             facts.convert_to_trace_ms(other.started_us) < injected_ms + WINDOW_MS
                 && other.ended_us > fault.injected_us
@@ -64,7 +65,8 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
             FaultImpact::Chain(chain) if Some(chain) != fault.target_chain => Some(chain),
             _ => None,
         }));
-        let compute_p99 = |is_of_target: bool| {
+        let compute_p99 = |start_ms: i64, is_of_target: bool| {
+            let window = &rows[find_row(start_ms)..find_row(start_ms + WINDOW_MS)];
             let rows = window.iter().filter(|(_, row, _)| {
                 let chains = [row.source, row.destination];
                 is_of_target == fault.target_chain.is_some_and(|target| chains.contains(&target))
@@ -81,8 +83,9 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
             started_ms: facts.convert_to_trace_ms(fault.started_us),
             injected_ms,
             ended_ms,
-            target_p99_ms: compute_p99(true),
-            others_p99_ms: compute_p99(false),
+            target_p99_ms: compute_p99(injected_ms, true),
+            others_p99_ms: compute_p99(injected_ms, false),
+            others_before_p99_ms: compute_p99(injected_ms - WINDOW_MS, false),
             target_outage_ms: compute_outage_ms(facts, fault),
             counts: fault.counts.clone(),
             notes: fault.notes.clone(),
@@ -99,6 +102,7 @@ impl fmt::Display for FaultSummary {
         for (name, p99_ms) in [
             ("target", self.target_p99_ms),
             ("others", self.others_p99_ms),
+            ("others before", self.others_before_p99_ms),
             ("lasting", self.lasting_p99_ms),
         ] {
             p99_ms.map_or(Ok(()), |p99_ms| write!(formatter, "; {name} p99 {p99_ms} ms"))?;

@@ -16,7 +16,7 @@ use std::{fmt, fs};
 use anyhow::Context;
 use serde::Serialize;
 
-use crate::check::{Facts, Verdict};
+use crate::check::{Conclusion, Facts, Verdict};
 use crate::faults::UNSYNCED_WRITES_DROPPED;
 use crate::usage::{HostUsage, LOAD_GENERATOR_ROLE, ResourceUsage};
 use faults::{FaultSummary, summarize_faults};
@@ -32,6 +32,8 @@ pub struct RunMeasurements {
     pub cluster_start_seconds: f64,
     /// The Raft terms that began in the aggregator and the honest chains. `None` in a local run.
     pub election_count: Option<u64>,
+    /// The growth of their stores and archives. `None` if a replica did not answer.
+    pub disk_bytes_stored: Option<u64>,
     /// The sums over `hosts`.
     #[serde(flatten)]
     pub resources: ResourceUsage,
@@ -42,7 +44,9 @@ pub struct RunMeasurements {
 /// `report.json`. `docs/benchmark.md` describes each field.
 #[derive(Serialize)]
 pub struct Report {
-    pub is_success: bool,
+    #[serde(skip)]
+    pub conclusion: Conclusion,
+    is_success: bool,
     violations: Vec<String>,
     violation_count: u64,
     skipped_faults: Vec<String>,
@@ -57,6 +61,8 @@ pub struct Report {
     timed_seconds: f64,
     missed_deadline_count: u64,
     max_send_delay_ms: i64,
+    generator_backlog_ms: u64,
+    has_generator_fallen_behind: bool,
     clock_margin_us: u64,
     error_counts: BTreeMap<&'static str, u64>,
     #[serde(flatten)]
@@ -155,7 +161,8 @@ impl Report {
             unsynced_writes_dropped: drop_counts.map(|count| *count > 0).min(),
             faults,
             windows: Windows::compute(facts),
-            is_success: verdict.is_success(),
+            conclusion: verdict.get_conclusion(),
+            is_success: verdict.get_conclusion() == Conclusion::Passed,
             violations: verdict.violations.list_descriptions(),
             violation_count: verdict.violations.get_count(),
             skipped_faults: verdict.list_skipped_faults(),
@@ -166,6 +173,8 @@ impl Report {
             timed_seconds: facts.convert_to_trace_ms(facts.load_ended_us) as f64 / 1000.0,
             missed_deadline_count: verdict.missed_deadline_count,
             max_send_delay_ms,
+            generator_backlog_ms: facts.generator_backlog_us / 1000,
+            has_generator_fallen_behind: facts.has_generator_fallen_behind(),
             clock_margin_us: facts.clock_margin_us,
             error_counts: facts
                 .error_counts
@@ -233,11 +242,35 @@ impl fmt::Display for Report {
             sum_nodes(&resources.peak_pss_bytes),
             resources.disk_bytes_written >> 20
         )?;
+        if *row_count > 0 {
+            let divide = |bytes: u64| bytes / u64::from(*row_count);
+            let cpu_us = format_pairs(&resources.cpu_seconds, |seconds| {
+                format!("{:.1}", seconds * 1e6 / f64::from(*row_count))
+            });
+            write!(
+                formatter,
+                "each row: CPU µs {cpu_us}; {} bytes written",
+                divide(resources.disk_bytes_written)
+            )?;
+            let stored = self
+                .measurements
+                .disk_bytes_stored
+                .map(|bytes| format!(", {} stored", divide(bytes)));
+            writeln!(formatter, "{}", stored.unwrap_or_default())?;
+        }
+        if self.has_generator_fallen_behind {
+            writeln!(
+                formatter,
+                "the load generator fell behind for {} ms, which the latency includes; give it more \
+                 cores, --load-threads or --load-machines",
+                self.generator_backlog_ms
+            )?;
+        }
         writeln!(formatter, "errors: {}", format_pairs(&self.error_counts, u64::to_string))?;
         write!(
             formatter,
             "{}: {} violations, {} skipped faults, {} missed deadlines",
-            if self.is_success { "PASSED" } else { "FAILED" },
+            self.conclusion,
             self.violation_count,
             self.skipped_faults.len(),
             self.missed_deadline_count

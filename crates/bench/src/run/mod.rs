@@ -23,7 +23,7 @@ use crate::history::{Cadence, Event, Recorder, Setup, get_history_file_name};
 use crate::load::{Load, RecordingClient, Shard, TransferTable, Wallets, read_final_state};
 use crate::report::{Report, RunMeasurements, write_outputs};
 use crate::trace::Trace;
-use crate::usage::{HostMonitor, ResourceUsage};
+use crate::usage::{HostMonitor, ResourceUsage, sum_stored_bytes};
 use remote::{Coordinator, RunPlan};
 pub use remote::{
     JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, join_run, mark_fault,
@@ -304,6 +304,7 @@ impl Run<'_> {
             true => remote::count_terms(cluster.get_operator(), &honest_chains).await,
             false => None,
         };
+        let initial_stored_bytes = sum_stored_bytes(cluster.get_operator(), &honest_chains).await;
         let initial_term_count = count_terms().await;
 
         coordinator.wait_for_shards().await?;
@@ -329,6 +330,7 @@ impl Run<'_> {
         ));
         let barrier = async { coordinator.wait_for_shards().await.map(drop) };
         read_final_state(&load, &honest_chains, barrier).await?;
+        let stored_bytes = sum_stored_bytes(cluster.get_operator(), &honest_chains).await;
         faults.record_exits();
         hosts.extend(coordinator.collect_results(&options.output_directory).await?);
         let mut resources = ResourceUsage::default();
@@ -337,6 +339,9 @@ impl Run<'_> {
             changed_settings,
             cluster_start_seconds,
             election_count,
+            disk_bytes_stored: stored_bytes
+                .zip(initial_stored_bytes)
+                .map(|(last, first)| last.saturating_sub(first)),
             resources,
             hosts,
         })

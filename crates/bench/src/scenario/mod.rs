@@ -2,8 +2,10 @@
 
 mod faults;
 mod hosts;
+mod latency;
 mod performance;
 mod random_faults;
+mod throughput;
 mod timeline;
 mod workload;
 
@@ -31,11 +33,17 @@ const PEAK: Workload = Workload {
     duration_s: 60,
     period_count: 1,
     busiest_chain_share: 0.3,
+    shifts_busiest_chain: false,
+    is_reversed: false,
+    burst_duration_ms: 1_000,
     burst_multiplier: 2.0,
     manual_claim_share: 0.04,
     unclaimed_share: 0.01,
     max_claim_delay_ms: 5_000,
 };
+
+/// Its bursts have four times the average rate.
+const BURSTY_PEAK: Workload = Workload { burst_duration_ms: 500, burst_multiplier: 4.75, ..PEAK };
 
 const SCENARIOS: &[Scenario] = &[
     Scenario {
@@ -56,6 +64,18 @@ const SCENARIOS: &[Scenario] = &[
     performance::OVERLOAD,
     performance::DEEP_EXIT_TREE,
     performance::CLAIM_HISTORY,
+    latency::SHIFTING_PEAK,
+    latency::SUDDEN_FLOODS,
+    latency::IDLE,
+    throughput::ONE_SOURCE,
+    throughput::AGING_SOURCE,
+    throughput::ONE_DESTINATION,
+    throughput::AGING_DESTINATION,
+    throughput::BURSTY_RATE,
+    throughput::BURSTY_OVERLOAD,
+    throughput::MILLION,
+    throughput::SHIFTING_NETWORK,
+    throughput::TWO_MILLION,
     hosts::LARGE_NETWORK,
     hosts::ZIPF_RATE,
     hosts::ZIPF_NETWORK,

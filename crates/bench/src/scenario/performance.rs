@@ -118,7 +118,7 @@ pub(super) const CLAIM_HISTORY: Scenario = Scenario {
     extend_trace: Some(add_claim_history),
 };
 
-fn add_windows(timeline: &mut Timeline, window_count: u32, duration_ms: u32) {
+pub(super) fn add_windows(timeline: &mut Timeline, window_count: u32, duration_ms: u32) {
     for index in 0..window_count {
         timeline.add_steps(
             index * duration_ms,

@@ -14,8 +14,8 @@ use rand_distr::{Distribution, Poisson, Zipf};
 
 use crate::trace::{Account, AccountIndex, Allocation, NEVER_MS, Trace, Transfer};
 
-/// One second in each period of this length is a burst.
-const BURST_PERIOD_S: u32 = 10;
+/// Each period of this length has one burst.
+const BURST_PERIOD_MS: u32 = 10_000;
 /// What a wallet holds beyond the sum of its withdrawals.
 const SPARE_AMOUNT: u128 = 1_000_000;
 /// Amounts are log-uniform from 1 to 10 to this power.
@@ -38,6 +38,12 @@ pub struct Workload {
     pub period_count: u32,
     /// The share of the transfers that chain 0 sends, unless Zipf's law gives it more.
     pub busiest_chain_share: f64,
+    /// Whether the last chain and chain 0 exchange their shares halfway.
+    pub shifts_busiest_chain: bool,
+    /// Whether sources and destinations exchange their distributions.
+    pub is_reversed: bool,
+    /// A divisor of 1,000.
+    pub burst_duration_ms: u32,
     /// The rate in a burst, relative to the rate between bursts.
     pub burst_multiplier: f64,
     pub manual_claim_share: f64,
@@ -141,13 +147,13 @@ impl Workload {
         ranges.collect()
     }
 
-    /// Returns the rate of each second.
+    /// Returns the rate of each interval of `burst_duration_ms`.
     fn draw_rates(&self, random: &mut Random) -> Vec<f64> {
-        let mut weights = vec![1.0; self.duration_s as usize];
-        for period in weights.chunks_mut(BURST_PERIOD_S as usize) {
+        let mut weights = vec![1.0; (self.duration_s * 1000 / self.burst_duration_ms) as usize];
+        for period in weights.chunks_mut((BURST_PERIOD_MS / self.burst_duration_ms) as usize) {
             period[random.random_range(0..period.len())] = self.burst_multiplier;
         }
-        let average_weight = weights.iter().sum::<f64>() / f64::from(self.duration_s);
+        let average_weight = weights.iter().sum::<f64>() / weights.len() as f64;
         weights.iter().map(|weight| self.transfers_per_second * weight / average_weight).collect()
     }
 
@@ -159,6 +165,12 @@ impl Workload {
             }
             _ => None,
         }
+    }
+
+    fn shift_source(&self, source: usize, time_ms: u32) -> usize {
+        let last = self.chain_count as usize - 1;
+        let has_shifted = self.shifts_busiest_chain && time_ms >= self.duration_s * 500;
+        if has_shifted && [0, last].contains(&source) { last - source } else { source }
     }
 
     fn generate_transfers(
@@ -174,14 +186,19 @@ impl Workload {
         let destination_ranks = SkewedRange::new(0..self.chain_count);
         let tokens = SkewedRange::new(0..self.token_count);
         let mut transfers = Vec::new();
-        for (second, rate) in (0..).zip(self.draw_rates(random)) {
+        for (interval, rate) in (0..).zip(self.draw_rates(random)) {
             let Ok(arrivals) = Poisson::new(rate / 1000.0) else { continue };
-            for time_ms in second * 1000..(second + 1) * 1000 {
+            for time_ms in
+                interval * self.burst_duration_ms..(interval + 1) * self.burst_duration_ms
+            {
                 for _ in 0..arrivals.sample(random) as usize {
-                    let source = sources.sample(random);
+                    let mut source = self.shift_source(sources.sample(random), time_ms);
                     let mut destination = source;
                     while destination == source {
                         destination = destinations[destination_ranks.draw_index(random) as usize];
+                    }
+                    if self.is_reversed {
+                        std::mem::swap(&mut source, &mut destination);
                     }
                     transfers.push(Transfer {
                         time_ms,

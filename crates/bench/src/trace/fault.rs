@@ -296,6 +296,10 @@ impl FaultAction {
         matches!(self, Self::StartSpam { .. } | Self::StartLying { .. })
     }
 
+    pub fn is_flood(&self) -> bool {
+        matches!(self, Self::FloodClaims { .. })
+    }
+
     /// Returns whether the action happens before the clock starts, whatever its `time_ms` is.
     pub fn is_prefill(&self) -> bool {
         matches!(

@@ -79,5 +79,21 @@ fn a_skipped_fault_fails_the_run() {
     history.0.push(Event::Fault(FaultRecord { row, skip_reason, ..FaultRecord::default() }));
     let verdict = check_history(history.write_file().path()).unwrap();
     assert_eq!(verdict.list_skipped_faults(), ["1,kill_chain,0,1,: no process"]);
-    assert!(!verdict.is_success());
+    assert_eq!(verdict.get_conclusion(), Conclusion::Failed);
+}
+
+#[test]
+fn a_generator_that_fell_behind_makes_delays_inconclusive_but_not_wrong_answers() {
+    for (backlog_s, balance, expected, conclusion) in [
+        (5, 10, &[Check::Deadline][..], Conclusion::Failed),
+        (6, 10, &[], Conclusion::Inconclusive),
+        (6, 11, &[Check::Balances, Check::Conservation], Conclusion::Failed),
+    ] {
+        let verdict = assert_violations(expected, |history| {
+            history.0.push(Event::GeneratorBacklog { duration_us: backlog_s * SECOND_US });
+            history.stall_chain(SOURCE, 8);
+            history.set_final_balance(DESTINATION, balance);
+        });
+        assert_eq!(verdict.get_conclusion(), conclusion);
+    }
 }

@@ -230,7 +230,7 @@ fn assert_violations(expected: &[Check], alter_history: impl FnOnce(&mut History
     let verdict = check_history(history.write_file().path()).unwrap();
     let found = Vec::from_iter(verdict.violations.by_check.keys().copied());
     assert_eq!(found, expected, "{:#?}", verdict.violations.list_descriptions());
-    assert_eq!(verdict.is_success(), expected.is_empty());
+    assert_eq!(verdict.get_conclusion() != Conclusion::Failed, expected.is_empty());
     verdict
 }
 

@@ -35,14 +35,18 @@ pub struct PrepareOptions {
     coordinator_first_port: u16,
 }
 
-/// Returns each chain's weight for the placement on hosts.
+/// Returns each chain's weight for the placement on hosts. An operator knows only the past, so only
+/// the first tenth of the rows counts, and only as far as it is in the first tenth of the time.
 fn compute_weights(trace: &Trace) -> impl Iterator<Item = u32> {
+    let end_ms = trace.transfers.last().map_or(0, |row| row.time_ms);
+    let rows = &trace.transfers[..trace.transfers.len() / 10];
+    let rows = &rows[..rows.partition_point(|row| row.time_ms <= end_ms / 10)];
     let mut counts = vec![0u64; trace.chain_count as usize];
-    for chain in trace.transfers.iter().flat_map(|row| [row.source, row.destination]) {
+    for chain in rows.iter().flat_map(|row| [row.source, row.destination]) {
         counts[chain.0 as usize] += 1;
     }
-    let duration_s = trace.transfers.last().map_or(0, |row| u64::from(row.time_ms) / 1000) + 1;
-    counts.into_iter().map(move |count| 1 + (count / duration_s / RATE_PER_WEIGHT) as u32)
+    let duration_ms = rows.last().map_or(0, |row| u64::from(row.time_ms)).max(1000);
+    counts.into_iter().map(move |count| 1 + (count * 1000 / duration_ms / RATE_PER_WEIGHT) as u32)
 }
 
 pub fn prepare_deployment(options: &PrepareOptions) -> anyhow::Result<Deployment> {
@@ -80,4 +84,23 @@ pub fn prepare_deployment(options: &PrepareOptions) -> anyhow::Result<Deployment
     network::apply_settings(spec, &trace, options.epoch_cadence);
     drop(trace);
     Ok(topology.generate(&options.deployment)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::{GenerateOptions, generate_trace};
+
+    #[test]
+    fn placement_ignores_a_chain_that_becomes_busy_later() {
+        let options = GenerateOptions {
+            scenario: "shifting-peak".into(),
+            scale: 0.1,
+            seed: 1,
+            duration_s: Some(10),
+            rate: Some(10_000.0),
+        };
+        let weights = Vec::from_iter(compute_weights(&generate_trace(&options).unwrap()));
+        assert!(weights[0] >= 4 && weights[29] <= 2, "{weights:?}");
+    }
 }
