@@ -28,7 +28,7 @@ fn assign_addresses(node: NodeId) -> Result<NodeAddresses, DeploymentError> {
         address: format!("{node}.invalid:7000"),
         listen_address: "0.0.0.0:7000".to_owned(),
         public_address: is_public.then(|| format!("{node}.invalid:8000")),
-        public_listen_address: is_public.then(|| "0.0.0.0:8000".to_owned()),
+        public_listen_address: is_public.then(|| "127.0.0.1:8000".to_owned()),
         monitoring_address: None,
     })
 }

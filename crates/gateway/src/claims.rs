@@ -38,7 +38,7 @@ impl Gateway {
         let source = parse_chain("source", request.source)?;
         let position = Position(require_field("position", request.position)?);
         let max_exit_count = parse_max_count("max_exit_count", request.max_exit_count, 1)?;
-        let max_exit_count = max_exit_count.min(MAX_BUNDLE_EXITS as u32);
+        check_length("max_exit_count", max_exit_count as usize, MAX_BUNDLE_EXITS)?;
         let exit_root_height = parse_optional_height("exit_root_height", request.exit_root_height)?;
         let call = GetClaimProof { position, max_exit_count, exit_root_height };
         let proof = self.call_chain(client, source, max_exit_count as usize, call).await?;

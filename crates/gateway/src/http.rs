@@ -1,6 +1,7 @@
 //! Handles one HTTP request: admits it, reads its body, and passes it to the explorer or the RPC layer.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,25 +12,31 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use bytes::{Bytes, BytesMut};
 use connectrpc::{ConnectError, ConnectRpcBody};
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full};
-use hyper::body::{Body, Frame, Incoming};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::{Body, Incoming};
 use hyper::{Request, Response};
+use tokio::time::timeout;
 use tower::ServiceExt;
 
 use crate::clients::{Peer, Reservation};
+use crate::response_body::ResponseBody;
 use crate::service::RpcService;
 use crate::{ApiServer, explorer};
 
 const SUBMIT_STREAM_PATH: &str = "/buttonwood.v1.Buttonwood/SubmitStream";
 const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
-type ResponseBody = UnsyncBoxBody<Bytes, Infallible>;
+/// A client that reads only after its upload gets the refusal of a body of up to this size. For a
+/// larger one, the connection is closed.
+const MAX_DRAINED_BYTES: usize = 64 << 20;
+
+type Reply = Response<UnsyncBoxBody<Bytes, io::Error>>;
 
 pub(crate) async fn handle_request(
     server: Arc<ApiServer>,
     peer: Arc<Peer>,
     mut request: Request<Incoming>,
-) -> Result<Response<ResponseBody>, Infallible> {
+) -> Result<Reply, Infallible> {
     server.metrics.request_count.inc();
     let headers = request.headers().clone();
     let build_refusal = |error: ConnectError| error.into_http_response(&headers);
@@ -37,17 +44,25 @@ pub(crate) async fn handle_request(
         Ok(client) => client,
         Err(error) => {
             server.count_refusal("requests_per_second_per_client");
-            return Ok(build_refusal(to_connect_error(error.into())).map(BodyExt::boxed_unsync));
+            return Ok(build_refusal(to_connect_error(error.into()))
+                .map(|body| body.map_err(io::Error::other).boxed_unsync()));
         }
     };
+    let track_body = |body| ResponseBody::new(body, client.response_bytes.clone()).boxed_unsync();
     if let Some(page) =
         explorer::serve_request(&server, request.method(), request.uri().path()).await
     {
-        return Ok(page.map(|body| Full::new(body).boxed_unsync()));
+        return Ok(page.map(|body| track_body(Full::new(body).boxed_unsync())));
     }
-    request.extensions_mut().insert(client.id);
-    let mut reservation = Reservation::new(&client.buffered_bytes);
-    let response = match call_rpc(server.rpc.clone(), request, &mut reservation).await {
+    request.extensions_mut().insert(client.clone());
+    let mut reservation = Reservation::new(&client.request_bytes);
+    let call = async {
+        client.response_bytes.check_limit()?;
+        let response = call_rpc(server.rpc.clone(), request, &mut reservation).await?;
+        // Calls that started together may all have large responses.
+        client.response_bytes.check_limit().map(|()| response)
+    };
+    let response = match call.await {
         Ok(response) => add_error_code(response).await,
         Err(error) => {
             if error.code == ErrorCode::Overloaded {
@@ -57,11 +72,12 @@ pub(crate) async fn handle_request(
         }
     };
     // The closure owns the request's reservation for as long as the response lasts.
-    let track_frame =
-        move |frame: Frame<Bytes>| frame.map_data(|bytes| reservation.track_response(bytes));
-    Ok(response
-        .unwrap_or_else(build_refusal)
-        .map(|body| body.map_frame(track_frame).boxed_unsync()))
+    let keep_reservation = move |frame| {
+        let _ = &reservation;
+        frame
+    };
+    let response = response.unwrap_or_else(build_refusal);
+    Ok(response.map(|body| track_body(body.map_frame(keep_reservation).boxed_unsync())))
 }
 
 async fn call_rpc(
@@ -75,8 +91,11 @@ async fn call_rpc(
         let Ok(response) = rpc.oneshot(request).await;
         return Ok(response);
     }
-    let (head, body) = request.into_parts();
-    let body = tokio::time::timeout(REQUEST_BODY_TIMEOUT, read_body(body, reservation)).await;
+    let (head, mut incoming) = request.into_parts();
+    let body = timeout(REQUEST_BODY_TIMEOUT, read_body(&mut incoming, reservation)).await;
+    if matches!(body, Ok(Err(_))) {
+        tokio::spawn(timeout(REQUEST_BODY_TIMEOUT, drain_body(incoming)));
+    }
     let body = body.map_err(|_| {
         let message = format!("the request body took more than {REQUEST_BODY_TIMEOUT:?}");
         ApiError::new(ErrorCode::Unavailable, message)
@@ -85,8 +104,14 @@ async fn call_rpc(
     Ok(response)
 }
 
+/// Closing a socket with unread bytes would reset it, and the client would lose the response.
+async fn drain_body(body: Incoming) {
+    let mut body = Limited::new(body, MAX_DRAINED_BYTES);
+    while let Some(Ok(_)) = body.frame().await {}
+}
+
 /// Refuses a declared length above the limit before it reads anything.
-async fn read_body(mut body: Incoming, reservation: &mut Reservation) -> Result<Bytes, ApiError> {
+async fn read_body(body: &mut Incoming, reservation: &mut Reservation) -> Result<Bytes, ApiError> {
     let check_size = |byte_count| check_length("request body", byte_count, MAX_REQUEST_BYTES);
     check_size(body.size_hint().lower().try_into().unwrap_or(usize::MAX))?;
     let mut bytes = BytesMut::new();

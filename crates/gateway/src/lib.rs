@@ -23,6 +23,7 @@ mod node_backend;
 mod reads;
 mod receipts;
 mod replica_reports;
+mod response_body;
 mod search_budget;
 mod self_signed;
 mod server;
@@ -33,6 +34,7 @@ mod submission;
 mod subscription;
 mod survey;
 mod tls;
+mod transfer_page;
 mod unclaimed;
 
 use std::io;

@@ -6,15 +6,16 @@ use buttonwood_api::field::check_length;
 use buttonwood_api::limits::MAX_REQUEST_BYTES;
 use buttonwood_api::proto::ButtonwoodServer;
 use buttonwood_api::{convert_connect_error, proto, to_connect_error};
-use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::TransferKind;
 use connectrpc::{
-    CodecFormat, ConnectError, ConnectRpcService, InboundStream, Limits, Payload, RequestContext,
-    Response, ServiceRequest, ServiceResult, ServiceStream,
+    CodecFormat, ConnectError, ConnectRpcService, InboundStream, Limits, Payload, Protocol,
+    RequestContext, Response, ServiceRequest, ServiceResult, ServiceStream,
 };
 use futures::{StreamExt, TryStreamExt};
 
+use crate::clients::Client;
 use crate::gateway::Gateway;
+use crate::transfer_page::EncodedPage;
 
 /// Each `{}` in a list decodes to up to 1 KB, and only protobuf's decoder bounds that itself. A
 /// valid request of `MAX_REQUEST_BYTES` has fewer objects and arrays.
@@ -56,8 +57,8 @@ fn check_json_containers(payload: &Payload) -> Result<(), ConnectError> {
         .map_err(|error| to_connect_error(error.into()))
 }
 
-fn get_client_id(context: &RequestContext) -> ClientId {
-    *context.extensions().get().expect("every request is tagged with its client's id")
+fn get_client(context: &RequestContext) -> &Client {
+    context.extensions().get().expect("every request is tagged with its client")
 }
 
 macro_rules! forward_unary_calls {
@@ -67,7 +68,7 @@ macro_rules! forward_unary_calls {
             context: RequestContext,
             request: ServiceRequest<'_, proto::$request>,
         ) -> ServiceResult<proto::$response> {
-            let response = self.0.$handler(get_client_id(&context), request.to_owned_message()).await;
+            let response = self.0.$handler(get_client(&context).id, request.to_owned_message()).await;
             response.map(Response::new).map_err(to_connect_error)
         }
     )*};
@@ -79,9 +80,11 @@ macro_rules! forward_subscriptions {
             &self,
             context: RequestContext,
             request: ServiceRequest<'_, proto::SubscribeRequest>,
-        ) -> ServiceResult<ServiceStream<proto::SubscribeResponse>> {
-            let (client, request) = (get_client_id(&context), request.to_owned_message());
-            let responses = self.0.clone().subscribe(client, TransferKind::$kind, request);
+        ) -> ServiceResult<ServiceStream<EncodedPage>> {
+            let (client, request) = (get_client(&context).clone(), request.to_owned_message());
+            let protocol = Protocol::detect(context.headers());
+            let format = protocol.map_or(CodecFormat::Proto, |protocol| protocol.codec_format);
+            let responses = self.0.clone().subscribe(client, TransferKind::$kind, request, format);
             Ok(Response::stream(responses.map_err(to_connect_error)?.map_err(to_connect_error)))
         }
     )*};
@@ -147,7 +150,7 @@ impl proto::Buttonwood for ApiService {
                 .map(|request| request.to_owned_message())
                 .map_err(|error| convert_connect_error(&error))
         });
-        let responses = self.0.clone().submit_stream(get_client_id(&context), requests);
+        let responses = self.0.clone().submit_stream(get_client(&context).id, requests);
         Ok(Response::stream(responses.map_err(to_connect_error)))
     }
 }

@@ -8,10 +8,13 @@ use buttonwood_api::{Detail, proto};
 use buttonwood_messages::chain::{ClientId, ReadTransfers};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, EpochTransfers, Height, TransferKind};
+use connectrpc::CodecFormat;
 use futures::Stream;
 use tokio::sync::watch;
 
+use crate::clients::Client;
 use crate::gateway::{CallResult, Gateway};
+use crate::transfer_page::{EncodedPage, PageEncoder};
 
 /// The items that a subscription, and each poll that it starts, counts as.
 const SUBSCRIPTION_ITEMS: usize = 64;
@@ -24,23 +27,29 @@ pub(crate) type Polls = BTreeMap<PollKey, watch::Receiver<Option<PollResult>>>;
 impl Gateway {
     pub fn subscribe(
         self: Arc<Self>,
-        client: ClientId,
+        client: Client,
         kind: TransferKind,
         request: proto::SubscribeRequest,
-    ) -> CallResult<impl Stream<Item = CallResult<proto::SubscribeResponse>> + use<>> {
+        format: CodecFormat,
+    ) -> CallResult<impl Stream<Item = CallResult<EncodedPage>> + use<>> {
         let chain = parse_chain("chain", request.chain)?;
         let from_height = parse_height("from_height", request.from_height)?;
         let detail = Detail::from_encoded_only(request.encoded_only);
+        let (client, encoder) =
+            (client.id, PageEncoder { account: client.response_bytes, detail, format });
         let permit = self.admission.try_acquire(client, chain, SUBSCRIPTION_ITEMS)?;
-        let state = (self, permit, from_height);
-        Ok(futures::stream::try_unfold(state, move |(gateway, permit, height)| async move {
-            let epochs = gateway.poll_transfers(client, (chain, kind, height)).await?;
-            let height = Height(height.0.saturating_add(epochs.len() as u64));
-            let epochs = epochs.iter().map(|epoch| proto::EpochTransfers::new(epoch, detail));
-            let response =
-                proto::SubscribeResponse { epochs: epochs.collect(), next_height: Some(height.0) };
-            Ok(Some((response, (gateway, permit, height))))
-        }))
+        let state = (self, permit, encoder, from_height);
+        Ok(futures::stream::try_unfold(
+            state,
+            move |(gateway, permit, encoder, height)| async move {
+                let epochs = gateway.poll_transfers(client, (chain, kind, height)).await?;
+                let height = Height(height.0.saturating_add(epochs.len() as u64));
+                let page = encoder.encode_page(epochs, height).await;
+                let refusals = gateway.admission.get_refusals();
+                let page = page.inspect_err(|_| refusals.add_count("buffered_bytes", 1))?;
+                Ok(Some((page, (gateway, permit, encoder, height))))
+            },
+        ))
     }
 
     async fn poll_transfers(self: &Arc<Self>, client: ClientId, key: PollKey) -> PollResult {

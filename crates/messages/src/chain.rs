@@ -272,12 +272,14 @@ pub struct ReplicaStatus {
     /// Whether this replica accepts operations now.
     pub is_sequencer: bool,
     /// The replica's Raft role, and what it waits for.
+    #[borsh(deserialize_with = "crate::reply_limits::read_text")]
     pub role: String,
     /// Whether the replica leads or follows a leader, and so counts towards its group's quorum.
     pub is_participating: bool,
     /// Whether `problem` is the hub's refusal of an epoch.
     pub is_refused: bool,
     /// Why the chain's epochs are not being certified, if this replica knows a reason.
+    #[borsh(deserialize_with = "crate::reply_limits::read_optional_text")]
     pub problem: Option<String>,
     /// The latest applied epoch and its header hash.
     pub committed_height: Height,

@@ -93,6 +93,7 @@ impl fmt::Display for ErrorCode {
 #[error("{code}: {message}")]
 pub struct ApiError {
     pub code: ErrorCode,
+    #[borsh(deserialize_with = "crate::reply_limits::read_text")]
     pub message: String,
     /// With [`ErrorCode::NotSequencer`], the index of the replica that is believed to lead.
     pub sequencer: Option<u8>,

@@ -8,6 +8,7 @@ mod error;
 pub mod health;
 pub mod listing;
 pub mod recovery;
+mod reply_limits;
 #[cfg(feature = "transport")]
 mod services;
 mod shared_certificates;

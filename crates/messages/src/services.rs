@@ -8,6 +8,7 @@ use crate::aggregator::{AggregatorError, AggregatorReply, AggregatorRequest, Agg
 use crate::chain::{ChainReply, ChainService, ClientRequest};
 use crate::checker::{CheckError, CheckWitness, CheckerService, ForwardedCheckerService};
 use crate::health::{HealthService, NodeReport};
+use crate::reply_limits::MAX_REPLY_BYTES;
 use crate::{ApiError, ErrorCode};
 
 impl Service for CheckerService {
@@ -64,7 +65,11 @@ impl Service for ChainService {
     type Request = ClientRequest;
     type Response = Result<ChainReply, ApiError>;
     const MAX_REQUEST_BYTES: usize = 2 << 20;
-    const MAX_RESPONSE_BYTES: usize = 64 << 20;
+    const MAX_RESPONSE_BYTES: usize = MAX_REPLY_BYTES;
+
+    fn compute_max_response_bytes(call: &ClientRequest) -> usize {
+        call.request.compute_max_reply_bytes()
+    }
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         matches!(client, NodeId::Gateway(_) | NodeId::Operator) && server.get_chain().is_some()

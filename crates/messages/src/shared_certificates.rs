@@ -6,9 +6,10 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Certificate, OperationInclusion, OperationReceipt};
+use buttonwood_protocol::{Certificate, OperationInclusion, OperationReceipt, measure_encoding};
 
 use crate::ApiError;
+use crate::reply_limits::MAX_CERTIFICATE_BYTES;
 
 type Results = Vec<Result<OperationReceipt, ApiError>>;
 /// Without a certificate, a receipt has that of the previous receipt.
@@ -33,6 +34,11 @@ pub(crate) fn read_results<R: Read>(reader: &mut R) -> io::Result<Results> {
     let mut previous = None;
     let results = entries.into_iter().map(|entry| match entry {
         Ok((certificate, inclusion)) => {
+            // A gateway may copy the certificate for each receipt.
+            if measure_encoding(&certificate) > MAX_CERTIFICATE_BYTES {
+                let cause = format!("a certificate exceeds {MAX_CERTIFICATE_BYTES} bytes");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+            }
             previous = certificate.or(previous.take());
             let certificate = previous.clone().ok_or_else(|| {
                 io::Error::new(io::ErrorKind::InvalidData, "the first receipt has no certificate")

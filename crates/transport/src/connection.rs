@@ -36,6 +36,11 @@ pub(crate) trait FrameHandler {
     /// reading stops, and the same frame is offered again at the next wake-up.
     fn poll_frame(&mut self, context: &mut Context, frame: &Frame) -> Poll<Result<(), String>>;
 
+    /// Returns whether a frame that has begun to arrive is worth buffering.
+    fn admit_frame(&self, _call_id: u64, _payload_bytes: usize) -> bool {
+        true
+    }
+
     /// Returns whether silence from the peer should be answered with a ping.
     fn is_monitoring(&self) -> bool;
 }
@@ -187,6 +192,7 @@ impl<H: FrameHandler> Driver<H> {
             }
             self.received.consume_frame(frame.payload.len());
         }
+        self.received.filter_partial_frame(|call_id, size| self.handler.admit_frame(call_id, size));
         Poll::Ready(Ok(()))
     }
 

@@ -9,6 +9,7 @@ use buttonwood_protocol::{decode, measure_encoding};
 use crate::TransportError;
 
 const HEADER_BYTES: usize = 13;
+pub(crate) const MAX_CONTROL_PAYLOAD_BYTES: usize = size_of::<u64>();
 /// A larger reassembly buffer is freed when it is empty and the socket has nothing to read.
 const MAX_IDLE_BUFFER_BYTES: usize = 2048;
 
@@ -71,21 +72,38 @@ pub(crate) struct FrameBuffer {
     bytes: Vec<u8>,
     consumed_bytes: usize,
     max_payload_bytes: usize,
+    /// The rest of a discarded frame, which has yet to arrive.
+    discarded_bytes: usize,
 }
 
 impl FrameBuffer {
     pub fn new(max_message_bytes: usize) -> Self {
-        let max_payload_bytes = max_message_bytes.max(size_of::<u64>());
-        Self { bytes: Vec::new(), consumed_bytes: 0, max_payload_bytes }
+        let max_payload_bytes = max_message_bytes.max(MAX_CONTROL_PAYLOAD_BYTES);
+        Self { bytes: Vec::new(), consumed_bytes: 0, max_payload_bytes, discarded_bytes: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.consumed_bytes == self.bytes.len()
+        self.consumed_bytes == self.bytes.len() && self.discarded_bytes == 0
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) {
         self.bytes.drain(..std::mem::take(&mut self.consumed_bytes));
-        self.bytes.extend_from_slice(bytes);
+        let skipped_bytes = self.discarded_bytes.min(bytes.len());
+        self.discarded_bytes -= skipped_bytes;
+        self.bytes.extend_from_slice(&bytes[skipped_bytes..]);
+    }
+
+    /// Drops the incomplete frame at the front, unless `is_admitted` holds for its call id and size.
+    pub fn filter_partial_frame(&mut self, is_admitted: impl FnOnce(u64, usize) -> bool) {
+        let unconsumed = &self.bytes[self.consumed_bytes..];
+        if let Some((header, rest)) = unconsumed.split_at_checked(HEADER_BYTES)
+            && let Ok(Header { payload_bytes, call_id, .. }) = decode(header)
+            && payload_bytes as usize > rest.len()
+            && !is_admitted(call_id, payload_bytes as usize)
+        {
+            self.discarded_bytes = payload_bytes as usize - rest.len();
+            self.consumed_bytes = self.bytes.len();
+        }
     }
 
     /// Returns the next frame if it is complete, or what is wrong with its header.
@@ -155,6 +173,19 @@ mod tests {
         buffer.consume_frame(bytes.len() - HEADER_BYTES);
         buffer.release_memory();
         assert_eq!(buffer.bytes.capacity(), 0);
+    }
+
+    #[test]
+    fn discarded_frame_takes_no_memory_and_the_next_one_arrives() {
+        let large = encode_frame(FrameKind::Response, 1, &vec![0_u8; 1 << 20], 2 << 20).unwrap();
+        let small = encode_frame(FrameKind::Response, 2, &7_u8, 1).unwrap();
+        let mut buffer = FrameBuffer::new(2 << 20);
+        for chunk in [large, small].concat().chunks(1000) {
+            buffer.append_bytes(chunk);
+            buffer.filter_partial_frame(|call_id, _| call_id == 2);
+        }
+        assert!(buffer.bytes.capacity() <= MAX_IDLE_BUFFER_BYTES);
+        assert_eq!(buffer.peek_frame().unwrap().unwrap().payload, [7]);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! connection or by an earlier start of the process.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::connection::{ConnectionSettings, FrameHandler};
-use crate::frame::{Frame, FrameKind, encode_frame};
+use crate::frame::{Frame, FrameKind, MAX_CONTROL_PAYLOAD_BYTES, encode_frame};
 use crate::jitter::add_jitter;
 use crate::send_queue::SendQueue;
 use crate::{Endpoint, Service, TransportError};
@@ -43,7 +44,12 @@ struct Session<S: Service> {
 
 struct Calls<T> {
     next_id: u64,
-    waiting: BTreeMap<u64, oneshot::Sender<Result<T, TransportError>>>,
+    waiting: BTreeMap<u64, WaitingCall<T>>,
+}
+
+struct WaitingCall<T> {
+    max_response_bytes: usize,
+    sender: oneshot::Sender<Result<T, TransportError>>,
 }
 
 impl<S: Service> Clone for RpcClient<S> {
@@ -93,7 +99,8 @@ impl<S: Service> RpcClient<S> {
         // Queueing earlier would send the requests of calls that have timed out meanwhile.
         session.wait_until_established().await?;
         let (sender, response) = oneshot::channel();
-        let call = session.register_call(sender);
+        let max_response_bytes = S::compute_max_response_bytes(request);
+        let call = session.register_call(WaitingCall { max_response_bytes, sender });
         let frame = encode_frame(FrameKind::Request, call.id, request, S::MAX_REQUEST_BYTES)?;
         session.queue.push(frame).await?;
         match response.await {
@@ -159,14 +166,11 @@ impl<S: Service> Session<S> {
         }
     }
 
-    fn register_call(
-        &self,
-        sender: oneshot::Sender<Result<S::Response, TransportError>>,
-    ) -> CallGuard<'_, S> {
+    fn register_call(&self, call: WaitingCall<S::Response>) -> CallGuard<'_, S> {
         let mut calls = self.calls.lock();
         let id = calls.next_id;
         calls.next_id += 1;
-        calls.waiting.insert(id, sender);
+        calls.waiting.insert(id, call);
         CallGuard { session: self, id }
     }
 }
@@ -231,13 +235,30 @@ impl<S: Service> SessionTask<S> {
 
 impl<S: Service> FrameHandler for SessionTask<S> {
     fn poll_frame(&mut self, _: &mut Context, frame: &Frame) -> Poll<Result<(), String>> {
+        if !self.admit_frame(frame.call_id, frame.payload.len()) {
+            return Poll::Ready(Ok(()));
+        }
         let outcome = self.decode_outcome(frame)?;
         let caller = self.0.calls.lock().waiting.remove(&frame.call_id);
         if let Some(caller) = caller {
             // It fails only if the call was dropped.
-            let _ = caller.send(outcome);
+            let _ = caller.sender.send(outcome);
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn admit_frame(&self, call_id: u64, size_bytes: usize) -> bool {
+        let mut calls = self.0.calls.lock();
+        let Entry::Occupied(call) = calls.waiting.entry(call_id) else { return false };
+        let limit_bytes = call.get().max_response_bytes;
+        let is_admitted = size_bytes <= limit_bytes.max(MAX_CONTROL_PAYLOAD_BYTES);
+        if !is_admitted {
+            _ = call
+                .remove()
+                .sender
+                .send(Err(TransportError::TooLarge { size_bytes, limit_bytes }));
+        }
+        is_admitted
     }
 
     fn is_monitoring(&self) -> bool {

@@ -35,6 +35,11 @@ pub trait Service: 'static {
     const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool;
+
+    /// An RPC client neither buffers nor decodes a larger response to `request`.
+    fn compute_max_response_bytes(_request: &Self::Request) -> usize {
+        Self::MAX_RESPONSE_BYTES
+    }
 }
 
 /// A replica's answer that it does not lead.

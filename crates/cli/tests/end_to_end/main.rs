@@ -29,6 +29,8 @@ mod processes;
 mod public_port;
 #[cfg(target_os = "linux")]
 mod self_signed_tls;
+#[cfg(target_os = "linux")]
+mod shared_resources;
 mod stopped_chains;
 mod three_chains;
 mod wallets;

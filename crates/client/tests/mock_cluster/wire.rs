@@ -139,6 +139,7 @@ async fn oversized_requests_are_refused_and_a_declared_length_needs_no_body() {
     assert_final_error(&response, 400, "REQUEST_TOO_LARGE", &length.to_string());
     let lists = [
         ("SubmitBatch", json!({"operations": vec![json!({}); 10_001]})),
+        ("GetClaimProof", json!({"source": 0, "position": 0, "maxExitCount": 1_001})),
         ("ClaimBatch", json!({"claims": vec![json!({}); 1_001]})),
         ("GetBalances", json!({"chain": 0, "wallets": vec![""; 10_001]})),
     ];

@@ -16,7 +16,7 @@ use ipnet::IpNet;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-pub(crate) use self::reservation::Reservation;
+pub(crate) use self::reservation::{ByteAccount, Reservation};
 use crate::GatewaySettings;
 
 const BURST_SECONDS: u64 = 10;
@@ -34,12 +34,15 @@ const CONNECTION_NUMBER_BITS: u32 = 39;
 #[derive(Clone)]
 pub(crate) struct Client {
     pub id: ClientId,
-    pub buffered_bytes: Arc<AtomicUsize>,
+    pub request_bytes: Arc<ByteAccount>,
+    /// Shared by all connections of an address, local ones too.
+    pub response_bytes: Arc<ByteAccount>,
 }
 
 pub(crate) struct Clients {
     settings: GatewaySettings,
     trusted_proxies: Vec<IpNet>,
+    buffered_bytes: Arc<AtomicUsize>,
     table: Mutex<Table>,
 }
 
@@ -54,7 +57,7 @@ struct Table {
 struct Entry {
     connection_count: usize,
     requests: RateLimiter,
-    buffered_bytes: Arc<AtomicUsize>,
+    buffered_bytes: Arc<ByteAccount>,
 }
 
 /// An admitted connection. It counts until it is dropped.
@@ -62,7 +65,7 @@ pub(crate) struct Peer {
     clients: Arc<Clients>,
     address: IpAddr,
     entry_id: ClientId,
-    /// The programs of the server's own machine share one address, so for items and bytes each of
+    /// The programs of the server's own machine share one address, so for items and requests each of
     /// their connections is a client.
     local_client: Client,
 }
@@ -99,7 +102,12 @@ impl Clients {
             pruned_at: now,
         };
         let trusted_proxies = settings.parse_trusted_proxies().expect("the settings are valid");
-        Arc::new(Self { settings, trusted_proxies, table: Mutex::new(table) })
+        Arc::new(Self {
+            settings,
+            trusted_proxies,
+            buffered_bytes: Arc::default(),
+            table: Mutex::new(table),
+        })
     }
 
     pub fn get_connection_count(&self) -> usize {
@@ -118,10 +126,12 @@ impl Clients {
             return None;
         }
         entry.connection_count += 1;
+        let response_bytes = entry.buffered_bytes.clone();
         table.connection_count += 1;
         table.accepted_count += 1;
         let id = ClientId(FIRST_LOCAL_ID + table.accepted_count % (1 << CONNECTION_NUMBER_BITS));
-        let local_client = Client { id, buffered_bytes: Arc::default() };
+        let local_client =
+            Client { id, request_bytes: ByteAccount::new(&self.buffered_bytes), response_bytes };
         Some(Peer { clients: self.clone(), address, entry_id, local_client })
     }
 
@@ -177,7 +187,7 @@ impl Clients {
         let build_entry = || Entry {
             connection_count: 0,
             requests: build_limiter(rate, now),
-            buffered_bytes: Arc::default(),
+            buffered_bytes: ByteAccount::new(&self.buffered_bytes),
         };
         (id, table.entries.entry(id).or_insert_with(build_entry))
     }
@@ -193,7 +203,8 @@ impl Peer {
         let client = if address == Ipv4Addr::LOCALHOST || address == Ipv6Addr::LOCALHOST {
             self.local_client.clone()
         } else {
-            Client { id, buffered_bytes: entry.buffered_bytes.clone() }
+            let account = &entry.buffered_bytes;
+            Client { id, request_bytes: account.clone(), response_bytes: account.clone() }
         };
         if entry.requests.try_take(1, now) || table.shared_requests.try_take(1, now) {
             return Ok(client);

@@ -6,48 +6,73 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use buttonwood_messages::{ApiError, ErrorCode};
 use bytes::Bytes;
 
-/// A client's new calls are refused while its requests and unsent responses exceed this.
-const MAX_CLIENT_BUFFER_BYTES: usize = 256 << 20;
+/// The limit of one account. It may also hold no more than is free of the total.
+const MAX_ACCOUNT_BYTES: usize = 256 << 20;
+const MAX_TOTAL_BYTES: usize = 4 << 30;
+/// An account may hold this much whatever the others hold.
+const MIN_ACCOUNT_BYTES: usize = 64 << 10;
 
-/// Counts toward a client's buffered bytes until it is dropped.
-pub(crate) struct Reservation {
-    buffered_bytes: Arc<AtomicUsize>,
-    byte_count: usize,
+/// The bytes that the server holds for one party.
+pub(crate) struct ByteAccount {
+    held_bytes: AtomicUsize,
+    /// Over all accounts.
+    total_bytes: Arc<AtomicUsize>,
+    /// Held while a large message is encoded, whose size is known only afterwards.
+    pub encoder_lock: tokio::sync::Mutex<()>,
 }
 
-impl Reservation {
-    pub fn new(buffered_bytes: &Arc<AtomicUsize>) -> Self {
-        Self { buffered_bytes: buffered_bytes.clone(), byte_count: 0 }
+impl ByteAccount {
+    pub fn new(total_bytes: &Arc<AtomicUsize>) -> Arc<Self> {
+        let (held_bytes, encoder_lock) = Default::default();
+        Arc::new(Self { held_bytes, total_bytes: total_bytes.clone(), encoder_lock })
     }
 
-    /// Returns the client's buffered bytes.
-    fn add_bytes(&mut self, byte_count: usize) -> usize {
-        self.byte_count += byte_count;
-        self.buffered_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count
-    }
-
-    /// Returns `bytes` with a reservation of their own on the same client.
-    pub fn track_response(&self, bytes: Bytes) -> Bytes {
-        let mut reservation = Self::new(&self.buffered_bytes);
-        reservation.add_bytes(bytes.len());
-        Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation })
-    }
-
-    pub fn try_add_bytes(&mut self, byte_count: usize) -> Result<(), ApiError> {
-        let total = self.add_bytes(byte_count);
-        if total > MAX_CLIENT_BUFFER_BYTES {
-            let message = format!(
-                "this client buffers {total} bytes; the limit is {MAX_CLIENT_BUFFER_BYTES}"
-            );
+    pub fn check_limit(&self) -> Result<(), ApiError> {
+        let held_bytes = self.held_bytes.load(Ordering::Relaxed);
+        let free_bytes = MAX_TOTAL_BYTES.saturating_sub(self.total_bytes.load(Ordering::Relaxed));
+        let limit = free_bytes.clamp(MIN_ACCOUNT_BYTES, MAX_ACCOUNT_BYTES);
+        if held_bytes > limit {
+            let message = format!("this client buffers {held_bytes} bytes; the limit is {limit}");
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
         Ok(())
     }
 }
 
+/// Counts toward an account until it is dropped.
+pub(crate) struct Reservation {
+    account: Arc<ByteAccount>,
+    byte_count: usize,
+}
+
+impl Reservation {
+    pub fn new(account: &Arc<ByteAccount>) -> Self {
+        Self { account: account.clone(), byte_count: 0 }
+    }
+
+    fn add_bytes(&mut self, byte_count: usize) {
+        self.byte_count += byte_count;
+        self.account.held_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.account.total_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
+    pub fn try_add_bytes(&mut self, byte_count: usize) -> Result<(), ApiError> {
+        self.add_bytes(byte_count);
+        self.account.check_limit()
+    }
+
+    /// Returns `bytes`, which count toward `account` until they are dropped.
+    pub fn track_bytes(account: &Arc<ByteAccount>, bytes: Bytes) -> Bytes {
+        let mut reservation = Self::new(account);
+        reservation.add_bytes(bytes.len());
+        Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation })
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.buffered_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+        self.account.held_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+        self.account.total_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
     }
 }
 

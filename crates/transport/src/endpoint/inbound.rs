@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use buttonwood_protocol::{NodeId, NodeRecord, PublicKey};
 use buttonwood_runtime::{Listener, Socket};
-use tokio::sync::{Semaphore, mpsc};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
+use super::pending_handshakes::PendingHandshakes;
 use super::{Endpoint, limit_handshake_time};
 use crate::connection::Connection;
 use crate::connection_table::Direction;
@@ -14,8 +17,6 @@ use crate::handshake::{ClientHello, ServerHello, read_hello, write_hello};
 use crate::send_queue::SendQueue;
 use crate::{Refusal, Service, TransportError};
 
-/// Further inbound connections wait in the listen backlog.
-const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
 /// Authenticated connections that a service has not taken yet.
 const MAX_PENDING_CONNECTIONS: usize = 1024;
 
@@ -67,16 +68,23 @@ impl Endpoint {
     }
 
     async fn run_listener(self, listener: Listener) {
-        let handshake_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
-        while let Ok(slot) = handshake_slots.clone().acquire_owned().await {
-            let (socket, _) = listener.accept().await;
-            let endpoint = self.clone();
+        let pending = Arc::new(Mutex::new(PendingHandshakes::new()));
+        loop {
+            let (socket, address) = listener.accept().await;
+            let (slot, displacement) = oneshot::channel::<()>();
+            let Some(id) = pending.lock().insert(address, slot, Instant::now()) else { continue };
+            let (endpoint, pending) = (self.clone(), pending.clone());
             tokio::spawn(async move {
-                let handshake = endpoint.answer_handshake(socket);
-                if let Err(error) = limit_handshake_time(handshake).await {
-                    tracing::debug!(%error, "inbound handshake failed");
+                tokio::select! {
+                    biased;
+                    _ = displacement => {}
+                    result = limit_handshake_time(endpoint.answer_handshake(socket)) => {
+                        if let Err(error) = result {
+                            tracing::debug!(%error, "inbound handshake failed");
+                        }
+                    }
                 }
-                drop(slot);
+                pending.lock().remove(id);
             });
         }
     }

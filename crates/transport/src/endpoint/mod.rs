@@ -2,6 +2,7 @@
 
 mod inbound;
 mod outbound;
+mod pending_handshakes;
 
 use std::collections::BTreeMap;
 use std::io;

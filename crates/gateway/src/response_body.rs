@@ -1,0 +1,134 @@
+//! A response's body that counts toward its client's bytes, and ends when the client stops reading.
+//!
+//! The HTTP layer does not poll a body while it cannot send. So it gets small chunks, and a task
+//! drops the rest of a stalled body.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::combinators::UnsyncBoxBody;
+use hyper::body::{Body, Frame, SizeHint};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::clients::{ByteAccount, Reservation};
+
+const CHUNK_BYTES: usize = 64 << 10;
+/// A body ends when the client has not taken one chunk for this long, or at most twice as long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub(crate) struct ResponseBody {
+    /// `None` after a stall.
+    source: Arc<Mutex<Option<Source>>>,
+    account: Arc<ByteAccount>,
+    /// Up to one chunk, the body needs no task.
+    read_bytes: usize,
+}
+
+struct Source {
+    body: UnsyncBoxBody<Bytes, Infallible>,
+    /// What is left of the last frame.
+    remainder: Bytes,
+    /// When the HTTP layer took a chunk, unless it has asked for the next.
+    taken_at: Option<Instant>,
+}
+
+impl ResponseBody {
+    pub fn new(body: UnsyncBoxBody<Bytes, Infallible>, account: Arc<ByteAccount>) -> Self {
+        let source = Source { body, remainder: Bytes::new(), taken_at: None };
+        Self { source: Arc::new(Mutex::new(Some(source))), account, read_bytes: 0 }
+    }
+}
+
+async fn drop_when_stalled(source: Weak<Mutex<Option<Source>>>) {
+    loop {
+        sleep(STALL_TIMEOUT).await;
+        let Some(source) = source.upgrade() else { return };
+        source
+            .lock()
+            .take_if(|source| source.taken_at.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT));
+    }
+}
+
+impl Body for ResponseBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        let this = self.get_mut();
+        let mut source = this.source.lock();
+        let Some(source) = &mut *source else {
+            return Poll::Ready(Some(Err(io::ErrorKind::TimedOut.into())));
+        };
+        source.taken_at = None;
+        if source.remainder.is_empty() {
+            let Some(Ok(frame)) = ready!(Pin::new(&mut source.body).poll_frame(context)) else {
+                return Poll::Ready(None);
+            };
+            let bytes = match frame.into_data() {
+                Ok(bytes) => Reservation::track_bytes(&this.account, bytes),
+                Err(trailers) => return Poll::Ready(Some(Ok(trailers))),
+            };
+            if this.read_bytes <= CHUNK_BYTES && this.read_bytes + bytes.len() > CHUNK_BYTES {
+                tokio::spawn(drop_when_stalled(Arc::downgrade(&this.source)));
+            }
+            this.read_bytes += bytes.len();
+            if bytes.len() <= CHUNK_BYTES {
+                source.taken_at = Some(Instant::now());
+                return Poll::Ready(Some(Ok(Frame::data(bytes))));
+            }
+            source.remainder = bytes;
+        }
+        // A copy, because a slice would keep the whole frame.
+        let chunk = source.remainder.split_to(CHUNK_BYTES.min(source.remainder.len()));
+        let chunk = Reservation::track_bytes(&this.account, Bytes::copy_from_slice(&chunk));
+        source.taken_at = Some(Instant::now());
+        Poll::Ready(Some(Ok(Frame::data(chunk))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        let source = self.source.lock();
+        source
+            .as_ref()
+            .is_some_and(|source| source.remainder.is_empty() && source.body.is_end_stream())
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        let source = self.source.lock();
+        let exact_size = source.as_ref().and_then(|source| {
+            Some(source.body.size_hint().exact()? + source.remainder.len() as u64)
+        });
+        exact_size.map_or_else(SizeHint::default, SizeHint::with_exact)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body_util::{BodyExt, Full};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_reader_is_served_and_a_stalled_one_frees_its_bytes() {
+        let account = ByteAccount::new(&Arc::default());
+        let source = Full::new(Bytes::from(vec![0; 300 << 20])).boxed_unsync();
+        let mut body = ResponseBody::new(source, account.clone());
+        for _ in 0..10 {
+            sleep(STALL_TIMEOUT / 2).await;
+            body.frame().await.unwrap().unwrap();
+        }
+        let _unsent_chunk = body.frame().await.unwrap().unwrap();
+        account.check_limit().unwrap_err();
+        sleep(3 * STALL_TIMEOUT).await;
+        account.check_limit().unwrap();
+        body.frame().await.unwrap().unwrap_err();
+    }
+}

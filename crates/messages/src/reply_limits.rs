@@ -1,0 +1,62 @@
+//! Bounds what a chain's reply can make its caller hold, because a chain may lie.
+
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
+use buttonwood_protocol::limits::MAX_CHAINS;
+
+use crate::chain::{ChainRequest, MAX_REPLY_BALANCES};
+
+pub(crate) const MAX_REPLY_BYTES: usize = 64 << 20;
+/// A caller may copy a text for each operation of a batch.
+const MAX_TEXT_BYTES: usize = 2 << 10;
+/// A header, a checkpoint and two paths of 64 hashes.
+pub(crate) const MAX_CERTIFICATE_BYTES: usize = 5 << 10;
+/// An exit and a path of 18 hashes.
+const MAX_PROVEN_EXIT_BYTES: usize = 768;
+/// Every reply may have this much more, for an error or its fixed fields.
+const BASE_REPLY_BYTES: usize = 64 << 10;
+/// A page of a listing, a policy, a claim bundle or the receipt of one operation.
+const MAX_LIST_BYTES: usize = 2 << 20;
+
+/// Reads a text, and drops what exceeds [`MAX_TEXT_BYTES`].
+pub(crate) fn read_text<R: Read>(reader: &mut R) -> io::Result<String> {
+    String::deserialize_reader(reader).map(truncate_text)
+}
+
+pub(crate) fn read_optional_text<R: Read>(reader: &mut R) -> io::Result<Option<String>> {
+    Ok(Option::deserialize_reader(reader)?.map(truncate_text))
+}
+
+fn truncate_text(text: String) -> String {
+    text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned()
+}
+
+impl ChainRequest {
+    /// Returns a size that no honest reply exceeds.
+    pub(crate) fn compute_max_reply_bytes(&self) -> usize {
+        let measure_receipt =
+            |exit_count: usize| MAX_CERTIFICATE_BYTES + exit_count.max(2) * MAX_PROVEN_EXIT_BYTES;
+        let variable_bytes = match self {
+            Self::SubmitOperations(call) => {
+                let operations = call.operations.iter();
+                operations.map(|signed| measure_receipt(signed.operation.get_outputs().len())).sum()
+            }
+            Self::SubmitClaim(call) => call.bundle.exits.len() * measure_receipt(1),
+            Self::GetBalances(call) if call.token.is_some() => 32 * call.wallets.len(),
+            Self::GetBalances(_) => 32 * MAX_REPLY_BALANCES,
+            Self::ListCertificates(call) => call.max_count as usize * MAX_CERTIFICATE_BYTES,
+            Self::GetDeliveryReport(_) => 36 * MAX_CHAINS,
+            Self::ReadEpochs(_) | Self::ReadTransfers(_) | Self::GetGenesisChunk(_) => {
+                MAX_REPLY_BYTES
+            }
+            Self::GetCertificate(_)
+            | Self::GetClaim(_)
+            | Self::GetExitStatus(_)
+            | Self::GetPendingClaim(_)
+            | Self::GetReplicaStatus(_) => 0,
+            _ => MAX_LIST_BYTES,
+        };
+        MAX_REPLY_BYTES.min(BASE_REPLY_BYTES + variable_bytes)
+    }
+}
