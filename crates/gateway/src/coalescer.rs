@@ -39,7 +39,7 @@ struct Route {
     /// Those in flight, and those that wait to leave.
     call_count: u32,
     /// When the latest call left or will leave.
-    departure_time: Instant,
+    send_time: Instant,
     /// The call that further submissions join.
     open_batch: Option<Arc<Mutex<Batch>>>,
 }
@@ -60,7 +60,7 @@ struct CallGuard {
     key: RouteKey,
 }
 
-enum Departure {
+enum ScheduledCall {
     Immediate(CallGuard, Vec<SignedOperation>),
     Merged(oneshot::Receiver<CallResult<Results>>),
 }
@@ -68,12 +68,12 @@ enum Departure {
 impl Route {
     /// Returns when a new call leaves. One that replaces a full batch leaves with it, so that the
     /// spacing never limits the throughput.
-    fn compute_departure_time(&self, now: Instant) -> Instant {
+    fn compute_send_time(&self, now: Instant) -> Instant {
         if self.open_batch.is_some() {
-            return self.departure_time;
+            return self.send_time;
         }
         let spacing = SPACING_PER_CALL * self.call_count.saturating_sub(UNSPACED_CALL_COUNT);
-        now.max(self.departure_time + spacing.min(MAX_SPACING))
+        now.max(self.send_time + spacing.min(MAX_SPACING))
     }
 }
 
@@ -85,13 +85,17 @@ impl Batch {
         )
     }
 
-    fn add_member(&mut self, operations: Vec<SignedOperation>, permit: &Arc<Permit>) -> Departure {
+    fn add_member(
+        &mut self,
+        operations: Vec<SignedOperation>,
+        permit: &Arc<Permit>,
+    ) -> ScheduledCall {
         let (sender, receiver) = oneshot::channel();
         self.members.push((operations.len(), sender));
         self.operations.extend(operations);
         self.item_count += permit.item_count;
         self.permits.push(permit.clone());
-        Departure::Merged(receiver)
+        ScheduledCall::Merged(receiver)
     }
 }
 
@@ -114,8 +118,8 @@ impl CallGuard {
         if results.len() == operation_count { Ok(results) } else { Err(refuse_reply(chain)) }
     }
 
-    async fn send_batch(self, batch: Arc<Mutex<Batch>>, departure_time: Instant) {
-        sleep_until(departure_time).await;
+    async fn send_batch(self, batch: Arc<Mutex<Batch>>, send_time: Instant) {
+        sleep_until(send_time).await;
         if let Some(route) = self.gateway.coalescer.0.lock().get_mut(&self.key) {
             route.open_batch.take_if(|open_batch| Arc::ptr_eq(open_batch, &batch));
         }
@@ -150,22 +154,22 @@ impl Gateway {
         permit: &Arc<Permit>,
         operations: Vec<SignedOperation>,
     ) -> CallResult<Results> {
-        match self.schedule_departure(permit, operations) {
-            Departure::Immediate(guard, operations) => guard.send_operations(operations).await,
-            Departure::Merged(receiver) => receiver.await.unwrap_or_else(|_| {
+        match self.schedule_call(permit, operations) {
+            ScheduledCall::Immediate(guard, operations) => guard.send_operations(operations).await,
+            ScheduledCall::Merged(receiver) => receiver.await.unwrap_or_else(|_| {
                 Err(ApiError::new(ErrorCode::Unavailable, "the gateway is stopping").into())
             }),
         }
     }
 
-    fn schedule_departure(
+    fn schedule_call(
         self: &Arc<Self>,
         permit: &Arc<Permit>,
         operations: Vec<SignedOperation>,
-    ) -> Departure {
+    ) -> ScheduledCall {
         let (key, item_count) = ((permit.client, permit.chain), permit.item_count);
         let (mut routes, now) = (self.coalescer.0.lock(), Instant::now());
-        let idle_route = Route { call_count: 0, departure_time: now, open_batch: None };
+        let idle_route = Route { call_count: 0, send_time: now, open_batch: None };
         let route = routes.entry(key).or_insert(idle_route);
         let is_small = item_count < MIN_UNMERGED_ITEMS;
         if let Some(mut batch) = route.open_batch.as_ref().map(|batch| batch.lock())
@@ -174,18 +178,18 @@ impl Gateway {
         {
             return batch.add_member(operations, permit);
         }
-        let departure_time = if is_small { route.compute_departure_time(now) } else { now };
-        route.departure_time = route.departure_time.max(departure_time);
+        let send_time = if is_small { route.compute_send_time(now) } else { now };
+        route.send_time = route.send_time.max(send_time);
         route.call_count += 1;
         let guard = CallGuard { gateway: self.clone(), key };
-        if departure_time <= now {
-            return Departure::Immediate(guard, operations);
+        if send_time <= now {
+            return ScheduledCall::Immediate(guard, operations);
         }
         let batch = route.open_batch.insert(Arc::default()).clone();
-        let departure = batch.lock().add_member(operations, permit);
+        let call = batch.lock().add_member(operations, permit);
         // A runtime that is stopping drops the task at once, and its guard takes the lock.
         drop(routes);
-        tokio::spawn(guard.send_batch(batch, departure_time));
-        departure
+        tokio::spawn(guard.send_batch(batch, send_time));
+        call
     }
 }

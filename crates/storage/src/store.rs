@@ -58,12 +58,6 @@ pub struct Store {
     generation: Arc<Generation>,
 }
 
-impl LowerLayers {
-    fn is_last_flush(&self, snapshot: &StoreSnapshot) -> bool {
-        Arc::ptr_eq(&snapshot.tables, &self.tables)
-    }
-}
-
 impl Store {
     /// Opens the store at its last flush, which is durable when this returns. It may be empty.
     pub fn open(directory: &DataDirectory) -> Result<Self> {
@@ -113,32 +107,17 @@ impl Store {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Value> {
-        self.get_since(key, None)
-    }
-
-    /// [`Self::get`] for a key that is known to be absent from `absent_from`. It reads no table
-    /// while that is the last flush.
-    pub fn get_since(&self, key: &[u8], absent_from: Option<&StoreSnapshot>) -> Option<Value> {
-        self.generation.get_tracker().stop_on_failure(self.try_get_since(key, absent_from))
+        self.generation.get_tracker().stop_on_failure(self.try_get(key))
     }
 
     /// [`Self::get`] for a caller that reports a storage failure.
     pub fn try_get(&self, key: &[u8]) -> Result<Option<Value>> {
-        self.try_get_since(key, None)
-    }
-
-    fn try_get_since(
-        &self,
-        key: &[u8],
-        absent_from: Option<&StoreSnapshot>,
-    ) -> Result<Option<Value>> {
         if let Some(value) = self.overlay.get(key) {
             return Ok(value.clone());
         }
         let layers = self.lower_layers.read();
         match layers.frozen.as_ref().and_then(|frozen| frozen.get(key)) {
             Some(value) => Ok(value.clone()),
-            None if absent_from.is_some_and(|it| layers.is_last_flush(it)) => Ok(None),
             None => self.generation.get_tracker().observe_result(layers.tables.get(key)),
         }
     }
@@ -230,10 +209,6 @@ impl Store {
     pub fn get_flushed_snapshot(&self) -> StoreSnapshot {
         let LowerLayers { tables, archive_length, .. } = self.lower_layers.read().clone();
         StoreSnapshot { tables, archive_length, generation: self.generation.clone() }
-    }
-
-    pub fn is_last_flush(&self, snapshot: &StoreSnapshot) -> bool {
-        self.lower_layers.read().is_last_flush(snapshot)
     }
 
     /// Starts to build a replacement for this store, without IO. This store stays usable.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Address, ChainId, Hash, Height, Position, TokenId, TransferId, decode};
 
 use crate::error::Result;
-use crate::{Store, StoreSnapshot, StoreView};
+use crate::{Store, StoreView};
 
 pub fn decode_value<V: BorshDeserialize>(bytes: &[u8]) -> V {
     decode(bytes).expect("a checksummed value has the format in which it was stored")
@@ -40,18 +40,9 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         Ok(view.get(&self.build_key(key))?.map(|value| decode_value(&value)))
     }
 
-    /// See [`Store::get_since`].
-    pub fn get_since(
-        &self,
-        store: &Store,
-        key: &K,
-        absent_from: Option<&StoreSnapshot>,
-    ) -> Option<V> {
-        store.get_since(&self.build_key(key), absent_from).map(|value| decode_value(&value))
-    }
-
-    pub fn is_in_snapshot(&self, snapshot: &StoreSnapshot, key: &K) -> bool {
-        snapshot.get(&self.build_key(key)).is_some()
+    /// [`Self::read`] for a read without which the state cannot advance. Panics on a failure.
+    pub fn read_or_stop(&self, view: &StoreView, key: &K) -> Option<V> {
+        view.stop_on_failure(self.read(view, key))
     }
 
     pub fn put(&self, store: &mut Store, key: &K, value: &V) {

@@ -67,6 +67,12 @@ impl StoreView {
         self.flushed.generation.get_tracker().observe_result(result)
     }
 
+    /// For a read without which the state cannot advance. Panics on a failure.
+    #[track_caller]
+    pub fn stop_on_failure<T>(&self, result: Result<T>) -> T {
+        self.flushed.generation.get_tracker().stop_on_failure(result)
+    }
+
     pub fn get_archive(&self) -> ArchiveReader {
         ArchiveReader { generation: self.flushed.generation.clone() }
     }

@@ -8,7 +8,7 @@ use buttonwood_protocol::{
     CertificateError, Height, Registry, RegistryVersion, SignedCheckpoint, Witness,
 };
 
-use super::attester::ATTESTER_CLIENT;
+use super::attestation_collector::COLLECTOR_CLIENT;
 use super::recovery::fetch_view;
 use super::{Chain, Interruption};
 use crate::state::tables::decode_value;
@@ -53,7 +53,7 @@ async fn list_forged_checkpoints(
     registry: &Registry,
 ) -> Result<Vec<SignedCheckpoint>, ApiError> {
     let mut witness = decode_value::<Witness>(&epoch.witness);
-    chain.complete_witness(ATTESTER_CLIENT, &mut witness, registry).await?;
+    chain.complete_witness(COLLECTOR_CLIENT, &mut witness, registry).await?;
     // The checkpoints ascend, so those of retired keys come first.
     let mut proofs = witness.retirement_proofs.into_iter();
     let is_forged = |checkpoint: &SignedCheckpoint| {

@@ -15,7 +15,7 @@ use futures::stream::{FuturesOrdered, FuturesUnordered};
 use tokio::sync::broadcast;
 
 use super::abandonment::abandon_forged_epochs;
-use super::attester::{Attester, Refusal};
+use super::attestation_collector::{AttestationCollector, Refusal};
 use super::confirmed_time::ConfirmedTime;
 use super::core::Event;
 use super::{Chain, Interruption, Progress, Sequencer};
@@ -54,7 +54,7 @@ async fn certify_epochs(
     let chain = &*sequencer.chain;
     let mut registry = chain.context.registry.watch();
     let registry_version = registry.borrow_and_update().get_version();
-    let attester = Attester::new(chain);
+    let collector = AttestationCollector::new(chain);
     let mut certification = sequencer.certification.subscribe();
     let (mut attesting, mut submissions) = (FuturesOrdered::new(), FuturesUnordered::new());
     let mut attested = VecDeque::<AttestedHeader>::new();
@@ -62,7 +62,7 @@ async fn certify_epochs(
     loop {
         for epoch in certification.borrow_and_update().list_uncertified_after(attesting_height) {
             attesting_height = epoch.get_header().height;
-            attesting.push_back(attester.attest_epoch(epoch.clone()));
+            attesting.push_back(collector.attest_epoch(epoch.clone()));
         }
         let max_submissions = if has_unsubmitted { MAX_CONCURRENT_SUBMISSIONS } else { 1 };
         if let Some(last) = attested.back().filter(|_| submissions.len() < max_submissions) {

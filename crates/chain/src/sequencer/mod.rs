@@ -6,7 +6,7 @@
 //! here outlives the term, so a request is either in a committed epoch or nowhere.
 
 mod abandonment;
-mod attester;
+mod attestation_collector;
 mod call_gate;
 mod certification;
 mod certifier;
@@ -15,6 +15,7 @@ mod confirmed_time;
 mod core;
 mod delivery_ports;
 mod execution;
+mod invalid_request_limiter;
 mod job;
 mod lost_history;
 mod proposal;
@@ -23,7 +24,6 @@ mod retirement;
 mod shell;
 mod time_renewal;
 mod verifier;
-mod waste_limiter;
 
 use std::sync::Arc;
 
@@ -45,8 +45,8 @@ use tokio::sync::{broadcast, watch};
 use self::call_gate::CallGate;
 use self::confirmed_time::ConfirmedTime;
 use self::core::{Event, MAX_UNCERTIFIED_EPOCHS};
+use self::invalid_request_limiter::InvalidRequestLimiter;
 use self::shell::Shell;
-use self::waste_limiter::WasteLimiter;
 use crate::epoch_store::EpochStore;
 
 /// Why a sequencer stops.
@@ -75,7 +75,7 @@ pub struct Sequencer {
     pub certification: watch::Sender<Certification>,
     pub epochs: Arc<EpochStore>,
     pub call_gate: CallGate,
-    pub waste_limiter: Mutex<WasteLimiter>,
+    pub invalid_request_limiter: Mutex<InvalidRequestLimiter>,
     policy: watch::Receiver<Arc<VersionedPolicy>>,
     /// Why the hub refuses the next epoch, until the registry changes.
     refusal: watch::Sender<Option<String>>,
@@ -104,7 +104,9 @@ impl Sequencer {
                 refusal.subscribe(),
             ),
             certification,
-            waste_limiter: Mutex::new(WasteLimiter::new(tokio::time::Instant::now())),
+            invalid_request_limiter: Mutex::new(InvalidRequestLimiter::new(
+                tokio::time::Instant::now(),
+            )),
             call_gate: CallGate::new(),
             refusal,
             time: Mutex::new(time),
@@ -169,7 +171,7 @@ impl Sequencer {
                 None => ApiError::new(ErrorCode::Overloaded, message),
             });
         }
-        if !self.waste_limiter.lock().admits_client(client, tokio::time::Instant::now()) {
+        if !self.invalid_request_limiter.lock().admits_client(client, tokio::time::Instant::now()) {
             let message =
                 format!("this client has sent too many invalid or repeated requests to chain {id}");
             return Err(ApiError::new(ErrorCode::Overloaded, message));

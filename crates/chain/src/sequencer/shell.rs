@@ -157,16 +157,20 @@ impl Sequencer {
         self.shell.handle_event(Event::Verified(number, chunk.await));
     }
 
+    /// It holds the state only to capture a view, so earlier epochs are applied meanwhile.
     async fn execute_jobs(self: &Arc<Self>, task: ExecutionTask) -> Result<(), Interruption> {
-        let sequencer = self.clone();
+        let (sequencer, mut state) = (self.clone(), self.chain.replica.lock_state().await);
+        if !state.machine.is_tip_of_run(self.shell.run) {
+            return Err(report_foreign_epoch());
+        }
         let result =
-            self.chain.access_state(task.estimate_cost(), move |State { machine, store }| {
-                machine.is_tip_of_run(sequencer.shell.run).then(|| {
-                    let view = AppliedView::capture(machine, store, task.get_jobs());
-                    task.run(&view, &sequencer.get_rules())
-                })
+            self.chain.context.get_host().run_computation(task.estimate_cost(), move || {
+                let State { machine, store } = &mut *state;
+                let view = AppliedView::capture(machine, store, task.get_jobs());
+                drop(state);
+                task.run(&view, &sequencer.get_rules())
             });
-        self.shell.handle_event(Event::Executed(result.await.ok_or_else(report_foreign_epoch)?));
+        self.shell.handle_event(Event::Executed(result.await));
         Ok(())
     }
 
@@ -190,7 +194,11 @@ impl Sequencer {
             self.chain.metrics.delivery.record_operation(epoch.get_header().height, received_at);
         }
         self.certification.send_modify(|certification| certification.add_committed(epoch));
-        self.shell.handle_event(Event::Committed);
+        let seal_delay = Duration::from_millis(self.chain.settings.seal_delay_ms);
+        let stretched_delay = self.chain.context.get_host().stretch_interval(seal_delay);
+        self.shell.handle_event(Event::Committed {
+            run_queue_delay: stretched_delay.saturating_sub(seal_delay),
+        });
     }
 }
 

@@ -53,7 +53,7 @@ impl Call<'_> {
         let (job, decisions) = OperationJob::new(self.client, operations, received_at);
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let decisions = decisions.await.map_err(report_dropped_job)??;
-        self.charge_waste(decisions.results.len(), decisions.executed_count);
+        self.charge_invalid_items(decisions.results.len(), decisions.executed_count);
 
         self.sequencer.wait_until_certified(decisions.required_height).await;
         self.sequencer.call_gate.wait_for_turn().await;
@@ -102,7 +102,7 @@ impl Call<'_> {
         self.sequencer.submit_job(self.client, Job::Claims(job))?;
         let decisions = decisions.await.map_err(report_dropped_job)?;
         let credited_count = decisions.as_ref().map_or(0, |decisions| decisions.credited_count);
-        self.charge_waste(exits.len().max(1), credited_count);
+        self.charge_invalid_items(exits.len().max(1), credited_count);
 
         let decisions = decisions?.results;
         self.sequencer.call_gate.wait_for_turn().await;
@@ -178,8 +178,8 @@ impl Call<'_> {
         Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
-    fn charge_waste(&self, item_count: usize, useful_count: usize) {
-        let mut limiter = self.sequencer.waste_limiter.lock();
+    fn charge_invalid_items(&self, item_count: usize, useful_count: usize) {
+        let mut limiter = self.sequencer.invalid_request_limiter.lock();
         limiter.charge_request(self.client, item_count, useful_count, Instant::now());
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use buttonwood_protocol::{Address, Amount, ChainId, TokenId};
 use buttonwood_runtime::map_computations;
-use buttonwood_storage::Store;
+use buttonwood_storage::StoreView;
 use foldhash::HashMap;
 use tokio::time::Instant;
 
@@ -47,8 +47,8 @@ fn get_shard_index((wallet, _): Key) -> usize {
     usize::from(wallet.0[0] >> (u8::BITS - SHARD_BITS))
 }
 
-fn read_balance(store: &Store, key: Key) -> Amount {
-    BALANCES.get(store, &key).unwrap_or_default()
+fn read_balance(store: &StoreView, key: Key) -> Amount {
+    BALANCES.read_or_stop(store, &key).unwrap_or_default()
 }
 
 impl Shard {
@@ -64,7 +64,7 @@ impl Shard {
         self.balances.get(&key).copied().or_else(|| is_loaded().then_some(Amount::ZERO))
     }
 
-    fn load_rows(&mut self, store: &Store, row_count: usize) {
+    fn load_rows(&mut self, store: &StoreView, row_count: usize) {
         let Some(first) = self.first_unloaded_key else { return };
         let last_address_byte = first.0.0[0] | u8::MAX >> SHARD_BITS;
         let mut rows = tables::list_balances_from(store, first, last_address_byte, row_count + 1);
@@ -87,7 +87,7 @@ impl BalanceCache {
         Self { shards, prefetched: HashMap::default(), miss_count: 0, limit }
     }
 
-    pub fn get_balance(&mut self, store: &Store, key: Key) -> Amount {
+    pub fn get_balance(&mut self, store: &StoreView, key: Key) -> Amount {
         self.shards[get_shard_index(key)].get_balance(key).unwrap_or_else(|| {
             self.miss_count += 1;
             self.prefetched.get(&key).copied().unwrap_or_else(|| read_balance(store, key))
@@ -108,7 +108,7 @@ impl BalanceCache {
     /// Reads those of `keys` for which [`Self::get_balance`] would read `store`.
     pub fn read_missing(
         &self,
-        store: &Store,
+        store: &StoreView,
         keys: impl Iterator<Item = Key>,
     ) -> Vec<(Key, Amount)> {
         let missing =
@@ -139,7 +139,7 @@ impl BalanceCache {
     /// lacks, oldest first.
     pub fn load_rows(
         &mut self,
-        store: &Store,
+        store: &StoreView,
         unapplied: impl IntoIterator<Item = (Key, Amount)>,
         now: Instant,
     ) {
@@ -165,7 +165,7 @@ mod tests {
 
     use buttonwood_protocol::{NetworkId, NodeId};
     use buttonwood_runtime::Host;
-    use buttonwood_storage::{DataDirectory, DirectoryIdentity};
+    use buttonwood_storage::{DataDirectory, DirectoryIdentity, Store};
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -194,14 +194,16 @@ mod tests {
             let (mut cache, mut has_emptied) = (BalanceCache::new(limit), false);
             for _ in 0..1_000 {
                 let entry_count = cache.count_entries();
-                cache.load_rows(&store, [], Instant::now());
+                cache.load_rows(&store.get_view(), [], Instant::now());
                 has_emptied |= cache.count_entries() < entry_count;
                 let key = draw_key(&mut random);
                 let amount = expected.entry(key).or_default();
-                let prefetched =
-                    cache.read_missing(&store, random.random_bool(0.5).then_some(key).into_iter());
+                let prefetched = cache.read_missing(
+                    &store.get_view(),
+                    random.random_bool(0.5).then_some(key).into_iter(),
+                );
                 cache.set_prefetched(prefetched.into_iter().collect());
-                assert_eq!(cache.get_balance(&store, key), *amount);
+                assert_eq!(cache.get_balance(&store.get_view(), key), *amount);
                 *amount = Amount(random.random_range(0..3));
                 cache.set_balance(key, *amount);
                 match *amount {

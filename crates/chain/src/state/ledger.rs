@@ -1,11 +1,12 @@
 //! The wallet ledger's state: the changes of one epoch, first as a draft and then in its entry.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Address, Amount, Height, LedgerState, TokenId, TokenSupply};
-use buttonwood_storage::Store;
+use buttonwood_storage::{Store, StoreView};
 use tokio::time::Instant;
 
 use super::BalanceCache;
@@ -62,7 +63,7 @@ pub struct DraftLedger {
 
 impl DraftLedger {
     /// Continues over a `store` that has the epochs up to `applied_height`.
-    pub fn advance_base(&mut self, store: &Store, applied_height: Height, now: Instant) {
+    pub fn advance_base(&mut self, store: &StoreView, applied_height: Height, now: Instant) {
         self.unapplied.retain(|(height, _)| *height > applied_height);
         if self.writes.balances.is_empty() {
             let unapplied = self.unapplied.iter().flat_map(|(_, writes)| &writes.balances);
@@ -71,7 +72,7 @@ impl DraftLedger {
     }
 
     /// Returns the ledger state that `store` has with these writes.
-    pub fn overlay_store<'a>(&'a mut self, store: &'a Store) -> impl LedgerState {
+    pub fn overlay_store(&mut self, store: impl Borrow<StoreView>) -> impl LedgerState {
         Overlay { changes: self, store }
     }
 
@@ -87,14 +88,14 @@ impl DraftLedger {
     }
 }
 
-struct Overlay<'a> {
+struct Overlay<'a, S> {
     changes: &'a mut DraftLedger,
-    store: &'a Store,
+    store: S,
 }
 
-impl LedgerState for Overlay<'_> {
+impl<S: Borrow<StoreView>> LedgerState for Overlay<'_, S> {
     fn get_balance(&mut self, wallet: Address, token: TokenId) -> Amount {
-        self.changes.cache.get_balance(self.store, (wallet, token))
+        self.changes.cache.get_balance(self.store.borrow(), (wallet, token))
     }
 
     fn set_balance(&mut self, wallet: Address, token: TokenId, amount: Amount) {
@@ -107,7 +108,7 @@ impl LedgerState for Overlay<'_> {
         let mut layers = [&self.changes.writes].into_iter().chain(sealed);
         layers
             .find_map(|writes| writes.supplies.get(&index).copied())
-            .or_else(|| SUPPLIES.get(self.store, &index))
+            .or_else(|| SUPPLIES.read_or_stop(self.store.borrow(), &index))
     }
 
     fn set_supply(&mut self, index: u32, supply: TokenSupply) {

@@ -94,7 +94,7 @@ impl ChainMachine {
     pub fn from_genesis(genesis: &ChainGenesis, store: &mut Store) -> Self {
         let state = genesis.build_state().expect("the genesis was validated");
         let mut ledger = DraftLedger::default();
-        Ledger::from_genesis(genesis, ledger.overlay_store(store));
+        Ledger::from_genesis(genesis, ledger.overlay_store(store.get_view()));
         ledger.into_changes().write_to(store);
         let bytes = encode(genesis);
         let mut machine = Self {

@@ -133,13 +133,13 @@ pub fn list_balances(
 /// Returns up to `limit` nonzero balances in key order from `first`, of the wallets whose address
 /// starts with a byte up to `last_address_byte`.
 pub fn list_balances_from(
-    store: &Store,
+    view: &StoreView,
     first: (Address, TokenId),
     last_address_byte: u8,
     limit: usize,
 ) -> Vec<((Address, TokenId), Amount)> {
     let end = (u16::from_be_bytes([BALANCES.prefix, last_address_byte]) + 1).to_be_bytes();
-    let rows = store.scan(&BALANCES.build_key(&first), &end, limit);
+    let rows = view.stop_on_failure(view.scan(&BALANCES.build_key(&first), &end, limit));
     rows.iter().map(|(key, value)| (decode_balance_key(key), decode_value(value))).collect()
 }
 

@@ -23,8 +23,8 @@ const SLOT_MS: u64 = 10_000;
 const SLOT_STRIDE_MS: u64 = 6_181;
 /// Even without a delay, a stream of single operations is verified in batches.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(4);
-/// The most that a deep pipeline adds to the delay.
-const MAX_DEPTH_DELAY: Duration = Duration::from_millis(500);
+/// The most that queues add to the delay.
+const MAX_ADDED_DELAY: Duration = Duration::from_millis(500);
 /// An epoch may take this much longer than the fastest recent one before that counts as queueing.
 const QUEUEING_TOLERANCE: Duration = Duration::from_millis(25);
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(300);
@@ -46,6 +46,7 @@ pub struct Schedule {
     /// As the last closed batch left it.
     draft_status: DraftStatus,
     queueing: QueueingEstimate,
+    run_queue_delay: Duration,
 }
 
 /// How long recent epochs have waited in queues, between their seal and their certificate.
@@ -75,6 +76,7 @@ impl Schedule {
             batch_opened_at: None,
             batch_closed_at: now,
             draft_status: DraftStatus::default(),
+            run_queue_delay: Duration::ZERO,
             queueing: QueueingEstimate {
                 delay: Duration::ZERO,
                 previous_sample: Duration::ZERO,
@@ -99,9 +101,14 @@ impl Schedule {
         let doubling_count = (depth.uncertified_count.saturating_sub(MAX_UNCERTIFIED_EPOCHS / 2)
             / 2)
         .max(depth.uncommitted_count.saturating_sub(1));
-        let depth_delay = (self.seal_delay * ((1 << doubling_count) - 1)).min(MAX_DEPTH_DELAY);
-        let delay = self.seal_delay + depth_delay.max(self.queueing.delay);
+        let depth_delay = self.seal_delay * ((1 << doubling_count) - 1);
+        let delay = self.seal_delay
+            + depth_delay.max(self.queueing.delay).max(self.run_queue_delay).min(MAX_ADDED_DELAY);
         Some((self.batch_opened_at? + delay).max(self.batch_closed_at + MIN_BATCH_INTERVAL))
+    }
+
+    pub fn set_run_queue_delay(&mut self, delay: Duration) {
+        self.run_queue_delay = delay;
     }
 
     pub fn set_draft_status(&mut self, status: DraftStatus) {

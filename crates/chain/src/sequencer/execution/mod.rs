@@ -96,7 +96,7 @@ pub struct SealedDraft {
 /// A task while it runs.
 struct Execution<'a> {
     executor: &'a mut Executor,
-    view: &'a AppliedView<'a>,
+    view: &'a AppliedView,
     rules: &'a Rules,
     now: Instant,
     /// The exits that the draft may hold. It counts no refill since the aggregator's last answer, so
@@ -199,7 +199,7 @@ impl ExecutionTask {
     pub fn run(self, view: &AppliedView, rules: &Rules) -> ExecutionResult {
         let Self { mut executor, mut jobs, quota, now } = self;
         executor.overlays.retain(|overlay| overlay.height > view.height);
-        executor.ledger.advance_base(view.store, view.height, now);
+        executor.ledger.advance_base(&view.store, view.height, now);
         executor.draft.renew_header(rules);
         prefetch_operations(&mut jobs, view, &mut executor.ledger);
 
@@ -249,7 +249,7 @@ impl ExecutionTask {
 impl Execution<'_> {
     fn open_ledger(&mut self) -> Ledger<impl LedgerState> {
         let Executor { chain, token_authority, ref mut ledger, .. } = *self.executor;
-        Ledger { chain, token_authority, state: ledger.overlay_store(self.view.store) }
+        Ledger { chain, token_authority, state: ledger.overlay_store(&self.view.store) }
     }
 
     /// Only a claim under a forged checkpoint can take a holding past 2^128 - 1, and no replica
@@ -290,7 +290,7 @@ fn prefetch_operations(
             let outputs = verified.signed.operation.get_outputs().iter();
             outputs.map(|output| (verified.hashes.sender, output.token))
         });
-        ledger.cache.read_missing(view.store, keys)
+        ledger.cache.read_missing(&view.store, keys)
     });
     ledger.cache.set_prefetched(rows.into_iter().flatten().collect());
 }

@@ -3,27 +3,27 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use buttonwood_protocol::{Action, Amount, ChainId, Gap, Height, Position, TokenId};
-use buttonwood_storage::Store;
+use buttonwood_storage::{Store, StoreView};
 use foldhash::HashMap;
 
 use crate::sequencer::job::{Job, VerifiedJob};
 use crate::state::ChainMachine;
 use crate::state::tables::{ItemLocation, OPERATIONS, OperationKey};
 
-pub struct AppliedView<'a> {
+pub struct AppliedView {
     pub(super) height: Height,
-    pub(super) store: &'a Store,
+    pub(super) store: StoreView,
     /// The start of each gap that the jobs' exits need, by its source and end.
     gap_starts: BTreeMap<(ChainId, Position), Position>,
     /// The chain's holding of each token that the jobs credit or issue.
     holdings: HashMap<TokenId, Amount>,
 }
 
-impl<'a> AppliedView<'a> {
+impl AppliedView {
     /// Copies what `jobs` need from the Merkle maps, which the next entry changes in place.
     pub fn capture(
         machine: &mut ChainMachine,
-        store: &'a Store,
+        store: &Store,
         jobs: &VecDeque<VerifiedJob>,
     ) -> Self {
         let (mut gap_starts, mut holdings) = (BTreeMap::new(), HashMap::default());
@@ -54,7 +54,7 @@ impl<'a> AppliedView<'a> {
         holdings
             .iter_mut()
             .for_each(|(token, amount)| *amount = machine.get_holding(store, *token));
-        Self { height: machine.get_header().height, store, gap_starts, holdings }
+        Self { height: machine.get_header().height, store: store.get_view(), gap_starts, holdings }
     }
 
     /// Returns the first gap of `source` that ends after the `position` of one of the jobs' exits.
@@ -65,7 +65,7 @@ impl<'a> AppliedView<'a> {
     }
 
     pub(super) fn find_operation(&self, key: &OperationKey) -> Option<ItemLocation> {
-        OPERATIONS.get(self.store, key)
+        OPERATIONS.read_or_stop(&self.store, key)
     }
 
     pub(super) fn iterate_holdings(&self) -> impl Iterator<Item = (TokenId, Amount)> {

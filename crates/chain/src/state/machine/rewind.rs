@@ -49,7 +49,7 @@ impl ChainMachine {
         self.header_hash = reverted.header.previous_hash;
 
         let mut changes = DraftLedger::default();
-        let mut ledger = self.open_ledger(changes.overlay_store(store));
+        let mut ledger = self.open_ledger(changes.overlay_store(store.get_view()));
         for signed in record.operations.iter().rev() {
             ledger.revert_operation(signed.compute_sender(), &signed.operation);
         }
@@ -99,7 +99,7 @@ impl ChainMachine {
     pub fn replay_epoch(&mut self, store: &mut Store, epoch: ReplayableEpoch) -> Arc<Epoch> {
         let EpochRecord { witness, mut operations } = epoch.record;
         let (input, mut changes) = (witness.input, DraftLedger::default());
-        let mut ledger = self.open_ledger(changes.overlay_store(store));
+        let mut ledger = self.open_ledger(changes.overlay_store(store.get_view()));
         for claims in input.claims.iter().flat_map(|claims| &claims.sources) {
             claims.exits.iter().for_each(|exit| ledger.apply_credit(&exit.payment));
         }

@@ -33,8 +33,8 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Spaces the handovers of a group in which no replica has the key.
 const MISSING_KEY_DELAY: Duration = Duration::from_secs(2);
-/// The attester fetches retirement proofs as a client of its own.
-pub const ATTESTER_CLIENT: ClientId = ClientId(u64::MAX);
+/// The collector fetches retirement proofs as a client of its own.
+pub const COLLECTOR_CLIENT: ClientId = ClientId(u64::MAX);
 
 /// A refusal that sending the same again cannot change while the registry stays at its version.
 #[derive(Debug)]
@@ -50,7 +50,7 @@ enum Failure {
     Retriable(String),
 }
 
-pub struct Attester<'a> {
+pub struct AttestationCollector<'a> {
     chain: &'a Chain,
     checkers: Vec<RpcClient<CheckerService>>,
     /// The index of the checker to ask first, modulo their count.
@@ -58,7 +58,7 @@ pub struct Attester<'a> {
     hedge_delay: Mutex<Duration>,
 }
 
-impl<'a> Attester<'a> {
+impl<'a> AttestationCollector<'a> {
     /// Asks the checkers that are active in the registry now.
     pub fn new(chain: &'a Chain) -> Self {
         let endpoint = &chain.context.endpoint;
@@ -128,7 +128,7 @@ impl<'a> Attester<'a> {
             return Ok(epoch.witness.clone());
         }
         let mut witness = decode_value::<Witness>(&epoch.witness);
-        self.chain.complete_witness(ATTESTER_CLIENT, &mut witness, registry).await?;
+        self.chain.complete_witness(COLLECTOR_CLIENT, &mut witness, registry).await?;
         Ok(encode(&witness).into())
     }
 

@@ -6,7 +6,7 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_runtime::RateLimiter;
 use tokio::time::Instant;
 
-// A wasted item costs about one signature check, so the shared rate is a quarter of a core. The shared
+// An invalid item costs about one signature check, so the shared rate is a quarter of a core. The shared
 // burst covers the retries of a full pipeline whose replies were lost in a failover.
 const SHARED_ITEMS_PER_SECOND: u64 = 10_000;
 const SHARED_BURST_ITEMS: u64 = 400_000;
@@ -14,12 +14,12 @@ const CLIENT_ITEMS_PER_SECOND: u64 = 200;
 const CLIENT_BURST_ITEMS: u64 = 10_000;
 const MAX_TRACKED_CLIENTS: usize = 1_024;
 
-pub struct WasteLimiter {
+pub struct InvalidRequestLimiter {
     shared: RateLimiter,
     clients: BTreeMap<ClientId, RateLimiter>,
 }
 
-impl WasteLimiter {
+impl InvalidRequestLimiter {
     pub fn new(now: Instant) -> Self {
         let shared = RateLimiter::new(SHARED_ITEMS_PER_SECOND, SHARED_BURST_ITEMS, now);
         Self { shared, clients: BTreeMap::new() }
@@ -40,8 +40,8 @@ impl WasteLimiter {
         useful_count: usize,
         now: Instant,
     ) {
-        let wasted_count = item_count.saturating_sub(2 * useful_count) as u64;
-        if wasted_count == 0 {
+        let charged_count = item_count.saturating_sub(2 * useful_count) as u64;
+        if charged_count == 0 {
             return;
         }
         if self.clients.len() >= MAX_TRACKED_CLIENTS && !self.clients.contains_key(&client) {
@@ -52,7 +52,7 @@ impl WasteLimiter {
         }
         let build_limiter = || RateLimiter::new(CLIENT_ITEMS_PER_SECOND, CLIENT_BURST_ITEMS, now);
         let limiter = self.clients.entry(client).or_insert_with(build_limiter);
-        self.shared.take_saturating(wasted_count.saturating_sub(limiter.get_available(now)), now);
-        limiter.take_saturating(wasted_count, now);
+        self.shared.take_saturating(charged_count.saturating_sub(limiter.get_available(now)), now);
+        limiter.take_saturating(charged_count, now);
     }
 }
