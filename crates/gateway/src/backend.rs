@@ -21,9 +21,9 @@ pub trait Backend: Send + Sync + 'static {
         request: ClientRequest,
     ) -> BoxFuture<'_, Result<ChainReply, ApiError>>;
 
-    /// Returns how long calls wait to share a message while the machine is congested.
-    fn get_collection_delay(&self) -> Duration {
-        Duration::ZERO
+    /// Returns a batching `interval`, lengthened while this server has to wait for a CPU.
+    fn stretch_interval(&self, interval: Duration) -> Duration {
+        interval
     }
 
     /// Returns the connections to the checkers and the aggregator, if this server is a gateway.

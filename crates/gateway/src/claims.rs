@@ -10,7 +10,6 @@ use buttonwood_messages::chain::{ClientId, GetClaim, GetClaimProof, SubmitClaim}
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{ClaimBundle, Position};
-use tokio::time::{Instant, sleep_until};
 
 use crate::gateway::{CallResult, Gateway, refuse_reply};
 
@@ -59,11 +58,6 @@ impl Gateway {
         let bundle = parse_bundle(&request)?;
         let (chain, exit_count) = (bundle.destination, bundle.exits.len());
         let permit = self.admission.try_acquire(client, chain, exit_count)?;
-        let now = Instant::now();
-        let dispatch_at = self.get_dispatch_time(now);
-        if dispatch_at > now {
-            sleep_until(dispatch_at).await;
-        }
         let results = self.call_admitted(&permit, None, SubmitClaim { bundle }).await?;
         if results.len() != exit_count {
             return Err(refuse_reply(chain));

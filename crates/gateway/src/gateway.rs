@@ -11,12 +11,10 @@ use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, SignedTlsCertificate};
 use buttonwood_runtime::SharedFetch;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::admission::{Admission, Permit};
 use crate::chain_search::Searches;
 use crate::coalescer::Coalescer;
-use crate::dispatch_clock::DispatchClock;
 use crate::hub::Hub;
 use crate::network::MIN_STATUS_INTERVAL;
 use crate::replica_reports::ReplicaReportCache;
@@ -34,7 +32,6 @@ pub(crate) struct Gateway {
     pub backend: Arc<dyn Backend>,
     pub admission: Admission,
     pub coalescer: Coalescer,
-    dispatch_clock: DispatchClock,
     pub chain_errors: LabeledCounter,
     pub polls: Mutex<Polls>,
     pub searches: Searches,
@@ -60,7 +57,6 @@ impl Gateway {
             backend,
             admission,
             coalescer: Coalescer::default(),
-            dispatch_clock: DispatchClock::default(),
             chain_errors: LabeledCounter::new("code", &["UNAVAILABLE"]),
             polls: Mutex::default(),
             searches: Searches::default(),
@@ -70,11 +66,6 @@ impl Gateway {
             hub: Hub::default(),
             tls_certificate: OnceLock::new(),
         }
-    }
-
-    /// Returns when a submission that is ready `now` is passed on to its sequencer.
-    pub fn get_dispatch_time(&self, now: Instant) -> Instant {
-        self.dispatch_clock.get_dispatch_time(now, self.backend.get_collection_delay())
     }
 
     /// Admits `call` as `item_count` items and sends it to the sequencer of `chain`.

@@ -9,7 +9,6 @@ mod claims;
 mod clients;
 mod coalescer;
 mod cors;
-mod dispatch_clock;
 mod explorer;
 mod gateway;
 mod http;

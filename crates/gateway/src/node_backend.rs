@@ -97,8 +97,8 @@ impl Backend for NodeBackend {
         Box::pin(std::future::ready(Err(ApiError::new(ErrorCode::WrongChain, message))))
     }
 
-    fn get_collection_delay(&self) -> Duration {
-        self.context.get_host().get_collection_delay()
+    fn stretch_interval(&self, interval: Duration) -> Duration {
+        self.context.get_host().stretch_interval(interval)
     }
 
     fn get_hub_context(&self) -> Option<&NodeContext> {

@@ -1,6 +1,6 @@
 //! Submits wallet operations: alone, in a batch or on a stream, grouped by chain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,9 +20,9 @@ use crate::receipts::{
     ReceiptFormat, append_response, build_failure, build_response, count_results,
 };
 
-/// A stream's operations are passed on at most this often. Each call wakes a sequencer, and
-/// signatures verify faster in larger batches.
-const DISPATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// A stream passes an operation on at once, unless it has called the same chain in this interval or
+/// at its start. So a quiet chain's operations never wait, and a busy chain gets one call an interval.
+const DISPATCH_INTERVAL: Duration = Duration::from_millis(8);
 /// A stream that has collected this many items passes them on at once.
 const MAX_COLLECTED_ITEMS: usize = 10_000;
 /// A response message takes no further group once it has this many results.
@@ -103,6 +103,16 @@ impl Dispatch {
         group.operations.push(signed);
         group.item_count += item_count;
         self.item_count += item_count;
+    }
+
+    /// Removes the refusals, and the groups of every chain but `held_chains`.
+    fn take_groups(&mut self, held_chains: &BTreeSet<ChainId>) -> Self {
+        let groups = self.groups.extract_if(.., |(chain, _), _| !held_chains.contains(chain));
+        let (groups, refusals) = (BTreeMap::from_iter(groups), std::mem::take(&mut self.refusals));
+        let item_count =
+            refusals.len() + groups.values().flatten().map(|group| group.item_count).sum::<usize>();
+        self.item_count -= item_count;
+        Self { groups, refusals, item_count }
     }
 
     /// Returns the results of the operations that were refused. The others go to `sender`, whose
@@ -208,6 +218,7 @@ impl Gateway {
             requests,
             collected,
             dispatch_at,
+            called_chains: BTreeSet::new(),
             sender: Some(sender),
             receiver,
         };
@@ -222,8 +233,9 @@ struct SubmitStream<S> {
     client: ClientId,
     requests: S,
     collected: Dispatch,
-    /// The earliest time at which `collected` is passed on.
+    /// The end of the current interval, when `collected` is passed on.
     dispatch_at: Instant,
+    called_chains: BTreeSet<ChainId>,
     /// `None` after the last request.
     sender: Option<mpsc::UnboundedSender<GroupResults>>,
     receiver: mpsc::UnboundedReceiver<GroupResults>,
@@ -244,13 +256,14 @@ impl<S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin> SubmitStre
                 () = sleep_until(self.dispatch_at), if self.collected.item_count > 0 => {}
             }
             let now = Instant::now();
-            let is_due =
-                now >= self.dispatch_at || self.collected.item_count >= MAX_COLLECTED_ITEMS;
-            let Some(sender) = self.sender.as_ref().filter(|_| is_due || has_ended) else {
-                continue;
-            };
-            self.dispatch_at = self.gateway.get_dispatch_time(now).max(now + DISPATCH_INTERVAL);
-            let collected = std::mem::take(&mut self.collected);
+            let Some(sender) = &self.sender else { continue };
+            let held_count = self.collected.item_count + self.called_chains.len();
+            if has_ended || now >= self.dispatch_at || held_count >= MAX_COLLECTED_ITEMS {
+                self.called_chains.clear();
+                self.dispatch_at = now + self.gateway.backend.stretch_interval(DISPATCH_INTERVAL);
+            }
+            let collected = self.collected.take_groups(&self.called_chains);
+            self.called_chains.extend(collected.groups.keys().map(|(chain, _)| chain));
             let refusals = collected.start_calls(&self.gateway, self.client, sender);
             self.sender.take_if(|_| has_ended);
             if !refusals.results.is_empty() {
