@@ -67,7 +67,7 @@ impl Listener {
 /// The implementation of a [`Host`].
 pub trait Platform: Send + Sync {
     fn get_unix_time_ms(&self) -> u64;
-    /// Returns 1 while the machine has CPU to spare, and more while it has not.
+    /// Returns 1 while the calling thread runs as soon as it wakes, and more while it waits for a CPU.
     fn get_congestion_factor(&self) -> f64 {
         1.0
     }
@@ -97,10 +97,7 @@ impl Host {
         if let Some(host) = crate::simulation::get_running_host() {
             return host;
         }
-        Self::new(
-            Arc::new(NativePlatform::new()),
-            Arc::new(crate::native_file_system::NativeFileSystem),
-        )
+        Self::new(Arc::new(NativePlatform), Arc::new(crate::native_file_system::NativeFileSystem))
     }
 
     /// Returns this host with its wall clock shifted by `clock_offset_ms`.
@@ -129,8 +126,8 @@ impl Host {
         LocalTime { instant: tokio::time::Instant::now(), unix_time_ms: self.get_unix_time_ms() }
     }
 
-    /// Returns a batching `interval`, lengthened up to fivefold while the machine's CPUs are nearly
-    /// saturated.
+    /// Returns a batching `interval`, lengthened up to twelvefold while the calling thread waits for
+    /// a CPU.
     pub fn stretch_interval(&self, interval: Duration) -> Duration {
         interval.mul_f64(self.platform.get_congestion_factor())
     }

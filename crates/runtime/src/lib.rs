@@ -4,7 +4,9 @@
 //! [`Host`], and monotonic time only from `tokio::time`. The same code therefore runs on a real
 //! machine and in the deterministic simulation (feature `simulation`).
 
-mod congestion;
+mod backoff;
+mod batching;
+mod distance;
 mod fair_queue;
 mod fair_semaphore;
 mod file_system;
@@ -20,6 +22,7 @@ mod shared_fetch;
 pub mod simulation;
 mod throttle;
 
+pub use backoff::{Backoff, add_jitter};
 pub use fair_queue::{FairQueue, FairQueueLimits};
 pub use fair_semaphore::{FairLockGuard, FairSemaphore, FairSemaphoreLimits};
 pub use file_system::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileStatus, FileSystem};

@@ -1,15 +1,16 @@
 //! The operating system's sockets, clock, randomness and threads.
 
+use std::cell::RefCell;
 use std::io;
 use std::net::IpAddr;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use parking_lot::Mutex;
-use procfs_core::{ExplicitSystemInfo, FromReadSI, KernelStats};
+use procfs_core::FromRead;
+use procfs_core::process::Schedstat;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::congestion::{CongestionController, CpuTime, SAMPLE_INTERVAL};
+use crate::batching::{BatchingController, RunQueueCounters, SAMPLE_INTERVAL};
 use crate::{Acceptor, BoxFuture, Listener, Platform, Socket};
 
 /// Every replica of the network may connect to one aggregator replica at the same moment.
@@ -19,31 +20,18 @@ const LISTEN_BACKLOG: u32 = 4096;
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(120)).with_interval(Duration::from_secs(10));
 
-pub(crate) struct NativePlatform {
+pub(crate) struct NativePlatform;
+
+thread_local! {
     /// With the time of its last sample.
-    congestion: Mutex<(CongestionController, Instant)>,
+    static BATCHING: RefCell<(BatchingController, Instant)> =
+        RefCell::new((BatchingController::new(), Instant::now()));
 }
 
-impl NativePlatform {
-    pub fn new() -> Self {
-        Self { congestion: Mutex::new((CongestionController::new(), Instant::now())) }
-    }
-}
-
-/// Returns `None` on a system without Linux's `/proc/stat`, where intervals never grow.
-fn read_cpu_time() -> Option<CpuTime> {
-    // The counters are used only as a ratio, so their unit does not matter.
-    let units = ExplicitSystemInfo {
-        boot_time_secs: 0,
-        ticks_per_second: 1,
-        page_size: 1,
-        is_little_endian: true,
-    };
-    let time = KernelStats::from_file("/proc/stat", &units).ok()?.total;
-    // Work at a lowered priority gives way to the node.
-    let idle = time.idle + time.iowait.unwrap_or(0) + time.nice;
-    let other = [time.irq, time.softirq, time.steal].into_iter().flatten().sum::<u64>();
-    Some(CpuTime { idle, total: idle + time.user + time.system + other })
+/// Returns `None` on a system other than Linux, where intervals never grow.
+fn read_run_queue_counters() -> Option<RunQueueCounters> {
+    let counters = Schedstat::from_file("/proc/thread-self/schedstat").ok()?;
+    Some(RunQueueCounters { wait_ns: counters.run_delay, wakeup_count: counters.pcount })
 }
 
 fn configure_stream(stream: TcpStream) -> io::Result<Socket> {
@@ -67,15 +55,16 @@ impl Platform for NativePlatform {
     }
 
     fn get_congestion_factor(&self) -> f64 {
-        let (controller, sampled_at) = &mut *self.congestion.lock();
-        let elapsed = sampled_at.elapsed();
-        if elapsed >= SAMPLE_INTERVAL {
-            *sampled_at += elapsed;
-            if let Some(sample) = read_cpu_time() {
-                controller.add_sample(sample, elapsed);
+        BATCHING.with_borrow_mut(|(controller, sampled_at)| {
+            let elapsed = sampled_at.elapsed();
+            if elapsed >= SAMPLE_INTERVAL {
+                *sampled_at += elapsed;
+                if let Some(sample) = read_run_queue_counters() {
+                    controller.add_sample(sample, elapsed);
+                }
             }
-        }
-        controller.get_factor()
+            controller.get_factor()
+        })
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {

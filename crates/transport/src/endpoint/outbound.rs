@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use buttonwood_protocol::NodeId;
+
 use super::{Endpoint, limit_handshake_time};
 use crate::connection::Connection;
 use crate::connection_table::Direction;
@@ -10,6 +12,12 @@ use crate::send_queue::SendQueue;
 use crate::{Refusal, TransportError};
 
 impl Endpoint {
+    /// Splits `nodes` into those in this node's zone and the others, and keeps their order.
+    pub async fn partition_by_distance(&self, nodes: Vec<NodeId>) -> (Vec<NodeId>, Vec<NodeId>) {
+        let add_address = |node| (node, self.0.directory.get_address(node).unwrap_or_default());
+        self.0.host.partition_by_distance(nodes.into_iter().map(add_address).collect()).await
+    }
+
     /// Opens a connection to the peer of `queue`.
     pub(crate) async fn connect(
         &self,
