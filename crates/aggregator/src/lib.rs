@@ -1,8 +1,8 @@
 //! The aggregator: three Raft replicas that order attested headers into signed checkpoints.
 //!
 //! A submission flows through `service` (permissions, rate limits and the `pacer`), `verifier`
-//! (signatures) and `proposer` (one Raft entry a checkpoint). `state`, `round` and `clock` make the
-//! decisions and do no network IO.
+//! (signatures, a batch for each checkpoint) and `proposer` (one Raft entry a checkpoint). `state`,
+//! `round`, `pipeline` and `clock` make the decisions and do no network IO.
 
 mod clock;
 mod clock_service;
@@ -11,6 +11,7 @@ mod limiters;
 mod machine;
 mod metrics;
 mod pacer;
+mod pipeline;
 mod proposer;
 mod recovery;
 mod round;
@@ -34,7 +35,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::clock_service::ReplicaClocks;
 use crate::machine::Machine;
-use crate::proposer::{MAX_QUEUED_REQUESTS, Proposer};
+use crate::proposer::{MAX_QUEUED_BATCHES, Proposer};
 use crate::recovery::RestoreGuard;
 pub use crate::recovery::{ChainCut, Cut, read_cut};
 use crate::service::Aggregator;
@@ -90,7 +91,7 @@ pub async fn start(
         Replica::start(endpoint, directory.clone(), settings.replication.clone(), load).await?;
     let guard = RestoreGuard::start(endpoint, replica.clone(), directory, halt);
 
-    let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+    let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_BATCHES);
     let aggregator =
         Aggregator::new(&context, replica.clone(), guard, keys, settings, request_sender);
     let aggregator = Arc::new(aggregator);

@@ -2,7 +2,7 @@
 
 use buttonwood_messages::recovery::Halt;
 use buttonwood_node::RegistryCache;
-use buttonwood_protocol::{Genesis, decode};
+use buttonwood_protocol::Genesis;
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
 use buttonwood_storage::Store;
@@ -62,10 +62,6 @@ impl Machine {
     }
 }
 
-fn decode_proposal(command: &[u8]) -> Proposal {
-    decode(command).expect("a committed command of no other kind is a checkpoint proposal")
-}
-
 /// For the replay of a backup, outside any node.
 impl StateMachine for AggregatorState {
     type Output = bool;
@@ -73,12 +69,15 @@ impl StateMachine for AggregatorState {
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> bool {
         match RecoveryCommand::from_bytes(command) {
             Some(command) => self.apply_recovery_command(store, command),
-            None => self.apply_proposal(store, decode_proposal(command)),
+            None => {
+                let proposal = Proposal::from_bytes(command, self.get_registry().get_version());
+                self.apply_proposal(store, proposal)
+            }
         }
     }
 
     fn prepare_flush(&mut self, store: &mut Store) {
-        self.save_chains(store);
+        self.save_state(store);
     }
 }
 
@@ -95,7 +94,7 @@ impl StateMachine for Machine {
             self.share_halt();
             return is_applied;
         }
-        let proposal = decode_proposal(command);
+        let proposal = Proposal::from_bytes(command, self.state.get_registry().get_version());
         self.certificate_gaps.record_proposal(&self.state, &proposal);
         let is_applied = self.state.apply_proposal(store, proposal);
         if is_applied {
@@ -106,6 +105,6 @@ impl StateMachine for Machine {
     }
 
     fn prepare_flush(&mut self, store: &mut Store) {
-        self.state.save_chains(store);
+        self.state.save_state(store);
     }
 }

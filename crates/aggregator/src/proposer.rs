@@ -1,24 +1,31 @@
-//! The leader's loop: collects verified requests, commits one checkpoint, answers, and repeats.
+//! The leader's loop: proposes a checkpoint for each batch of verified requests without waiting for
+//! earlier ones, and answers each batch once its checkpoint is applied.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, Certifications};
-use buttonwood_protocol::{RegistryUpdate, RegistryVersion, encode};
+use buttonwood_protocol::{RegistryUpdate, RegistryVersion};
 use buttonwood_replication::{NotLeader, Role};
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use crate::clock::CheckpointClock;
 use crate::clock_service::ReplicaClocks;
+use crate::pipeline::Pipeline;
 use crate::round::{Decision, decide_submission, decide_update, plan_proposal};
 use crate::service::Aggregator;
 use crate::state::{AggregatorState, Proposal};
 use crate::submission::VerifiedSubmission;
 use crate::time_report::TimeReport;
 
-pub const MAX_QUEUED_REQUESTS: usize = 2_048;
-/// A round stops taking requests at this many headers, about 750 KB of Raft entry.
+pub const MAX_QUEUED_BATCHES: usize = 8;
+/// Covers a round trip between distant zones. Beyond it, as on a slow disk, rounds grow instead.
+const MAX_ROUNDS_IN_FLIGHT: usize = 16;
+/// A round stops taking batches at this many headers, about 750 KB of Raft entry.
 const MAX_ROUND_HEADERS: usize = 2_048;
 /// How long a replica whose round failed waits for its role to change before it tries again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -44,22 +51,48 @@ impl Request {
 pub struct Proposer {
     aggregator: Arc<Aggregator>,
     role: watch::Receiver<Role>,
-    requests: mpsc::Receiver<Request>,
+    requests: mpsc::Receiver<Vec<Request>>,
     clocks: Arc<ReplicaClocks>,
 }
 
 /// What a leader keeps for the length of one term.
 struct Term {
     clock: CheckpointClock,
+    pipeline: Pipeline,
+    /// The requests of the next round.
     pending: Vec<Request>,
     /// When a checkpoint is proposed even without work.
     idle_deadline: Instant,
 }
 
+/// A commit, or without a proposal a ReadIndex round, follows the arrival of each of its requests.
+/// That makes refusals linearizable too.
+struct Round {
+    requests: Vec<Request>,
+    proposal: Option<(Proposal, TimeReport)>,
+}
+
+/// A round with a registry update is alone in flight: a rotation pins every earlier checkpoint, and
+/// later headers are verified under the new version.
+fn has_update(requests: &[Request]) -> bool {
+    requests.iter().any(|request| matches!(request, Request::Update(..)))
+}
+
+async fn replicate_round(aggregator: &Aggregator, round: Round) -> Result<Round, NotLeader> {
+    let replica = &aggregator.replica;
+    match &round.proposal {
+        Some((proposal, _)) if replica.propose(proposal.to_bytes().into()).await? => {}
+        // The later proposals build on this one.
+        Some(_) => return Err(NotLeader { leader: None }),
+        None => replica.confirm_leadership().await?,
+    }
+    Ok(round)
+}
+
 impl Proposer {
     pub fn new(
         aggregator: Arc<Aggregator>,
-        requests: mpsc::Receiver<Request>,
+        requests: mpsc::Receiver<Vec<Request>>,
         clocks: Arc<ReplicaClocks>,
     ) -> Self {
         Self { role: aggregator.guard.watch_signing_role(), aggregator, requests, clocks }
@@ -94,7 +127,7 @@ impl Proposer {
     }
 
     /// Runs rounds until one fails.
-    async fn lead(&mut self) -> NotLeader {
+    async fn lead(&mut self) -> Result<Infallible, NotLeader> {
         let aggregator = self.aggregator.clone();
         let replicated = aggregator.replica.lock_state().await;
         let (mut clock, state) = (replicated.machine.build_clock(), &replicated.machine.state);
@@ -104,42 +137,51 @@ impl Proposer {
             tracing::error!(%key, "this replica lacks the current aggregator key and cannot lead");
             drop(replicated);
             aggregator.replica.transfer_leadership().await;
-            return NotLeader { leader: None };
+            return Err(NotLeader { leader: None });
         }
+        let pipeline = Pipeline::new(state);
         drop(replicated);
         let now = Instant::now();
         clock.advance_time(now, self.clocks.estimate_wall_clocks(now));
         if clock.follows_outage() {
             self.clocks.renew_samples().await;
         }
-        let interval = Duration::from_millis(aggregator.settings.checkpoint_interval_ms);
-        let mut term = Term { clock, pending: Vec::new(), idle_deadline: Instant::now() };
+        let mut term = Term { clock, pipeline, pending: Vec::new(), idle_deadline: now };
+        let (mut rounds, mut is_update_in_flight) = (FuturesOrdered::new(), false);
         loop {
-            self.collect_requests(&mut term).await;
-            let next_round_at =
-                Instant::now() + self.aggregator.context.get_host().stretch_interval(interval);
-            if let Err(error) = self.run_round(&mut term).await {
-                return error;
+            let is_exclusive = is_update_in_flight || has_update(&term.pending);
+            let has_capacity = rounds.len() < if is_exclusive { 1 } else { MAX_ROUNDS_IN_FLIGHT };
+            if has_capacity && (!term.pending.is_empty() || term.idle_deadline <= Instant::now()) {
+                let replicated = aggregator.replica.lock_state().await;
+                let proposal = self.build_proposal(&replicated.machine.state, &mut term)?;
+                let requests = std::mem::take(&mut term.pending);
+                is_update_in_flight = has_update(&requests);
+                rounds.push_back(replicate_round(&aggregator, Round { requests, proposal }));
+                continue;
             }
-            if Instant::now() < next_round_at {
-                sleep_until(next_round_at).await;
+            tokio::select! {
+                biased;
+                Some(round) = rounds.next() => {
+                    self.answer_round(round?, &mut term.pending).await?;
+                    is_update_in_flight = false;
+                }
+                Some(batch) = self.requests.recv(), if has_capacity => {
+                    self.collect_requests(&mut term, batch);
+                }
+                () = sleep_until(term.idle_deadline), if has_capacity => {}
             }
         }
     }
 
-    /// Returns once there is work, or at the idle deadline.
-    async fn collect_requests(&mut self, term: &mut Term) {
-        if term.pending.is_empty()
-            && let Ok(Some(request)) = timeout_at(term.idle_deadline, self.requests.recv()).await
-        {
-            self.accept_request(term, request);
-        }
-        let mut header_count: usize = term.pending.iter().map(Request::get_cost).sum();
-        while header_count < MAX_ROUND_HEADERS
-            && let Ok(request) = self.requests.try_recv()
-        {
-            header_count += request.get_cost();
-            self.accept_request(term, request);
+    /// Adds `batch` to the next round, and the batches that are queued behind it.
+    fn collect_requests(&mut self, term: &mut Term, batch: Vec<Request>) {
+        let (mut next_batch, mut header_count) = (Some(batch), 0);
+        while let Some(batch) = next_batch.take() {
+            header_count += batch.iter().map(Request::get_cost).sum::<usize>();
+            batch.into_iter().for_each(|request| self.accept_request(term, request));
+            if header_count < MAX_ROUND_HEADERS {
+                next_batch = self.requests.try_recv().ok();
+            }
         }
     }
 
@@ -157,26 +199,6 @@ impl Proposer {
         }
     }
 
-    /// A commit or a ReadIndex round follows the arrival of every pending request, and nothing else
-    /// changes the state until they are answered. That makes refusals linearizable too.
-    async fn run_round(&self, term: &mut Term) -> Result<(), NotLeader> {
-        let replica = &self.aggregator.replica;
-        let proposal = self.build_proposal(&replica.lock_state().await.machine.state, term)?;
-        match proposal {
-            Some((proposal, report)) => {
-                if replica.propose(encode(&proposal).into()).await? {
-                    self.aggregator.time_report.send_replace(Some(report));
-                    let mut refusals = self.aggregator.lock_refusals();
-                    for signed in &proposal.headers {
-                        refusals.remove(&signed.header.chain);
-                    }
-                }
-            }
-            None => replica.confirm_leadership().await?,
-        }
-        self.answer_requests(&mut term.pending).await
-    }
-
     /// Returns `None` if no checkpoint is needed.
     fn build_proposal(
         &self,
@@ -188,7 +210,7 @@ impl Proposer {
             Request::Submission(verified, _) => Some(verified),
             _ => None,
         });
-        let mut proposal = plan_proposal(state, submissions.collect());
+        let mut proposal = plan_proposal(state, &term.pipeline, submissions.collect());
         proposal.registry_entry = term.pending.iter().find_map(|request| match request {
             Request::Update(update, _) => signer.build_registry_entry(state, update).ok(),
             _ => None,
@@ -200,24 +222,33 @@ impl Proposer {
         if !has_work && now < term.idle_deadline {
             return Ok(None);
         }
-        if state.get_latest_checkpoint().is_some() {
-            let parent = signer.sign_latest_checkpoint(state).ok_or(NotLeader { leader: None })?;
-            proposal.parent = Some((parent.checkpoint.sequence, parent.signature));
-        }
         let wall_clocks = self.clocks.estimate_wall_clocks(now);
         proposal.time_ms = term.clock.advance_time(now, wall_clocks);
         term.idle_deadline = now + Duration::from_millis(settings.idle_checkpoint_interval_ms);
         let lag_ms = term.clock.compute_lag_ms(wall_clocks);
+        let proposal = term.pipeline.push_proposal(state, signer, proposal);
+        let proposal = proposal.ok_or(NotLeader { leader: None })?;
         Ok(Some((proposal, TimeReport { proposed_at: now, lag_ms })))
     }
 
-    /// Leaves in `pending` the requests that need another round.
-    async fn answer_requests(&self, pending: &mut Vec<Request>) -> Result<(), NotLeader> {
+    /// Adds to `pending` the requests that need another round.
+    async fn answer_round(
+        &self,
+        round: Round,
+        pending: &mut Vec<Request>,
+    ) -> Result<(), NotLeader> {
         let aggregator = &*self.aggregator;
+        if let Some((proposal, report)) = round.proposal {
+            aggregator.time_report.send_replace(Some(report));
+            let mut refusals = aggregator.lock_refusals();
+            for signed in &proposal.headers {
+                refusals.remove(&signed.header.chain);
+            }
+        }
         let replicated = aggregator.replica.lock_state().await;
         let view = aggregator.build_view(&replicated)?;
         aggregator.verifier.set_registry(view.state.get_registry());
-        for request in std::mem::take(pending) {
+        for request in round.requests {
             match request {
                 Request::Submission(verified, reply) => match decide_submission(&view, &verified) {
                     Decision::Reply(result) => {

@@ -1,13 +1,14 @@
 //! The leader's two decisions in a round: what to propose, and afterwards what to answer.
 //!
-//! A leader has at most one proposal in flight, and answers only from the state that follows it. So
-//! no answer needs to predict a proposal's outcome.
+//! A leader answers a request only from a state that follows its round's proposal. So no answer
+//! needs to predict a proposal's outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use buttonwood_messages::aggregator::{AggregatorError, Certifications};
 use buttonwood_protocol::{ChainId, EpochHeader, Hash, RegistryUpdate, RegistryVersion};
 
+use crate::pipeline::Pipeline;
 use crate::signer::Signer;
 use crate::state::{AggregatorState, ChainEntry, Proposal, StateView};
 use crate::submission::{Verdict, VerifiedSubmission};
@@ -21,10 +22,10 @@ pub enum Decision<T> {
     VerifyAgain,
 }
 
-/// Collects the parts of `submissions` that the next checkpoint can accept. The caller fills in the
-/// parent and the time.
+/// Collects the parts of `submissions` that the checkpoint after those in `pipeline` can accept.
 pub fn plan_proposal(
     state: &AggregatorState,
+    pipeline: &Pipeline,
     mut submissions: Vec<&VerifiedSubmission>,
 ) -> Proposal {
     let version = state.get_registry().get_version();
@@ -36,7 +37,7 @@ pub fn plan_proposal(
     let mut equivocating_chains = BTreeSet::new();
     for VerifiedSubmission { submission, verdicts, .. } in submissions {
         let Ok(entry) = state.get_chain(submission.chain) else { continue };
-        let latest = planned.entry(submission.chain).or_insert((&entry.header, &entry.header_hash));
+        let latest = planned.entry(submission.chain).or_insert(pipeline.get_latest_header(entry));
         for (attested, verdict) in submission.headers.iter().zip(verdicts) {
             let header = &attested.signed.header;
             let certified = entry.get_certified_header(header.height);

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_messages::aggregator::{
     AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService, AttestedHeader,
@@ -45,7 +46,7 @@ pub struct Aggregator {
     pub errors: LabeledCounter,
     pub time_report: watch::Sender<Option<TimeReport>>,
     role: watch::Receiver<Role>,
-    requests: mpsc::Sender<Request>,
+    requests: mpsc::Sender<Vec<Request>>,
     /// The keys come from operator-signed node records and the registry.
     refusals: Mutex<BTreeMap<ChainId, AggregatorError>>,
     header_limiter: Mutex<HeaderLimiter>,
@@ -84,8 +85,9 @@ impl Aggregator {
         guard: Arc<RestoreGuard>,
         keys: Keyring,
         settings: AggregatorSettings,
-        requests: mpsc::Sender<Request>,
+        requests: mpsc::Sender<Vec<Request>>,
     ) -> Self {
+        let min_interval = Duration::from_millis(settings.checkpoint_interval_ms);
         Self {
             context: context.clone(),
             role: replica.watch_role(),
@@ -94,7 +96,12 @@ impl Aggregator {
             header_limiter: Mutex::new(HeaderLimiter::new(&settings)),
             settings,
             signer: Signer::new(keys),
-            verifier: Verifier::start(context.get_host(), context.registry.get(), requests.clone()),
+            verifier: Verifier::start(
+                context.get_host(),
+                context.registry.get(),
+                min_interval,
+                requests.clone(),
+            ),
             requests,
             errors: LabeledCounter::new("reason", &["overloaded"]),
             time_report: watch::Sender::default(),
@@ -119,9 +126,7 @@ impl Aggregator {
         &self,
         ReplicatedState { machine, store }: &'a ReplicatedState<Machine>,
     ) -> Result<StateView<'a>, NotLeader> {
-        let checkpoint = self.signer.sign_latest_checkpoint(&machine.state);
-        let checkpoint = checkpoint.ok_or(NotLeader { leader: None })?;
-        Ok(StateView { state: &machine.state, store, checkpoint })
+        StateView::new(&machine.state, store, &self.signer).ok_or(NotLeader { leader: None })
     }
 
     async fn handle_request(
@@ -296,7 +301,7 @@ impl Aggregator {
         reply: oneshot::Receiver<Result<T, AggregatorError>>,
     ) -> Result<T, AggregatorError> {
         // A failed send drops `request`, which is answered as a loss of leadership.
-        drop(self.requests.send(request).await);
+        drop(self.requests.send(vec![request]).await);
         self.wait_for_reply(reply).await
     }
 

@@ -12,7 +12,8 @@ const MAX_SUBMISSION_INTERVAL_MS: u64 = 2_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AggregatorSettings {
-    /// The shortest time between two checkpoints.
+    /// The shortest time between two checkpoints. It is at least 20 ms while fewer than a tenth of the
+    /// chains have a header waiting.
     pub checkpoint_interval_ms: u64,
     /// The time between checkpoints without work. They keep checkpoint time advancing.
     pub idle_checkpoint_interval_ms: u64,
@@ -21,8 +22,8 @@ pub struct AggregatorSettings {
     pub header_burst: u64,
     /// The submissions of a chain that submits more often are delayed, and certified together. It
     /// bounds the checkpoints that one chain causes, and is set for the fixed cadence. At the
-    /// adaptive cadence honest chains already cause one every `checkpoint_interval_ms`, so it would
-    /// save nothing. See `journal/aggregator.md`.
+    /// adaptive cadence honest chains already cause far more, so it would save
+    /// nothing. See `journal/aggregator.md`.
     pub submission_interval_ms: Option<u64>,
     pub replication: ReplicationSettings,
 }
@@ -30,7 +31,7 @@ pub struct AggregatorSettings {
 impl Default for AggregatorSettings {
     fn default() -> Self {
         Self {
-            checkpoint_interval_ms: 20,
+            checkpoint_interval_ms: 4,
             idle_checkpoint_interval_ms: 1_000,
             headers_per_second: 250,
             header_burst: 4 * MAX_UNSTORED_EPOCHS,

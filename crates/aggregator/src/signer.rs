@@ -2,7 +2,8 @@
 
 use buttonwood_node::Keyring;
 use buttonwood_protocol::{
-    KeyRetirement, RegistryChange, RegistryEntry, RegistryUpdate, SignedCheckpoint,
+    Checkpoint, KeyRetirement, RegistryChange, RegistryEntry, RegistryUpdate, Signature,
+    SignedCheckpoint,
 };
 use parking_lot::Mutex;
 
@@ -10,7 +11,7 @@ use crate::state::AggregatorState;
 
 pub struct Signer {
     keys: Keyring,
-    last_signed: Mutex<Option<SignedCheckpoint>>,
+    last_signed: Mutex<Vec<SignedCheckpoint>>,
 }
 
 impl Signer {
@@ -22,15 +23,26 @@ impl Signer {
         self.keys.get_key(state.get_registry().get_aggregator_key().0).is_some()
     }
 
-    /// Returns `None` before the first checkpoint, or if this replica lacks the current key.
-    pub fn sign_latest_checkpoint(&self, state: &AggregatorState) -> Option<SignedCheckpoint> {
-        let (checkpoint, registry) = (state.get_latest_checkpoint()?, state.get_registry());
-        let mut last_signed = self.last_signed.lock();
-        if last_signed.is_none_or(|signed| signed.checkpoint != checkpoint) {
-            let key = self.keys.get_key(registry.get_aggregator_key().0)?;
-            *last_signed = Some(checkpoint.sign(registry.get_network(), &key));
-        }
-        *last_signed
+    /// Signs the checkpoints that are not archived. Returns `None` if that needs a key that this
+    /// replica lacks.
+    pub fn sign_checkpoints(&self, state: &AggregatorState) -> Option<Vec<SignedCheckpoint>> {
+        let (registry, mut last_signed) = (state.get_registry(), self.last_signed.lock());
+        let sign = |checkpoint: &Checkpoint| {
+            let known = last_signed.iter().find(|signed| signed.checkpoint == *checkpoint);
+            known.copied().or_else(|| {
+                let key = self.keys.get_key(registry.get_aggregator_key().0)?;
+                Some(checkpoint.sign(registry.get_network(), &key))
+            })
+        };
+        *last_signed =
+            state.get_unarchived_checkpoints().iter().map(sign).collect::<Option<_>>()?;
+        Some(last_signed.clone())
+    }
+
+    /// As [`Self::sign_checkpoints`], but returns only sequences and signatures.
+    pub fn list_signatures(&self, state: &AggregatorState) -> Option<Vec<(u64, Signature)>> {
+        let checkpoints = self.sign_checkpoints(state)?.into_iter();
+        Some(checkpoints.map(|signed| (signed.checkpoint.sequence, signed.signature)).collect())
     }
 
     /// Returns the entry with which the next checkpoint can apply `update`, or why there is none.

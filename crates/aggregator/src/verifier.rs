@@ -1,4 +1,5 @@
-//! Fair queues of submissions, and the tasks that verify their signatures in batches.
+//! Fair queues of submissions, and the tasks that verify their signatures in batches. What is
+//! verified together becomes one checkpoint, so these tasks also set the pace of checkpoints.
 //!
 //! One invalid signature makes its whole batch fall back to single verification. So a chain that
 //! sends one is quarantined: for a while its submissions share a second task only with such chains.
@@ -14,7 +15,7 @@ use buttonwood_runtime::{FairQueue, FairQueueLimits, Host};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::proposer::{ReplySender, Request};
 use crate::submission::{Submission, VerifiedSubmission, verify_submissions};
@@ -25,8 +26,11 @@ const QUEUE_LIMITS: FairQueueLimits =
 const MAX_BATCH_HEADERS: usize = 256;
 /// The regular lane verifies a backlog on this many threads. The quarantine lane has one.
 const MAX_CONCURRENT_BATCHES: usize = 4;
-/// Lets a batch fill: it halves the cost of a signature, and saves wake-ups.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// A batch is due once it has a submission for every so many chains. So checkpoints are this many
+/// times as frequent as the average chain's epochs, and become rarer when those do.
+const CHAINS_PER_SUBMISSION: usize = 10;
+/// A smaller batch is due this long after the previous one.
+const SMALL_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 const ESTIMATED_HEADER_COST: Duration = Duration::from_micros(50);
 const QUARANTINE_DURATION: Duration = Duration::from_secs(60);
 
@@ -57,15 +61,21 @@ impl Queues {
 
 pub struct Verifier {
     queues: Mutex<Queues>,
+    min_interval: Duration,
     /// By [`Lane`].
     wakeups: [Notify; 2],
 }
 
 impl Verifier {
-    pub fn start(host: &Host, registry: Arc<Registry>, output: mpsc::Sender<Request>) -> Arc<Self> {
+    pub fn start(
+        host: &Host,
+        registry: Arc<Registry>,
+        min_interval: Duration,
+        output: mpsc::Sender<Vec<Request>>,
+    ) -> Arc<Self> {
         let lanes = [(); 2].map(|()| FairQueue::new(QUEUE_LIMITS));
         let queues = Mutex::new(Queues { registry, lanes, quarantined_until: BTreeMap::new() });
-        let verifier = Arc::new(Self { queues, wakeups: Default::default() });
+        let verifier = Arc::new(Self { queues, min_interval, wakeups: Default::default() });
         for lane in [Lane::Regular, Lane::Quarantine] {
             tokio::spawn(verifier.clone().run_lane(lane, host.clone(), output.clone()));
         }
@@ -122,30 +132,51 @@ impl Verifier {
         host.run_computation(estimated_cost, verify).await.into_iter().zip(replies).collect()
     }
 
+    async fn wait_for_submissions(&self, lane: Lane, submission_count: usize) {
+        while self.queues.lock().lanes[lane as usize].len() < submission_count {
+            self.wakeups[lane as usize].notified().await;
+        }
+    }
+
+    /// Returns when the batch after the one that started at `previous_at` is due.
+    async fn wait_for_batch(&self, lane: Lane, previous_at: Instant) {
+        self.wait_for_submissions(lane, 1).await;
+        let latest_at = previous_at + self.min_interval.max(SMALL_BATCH_INTERVAL);
+        let earliest_at = match lane {
+            Lane::Regular => previous_at + self.min_interval,
+            Lane::Quarantine => latest_at,
+        };
+        let due_count = self.get_registry().get_chain_count() as usize / CHAINS_PER_SUBMISSION;
+        // A timer that has expired can still take a millisecond to fire.
+        if Instant::now() < latest_at {
+            let _ = timeout_at(latest_at, self.wait_for_submissions(lane, due_count)).await;
+        }
+        if Instant::now() < earliest_at {
+            sleep_until(earliest_at).await;
+        }
+    }
+
     /// Passes the submissions on in the order of the queue, so that none overtakes its predecessor.
-    async fn run_lane(self: Arc<Self>, lane: Lane, host: Host, output: mpsc::Sender<Request>) {
+    async fn run_lane(self: Arc<Self>, lane: Lane, host: Host, output: mpsc::Sender<Vec<Request>>) {
         let max_batch_count = if lane == Lane::Regular { MAX_CONCURRENT_BATCHES } else { 1 };
+        let mut started_at = Instant::now();
         loop {
+            self.wait_for_batch(lane, started_at).await;
+            started_at = Instant::now();
             let batches = std::iter::repeat_with(|| self.pop_batch(lane)).take(max_batch_count);
-            let batches = Vec::from_iter(batches.take_while(|(batch, _)| !batch.is_empty()));
-            let Some(&(_, last_header_count)) = batches.last() else {
-                self.wakeups[lane as usize].notified().await;
-                continue;
-            };
-            let started_at = Instant::now();
+            let batches = batches.take_while(|(batch, _)| !batch.is_empty());
             let results =
-                join_all(batches.into_iter().map(|batch| self.verify_batch(&host, batch)));
+                join_all(Vec::from_iter(batches.map(|batch| self.verify_batch(&host, batch))));
+            let mut requests = Vec::new();
             for (verified, reply) in results.await.into_iter().flatten() {
                 if verified.has_invalid_signature {
                     let until = started_at + QUARANTINE_DURATION;
                     self.queues.lock().quarantined_until.insert(verified.submission.chain, until);
                 }
-                if output.send(Request::Submission(verified, reply)).await.is_err() {
-                    return;
-                }
+                requests.push(Request::Submission(verified, reply));
             }
-            if last_header_count < MAX_BATCH_HEADERS {
-                sleep_until(started_at + MIN_BATCH_INTERVAL).await;
+            if output.send(requests).await.is_err() {
+                return;
             }
         }
     }

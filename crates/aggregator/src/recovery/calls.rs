@@ -69,12 +69,10 @@ impl Aggregator {
             (None, false) => Ok(RecoveryCommand::ApplyEntry(entry)),
             (Some(_), false) if halt == Halt::Restored => Err(halt.to_string()),
             (Some(_), _) => {
-                let parent = self.signer.sign_latest_checkpoint(state);
-                if parent.is_none() && state.get_latest_checkpoint().is_some() {
-                    return Err("the aggregator's leader lacks the current key".to_owned());
-                }
+                let signatures = self.signer.list_signatures(state);
                 Ok(RecoveryCommand::Resume {
-                    parent: parent.map(|signed| (signed.checkpoint.sequence, signed.signature)),
+                    signatures: signatures
+                        .ok_or("the aggregator's leader lacks the current key")?,
                     rotation: entry,
                     loss_accepted_at_ms: accepts_loss
                         .then(|| self.context.get_host().get_unix_time_ms()),

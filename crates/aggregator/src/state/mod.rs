@@ -3,15 +3,15 @@
 mod activity;
 mod chain_entry;
 mod key_log;
+mod proposal;
 mod quota;
 mod recovery;
 mod tables;
 mod view;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::{MerkleLog, compute_root};
 use buttonwood_messages::aggregator::{AggregatorError, TransferCounts};
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
@@ -25,37 +25,24 @@ use buttonwood_storage::Store;
 use self::chain_entry::CertifiedHeader;
 pub use self::chain_entry::ChainEntry;
 use self::key_log::KeyLogs;
+pub use self::proposal::Proposal;
 pub use self::recovery::RecoveryCommand;
 use self::recovery::RecoveryState;
 use self::tables::Key;
 pub use self::view::StateView;
 
-/// One Raft entry. The leader has verified the signatures of its headers under the parent's registry.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
-    /// The previous checkpoint's sequence and signature, or `None` for the first checkpoint. The
-    /// signature travels here so that a replica needs no key to apply the log or to answer for an
-    /// earlier checkpoint.
-    pub parent: Option<(u64, Signature)>,
-    pub time_ms: u64,
-    /// Headers that differ from the certified one at their height.
-    pub equivocations: Vec<SignedHeader>,
-    pub headers: Vec<SignedHeader>,
-    /// Applied after the headers.
-    pub registry_entry: Option<RegistryEntry>,
-}
-
 pub struct AggregatorState {
     genesis_time_ms: u64,
     registry: Arc<Registry>,
-    latest_checkpoint: Option<Checkpoint>,
+    /// The latest checkpoints, whose signatures no proposal has brought yet. The current key signs them.
+    unarchived_checkpoints: VecDeque<Checkpoint>,
     key_logs: KeyLogs,
     recovery: RecoveryState,
     /// By chain id.
     chains: Vec<ChainEntry>,
     /// By chain id.
     network_leaves: Vec<Hash>,
-    /// The chains that changed since `save_chains`.
+    /// The chains that changed since `save_state`.
     unsaved_chains: BTreeSet<ChainId>,
 }
 
@@ -73,10 +60,11 @@ impl AggregatorState {
         };
         let chains: Vec<_> = (0..registry.get_chain_count()).map(ChainId).map(load_chain).collect();
         let latest_checkpoint: Option<Checkpoint> = Key::LatestCheckpoint.read_value(store);
+        let earlier: Vec<_> = Key::EarlierCheckpoints.read_value(store).unwrap_or_default();
         let latest_sequence = latest_checkpoint.map_or(0, |checkpoint| checkpoint.sequence);
         Self {
             genesis_time_ms: genesis.time_ms,
-            latest_checkpoint,
+            unarchived_checkpoints: earlier.into_iter().chain(latest_checkpoint).collect(),
             key_logs: KeyLogs::load(store, &registry, latest_sequence),
             recovery: Key::Recovery.read_value(store).unwrap_or_default(),
             registry: Arc::new(registry),
@@ -89,8 +77,13 @@ impl AggregatorState {
         }
     }
 
-    /// Writes each changed chain once, however many of its headers were certified since the last call.
-    pub fn save_chains(&mut self, store: &mut Store) {
+    /// Writes what changes with each checkpoint, once for all checkpoints since the last call.
+    pub fn save_state(&mut self, store: &mut Store) {
+        if let Some((latest, earlier)) = self.unarchived_checkpoints.make_contiguous().split_last()
+        {
+            Key::LatestCheckpoint.write_value(store, latest);
+            Key::EarlierCheckpoints.write_value(store, &earlier);
+        }
         for chain in std::mem::take(&mut self.unsaved_chains) {
             Key::Chain(chain).write_value(store, &self.chains[chain.0 as usize]);
         }
@@ -101,11 +94,22 @@ impl AggregatorState {
     }
 
     pub fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
-        self.latest_checkpoint
+        self.unarchived_checkpoints.back().copied()
+    }
+
+    pub fn get_unarchived_checkpoints(&self) -> &VecDeque<Checkpoint> {
+        &self.unarchived_checkpoints
+    }
+
+    /// Returns the latest checkpoint's sequence, or 0 before the first.
+    pub fn get_sequence(&self) -> u64 {
+        self.unarchived_checkpoints.back().map_or(0, |checkpoint| checkpoint.sequence)
     }
 
     pub fn get_time_ms(&self) -> u64 {
-        self.latest_checkpoint.map_or(self.genesis_time_ms, |checkpoint| checkpoint.time_ms)
+        self.unarchived_checkpoints
+            .back()
+            .map_or(self.genesis_time_ms, |checkpoint| checkpoint.time_ms)
     }
 
     pub fn get_chain(&self, chain: ChainId) -> Result<&ChainEntry, AggregatorError> {
@@ -157,23 +161,20 @@ impl AggregatorState {
         Ok(())
     }
 
-    /// Returns `false`, and changes nothing, during a halt or if the proposal's parent is not the
-    /// latest checkpoint.
+    /// Returns `false`, and changes nothing, during a halt or if the proposal was made for
+    /// another sequence or registry version.
     pub fn apply_proposal(&mut self, store: &mut Store, proposal: Proposal) -> bool {
         self.get_halt().is_none() && self.append_checkpoint(store, proposal)
     }
 
     fn append_checkpoint(&mut self, store: &mut Store, proposal: Proposal) -> bool {
-        let (sequence, previous_hash) = match (self.latest_checkpoint, proposal.parent) {
-            (None, None) => (1, self.registry.get_network().0),
-            (Some(checkpoint), Some((sequence, signature))) if checkpoint.sequence == sequence => {
-                let location =
-                    store.append_record(&encode(&SignedCheckpoint { checkpoint, signature }));
-                Key::Checkpoint { sequence }.write_value(store, &location);
-                (sequence + 1, checkpoint.compute_hash())
-            }
-            _ => return false,
-        };
+        let sequence = self.get_sequence() + 1;
+        if (proposal.sequence, proposal.registry_version) != (sequence, self.registry.get_version())
+        {
+            return false;
+        }
+        let previous_hash = self.get_latest_checkpoint().map(|previous| previous.compute_hash());
+        let previous_hash = previous_hash.unwrap_or(self.registry.get_network().0);
         let time_ms = proposal.time_ms.max(self.get_time_ms());
         for conflicting in proposal.equivocations {
             if let Some(entry) = self.get_chain_mut(conflicting.header.chain) {
@@ -181,6 +182,10 @@ impl AggregatorState {
             }
         }
         let headers_log = self.certify_headers(proposal.headers, sequence, time_ms);
+        // After the headers, which are checked against the latest checkpoint's time.
+        for (signed_sequence, signature) in proposal.signatures {
+            self.archive_checkpoint(store, signed_sequence, signature);
+        }
         if let Some(entry) = proposal.registry_entry {
             self.apply_registry_entry(store, entry, time_ms);
         }
@@ -195,9 +200,19 @@ impl AggregatorState {
             network_root: compute_root(&self.network_leaves),
         };
         self.key_logs.append_checkpoint(store, &checkpoint.compute_hash());
-        Key::LatestCheckpoint.write_value(store, &checkpoint);
-        self.latest_checkpoint = Some(checkpoint);
+        self.unarchived_checkpoints.push_back(checkpoint);
         true
+    }
+
+    fn archive_checkpoint(&mut self, store: &mut Store, sequence: u64, signature: Signature) {
+        if let Some(&checkpoint) = self.unarchived_checkpoints.front()
+            && checkpoint.sequence == sequence
+        {
+            let location =
+                store.append_record(&encode(&SignedCheckpoint { checkpoint, signature }));
+            Key::Checkpoint { sequence }.write_value(store, &location);
+            self.unarchived_checkpoints.pop_front();
+        }
     }
 
     /// Certifies those of `headers` that extend their chain, and returns their log.
@@ -238,7 +253,11 @@ impl AggregatorState {
     /// Ignores an invalid entry. The checkpoint that carries a key rotation is the new key's first.
     fn apply_registry_entry(&mut self, store: &mut Store, entry: RegistryEntry, time_ms: u64) {
         let pinned = entry.retirement.map(|pin| (pin.checkpoint_count, pin.checkpoints_root));
-        if pinned.is_some_and(|pinned| pinned != self.key_logs.compute_root())
+        // A retired key may be destroyed, so all of its signatures must be archived.
+        let can_retire = |pinned| {
+            pinned == self.key_logs.compute_root() && self.unarchived_checkpoints.is_empty()
+        };
+        if !pinned.is_none_or(can_retire)
             || Arc::make_mut(&mut self.registry).apply_entry(entry.clone()).is_err()
         {
             return;

@@ -8,7 +8,7 @@ use buttonwood_storage::Store;
 use super::tables::Key;
 use super::{AggregatorState, Proposal};
 
-/// The first byte of a [`RecoveryCommand`] in the log. That of a [`Proposal`] is 0 or 1.
+/// The first byte of a [`RecoveryCommand`] in the log.
 const COMMAND_TAG: u8 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,7 +25,7 @@ pub enum RecoveryCommand {
     ApplyEntry(RegistryEntry),
     /// Ends a halt with the first checkpoint of the key that `rotation` installs.
     Resume {
-        parent: Option<(u64, Signature)>,
+        signatures: Vec<(u64, Signature)>,
         rotation: RegistryEntry,
         loss_accepted_at_ms: Option<u64>,
     },
@@ -78,17 +78,23 @@ impl AggregatorState {
                 }
                 return self.registry.get_version() > version;
             }
-            RecoveryCommand::Resume { parent, rotation, loss_accepted_at_ms } => {
+            RecoveryCommand::Resume { signatures, rotation, loss_accepted_at_ms } => {
                 let pinned =
                     rotation.retirement.map(|pin| (pin.checkpoint_count, pin.checkpoints_root));
                 let is_allowed = current_halt
                     .is_some_and(|halt| halt != Halt::Restored || loss_accepted_at_ms.is_some());
-                let is_valid = pinned == Some(self.compute_key_log_root())
+                let signed_sequence = signatures.last().map_or(0, |(sequence, _)| *sequence);
+                let is_valid = signed_sequence == self.get_sequence()
+                    && pinned == Some(self.compute_key_log_root())
                     && self.registry.as_ref().clone().apply_entry(rotation.clone()).is_ok();
-                let (cut_sequence, cut_time_ms) =
-                    (parent.map_or(0, |(sequence, _)| sequence), self.get_time_ms());
-                let proposal =
-                    Proposal { parent, registry_entry: Some(rotation), ..Proposal::default() };
+                let (cut_sequence, cut_time_ms) = (self.get_sequence(), self.get_time_ms());
+                let proposal = Proposal {
+                    sequence: cut_sequence + 1,
+                    registry_version: version,
+                    signatures,
+                    registry_entry: Some(rotation),
+                    ..Proposal::default()
+                };
                 if !(is_allowed && is_valid && self.append_checkpoint(store, proposal)) {
                     return false;
                 }

@@ -18,6 +18,8 @@ pub enum Key {
     Chain(ChainId),
     /// The `RecoveryState`. Absent until the first halt.
     Recovery,
+    /// The `Vec<Checkpoint>` before the latest that are not archived yet.
+    EarlierCheckpoints,
 }
 
 impl Key {
@@ -32,6 +34,7 @@ impl Key {
             Self::RegistryEntry(version) => encode(&(4u8, version.0.to_be_bytes())),
             Self::Chain(chain) => encode(&(5u8, chain.0.to_be_bytes())),
             Self::Recovery => vec![6],
+            Self::EarlierCheckpoints => vec![7],
         }
     }
 

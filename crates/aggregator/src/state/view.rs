@@ -11,15 +11,23 @@ use buttonwood_storage::Store;
 use super::AggregatorState;
 use super::chain_entry::{CertifiedHeader, ChainEntry};
 use super::tables::Key;
+use crate::signer::Signer;
 
 pub struct StateView<'a> {
     pub state: &'a AggregatorState,
     pub store: &'a Store,
     /// The state's latest checkpoint.
     pub checkpoint: SignedCheckpoint,
+    unarchived: Vec<SignedCheckpoint>,
 }
 
-impl StateView<'_> {
+impl<'a> StateView<'a> {
+    /// Returns `None` before the first checkpoint, or if `signer` lacks the current key.
+    pub fn new(state: &'a AggregatorState, store: &'a Store, signer: &Signer) -> Option<Self> {
+        let unarchived = signer.sign_checkpoints(state)?;
+        Some(Self { state, store, checkpoint: *unarchived.last()?, unarchived })
+    }
+
     /// Fails with a retriable error until a corrupt checkpoint has been repaired.
     pub fn build_inclusion(
         &self,
@@ -103,8 +111,9 @@ impl StateView<'_> {
     }
 
     fn read_checkpoint(&self, sequence: u64) -> Result<SignedCheckpoint, AggregatorError> {
-        if sequence == self.checkpoint.checkpoint.sequence {
-            return Ok(self.checkpoint);
+        let mut unarchived = self.unarchived.iter().rev();
+        if let Some(signed) = unarchived.find(|signed| signed.checkpoint.sequence == sequence) {
+            return Ok(*signed);
         }
         let location = Key::Checkpoint { sequence }.read_value(self.store);
         let location = location.expect("every checkpoint before the latest is archived");

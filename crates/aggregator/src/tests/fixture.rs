@@ -6,6 +6,7 @@ use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, Store};
 use tempfile::TempDir;
 
+use crate::pipeline::Pipeline;
 use crate::round::{Decision, decide_submission, plan_proposal};
 use crate::signer::Signer;
 use crate::state::{AggregatorState, Proposal, StateView};
@@ -126,14 +127,13 @@ impl Leader {
     }
 
     pub fn build_view(&self) -> StateView<'_> {
-        let checkpoint = self.signer.sign_latest_checkpoint(&self.state).unwrap();
-        StateView { state: &self.state, store: &self.store, checkpoint }
+        StateView::new(&self.state, &self.store, &self.signer).unwrap()
     }
 
     pub fn commit_proposal(&mut self, proposal: Proposal) -> Checkpoint {
-        let parent = self.signer.sign_latest_checkpoint(&self.state);
-        let parent = parent.map(|parent| (parent.checkpoint.sequence, parent.signature));
-        let proposal = Proposal { parent, time_ms: self.time_ms, ..proposal };
+        let proposal = Proposal { time_ms: self.time_ms, ..proposal };
+        let proposal =
+            Pipeline::new(&self.state).push_proposal(&self.state, &self.signer, proposal).unwrap();
         assert!(self.state.apply_proposal(&mut self.store, proposal));
         self.state.get_latest_checkpoint().unwrap()
     }
@@ -146,7 +146,7 @@ impl Leader {
 
     /// Replaces the state with what a restart would load after a flush.
     pub fn reload_state(&mut self) {
-        self.state.save_chains(&mut self.store);
+        self.state.save_state(&mut self.store);
         self.store.freeze().run();
         self.state = AggregatorState::load(&build_genesis(), &self.store);
     }
@@ -160,7 +160,8 @@ impl Leader {
     }
 
     pub fn run_round(&mut self, calls: &[VerifiedSubmission]) -> Vec<Decision<Certifications>> {
-        self.commit_proposal(plan_proposal(&self.state, calls.iter().collect()));
+        let pipeline = Pipeline::new(&self.state);
+        self.commit_proposal(plan_proposal(&self.state, &pipeline, calls.iter().collect()));
         calls.iter().map(|verified| decide_submission(&self.build_view(), verified)).collect()
     }
 

@@ -8,6 +8,7 @@ use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::*;
 
 use super::fixture::*;
+use crate::pipeline::Pipeline;
 use crate::round::{Decision, plan_proposal};
 use crate::state::Proposal;
 use crate::submission::Submission;
@@ -177,7 +178,11 @@ fn first_signed_equivocation_is_kept_and_repeats_propose_nothing() {
     assert_eq!(leader.submit_header(build_conflict(2)), refusal);
     assert_eq!(leader.submit_header(build_conflict(3)), refusal);
     let repeat = leader.verify_calls(vec![vec![build_conflict(3)]]);
-    assert_eq!(plan_proposal(&leader.state, repeat.iter().collect()).equivocations, []);
+    assert_eq!(
+        plan_proposal(&leader.state, &Pipeline::new(&leader.state), repeat.iter().collect())
+            .equivocations,
+        []
+    );
     leader.reload_state();
     let expected = Box::new([headers[1].signed.clone(), build_conflict(2).signed]);
     assert_eq!(leader.state.get_chain(ChainId(0)).unwrap().equivocation, Some(expected));
@@ -202,9 +207,11 @@ fn proposal_with_a_stale_parent_changes_nothing() {
     let mut leader = Leader::new();
     let stale_signature = leader.build_view().checkpoint.signature;
     let latest = leader.commit_proposal(Proposal::default());
-    for parent in [None, Some((1, stale_signature)), Some((3, stale_signature))] {
+    for parent in [None, Some((1u64, stale_signature)), Some((3, stale_signature))] {
         let headers = vec![attest_header(&build_headers(0, 1)[0]).signed];
-        let proposal = Proposal { parent, headers, ..Proposal::default() };
+        // In the format of release 0.1.0.
+        let command = encode(&(parent, 0u64, 0u32, headers, None::<u8>));
+        let proposal = Proposal::from_bytes(&command, VERSION);
         assert!(!leader.state.apply_proposal(&mut leader.store, proposal));
     }
     assert_eq!(leader.state.get_latest_checkpoint(), Some(latest));

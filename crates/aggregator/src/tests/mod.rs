@@ -4,5 +4,6 @@ mod clock;
 mod cluster;
 mod fixture;
 mod headers;
+mod pipeline;
 mod recovery;
 mod registry;

@@ -15,18 +15,16 @@ impl Leader {
         self.state.apply_recovery_command(&mut self.store, RecoveryCommand::Halt { key, halt })
     }
 
-    fn get_parent(&self) -> Option<(u64, Signature)> {
-        let signed = self.build_view().checkpoint;
-        Some((signed.checkpoint.sequence, signed.signature))
-    }
-
     fn commit_resumption(&mut self, loss_accepted_at_ms: Option<u64>) -> bool {
         let key = build_key(NEXT_AGGREGATOR_SEED).get_public_key();
         let version = self.state.get_registry().get_version().0 + 1;
         let update = sign_update(version, RegistryChange::RotateAggregatorKey { key });
         let rotation = self.signer.build_registry_entry(&self.state, &update).unwrap();
-        let command =
-            RecoveryCommand::Resume { parent: self.get_parent(), rotation, loss_accepted_at_ms };
+        let command = RecoveryCommand::Resume {
+            signatures: self.signer.list_signatures(&self.state).unwrap(),
+            rotation,
+            loss_accepted_at_ms,
+        };
         self.state.apply_recovery_command(&mut self.store, command)
     }
 
@@ -74,7 +72,7 @@ fn a_restored_aggregator_pins_exactly_the_cut_and_refuses_every_earlier_header()
     assert!(!leader.commit_resumption(Some(0)));
     let cut = leader.commit_proposal(Proposal::default());
     assert!(leader.commit_halt(Halt::Restored));
-    let proposal = Proposal { parent: leader.get_parent(), ..Proposal::default() };
+    let proposal = Proposal { sequence: cut.sequence + 1, ..Proposal::default() };
     assert!(!leader.state.apply_proposal(&mut leader.store, proposal));
     assert!(!leader.commit_halt(EVIDENCE) && !leader.commit_resumption(None));
 

@@ -1,0 +1,61 @@
+//! The Raft entry that becomes one checkpoint.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{
+    RegistryEntry, RegistryVersion, Signature, SignedHeader, decode, encode,
+};
+
+/// The first byte of a [`Proposal`] in the log. That of a [`SerialProposal`] is 0 or 1.
+const COMMAND_TAG: u8 = 3;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The proposal has no effect unless the next checkpoint has this sequence.
+    pub sequence: u64,
+    /// Nor unless this version, under which the leader verified the headers' signatures, is current.
+    pub registry_version: RegistryVersion,
+    /// Of the checkpoints that were committed since the previous proposal, by ascending sequence.
+    /// They travel here so that a replica needs no key to apply the log or to answer for an old one.
+    pub signatures: Vec<(u64, Signature)>,
+    pub time_ms: u64,
+    /// Headers that differ from the certified one at their height.
+    pub equivocations: Vec<SignedHeader>,
+    pub headers: Vec<SignedHeader>,
+    /// Applied after the headers.
+    pub registry_entry: Option<RegistryEntry>,
+}
+
+/// The entry of release 0.1.0, which had one proposal in flight.
+#[derive(BorshDeserialize)]
+struct SerialProposal {
+    /// The previous checkpoint's sequence and signature, or `None` for the first checkpoint.
+    parent: Option<(u64, Signature)>,
+    time_ms: u64,
+    equivocations: Vec<SignedHeader>,
+    headers: Vec<SignedHeader>,
+    registry_entry: Option<RegistryEntry>,
+}
+
+impl Proposal {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(COMMAND_TAG, self))
+    }
+
+    /// Decodes the committed `command`, which is applied under `registry_version`.
+    pub fn from_bytes(command: &[u8], registry_version: RegistryVersion) -> Self {
+        let convert = |serial: SerialProposal| Self {
+            sequence: serial.parent.map_or(1, |(sequence, _)| sequence + 1),
+            registry_version,
+            signatures: Vec::from_iter(serial.parent),
+            time_ms: serial.time_ms,
+            equivocations: serial.equivocations,
+            headers: serial.headers,
+            registry_entry: serial.registry_entry,
+        };
+        let proposal = match command.strip_prefix(&[COMMAND_TAG]) {
+            Some(proposal) => decode(proposal),
+            None => decode(command).map(convert),
+        };
+        proposal.expect("a committed command of no other kind is a checkpoint proposal")
+    }
+}
