@@ -1,6 +1,7 @@
 //! Serves [`CheckerService`]: waits for a worker, verifies the witness and signs the attestation.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use buttonwood_messages::checker::{
@@ -31,6 +32,8 @@ const SMALL_WITNESS_LIMITS: FairSemaphoreLimits = FairSemaphoreLimits {
     total_cost: 64 << 20,
     quantum: QUANTUM_BYTES,
 };
+/// With more small witnesses ready, about a millisecond of work, further ones go to other threads.
+const MAX_INLINE_BACKLOG: usize = 8;
 /// Stands for the signature and the bookkeeping of any request, and bounds the number of jobs.
 const MIN_JOB_BYTES: u64 = 2 << 10;
 
@@ -39,6 +42,8 @@ struct Checker {
     keys: Keyring,
     checkpoint_cache: CheckpointCache,
     metrics: CheckerMetrics,
+    /// The small witnesses that have a worker and wait for the main thread.
+    ready_count: AtomicUsize,
     small_witness_pool: FairSemaphore,
     large_witness_pool: FairSemaphore,
 }
@@ -57,6 +62,7 @@ pub fn start(
         keys: keys.into(),
         checkpoint_cache: CheckpointCache::default(),
         metrics: CheckerMetrics::new(),
+        ready_count: AtomicUsize::new(0),
         small_witness_pool: FairSemaphore::new(SMALL_WITNESS_LIMITS),
         large_witness_pool: FairSemaphore::new(FairSemaphoreLimits {
             permit_count: worker_count,
@@ -161,17 +167,21 @@ impl Checker {
         let pool = if is_small { &self.small_witness_pool } else { &self.large_witness_pool };
         let permit = pool.acquire_permit(chain.0.into(), bytes).await;
         let permit = permit.ok_or(CheckError::Overloaded)?;
+        let mut estimated_cost = Duration::from_nanos(bytes * ESTIMATED_NS_PER_WITNESS_BYTE);
         if is_small {
+            self.ready_count.fetch_add(1, Ordering::Relaxed);
             // Inline work never suspends. Without this yield, a chain's whole flood would run in
             // the runtime's FIFO order instead of queueing behind this permit.
             tokio::task::yield_now().await;
+            if self.ready_count.fetch_sub(1, Ordering::Relaxed) > MAX_INLINE_BACKLOG {
+                estimated_cost = Duration::MAX;
+            }
         }
         let (checker, witness) = (self.clone(), request.witness.clone());
         let check = move || {
             let _permit = permit;
             checker.attest_witness(chain, &witness)
         };
-        let estimated_cost = Duration::from_nanos(bytes * ESTIMATED_NS_PER_WITNESS_BYTE);
         self.context.get_host().run_computation(estimated_cost, check).await
     }
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::destinations::PolicyCache;
 use crate::failure::Failure;
 use crate::retry::Caller;
-use crate::routes::Routes;
+use crate::routes::{Routes, partition_by_distance};
 use crate::verifier::{Verifier, fetch_network_info};
 use crate::wallet::SigningTimes;
 use crate::{FailedAttempt, RetryPolicy, TrustRoots};
@@ -34,14 +34,15 @@ pub struct Client {
 
 impl Client {
     /// Fetches and verifies the genesis and registry. Each URL is the `https://host[:port]`,
-    /// `http://host:port` or `host:port` of a gateway or a chain replica; the first is used until it
-    /// fails.
+    /// `http://host:port` or `host:port` of a gateway or a chain replica; the first that is in this
+    /// machine's zone is used until it fails.
     pub async fn connect(
         urls: &[impl AsRef<str>],
         settings: ClientSettings,
     ) -> Result<Self, ApiError> {
         let trust_roots = settings.trust_roots.with_network(settings.expected_network);
-        let routes = Arc::new(Routes::new(urls, trust_roots)?);
+        let (nearby_urls, distant_urls) = partition_by_distance(urls, &trust_roots).await?;
+        let routes = Arc::new(Routes::new(&[nearby_urls, distant_urls].concat(), trust_roots)?);
         let remote_server =
             routes.get_servers().iter().find(|server| !is_loopback(&server.address));
         if let Some(server) = remote_server.filter(|_| settings.expected_network.is_none()) {
@@ -85,6 +86,15 @@ impl Client {
         let mut client = self.clone();
         client.caller.routes = Arc::new(Routes::new(urls, self.caller.routes.trust_roots.clone())?);
         Ok(client)
+    }
+
+    /// Splits `urls` into those that accept a connection within 10 ms of the fastest, and the others.
+    /// For a program that spreads its load over several servers with [`Self::with_urls`].
+    pub async fn partition_by_distance(
+        &self,
+        urls: &[impl AsRef<str>],
+    ) -> Result<(Vec<String>, Vec<String>), ApiError> {
+        partition_by_distance(urls, &self.caller.routes.trust_roots).await
     }
 
     /// Shares the connections, and is cheap enough for one call.

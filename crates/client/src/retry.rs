@@ -7,6 +7,7 @@ use std::time::Duration;
 use buttonwood_messages::chain::CALL_TIMEOUT;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
+use buttonwood_runtime::Backoff;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -113,7 +114,7 @@ pub(crate) struct Retry<'a> {
     caller: &'a Caller,
     chain: Option<ChainId>,
     started_at: Instant,
-    backoff: Duration,
+    backoff: Backoff,
     /// The URLs that answered `WRONG_CHAIN`, or named a sequencer that did.
     wrong_chain_urls: BTreeSet<String>,
     /// The URL that named a sequencer in the previous attempt.
@@ -138,7 +139,7 @@ impl<'a> Retry<'a> {
             caller,
             chain,
             started_at,
-            backoff: caller.policy.initial_backoff,
+            backoff: Backoff::new(caller.policy.initial_backoff, caller.policy.max_backoff),
             wrong_chain_urls: BTreeSet::new(),
             redirecting_url: None,
             last_error: None,
@@ -224,12 +225,11 @@ impl<'a> Retry<'a> {
             let permit = timeout(self.get_remaining_time(), permit).await;
             self.overload_permit = permit.ok().and_then(Result::ok);
         }
-        let delay = self.backoff.mul_f64(rand::random_range(0.5..1.0));
+        let delay = self.backoff.take_delay().mul_f64(rand::random_range(0.5..1.0));
         sleep(delay.min(self.get_remaining_time())).await;
         if self.get_remaining_time().is_zero() {
             return Err(self.describe_deadline(error));
         }
-        self.backoff = self.backoff.saturating_mul(2).min(policy.max_backoff);
         self.last_error = Some(error);
         Ok(())
     }

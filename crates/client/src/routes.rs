@@ -7,6 +7,7 @@ use buttonwood_api::field::refuse_field;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
 use buttonwood_protocol::limits::MAX_CHAINS;
+use buttonwood_runtime::Host;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -61,6 +62,17 @@ fn is_server_specific(code: ErrorCode) -> bool {
 
 async fn try_connection(address: String) -> bool {
     TcpStream::connect(address).await.is_ok()
+}
+
+pub(crate) async fn partition_by_distance(
+    urls: &[impl AsRef<str>],
+    trust_roots: &TrustRoots,
+) -> Result<(Vec<String>, Vec<String>), ApiError> {
+    let mut servers = Vec::new();
+    for url in urls.iter().map(AsRef::as_ref) {
+        servers.push((url.to_owned(), Server::new(url, trust_roots)?.address.clone()));
+    }
+    Ok(Host::real().partition_by_distance(servers).await)
 }
 
 impl State {

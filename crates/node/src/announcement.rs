@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_runtime::Backoff;
 use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
@@ -59,7 +60,7 @@ pub fn start_announcements(endpoint: &Endpoint) {
 async fn announce_record(endpoint: Endpoint) {
     let mut nodes = endpoint.get_directory().list_nodes();
     nodes.retain(|node| AnnouncementService::is_allowed(endpoint.get_node_id(), *node));
-    let mut retry_interval = MIN_RETRY_INTERVAL;
+    let mut backoff = Backoff::new(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
     while !nodes.is_empty() {
         let calls = stream::iter(nodes).map(|node| {
             let client = RpcClient::<AnnouncementService>::new(&endpoint, node);
@@ -67,7 +68,6 @@ async fn announce_record(endpoint: Endpoint) {
         });
         let failures: Vec<_> = calls.buffer_unordered(MAX_CONCURRENT_ANNOUNCEMENTS).collect().await;
         nodes = failures.into_iter().flatten().collect();
-        sleep(retry_interval).await;
-        retry_interval = (2 * retry_interval).min(MAX_RETRY_INTERVAL);
+        sleep(backoff.take_delay()).await;
     }
 }

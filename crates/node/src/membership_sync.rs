@@ -14,7 +14,7 @@ use buttonwood_protocol::{
     GroupId, KeyHolder, NodeId, NodeRecord, PublicKey, REPLICA_COUNT, RegistryEntry,
     RegistryVersion, SignedNodeRecord, list_replicas,
 };
-use buttonwood_runtime::RateLimiter;
+use buttonwood_runtime::{Backoff, RateLimiter};
 use buttonwood_transport::{Endpoint, RpcClient, Service, TransportError, serve_rpc};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -224,12 +224,13 @@ impl MembershipSync {
         let replicas =
             Vec::from_iter(replicas.filter(|replica| *replica != endpoint.get_node_id()));
         let first_index = host.get_random_u64() as usize % replicas.len();
-        let (mut retry_interval, mut failure_count) = (MIN_RETRY_INTERVAL, 0u32);
+        let mut backoff = Backoff::new(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+        let mut failure_count = 0u32;
         for replica in replicas.iter().cycle().skip(first_index) {
             if let Some(update) = self.pull_update(*replica).await {
                 self.apply_update(update, Source::Node);
                 failure_count = 0;
-                retry_interval = MIN_RETRY_INTERVAL;
+                backoff.reset_delay();
                 let jitter_ms = host.get_random_u64() % MIN_PULL_INTERVAL.as_millis() as u64;
                 sleep(MIN_PULL_INTERVAL + Duration::from_millis(jitter_ms)).await;
             } else {
@@ -237,8 +238,7 @@ impl MembershipSync {
                 if failure_count >= MAX_FAILED_PULLS {
                     self.find_aggregator().await;
                 }
-                sleep(retry_interval).await;
-                retry_interval = MAX_RETRY_INTERVAL.min(2 * retry_interval);
+                sleep(backoff.take_delay()).await;
             }
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use buttonwood_delivery::wire::{Publication, PublisherRequest, PublisherService};
 use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
+use buttonwood_runtime::Backoff;
 use buttonwood_transport::{Endpoint, Receiver, Sender, TransportError};
 use futures::future::select_all;
 use tokio::sync::Notify;
@@ -36,7 +37,7 @@ async fn wait_until_serving(
     redirects: &Redirects,
 ) -> SourceChannel {
     let node = NodeId::Replica { group: GroupId::Chain(source), index };
-    let mut interval = MIN_RETRY_INTERVAL;
+    let mut backoff = Backoff::new(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
     loop {
         let started_at = Instant::now();
         match probe_replica(endpoint, node, redirects).await {
@@ -44,9 +45,9 @@ async fn wait_until_serving(
             Err(error) => tracing::trace!(%error, "a replica is not serving"),
         }
         sleep(MIN_RETRY_INTERVAL.saturating_sub(started_at.elapsed())).await;
-        let delay = interval.saturating_sub(started_at.elapsed());
+        let delay = backoff.get_delay().saturating_sub(started_at.elapsed());
         if timeout(delay, redirects[usize::from(index)].notified()).await.is_err() {
-            interval = MAX_RETRY_INTERVAL.min(2 * interval);
+            backoff.take_delay();
         }
     }
 }

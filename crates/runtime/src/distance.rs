@@ -1,5 +1,6 @@
 //! Finds the members of a pool that are in the caller's zone, by the time that a connection takes.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -20,7 +21,11 @@ impl Host {
     /// address that is silent or refuses is not nearby.
     pub async fn partition_by_distance<T>(&self, items: Vec<(T, String)>) -> (Vec<T>, Vec<T>) {
         let (items, addresses): (Vec<_>, Vec<_>) = items.into_iter().unzip();
-        if items.len() < 2 {
+        // On one machine, a probe could only measure noise.
+        let is_loopback = |address: &String| {
+            address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+        };
+        if items.len() < 2 || addresses.iter().all(is_loopback) {
             return (items, Vec::new());
         }
         let mut is_nearby = Vec::new();

@@ -18,6 +18,7 @@ use buttonwood_protocol::{
     Action, Address, ChainId, ClaimBundle, ClaimReceipt, GroupId, Operation, OperationReceipt,
     RegistryChange, RegistryUpdate, RegistryVersion, SignedNodeRecord, SignedOperation, TransferId,
 };
+use buttonwood_runtime::Backoff;
 use buttonwood_transport::testing::list_replicas;
 use buttonwood_transport::{Endpoint, GroupClient, RpcClient, Service};
 use parking_lot::Mutex;
@@ -26,8 +27,8 @@ use tokio::time::sleep;
 use crate::history::History;
 use crate::network::Network;
 
-const MIN_RETRY_DELAY_MS: u64 = 50;
-const MAX_RETRY_DELAY_MS: u64 = 1_600;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(1_600);
 const CLIENT_ID_COUNT: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
@@ -174,14 +175,14 @@ impl Client {
         call: C,
         is_incomplete: fn(&C::Output) -> bool,
     ) -> Result<C::Output, ApiError> {
-        let mut delay_ms = MIN_RETRY_DELAY_MS;
+        let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
             let result = self.call_chain(chain, self.retry_target, call.clone()).await;
             if !result.as_ref().map_or_else(ApiError::is_retriable, is_incomplete) {
                 return result;
             }
+            let delay_ms = backoff.take_delay().as_millis() as u64;
             sleep(Duration::from_millis(delay_ms + self.draw_below(delay_ms))).await;
-            delay_ms = (2 * delay_ms).min(MAX_RETRY_DELAY_MS);
         }
     }
 
@@ -211,7 +212,7 @@ impl Client {
             if let Ok(output) = self.aggregator.call(call.clone()).await {
                 return output;
             }
-            sleep(Duration::from_millis(MIN_RETRY_DELAY_MS)).await;
+            sleep(MIN_RETRY_DELAY).await;
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{fmt, fs, io};
 
 use buttonwood_protocol::NodeId;
+use buttonwood_runtime::Backoff;
 use buttonwood_server::error::IoContext;
 use buttonwood_server::files::create_directory;
 use buttonwood_server::layout::{self, list_node_directories};
@@ -92,7 +93,7 @@ pub struct SupervisedNode {
     child: Option<Child>,
     /// When the process started or, without one, when the next starts.
     start_time: Instant,
-    restart_delay: Duration,
+    backoff: Backoff,
     last_listed_at: Instant,
     /// Set once the process has been told to stop.
     kill_time: Option<Instant>,
@@ -105,7 +106,7 @@ impl SupervisedNode {
             last_failure: None,
             child: None,
             start_time: now,
-            restart_delay: MIN_RESTART_DELAY,
+            backoff: Backoff::new(MIN_RESTART_DELAY, MAX_RESTART_DELAY),
             last_listed_at: now,
             kill_time: None,
         }
@@ -117,10 +118,9 @@ impl SupervisedNode {
 
     fn record_failure(&mut self, node: NodeId, error: DeploymentError) -> SupervisorEvent {
         if self.start_time.elapsed() >= MAX_RESTART_DELAY {
-            self.restart_delay = MIN_RESTART_DELAY;
+            self.backoff.reset_delay();
         }
-        self.start_time = Instant::now() + self.restart_delay;
-        self.restart_delay = (2 * self.restart_delay).min(MAX_RESTART_DELAY);
+        self.start_time = Instant::now() + self.backoff.take_delay();
         self.failure_count += 1;
         let event = SupervisorEvent::Failed(node, error);
         self.last_failure = Some(event.to_string());

@@ -6,9 +6,8 @@
 use std::time::Duration;
 
 use buttonwood_protocol::REPLICA_COUNT;
+use buttonwood_runtime::add_jitter;
 use tokio::time::Instant;
-
-use crate::jitter::add_jitter;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(70);
 /// An outage of more rounds than this is longer than an election, and is probed less often.

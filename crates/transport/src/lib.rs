@@ -15,7 +15,6 @@ mod frame;
 pub mod fuzzing;
 mod group_client;
 mod handshake;
-mod jitter;
 mod leader_search;
 mod liveness;
 mod read_ahead;

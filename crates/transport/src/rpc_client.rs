@@ -10,13 +10,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use buttonwood_protocol::{DecodeError, NodeId, decode};
+use buttonwood_runtime::{Backoff, add_jitter};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::connection::{ConnectionSettings, FrameHandler};
 use crate::frame::{Frame, FrameKind, MAX_CONTROL_PAYLOAD_BYTES, encode_frame};
-use crate::jitter::add_jitter;
 use crate::send_queue::SendQueue;
 use crate::{Endpoint, Service, TransportError};
 
@@ -36,7 +36,8 @@ struct Shared<S: Service> {
 struct Session<S: Service> {
     queue: Arc<SendQueue>,
     connect_time: Instant,
-    reconnect_delay: Duration,
+    /// Spaces the next attempts if this one fails.
+    backoff: Backoff,
     previous_error: Option<TransportError>,
     is_established: SetOnce<()>,
     calls: Mutex<Calls<S::Response>>,
@@ -130,22 +131,22 @@ impl<S: Service> RpcClient<S> {
     fn get_session(&self) -> Arc<Session<S>> {
         let mut current = self.0.session.lock();
         let now = Instant::now();
-        let (connect_time, reconnect_delay) = match &*current {
+        let mut backoff = Backoff::new(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
+        let connect_time = match &*current {
             Some(session) if !session.queue.is_closed() => return session.clone(),
             Some(session) => {
-                let delay = match session.is_established.initialized() {
-                    true => MIN_RECONNECT_DELAY,
-                    false => MAX_RECONNECT_DELAY.min(2 * session.reconnect_delay),
-                };
-                let jittered = add_jitter(delay, self.0.endpoint.get_host().get_random_u64());
-                (now.max(session.connect_time + jittered), delay)
+                if !session.is_established.initialized() {
+                    backoff = session.backoff.clone();
+                }
+                let random = self.0.endpoint.get_host().get_random_u64();
+                now.max(session.connect_time + add_jitter(backoff.take_delay(), random))
             }
-            None => (now, MIN_RECONNECT_DELAY),
+            None => now,
         };
         let session = Arc::new(Session {
             queue: Arc::new(SendQueue::new(self.0.node, S::SEND_QUEUE_BYTES)),
             connect_time,
-            reconnect_delay,
+            backoff,
             previous_error: current.as_ref().and_then(|session| session.queue.get_error()),
             is_established: SetOnce::new(),
             calls: Mutex::new(Calls { next_id: 0, waiting: BTreeMap::new() }),
