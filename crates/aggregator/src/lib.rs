@@ -7,6 +7,7 @@
 mod clock;
 mod clock_service;
 mod health;
+mod leader_check;
 mod limiters;
 mod machine;
 mod metrics;
@@ -34,6 +35,7 @@ use buttonwood_storage::DataDirectory;
 use tokio::sync::{mpsc, watch};
 
 use crate::clock_service::ReplicaClocks;
+use crate::leader_check::CallerCheck;
 use crate::machine::Machine;
 use crate::proposer::{MAX_QUEUED_BATCHES, Proposer};
 use crate::recovery::RestoreGuard;
@@ -98,6 +100,7 @@ pub async fn start(
     let clocks = ReplicaClocks::start(endpoint, index);
     tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());
     aggregator.clone().start_serving(endpoint);
+    tokio::spawn(replica.clone().use_leader_check(Arc::new(CallerCheck::new(endpoint))));
     tokio::spawn(async move { replica.serve_admin(false, || async { Ok(()) }).await });
     Ok(AggregatorHandle(aggregator))
 }

@@ -124,7 +124,7 @@ impl ChainHandle {
         .await;
     }
 
-    async fn get_status(&self) -> ReplicaStatus {
+    pub(crate) async fn get_status(&self) -> ReplicaStatus {
         let state = self.chain.replica.lock_state().await;
         let (header, progress) = (state.machine.get_header(), self.chain.progress.lock().clone());
         let replica = self.chain.replica.get_status();

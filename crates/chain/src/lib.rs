@@ -8,6 +8,7 @@ mod epoch_cache;
 mod epoch_store;
 mod handle;
 mod health;
+mod leader_check;
 mod leadership;
 mod metrics;
 mod sequencer;

@@ -11,6 +11,7 @@ use buttonwood_storage::{DataDirectory, Store};
 use tokio::sync::watch;
 
 use crate::handle::get_leader;
+use crate::leader_check::SequencerCheck;
 use crate::leadership::{Phase, follow_leadership};
 use crate::metrics::ChainMetrics;
 use crate::sequencer::Chain;
@@ -74,6 +75,8 @@ pub async fn start(
     let (phase_sender, phase) = watch::channel(Phase::NotLeading);
     let handle = ChainHandle { chain: Arc::new(chain), phase };
     tokio::spawn(follow_leadership(handle.chain.clone(), phase_sender));
+    let check = Arc::new(SequencerCheck::new(handle.clone()));
+    tokio::spawn(handle.chain.replica.clone().use_leader_check(check));
     tokio::spawn(serve_admin(handle.chain.clone()));
     tokio::spawn(handle.clone().serve_gateways());
     Ok(handle)

@@ -171,7 +171,7 @@ impl LocalCluster {
         let log =
             File::options().create(true).append(true).open(self.deployment.get_log_path(node));
         let child = log
-            .and_then(|log| self.spawner.spawn_node(command, &config_path, log))
+            .and_then(|log| self.spawner.spawn_node(node, command, &config_path, log))
             .with_action(format_args!("run {} as {node}", command.program.display()))?;
         children.insert(node, child);
         Ok(())
@@ -188,7 +188,13 @@ impl LocalCluster {
 
     /// Hands the running process of `node` to the caller, so that a replacement can start beside it.
     pub fn detach_node(&self, node: NodeId) -> Option<Child> {
+        self.discard_supervisor_memory(node);
         self.state.lock().children.remove(&node)
+    }
+
+    /// Makes the next start of `node` like one after a reboot: a replica takes the restart gate.
+    pub fn discard_supervisor_memory(&self, node: NodeId) {
+        self.spawner.discard_memory(node);
     }
 
     pub fn kill_node(&self, node: NodeId) -> Result<(), DeploymentError> {

@@ -19,7 +19,7 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 
 /// The handshake carries the record, so the messages are empty.
-struct AnnouncementService;
+pub(crate) struct AnnouncementService;
 
 impl Service for AnnouncementService {
     const ID: u8 = 23;
@@ -28,7 +28,8 @@ impl Service for AnnouncementService {
     type Response = ();
     const MAX_REQUEST_BYTES: usize = 64;
     const MAX_RESPONSE_BYTES: usize = 64;
-    const MAX_CONNECTIONS_PER_PEER: usize = 1;
+    /// An announcement and a `PoolProbe`.
+    const MAX_CONNECTIONS_PER_PEER: usize = 2;
     const MAX_IN_FLIGHT_BYTES: usize = 4 << 10;
 
     /// Returns whether `server` dials `client`. A group's replicas exchange their records at the

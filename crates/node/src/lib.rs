@@ -5,6 +5,7 @@ mod announcement;
 mod keyring;
 mod membership;
 mod membership_sync;
+mod reachability;
 mod registry_cache;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub use membership::{MembershipDigest, MembershipUpdate};
 pub use membership_sync::{
     NodeReport, PushClient, PushScope, pull_registry_entries, start_membership_sync,
 };
+pub use reachability::PoolProbe;
 pub use registry_cache::RegistryCache;
 
 #[derive(Clone)]

@@ -34,6 +34,8 @@ pub struct ReplicaStatus {
     pub flushed_index: Option<u64>,
     /// The last entry that the log no longer holds.
     pub purged_index: Option<u64>,
+    /// How long the log's running sync has taken so far.
+    pub sync_age_ms: u64,
     /// Damage in the data directory that has yet to be repaired.
     pub damage: Option<String>,
     /// Since the process started.
@@ -217,6 +219,7 @@ pub(crate) fn get_status(context: &ReplicaContext) -> ReplicaStatus {
         applied_index: applied_id.map(|id| id.index).max(flushed_index),
         flushed_index,
         purged_index: log.get_purged_id().map(|id| id.index),
+        sync_age_ms: log.get_sync_age().as_millis() as u64,
         damage: context.storage_health.describe_damage(),
         repair_counts: context.storage_health.get_repair_counts(),
         scanned_bytes: context.storage_health.get_scanned_bytes(),

@@ -36,6 +36,7 @@ struct Session<'a, S> {
     /// `None` after the last request.
     requests: Option<S>,
     has_sent: bool,
+    is_too_far_behind: bool,
 }
 
 impl AppendConnection {
@@ -59,13 +60,22 @@ impl AppendConnection {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin,
     {
-        let session = Session { connection: self, requests: Some(requests), has_sent: false };
+        let session = Session {
+            connection: self,
+            requests: Some(requests),
+            has_sent: false,
+            is_too_far_behind: false,
+        };
         futures::stream::unfold(session, |mut session| async move {
             if session.connection.has_failed {
                 return None;
             }
             let result = session.receive_response().await.transpose()?;
             session.connection.has_failed = result.is_err();
+            if let Ok(Ok(accepted_id)) = &result {
+                let overdue_index = *session.connection.peers.overdue_purge_index.lock();
+                session.is_too_far_behind = accepted_id.map(|id| id.index) < overdue_index;
+            }
             Some((result, session))
         })
     }
@@ -75,6 +85,7 @@ impl AppendConnection {
     }
 
     async fn send_request(&mut self, request: AppendRequest) -> Result<(), PeerError> {
+        self.peers.record_commit(request.committed_id);
         if self.timeouts.is_empty() {
             self.waiting_since = Instant::now();
         }
@@ -101,6 +112,9 @@ impl AppendConnection {
 impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Session<'_, S> {
     /// Sends requests until the next response arrives. Returns `None` when all are answered.
     async fn receive_response(&mut self) -> Result<Option<AppendResult<Types>>, PeerError> {
+        if self.is_too_far_behind && self.requests.is_some() {
+            return Err(PeerError::TooFarBehind);
+        }
         loop {
             let in_flight_count = self.connection.timeouts.len();
             let requests = match &mut self.requests {

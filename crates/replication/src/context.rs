@@ -1,7 +1,7 @@
 //! What a replica's tasks share, independent of the state machine's type.
 
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use buttonwood_protocol::NodeId;
 use buttonwood_storage::{ArchivePrefix, DamagedStore, DataDirectory, Store, StoreSnapshot};
@@ -12,7 +12,8 @@ use tokio::task::JoinSet;
 
 use crate::applier::{APPLIED_ID_KEY, Applier, FlushedState, SharedApplier, decode_applied_id};
 use crate::backup::serve_backups;
-use crate::gate::Gate;
+use crate::gate::{Gate, Report};
+use crate::leader_fitness::LeaderCheck;
 use crate::log::{Log, find_log_start};
 use crate::messages::Refusal;
 use crate::peers::Peers;
@@ -59,6 +60,8 @@ pub(crate) struct ReplicaContext {
     pub raft: OnceLock<Raft>,
     /// What the last unfinished snapshot import has received of the archive.
     pub partial_import: watch::Sender<Option<ArchivePrefix>>,
+    /// Weak, because the check holds the replica.
+    pub leader_check: OnceLock<Weak<dyn LeaderCheck>>,
     gate: Mutex<Gate>,
 }
 
@@ -88,6 +91,7 @@ impl ReplicaContext {
         };
         let (log, writer) = opening.await.map_err(|cause| ReplicationError::Log { path, cause })?;
 
+        let recovered = Report::new(&log.get_hard_state(), log.get_last_id());
         let peers =
             Peers::new(endpoint.clone(), log, group, index, settings.get_election_timeout());
         let incarnation = peers.own_record.record.incarnation;
@@ -98,7 +102,12 @@ impl ReplicaContext {
         let records = peers.log.get_hard_state().records.into_iter().flatten();
         records.chain([peers.own_record.clone()]).for_each(|record| peers.register_record(record));
 
-        let gate = Gate::new(index, host.get_random_u64());
+        let mut gate = Gate::new(index, host.get_random_u64());
+        if let Some(watermark) = &peers.watermark
+            && !watermark.read_report().is_some_and(|report| gate.resume(report, recovered))
+        {
+            watermark.erase_report();
+        }
         let flushed = watch::Sender::new(flushed);
         let applier = Applier::new(
             host.clone(),
@@ -126,6 +135,7 @@ impl ReplicaContext {
             resigned_term: AtomicU64::new(0),
             raft: OnceLock::new(),
             partial_import: watch::Sender::new(None),
+            leader_check: OnceLock::new(),
             gate: Mutex::new(gate),
         });
         let mut tasks = JoinSet::new();

@@ -4,21 +4,31 @@
 //! The replica may have forgotten votes and acknowledgements that its peers still count. Each
 //! was given to a peer that had already stored the term or entry in question, so the reports of
 //! *all* peers, taken after this start, bound everything that was forgotten.
+//!
+//! A replica that can show that it has forgotten nothing needs no report: see [`Gate::resume`].
 
 #[cfg(test)]
 mod model;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::REPLICA_COUNT;
 
-use crate::types::{LogId, PerReplica, list_peers};
+use crate::types::{HardState, LogId, PerReplica, list_peers};
 
-/// A peer's state at some moment after it received a probe, unsynced entries included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+/// A replica's state. A peer's is from some moment after it received a probe, unsynced entries included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Report {
     pub term: u64,
     pub last_log_id: Option<LogId>,
     /// The highest incarnation that the peer knows of each replica, its own included.
     pub incarnations: PerReplica<u64>,
+}
+
+impl Report {
+    pub fn new(hard_state: &HardState, last_log_id: Option<LogId>) -> Self {
+        let incarnations = std::array::from_fn(|index| hard_state.get_incarnation(index as u8));
+        Self { term: hard_state.get_term(), last_log_id, incarnations }
+    }
 }
 
 /// Upper bounds on the term and the log that this replica had before it started.
@@ -44,6 +54,22 @@ impl Gate {
     pub fn new(index: u8, nonce: u64) -> Self {
         let reports = [None; REPLICA_COUNT as usize];
         Self { index, nonce, reports, incarnations: Default::default(), floor: None }
+    }
+
+    /// Opens the gate if the `recovered` disk is at least at `watermark`, and returns whether it is.
+    ///
+    /// `watermark` is from outside the disk. It covers every reply and commit of the earlier processes,
+    /// which recorded it only after they had caught up. If the gate stays closed, the caller must erase it.
+    pub fn resume(&mut self, watermark: Report, recovered: Report) -> bool {
+        let mut incarnations = recovered.incarnations.iter().zip(watermark.incarnations);
+        let is_intact = recovered.term >= watermark.term
+            && recovered.last_log_id >= watermark.last_log_id
+            && incarnations.all(|(recovered, recorded)| *recovered >= recorded);
+        if is_intact {
+            // The floor stands for the vote in that term, whichever it was.
+            self.floor = Some(Floor { term: watermark.term, last_log_id: None });
+        }
+        is_intact
     }
 
     pub fn get_nonce(&self) -> u64 {

@@ -13,6 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Role;
 use crate::admin::get_status;
 use crate::context::ReplicaContext;
+use crate::leader_fitness::list_missing_needs;
+use crate::log::SYNC_STALL_TIME;
 use crate::messages::{ControlRequest, Refusal, Response};
 use crate::types::list_peers;
 
@@ -36,6 +38,9 @@ fn list_by_preference(context: &ReplicaContext) -> impl Iterator<Item = u8> + us
 
 /// Answers [`ControlRequest::GetAppliedIndex`].
 pub(crate) fn report_applied_index(context: &ReplicaContext) -> Result<Response, Refusal> {
+    if context.peers.log.estimate_sync_duration() >= SYNC_STALL_TIME {
+        return Err(Refusal::from_error("its log's sync is slow"));
+    }
     let status = get_status(context);
     match status.role {
         Role::Follower { .. } => Ok(Response::AppliedIndex(status.applied_index)),
@@ -74,7 +79,8 @@ pub(crate) async fn follow_leader_preference(context: &ReplicaContext) {
     }
 }
 
-/// Returns the best of `candidates` that is caught up, once it has been for `poll_count` polls.
+/// Returns the best of `candidates` that is caught up, once it has been for `poll_count` polls and
+/// lacks no more of a leader's needs than this replica.
 async fn wait_for_stable_replica(
     context: &ReplicaContext,
     candidates: &[u8],
@@ -101,7 +107,13 @@ async fn wait_for_stable_replica(
         }
         let is_stable = |index: &u8| stable_counts[usize::from(*index)] >= poll_count;
         if let Some(index) = best_candidate.filter(is_stable) {
-            return index;
+            let response = context.peers.call_peer(index, &ControlRequest::ListMissingNeeds).await;
+            if let Ok(Response::MissingNeeds(needs)) = response
+                && (needs.is_empty() || needs <= list_missing_needs(context).await)
+            {
+                return index;
+            }
+            stable_counts[usize::from(index)] = 0;
         }
     }
 }
@@ -130,7 +142,7 @@ pub(crate) async fn hand_over_before_stop(context: &ReplicaContext) {
 
 /// If this replica leads, resigns in favour of `successor`, and waits for at most the election
 /// timeout until another replica leads.
-async fn hand_over(context: &ReplicaContext, successor: u8) {
+pub(crate) async fn hand_over(context: &ReplicaContext, successor: u8) {
     let mut role = context.role.subscribe();
     let (Role::Leader { term }, Ok(raft)) = (role.borrow().clone(), context.get_raft()) else {
         return;

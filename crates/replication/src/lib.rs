@@ -15,6 +15,7 @@ mod flush_schedule;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod gate;
+mod leader_fitness;
 mod leader_placement;
 mod log;
 mod log_adapter;
@@ -36,6 +37,7 @@ mod startup;
 mod state;
 mod stored_size;
 mod types;
+mod watermark;
 
 pub use admin::{ReplicaStatus, get_replica_status, initialize_group};
 pub use backup::{
@@ -43,6 +45,7 @@ pub use backup::{
     import_backup, replay_log,
 };
 pub use error::{AdminError, NotLeader, ReplicationError};
+pub use leader_fitness::{LeaderCheck, LeaderNeed, MAX_LEADER_CHECK_TIME};
 pub use repair::StoragePart;
 pub use replica::Replica;
 pub use role::Role;

@@ -91,6 +91,12 @@ impl RaftLogStorage<Types> for LogStorage {
         pre_vote_block.run_vote_sync(log.wait_until_synced()).await
     }
 
+    /// openraft calls this before it applies the entries.
+    async fn save_committed(&mut self, committed_id: Option<RaftLogId>) -> io::Result<()> {
+        self.0.record_commit(committed_id.map(Into::into));
+        Ok(())
+    }
+
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = RaftEntry> + Send,

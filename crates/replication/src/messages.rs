@@ -13,6 +13,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest as RaftVoteRequest,
 };
 
+use crate::leader_fitness::{Impairment, LeaderNeed};
 use crate::raft_types::Types;
 use crate::types::{Entry, HardState, LogId, MAX_COMMAND_BYTES, Vote};
 
@@ -147,6 +148,9 @@ pub(crate) enum ControlRequest {
     },
     /// Only a follower that is past its gate and may campaign answers it.
     GetAppliedIndex,
+    /// Asks whether the receiver would be a better leader than the sender, which has this impairment.
+    CompareFitness(Impairment),
+    ListMissingNeeds,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -214,6 +218,8 @@ pub(crate) enum Response {
     ArchiveBlocks(Vec<u8>),
     StateChunk(Vec<u8>),
     StateSent,
+    IsFitter(bool),
+    MissingNeeds(Vec<LeaderNeed>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,7 @@ use buttonwood_metrics::{LabeledCounter, Scrape};
 
 use crate::{ReplicaStatus, Role, StoragePart};
 
+const MAX_READY_SYNC_AGE_MS: u64 = 2000;
 const ROLE_NAMES: [&str; 7] =
     ["uninitialized", "rebuilding", "gated", "catching_up", "leaderless", "follower", "leader"];
 
@@ -38,6 +39,12 @@ impl ReplicaStatus {
         for (name, help, value) in gauges {
             scrape.add_gauge(&format!("buttonwood_raft_{name}"), help, value.unwrap_or(0) as f64);
         }
+        let help = "How long the log's running sync has taken so far";
+        scrape.add_gauge(
+            "buttonwood_raft_sync_age_seconds",
+            help,
+            self.sync_age_ms as f64 / 1000.0,
+        );
         let help = "1 while the data directory has damage that is not yet repaired";
         scrape.add_gauge("buttonwood_storage_is_damaged", help, self.damage.is_some().into());
         let repairs = LabeledCounter::new("part", &StoragePart::ALL.map(StoragePart::get_name));
@@ -50,10 +57,16 @@ impl ReplicaStatus {
         scrape.add_total("buttonwood_storage_scanned_bytes", help, self.scanned_bytes as f64);
     }
 
-    /// A replica is ready while it leads, or has caught up and follows a leader, and its data is intact.
+    /// A replica is ready while it leads, or has caught up and follows a leader, and its disk is sound.
     pub fn check_readiness(&self) -> Result<(), String> {
         if let Some(damage) = &self.damage {
             return Err(damage.clone());
+        }
+        if self.sync_age_ms > MAX_READY_SYNC_AGE_MS {
+            return Err(format!(
+                "waiting for its disk: a sync has taken {} s",
+                self.sync_age_ms / 1000
+            ));
         }
         match &self.role {
             Role::Leader { .. } | Role::Follower { leader: Some(_) } => Ok(()),

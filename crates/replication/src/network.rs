@@ -71,6 +71,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: AppendEntriesRequest<Types>,
         _option: RPCOption,
     ) -> RpcResult<AppendResult<Types>> {
+        self.peers.record_commit(request.leader_commit.map(Into::into));
         match self.peers.call_peer(self.target, &ControlRequest::Heartbeat(request.into())).await? {
             Response::Append(response) => Ok(response.into()),
             _ => Err(PeerError::UnexpectedResponse.into()),

@@ -1,16 +1,20 @@
 //! A replica's view of its group: how to reach each peer, and which incarnations are fenced.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId, NodeRecord, SignedNodeRecord};
 use buttonwood_storage::StorageError;
 use buttonwood_transport::{Endpoint, RpcClient, TransportError};
+use parking_lot::Mutex;
 
+use crate::leader_fitness::FITNESS_CALL_TIMEOUT;
 use crate::log::Log;
 use crate::messages::{ControlRequest, ControlService, Refusal, Reply, Response};
 use crate::pre_vote_block::PreVoteBlock;
 use crate::purge::LogPins;
-use crate::types::PerReplica;
+use crate::types::{LogId, PerReplica};
+use crate::watermark::Watermark;
 
 /// A voter replies after a sync, which may be queued behind another. The transport notices a dead
 /// voter sooner.
@@ -30,6 +34,8 @@ pub(crate) enum PeerError {
     Replaced(u64),
     #[error("the peer's response does not match the request")]
     UnexpectedResponse,
+    #[error("the follower is too far behind to catch up from the log")]
+    TooFarBehind,
     #[error("an election is waiting for a disk")]
     PreVoteBlocked,
     #[error("the peer did not respond in time")]
@@ -40,9 +46,12 @@ pub(crate) struct Peers {
     pub endpoint: Endpoint,
     pub log: Log,
     pub log_pins: LogPins,
+    /// openraft purges nothing that it is sending, so the stream of a follower that lacks this entry is ended.
+    pub overdue_purge_index: Mutex<Option<u64>>,
     pub pre_vote_block: PreVoteBlock,
     pub own_index: u8,
     pub own_record: SignedNodeRecord,
+    pub watermark: Option<Arc<Watermark>>,
     group: GroupId,
     /// `None` at `own_index`.
     control_clients: PerReplica<Option<RpcClient<ControlService>>>,
@@ -72,9 +81,11 @@ impl Peers {
         let own_record = endpoint.get_record();
         let log_pins = LogPins::default();
         Self {
+            watermark: Watermark::open(endpoint.get_host(), &own_record.record),
             endpoint,
             log,
             log_pins,
+            overdue_purge_index: Mutex::default(),
             pre_vote_block: PreVoteBlock::new(election_timeout),
             own_index,
             own_record,
@@ -86,6 +97,13 @@ impl Peers {
 
     pub fn get_node_id(&self, index: u8) -> NodeId {
         NodeId::Replica { group: self.group, index }
+    }
+
+    /// See [`Watermark::record_commit`].
+    pub fn record_commit(&self, committed_id: Option<LogId>) {
+        if let Some(watermark) = &self.watermark {
+            watermark.record_commit(committed_id);
+        }
     }
 
     /// Returns the highest known incarnation of replica `index`.
@@ -151,6 +169,9 @@ impl Peers {
         let client = client.expect("a replica does not call itself");
         let timeout = match request {
             ControlRequest::Vote(_) => self.call_timeout.max(VOTE_TIMEOUT),
+            ControlRequest::CompareFitness(_) | ControlRequest::ListMissingNeeds => {
+                FITNESS_CALL_TIMEOUT
+            }
             _ => self.call_timeout,
         };
         self.accept_reply(index, client.call(request, timeout).await?)
@@ -159,8 +180,6 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use buttonwood_protocol::ChainId;
     use buttonwood_runtime::Host;
     use buttonwood_runtime::simulation::SimulatedDisk;

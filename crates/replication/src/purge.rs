@@ -14,7 +14,7 @@ use crate::types::PerReplica;
 /// A follower that is absent for less than this catches up from the log, if `retained_log_bytes`
 /// allows. The alternative, a snapshot, carries all of the tables.
 const LOG_RETENTION: Duration = Duration::from_secs(60);
-/// The log after a snapshot that is being sent is kept up to this multiple of `retained_log_bytes`.
+/// The log that a connected follower needs is kept up to this multiple of `retained_log_bytes`.
 const PINNED_RETENTION_FACTOR: u64 = 16;
 
 /// The last index of the snapshot that is being sent to each follower. openraft would purge the
@@ -52,8 +52,9 @@ pub(crate) async fn purge_after_flushes(context: &ReplicaContext, raft: &Raft) {
             recent_flushes.pop_front();
             purge_index = purge_index.max(Some(index));
         }
+        let limit = find_purge_index(retained_bytes.saturating_mul(PINNED_RETENTION_FACTOR));
+        *context.peers.overdue_purge_index.lock() = limit;
         if let Some(pinned_index) = context.peers.log_pins.get_lowest_index() {
-            let limit = find_purge_index(retained_bytes.saturating_mul(PINNED_RETENTION_FACTOR));
             purge_index = purge_index.min(limit.max(Some(pinned_index)));
         }
         if raft.trigger().snapshot().await.is_err() {

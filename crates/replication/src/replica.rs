@@ -17,7 +17,7 @@ use crate::leader_placement::hand_over_before_stop;
 use crate::raft_types::{Command, Output, Raft};
 use crate::state::{Loader, TypedState};
 use crate::{
-    MAX_COMMAND_BYTES, NotLeader, ReplicaStatus, ReplicatedState, ReplicationError,
+    LeaderCheck, MAX_COMMAND_BYTES, NotLeader, ReplicaStatus, ReplicatedState, ReplicationError,
     ReplicationSettings, Role, StateMachine,
 };
 
@@ -124,6 +124,13 @@ impl<M: StateMachine> Replica<M> {
             is_run_by_member,
         )
         .await;
+    }
+
+    /// Until the future is dropped, makes `check` part of the test by which a leader hands over and a
+    /// successor is chosen. Only the first call has an effect.
+    pub async fn use_leader_check(self, check: Arc<dyn LeaderCheck>) {
+        self.handle.context.leader_check.get_or_init(|| Arc::downgrade(&check));
+        std::future::pending().await
     }
 
     /// Before a planned stop: if this replica leads, hands over to a follower that is up to

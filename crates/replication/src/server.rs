@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 
 use crate::context::ReplicaContext;
 use crate::failover::{drop_lease_if_leader_campaigns, replace_leader_if_stopped};
+use crate::leader_fitness::{compare_fitness, list_missing_needs};
 use crate::leader_placement::report_applied_index;
 use crate::messages::{
     AppendRequest, AppendService, ControlRequest, ControlService, MAX_APPENDS_IN_FLIGHT,
@@ -111,6 +112,12 @@ async fn handle_control(
         ControlRequest::PreVote(request) => handle_vote(context, peer, request, true).await,
         ControlRequest::Vote(request) => handle_vote(context, peer, request, false).await,
         ControlRequest::GetAppliedIndex => report_applied_index(context),
+        ControlRequest::CompareFitness(impairment) => {
+            Box::pin(compare_fitness(context, impairment)).await
+        }
+        ControlRequest::ListMissingNeeds => {
+            Ok(Response::MissingNeeds(list_missing_needs(context).await))
+        }
         ControlRequest::TransferLeadership { vote, successor, last_log_id } => {
             let raft = context.get_raft()?;
             if successor == context.peers.own_index && !context.may_campaign() {

@@ -11,6 +11,7 @@ use crate::Role;
 use crate::context::ReplicaContext;
 use crate::failover::campaign_if_former_leader;
 use crate::gate::Report;
+use crate::leader_fitness::hand_over_when_impaired;
 use crate::leader_placement::follow_leader_preference;
 use crate::log_adapter::LogStorage;
 use crate::messages::{ControlRequest, ProbeResponse, Response};
@@ -37,9 +38,11 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
     let raft = start_raft(&context, term_floor).await;
     let raft = context.raft.get_or_init(|| raft);
     // Tasks of their own, so that each change of Raft's metrics does not poll them.
-    let mut repair_tasks = JoinSet::new();
-    repair_tasks.spawn(scan_storage(context.clone()));
-    repair_tasks.spawn(rebuild_damaged_state(context.clone()));
+    let mut tasks = JoinSet::new();
+    tasks.spawn(scan_storage(context.clone()));
+    tasks.spawn(rebuild_damaged_state(context.clone()));
+    let (task_context, task_raft) = (context.clone(), raft.clone());
+    tasks.spawn(async move { hand_over_when_impaired(&task_context, &task_raft).await });
     tokio::join!(
         biased;
         enable_elections_after_catch_up(&context, raft),
@@ -78,12 +81,7 @@ async fn probe_missing_peers(context: &ReplicaContext) {
             }
             Err(error) => return tracing::debug!(peer = index, %error, "probe failed"),
         };
-        let hard_state = &response.hard_state;
-        let report = Report {
-            term: hard_state.get_term(),
-            last_log_id: response.last_log_id,
-            incarnations: std::array::from_fn(|index| hard_state.get_incarnation(index as u8)),
-        };
+        let report = Report::new(&response.hard_state, response.last_log_id);
         let mut gate = context.lock_gate();
         gate.receive_report(index, response.nonce, report);
         if gate.get_term_floor().is_none() {
@@ -93,8 +91,11 @@ async fn probe_missing_peers(context: &ReplicaContext) {
     join_all(missing_peers.into_iter().map(probe)).await;
 }
 
-/// Returns the gate's term floor once all peers have reported.
+/// Returns the gate's term floor once it is open.
 async fn pass_gate(context: &ReplicaContext) -> u64 {
+    if let Some(term_floor) = context.lock_gate().get_term_floor() {
+        return term_floor;
+    }
     let mut interval = MIN_PROBE_INTERVAL;
     loop {
         probe_missing_peers(context).await;
@@ -137,5 +138,7 @@ async fn enable_elections_after_catch_up(context: &ReplicaContext, raft: &Raft) 
             probe_missing_peers(context).await;
         }
     }
+    // The next sync, which makes the log that has caught up durable, is the first to be recorded.
+    context.peers.log.record_watermarks(context.peers.watermark.clone());
     raft.runtime_config().elect(true);
 }

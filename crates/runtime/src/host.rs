@@ -10,7 +10,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 
 use crate::native_platform::NativePlatform;
-use crate::{FileSystem, LocalTime};
+use crate::{File, FileSystem, LocalTime};
 
 /// A hand-off to a blocking thread and back costs two wake-ups, so cheaper work runs inline.
 const MAX_INLINE_COMPUTATION: Duration = Duration::from_micros(500);
@@ -82,12 +82,13 @@ pub trait Platform: Send + Sync {
 pub struct Host {
     platform: Arc<dyn Platform>,
     file_system: Arc<dyn FileSystem>,
+    supervisor_memory: Option<Arc<dyn File>>,
     clock_offset_ms: i64,
 }
 
 impl Host {
     pub fn new(platform: Arc<dyn Platform>, file_system: Arc<dyn FileSystem>) -> Self {
-        Self { platform, file_system, clock_offset_ms: 0 }
+        Self { platform, file_system, supervisor_memory: None, clock_offset_ms: 0 }
     }
 
     /// Returns the host of the machine that this process runs on. That of a simulated process is
@@ -107,6 +108,17 @@ impl Host {
 
     pub fn with_file_system(self, file_system: Arc<dyn FileSystem>) -> Self {
         Self { file_system, ..self }
+    }
+
+    pub fn with_supervisor_memory(self, memory: Option<Arc<dyn File>>) -> Self {
+        Self { supervisor_memory: memory, ..self }
+    }
+
+    /// Returns memory that this node's running supervisor holds, outside any disk, and gives to its
+    /// next process. It survives a crash, but nothing that could bring back an older copy of it.
+    /// Access to it does not block.
+    pub fn get_supervisor_memory(&self) -> Option<&Arc<dyn File>> {
+        self.supervisor_memory.as_ref()
     }
 
     pub fn get_platform(&self) -> &Arc<dyn Platform> {

@@ -20,6 +20,7 @@ mod rate_limiter;
 mod shared_fetch;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+mod supervisor_memory;
 mod throttle;
 
 pub use backoff::{Backoff, add_jitter};
@@ -32,4 +33,5 @@ pub use locked_file::LockedFile;
 pub use parallel::{join_computations, map_computations};
 pub use rate_limiter::RateLimiter;
 pub use shared_fetch::SharedFetch;
+pub use supervisor_memory::SupervisorMemory;
 pub use throttle::Throttle;

@@ -16,6 +16,11 @@ struct NativeFile {
     is_direct: bool,
 }
 
+/// Wraps a file that the process has inherited.
+pub(crate) fn adopt_file(file: fs::File) -> Arc<dyn File> {
+    Arc::new(NativeFile { file, is_direct: false })
+}
+
 /// Calls `operation` with a zeroed buffer of `length` bytes that is aligned for `O_DIRECT`.
 fn with_aligned_buffer<T>(length: usize, operation: impl FnOnce(&mut [u8]) -> T) -> T {
     let mut buffer = vec![0u8; length + DIRECT_IO_ALIGNMENT_BYTES];

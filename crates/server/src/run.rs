@@ -12,7 +12,7 @@ use buttonwood_gateway::ApiServer;
 use buttonwood_metrics::Monitored;
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
-use buttonwood_runtime::Host;
+use buttonwood_runtime::{Host, SupervisorMemory};
 use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -58,6 +58,8 @@ pub fn run_node(
     lifetime: NodeLifetime,
 ) -> Result<(), DeploymentError> {
     let runtime = prepare_node_process(&node.config, lifetime)?;
+    let memory = SupervisorMemory::open_inherited().with_action("open the supervisor's memory")?;
+    let host = host.with_supervisor_memory(memory);
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     runtime.spawn(crate::memory_release::release_memory_periodically(host.clone()));
     let result = runtime.block_on(async {

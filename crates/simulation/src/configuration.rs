@@ -36,7 +36,11 @@ impl Configuration {
     pub fn new(seed: u64) -> Self {
         Self {
             seed,
-            simulation: SimulationSettings { tick_ms: 4, ..SimulationSettings::default() },
+            simulation: SimulationSettings {
+                tick_ms: 4,
+                is_supervised: true,
+                ..SimulationSettings::default()
+            },
             chains: vec![ChainSettings::default(); 2],
             aggregator: AggregatorSettings::default(),
             checker_count: 2,
@@ -63,6 +67,7 @@ impl Configuration {
                 network_delay_ms: 1..=choose(random, &[2, 5, 15, 40]),
                 blocking_delay_ms: 0..=choose(random, &[0, 2, 10]),
                 sync_ms: 0..=choose(random, &[1, 5, 30]),
+                is_supervised: !seed.is_multiple_of(4),
                 ..SimulationSettings::default()
             },
             chains: (0..choose(random, &[2, 2, 3])).map(|_| draw_chain_settings(random)).collect(),

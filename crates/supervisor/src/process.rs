@@ -4,6 +4,8 @@
 //! supervisor writes to, closes. A stopped process cannot notice that, so it also asks for SIGKILL
 //! when its parent dies.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read, Seek, SeekFrom};
@@ -11,6 +13,10 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, SyncSender};
+
+use buttonwood_protocol::NodeId;
+use buttonwood_runtime::SupervisorMemory;
+use parking_lot::Mutex;
 
 pub(super) const LOG_TAIL_BYTES: u64 = 4096;
 
@@ -30,8 +36,10 @@ impl NodeCommand {
     }
 }
 
-/// Holds two file descriptors, whatever the number of nodes. Dropping it ends them all.
+/// Dropping it ends every node that it has spawned.
 pub struct Spawner {
+    /// Each replica's `Host::get_supervisor_memory`.
+    memories: Mutex<BTreeMap<NodeId, SupervisorMemory>>,
     requests: SyncSender<(Command, SyncSender<io::Result<Child>>)>,
     pipe_reader: PipeReader,
     _pipe_writer: PipeWriter,
@@ -48,11 +56,18 @@ impl Spawner {
                 reply.send(command.spawn()).expect("the caller waits for the reply");
             }
         })?;
-        Ok(Self { requests, pipe_reader, _pipe_writer })
+        Ok(Self { memories: Mutex::default(), requests, pipe_reader, _pipe_writer })
     }
 
+    /// Makes the next start of `node` like one after a reboot.
+    pub fn discard_memory(&self, node: NodeId) {
+        self.memories.lock().remove(&node);
+    }
+
+    /// The previous process of `node` must have ended, or else its memory must have been discarded.
     pub fn spawn_node(
         &self,
+        node: NodeId,
         node_command: &NodeCommand,
         config_path: &Path,
         log: impl Into<Stdio>,
@@ -69,6 +84,13 @@ impl Spawner {
             .stderr(log)
             // A terminal's Ctrl-C then reaches only the supervisor.
             .process_group(0);
+        if node.get_group().is_some() {
+            match self.memories.lock().entry(node) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(SupervisorMemory::create()?),
+            }
+            .lend_to(&mut command)?;
+        }
         let (reply, receiver) = mpsc::sync_channel(1);
         self.requests.send((command, reply)).expect("the spawning thread is running");
         receiver.recv().expect("the spawning thread replies")

@@ -226,6 +226,7 @@ impl Supervisor {
         self.nodes.retain(|node, state| {
             let is_removed = self.is_stopping || now >= state.last_listed_at + REMOVAL_DELAY;
             if is_removed && state.child.is_none() {
+                self.spawner.discard_memory(*node);
                 events.push(SupervisorEvent::Stopped(*node));
                 return false;
             }
@@ -267,7 +268,8 @@ impl Supervisor {
         let log = RotatingLog::new(options.get_log_path(node), options.max_log_bytes);
         let (writer, reader) = pipe::pipe()?;
         let config_path = options.nodes_directory.join(&name).join(layout::CONFIG_FILE);
-        let child = self.spawner.spawn_node(&command, &config_path, writer.into_blocking_fd()?)?;
+        let child =
+            self.spawner.spawn_node(node, &command, &config_path, writer.into_blocking_fd()?)?;
         self.log_tasks.spawn(async move { (node, log.copy_lines(reader).await) });
         Ok(child)
     }
@@ -281,6 +283,7 @@ impl Supervisor {
         let status = child.wait().expect("nothing else reaps the child");
         if state.kill_time.is_some() {
             self.nodes.remove(&node);
+            self.spawner.discard_memory(node);
             return SupervisorEvent::Stopped(node);
         }
         state.record_failure(node, DeploymentError::NodeExited { node, status, log_tail })

@@ -160,6 +160,7 @@ impl Injection<'_> {
         let lose_writes = async {
             let guard = self.harness.disk_lock.lock().await;
             self.harness.replaced_processes.kill_all();
+            nodes.iter().for_each(|node| self.cluster.discard_supervisor_memory(*node));
             let are_writes_dropped = match &self.harness.disk.image {
                 Ok(image) => block_in_place(|| image.drop_unsynced_writes())?,
                 Err(cause) => {

@@ -14,7 +14,8 @@ use crate::harness::{Network, TIMEOUT, wait_until};
 
 const SOURCE: GroupId = GroupId::Chain(ChainId(0));
 
-async fn settle_transfers(network: &Network, transfer_count: usize) {
+/// Each has 20 outputs.
+pub async fn settle_transfers(network: &Network, transfer_count: usize) {
     let Network { client, alice, .. } = network;
     for _ in 0..transfer_count {
         let outputs = vec![network.build_output(1, ClaimMode::Automatic); 20];

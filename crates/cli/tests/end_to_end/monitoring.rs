@@ -121,6 +121,7 @@ async fn gated_replica_is_healthy_but_not_ready_and_logs_json() {
     let (dead, gated) = (replicas[0], replicas[1]);
     cluster.kill_nodes(&[dead, gated]).unwrap();
     deployment.edit_config(gated, |config| config.log_filter = Some("info".into())).unwrap();
+    cluster.discard_supervisor_memory(gated);
     cluster.start_node(gated).unwrap();
     wait_until("the replica names the dead peer", || {
         let response = fetch_monitoring_path(cluster, gated, "/readyz");

@@ -7,7 +7,9 @@ use buttonwood_client::{Wallet, generate_transfer_id};
 use buttonwood_deployment::{ClusterOptions, DeploymentError, LocalCluster, NodeAddresses, Role};
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
 
-use crate::harness::{EXECUTABLE, Network, TIMEOUT, generate_deployment, run};
+use crate::curl::is_ready;
+use crate::damaged_data::settle_transfers;
+use crate::harness::{EXECUTABLE, Network, TIMEOUT, generate_deployment, run, wait_until};
 
 const DESTINATION: GroupId = GroupId::Chain(ChainId(1));
 
@@ -89,4 +91,23 @@ async fn transfers_settle_while_leaders_are_stopped_paused_and_replaced() {
         5
     );
     cluster.check_nodes().unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn crashed_replicas_settle_transfers_without_their_dead_peer() {
+    let network = Network::start().await;
+    let cluster = &network.cluster;
+    let groups = [GroupId::Aggregator, DESTINATION];
+    let list_nodes = |index| groups.map(|group| NodeId::Replica { group, index });
+    for node in [0, 1].map(list_nodes).concat() {
+        wait_until("the replica has caught up", || is_ready(cluster, node));
+    }
+    cluster.kill_nodes(&list_nodes(2)).unwrap();
+    settle_transfers(&network, 1).await;
+    for index in [0, 1] {
+        list_nodes(index).into_iter().for_each(|node| cluster.restart_node(node).unwrap());
+        settle_transfers(&network, 1).await;
+    }
+    network.check_balances(60, 60).await;
 }

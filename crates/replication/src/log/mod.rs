@@ -19,10 +19,12 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_runtime::Host;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use self::index::Index;
 use self::record::Record;
@@ -30,7 +32,12 @@ pub(crate) use self::recovery::find_log_start;
 pub(crate) use self::scan::LogScan;
 use self::segment::Location;
 use self::writer::{SealedSegment, SegmentPool, run_writer};
+use crate::gate::Report;
 use crate::types::{Entry, HardState, LogId, Vote, get_next_index};
+use crate::watermark::Watermark;
+
+/// A write and sync that takes longer has stalled.
+pub(crate) const SYNC_STALL_TIME: Duration = Duration::from_millis(400);
 
 /// What the writer has yet to take. On a follower, the leader's window of appends in flight
 /// bounds it.
@@ -50,12 +57,17 @@ struct State {
     /// Of the last record that was written.
     last_location: Option<Location>,
     has_writer: bool,
+    watermark: Option<Arc<Watermark>>,
+    /// `None` unless a batch is being written.
+    sync_started_at: Option<Instant>,
+    last_sync_duration: Duration,
 }
 
 struct Shared {
     host: Host,
     state: Mutex<State>,
     batch_queued: Notify,
+    sync_stalled: Notify,
 }
 
 #[derive(Clone)]
@@ -99,8 +111,16 @@ impl Log {
             batch: Batch::default(),
             last_location: None,
             has_writer: true,
+            watermark: None,
+            sync_started_at: None,
+            last_sync_duration: Duration::ZERO,
         });
-        let log = Self(Arc::new(Shared { host, state, batch_queued: Notify::new() }));
+        let log = Self(Arc::new(Shared {
+            host,
+            state,
+            batch_queued: Notify::new(),
+            sync_stalled: Notify::new(),
+        }));
         let guard = WriterGuard(log.clone());
         Ok((log, async move { run_writer(&guard.0, pool, segment).await }))
     }
@@ -111,7 +131,35 @@ impl Log {
 
     async fn take_batch(&self) -> Batch {
         self.0.batch_queued.notified().await;
-        std::mem::take(&mut self.lock_state().batch)
+        let mut state = self.lock_state();
+        let mut batch = std::mem::take(&mut state.batch);
+        if let Some(watermark) = state.watermark.clone() {
+            // It precedes every callback that lets the replica acknowledge, vote or answer a probe.
+            let report = Report::new(&state.hard_state, state.index.get_last_id());
+            batch.callbacks.insert(0, Box::new(move || watermark.record_sync(report)));
+        }
+        batch
+    }
+
+    /// From now on, records in `watermark` what each sync has made durable.
+    pub fn record_watermarks(&self, watermark: Option<Arc<Watermark>>) {
+        self.lock_state().watermark = watermark;
+        self.0.batch_queued.notify_one();
+    }
+
+    /// Returns how long the running sync has taken so far, or zero.
+    pub fn get_sync_age(&self) -> Duration {
+        self.lock_state().sync_started_at.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// Returns the longer of the running sync and the last one.
+    pub fn estimate_sync_duration(&self) -> Duration {
+        self.get_sync_age().max(self.lock_state().last_sync_duration)
+    }
+
+    /// Returns once a sync has reached `SYNC_STALL_TIME`, possibly before this call. It has one caller.
+    pub async fn wait_for_stall(&self) {
+        self.0.sync_stalled.notified().await;
     }
 
     pub fn get_hard_state(&self) -> HardState {

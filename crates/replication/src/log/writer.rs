@@ -2,15 +2,16 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use buttonwood_runtime::Host;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::Log;
 use super::record::Record;
 use super::segment::{Appender, Filling, Segment, get_segment_path};
+use super::{Log, SYNC_STALL_TIME};
 use crate::types::get_next_index;
 
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
@@ -117,7 +118,8 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
             let (records, file_system) = (batch.records, pool.host.get_file_system().clone());
             let write =
                 move || (appender.append_records(&*file_system, &records), records, appender);
-            let (result, records, returned) = pool.host.run_blocking(write).await;
+            let (result, records, returned) =
+                measure_sync(log, pool.host.run_blocking(write)).await;
             appender = returned;
             let locations = result.unwrap_or_else(|error| report_failure(&pool, error));
             let mut state = log.lock_state();
@@ -146,6 +148,21 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
             allocation.spawn(pool.plan_allocation(sequence, capacity_bytes, filling, is_purged));
         }
     }
+}
+
+async fn measure_sync<T>(log: &Log, sync: impl Future<Output = T>) -> T {
+    let (started_at, mut sync) = (Instant::now(), pin!(sync));
+    log.lock_state().sync_started_at = Some(started_at);
+    let result = match timeout(SYNC_STALL_TIME, &mut sync).await {
+        Ok(result) => result,
+        Err(_) => {
+            log.0.sync_stalled.notify_one();
+            sync.await
+        }
+    };
+    let mut state = log.lock_state();
+    (state.sync_started_at, state.last_sync_duration) = (None, started_at.elapsed());
+    result
 }
 
 fn report_failure(pool: &SegmentPool, error: io::Error) -> ! {

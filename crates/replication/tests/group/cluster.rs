@@ -89,7 +89,16 @@ impl Cluster {
 
     /// Returns a group that replica 0 leads.
     pub fn start_initialized(seed: u64, settings: ReplicationSettings) -> Self {
-        let mut cluster = Self::start(seed, SimulationSettings::default(), settings);
+        Self::start_with_supervision(seed, settings, false)
+    }
+
+    pub fn start_with_supervision(
+        seed: u64,
+        settings: ReplicationSettings,
+        is_supervised: bool,
+    ) -> Self {
+        let timing = SimulationSettings { is_supervised, ..SimulationSettings::default() };
+        let mut cluster = Self::start(seed, timing, settings);
         cluster.initialize_group(0).unwrap();
         assert_eq!(cluster.wait_for_leader(&[0, 1, 2]), 0);
         cluster

@@ -31,8 +31,8 @@ fn repair_faults(cluster: &mut Cluster) {
 }
 
 /// Returns the run's trace hash.
-fn run_schedule(seed: u64) -> u64 {
-    let mut cluster = Cluster::start_initialized(seed, build_small_settings());
+fn run_schedule(seed: u64, is_supervised: bool) -> u64 {
+    let mut cluster = Cluster::start_with_supervision(seed, build_small_settings(), is_supervised);
     let mut old_disks: [SimulatedDisk; 3] = Default::default();
     // The fault model allows one lost or rolled-back disk at a time: here, one a round.
     for round in 0..3 {
@@ -75,11 +75,12 @@ fn no_schedule_of_faults_loses_an_acknowledged_command() {
         .map_or(DEFAULT_SEED_COUNT, |text| text.parse().expect("SEED_COUNT is a number"));
     for seed in 0..seed_count {
         println!("seed {seed}");
-        run_schedule(seed);
+        run_schedule(seed, false);
+        run_schedule(seed, true);
     }
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(run_schedule(u64::from(u32::MAX)), run_schedule(u64::from(u32::MAX)));
+    assert_eq!(run_schedule(u64::from(u32::MAX), false), run_schedule(u64::from(u32::MAX), false));
 }

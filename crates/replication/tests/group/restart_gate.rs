@@ -121,3 +121,47 @@ fn a_replaced_leader_is_refused_even_after_its_peers_restart() {
     cluster.run_for_ms(5000);
     assert_eq!(cluster.get_role(0), Some(Role::Gated { waiting_for: vec![1, 2] }));
 }
+
+/// Returns a supervised group whose replica 2 is dead, and an earlier copy of replica 1's disk.
+fn start_supervised_without_replica_2() -> (Cluster, SimulatedDisk) {
+    let mut cluster = Cluster::start_with_supervision(1, build_small_settings(), true);
+    cluster.commit_commands(0, 20);
+    cluster.simulation.fail_machine(cluster.machines[2], Failure::PowerLoss);
+    let old_disk = cluster.simulation.get_disk(cluster.machines[1]).copy();
+    cluster.commit_commands(0, 1);
+    (cluster, old_disk)
+}
+
+#[test]
+fn supervised_replicas_that_crash_need_no_dead_peer() {
+    let (mut cluster, _) = start_supervised_without_replica_2();
+    for crashed in [&[0][..], &[1], &[0, 1]] {
+        crashed
+            .iter()
+            .for_each(|index| cluster.simulation.restart_process(cluster.machines[*index]));
+        cluster.assert_converged(&[0, 1]);
+    }
+}
+
+#[test]
+fn a_supervised_replica_still_waits_after_a_rollback_or_a_reboot() {
+    let faults: [fn(&mut Cluster, &SimulatedDisk); 3] = [
+        |cluster, old_disk| cluster.simulation.replace_disk(cluster.machines[1], old_disk),
+        |cluster, _| {
+            cluster.simulation.replace_disk(cluster.machines[1], &SimulatedDisk::default())
+        },
+        |cluster, _| cluster.simulation.fail_machine(cluster.machines[1], Failure::PowerLoss),
+    ];
+    for inject_fault in faults {
+        let (mut cluster, old_disk) = start_supervised_without_replica_2();
+        inject_fault(&mut cluster, &old_disk);
+        // A crash behind the gate does not open it either.
+        for _ in 0..2 {
+            cluster.simulation.restart_process(cluster.machines[1]);
+            cluster.run_for_ms(5000);
+            assert_eq!(cluster.get_role(1), Some(Role::Gated { waiting_for: vec![2] }));
+        }
+        cluster.simulation.restart_process(cluster.machines[2]);
+        cluster.assert_converged(&[0, 1, 2]);
+    }
+}

@@ -3,7 +3,7 @@
 use buttonwood_replication::ReplicationSettings;
 use buttonwood_runtime::simulation::Failure;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, build_small_settings};
 
 const SYNC_MS: u64 = 3_000;
 /// The longest time until a follower of a silent leader campaigns, with some network delay.
@@ -78,4 +78,47 @@ fn a_slow_voter_does_not_depose_the_leader_that_it_has_just_elected() {
         let election_count = cluster.get_status(leader).term - term;
         assert!(election_count <= 2, "{election_count} elections, seed {seed}");
     }
+}
+
+#[test]
+fn a_slow_follower_does_not_keep_the_leader_from_purging_its_log() {
+    const COMMAND_BYTES: u64 = 500_000;
+    let settings =
+        ReplicationSettings { retained_log_bytes: COMMAND_BYTES, ..build_small_settings() };
+    let mut cluster = Cluster::start_initialized(1, settings);
+    // It answers within the timeout, but accepts fewer than 10 commands a second.
+    cluster.simulation.set_sync_ms(cluster.machines[2], 2_000..=2_000);
+    for _ in 0..100 {
+        let task = cluster.spawn_proposal(0, COMMAND_BYTES as usize);
+        cluster.wait_for_task(task).unwrap();
+        cluster.run_for_ms(80);
+    }
+    let status = cluster.get_status(0);
+    assert!(status.purged_index > Some(50), "{status:?}");
+    cluster.simulation.set_sync_ms(cluster.machines[2], 0..=1);
+    cluster.assert_converged(&[0, 1, 2]);
+}
+
+#[test]
+fn a_leader_whose_sync_stalls_hands_over_and_is_not_ready() {
+    let mut cluster = start_cluster(1, &[0]);
+    cluster.commit_commands(0, 1);
+    cluster.run_for_ms(500);
+    assert!(cluster.is_leader(1) || cluster.is_leader(2));
+    cluster.run_for_ms(2000);
+    assert!(cluster.get_status(0).check_readiness().unwrap_err().contains("waiting for its disk"));
+    cluster.assert_converged(&[0, 1, 2]);
+}
+
+#[test]
+fn a_leader_that_cannot_apply_hands_over() {
+    let mut cluster = start_cluster(1, &[]);
+    // A read that waits for the disk holds the lock in the same way.
+    let lock = cluster.spawn_on_replica(0, async |replica| replica.lock_state().await);
+    let state = cluster.wait_for_task(lock);
+    cluster.spawn_proposal(0, 100);
+    cluster.run_for_ms(4000);
+    assert!(cluster.is_leader(1) || cluster.is_leader(2));
+    drop(state);
+    cluster.assert_converged(&[0, 1, 2]);
 }

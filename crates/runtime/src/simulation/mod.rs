@@ -28,7 +28,7 @@ use rand::{RngExt, SeedableRng};
 pub(crate) use running::get_running_host;
 pub use running::{RunningProcess, get_running_process};
 
-use crate::Host;
+use crate::{File, FileSystem, Host};
 
 /// The same sequence on every platform and in every release of `rand`.
 type Random = rand::rngs::Xoshiro256PlusPlus;
@@ -45,6 +45,8 @@ pub struct SimulationSettings {
     /// The delay before `run_blocking` returns, for each sync that its work made.
     pub sync_ms: RangeInclusive<u64>,
     pub start_unix_time_ms: u64,
+    /// Whether each machine has a supervisor, whose memory lasts until a power loss.
+    pub is_supervised: bool,
 }
 
 impl Default for SimulationSettings {
@@ -55,6 +57,7 @@ impl Default for SimulationSettings {
             blocking_delay_ms: 0..=2,
             sync_ms: 0..=4,
             start_unix_time_ms: 1_800_000_000_000,
+            is_supervised: false,
         }
     }
 }
@@ -88,6 +91,7 @@ struct Machine {
     process: Option<Process>,
     status: ProcessStatus,
     disk: SimulatedDisk,
+    supervisor_memory: Option<Arc<dyn File>>,
     clock_offset_ms: Arc<AtomicI64>,
     /// Only the delays of `run_blocking` differ from the simulation's.
     settings: Arc<Mutex<SimulationSettings>>,
@@ -129,6 +133,7 @@ impl Simulation {
             process: None,
             status: ProcessStatus::Exited,
             disk: SimulatedDisk::default(),
+            supervisor_memory: None,
             clock_offset_ms: Arc::default(),
             settings: Arc::new(Mutex::new(self.settings.clone())),
             scheduled_failure: Failure::PowerLoss,
@@ -195,11 +200,15 @@ impl Simulation {
         self.network.lock().powered_off_machines.remove(&id);
         let now_ms = self.network.lock().now_ms;
         let machine = &mut self.machines[id.0];
+        if self.settings.is_supervised && machine.supervisor_memory.is_none() {
+            machine.supervisor_memory = SimulatedDisk::default().create("memory".as_ref()).ok();
+        }
         let context = ProcessContext {
             machine: id,
             name: machine.name.clone(),
             network: self.network.clone(),
             disk: machine.disk.clone(),
+            supervisor_memory: machine.supervisor_memory.clone(),
             settings: machine.settings.clone(),
             clock_offset_ms: machine.clock_offset_ms.clone(),
             random: Mutex::new(Random::from_rng(&mut self.random)),
@@ -342,6 +351,7 @@ impl Simulation {
         let mut network = self.network.lock();
         network.close_machine(id, has_power);
         if !has_power {
+            machine.supervisor_memory = None;
             network.powered_off_machines.insert(id);
         }
     }

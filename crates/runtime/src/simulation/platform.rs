@@ -15,13 +15,14 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::network::{Network, SocketId};
 use super::{MachineId, SharedNetwork, SimulatedDisk, SimulationSettings};
-use crate::{Acceptor, BoxFuture, Host, Listener, Platform, Socket};
+use crate::{Acceptor, BoxFuture, File, Host, Listener, Platform, Socket};
 
 pub(super) struct ProcessContext {
     pub machine: MachineId,
     pub name: Arc<str>,
     pub network: SharedNetwork,
     pub disk: SimulatedDisk,
+    pub supervisor_memory: Option<Arc<dyn File>>,
     pub settings: Arc<Mutex<SimulationSettings>>,
     pub clock_offset_ms: Arc<AtomicI64>,
     pub random: Mutex<super::Random>,
@@ -33,6 +34,7 @@ pub(super) struct ProcessContext {
 impl ProcessContext {
     pub fn create_host(self: &Arc<Self>) -> Host {
         Host::new(Arc::new(self.clone()), Arc::new(self.disk.clone()))
+            .with_supervisor_memory(self.supervisor_memory.clone())
     }
 
     /// Calls `action` unless the process has stopped. Its tasks outlive a scheduled disk crash by

@@ -10,6 +10,7 @@ mod refusals;
 mod restores;
 mod rotation;
 mod seeds;
+mod sick_leaders;
 mod slow_nodes;
 mod stale_reads;
 mod support;

@@ -83,7 +83,11 @@ fn list_disk_faults(group: &Group, bounds: &Bounds, actions: &mut Vec<Action>) {
     let has_recovered = group.get_faulted_process(bounds).is_none_or(|process| {
         process.may_campaign && process.synced_length == process.log.get_length()
     });
-    match bounds.disk_faults.get(group.disk_fault_count).filter(|_| has_recovered) {
+    // The same disk may change again at any time, which matters only for a watermark.
+    let last_fault = bounds.disk_faults[..group.disk_fault_count].last();
+    let is_allowed =
+        |fault: &&DiskFault| has_recovered || bounds.is_supervised && last_fault == Some(fault);
+    match bounds.disk_faults.get(group.disk_fault_count).filter(is_allowed) {
         None => {}
         Some(DiskFault::Replacement) => actions.push(Action::Replace),
         Some(&DiskFault::Rollback { process }) => {

@@ -62,7 +62,7 @@ pub enum Action {
         process: usize,
         kept_length: u8,
     },
-    /// Restarts all processes, and loses all unsynced entries.
+    /// Restarts all processes, and loses all unsynced entries and all watermarks.
     LosePower,
     RollBack {
         process: usize,
@@ -136,6 +136,10 @@ impl Group {
 
     /// Returns `None` if `action` is refused.
     pub fn apply_action(mut self, action: Action, bounds: &Bounds) -> Option<Self> {
+        let is_late = bounds.weakening == Some(Weakening::WatermarkAfterReply);
+        if is_late && !matches!(action, Action::RollBack { .. }) {
+            self.record_watermarks(bounds);
+        }
         match action {
             Action::Campaign { process, term } => {
                 let candidate = &mut self.processes[process];
@@ -152,7 +156,13 @@ impl Group {
                 self.elected_terms |= 1 << leader.term;
             }
             Action::Propose { process } => self.processes[process].append_entry(),
-            Action::Commit { process, length } => self.commit_entries(process, length),
+            Action::Commit { process, length } => {
+                self.commit_entries(process, length);
+                let leader = &mut self.processes[process];
+                let id =
+                    leader.log.get_prefix(length).get_last_id().filter(|_| bounds.is_supervised);
+                leader.unsynced_commit = leader.unsynced_commit.max(id);
+            }
             Action::Send(message, delivery) => self.send_message(message, delivery, bounds)?,
             Action::Deliver { slot, delivery } => {
                 let message = self.delayed.remove(slot);
@@ -168,6 +178,7 @@ impl Group {
                 self.restart_count += 1;
                 for process in 0..self.processes.len() {
                     let Process { log, synced_length, .. } = self.processes[process];
+                    self.processes[process].watermark = None;
                     self.restart_process(process, log.get_prefix(synced_length), bounds);
                 }
             }
@@ -176,7 +187,8 @@ impl Group {
                 self.overwritten_log = Log::default();
                 let restored = &mut self.processes[process];
                 if !keeps_fences {
-                    *restored = Process::new(restored.index, restored.get_incarnation());
+                    let empty = Process::new(restored.index, restored.get_incarnation());
+                    *restored = Process { watermark: restored.watermark, ..empty };
                 }
                 (restored.term, restored.voted_for) = (term, None);
                 self.restart_process(process, log, bounds);
@@ -188,8 +200,19 @@ impl Group {
             }
         }
         self.processes.iter_mut().for_each(Process::observe_log);
+        if !is_late {
+            self.record_watermarks(bounds);
+        }
         self.delayed.sort_unstable();
         Some(self)
+    }
+
+    pub fn record_watermarks(&mut self, bounds: &Bounds) {
+        if bounds.is_supervised {
+            self.processes
+                .iter_mut()
+                .for_each(|process| process.record_watermark(bounds.weakening));
+        }
     }
 
     fn commit_entries(&mut self, process: usize, length: u8) {
@@ -211,6 +234,7 @@ impl Group {
 
     fn restart_process(&mut self, process: usize, log: Log, bounds: &Bounds) {
         self.processes[process].restart(log);
+        self.processes[process].resume(bounds.weakening);
         if bounds.weakening == Some(Weakening::NoGate) {
             self.processes[process].bypass_gate();
         }
@@ -330,7 +354,7 @@ fn receive_report(
                 process.gate.receive_report(other, nonce, report);
             }
         }
-        Some(Weakening::NoGate | Weakening::NoFence) | None => {}
+        _ => {}
     }
     if nonce == CURRENT_NONCE {
         for index in list_peers(process.index).map(usize::from) {

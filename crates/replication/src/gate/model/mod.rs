@@ -14,6 +14,7 @@ use process::Role;
 const ONE_LEADER: &str = "a term has at most one leader";
 const COMMITS_PRESERVED: &str = "a committed entry is never lost or overwritten";
 const RECOVERY: &str = "the replica of the last disk fault is elected and commits";
+const RESUMPTION: &str = "a synced replica that has caught up needs no peer after a crash";
 const FLOOR_LOWERED: &str = "a later round lowers a log floor";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +34,13 @@ enum Weakening {
     NoNonce,
     NoFence,
     NoReportedIncarnations,
+    NoWatermarkTerm,
+    NoWatermarkLog,
+    NoWatermarkCommit,
+    NoWatermarkIncarnations,
+    WatermarkAfterReply,
+    WatermarkBeforeCatchUp,
+    WatermarkKeptBehindGate,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +53,8 @@ struct Bounds {
     max_restart_count: u8,
     /// In order. The initial state is symmetric, so fixing the replicas loses no behaviour.
     disk_faults: &'static [DiskFault],
+    /// Whether a supervisor keeps each process's watermark through crashes and rollbacks.
+    is_supervised: bool,
     weakening: Option<Weakening>,
 }
 
@@ -54,6 +64,7 @@ const ROLLBACK: Bounds = Bounds {
     max_delayed_count: 0,
     max_restart_count: 0,
     disk_faults: &[DiskFault::Rollback { process: 0 }],
+    is_supervised: false,
     weakening: None,
 };
 const TWO_ROLLBACKS: Bounds = Bounds {
@@ -71,7 +82,9 @@ impl Model for Bounds {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Group> {
-        vec![Group::new()]
+        let mut group = Group::new();
+        group.record_watermarks(self);
+        vec![group]
     }
 
     fn actions(&self, group: &Group, actions: &mut Vec<Action>) {
@@ -91,8 +104,23 @@ impl Model for Bounds {
         if self.max_restart_count > 0 {
             properties.push(Property::sometimes(FLOOR_LOWERED, can_lower_floor));
         }
+        if self.is_supervised && self.weakening.is_none() {
+            properties.push(Property::always(RESUMPTION, resumes_after_crash));
+        }
         properties
     }
+}
+
+fn resumes_after_crash(_: &Bounds, group: &Group) -> bool {
+    let is_ready = |process: &&process::Process| {
+        process.may_campaign && process.synced_length == process.log.get_length()
+    };
+    group.processes.iter().filter(is_ready).cloned().all(|mut process| {
+        process.restart(process.log);
+        process.resume(None);
+        process.observe_log();
+        process.may_campaign
+    })
 }
 
 /// The fault ended any earlier leadership of the process, so this election and commit followed it.
@@ -183,6 +211,40 @@ fn a_forgotten_fence_is_safe_only_with_reported_incarnations() {
 }
 
 #[test]
+fn skipping_the_gate_is_safe_only_with_the_term_and_log_recorded_before_each_reply() {
+    let bounds = Bounds { max_log_length: 2, is_supervised: true, ..ROLLBACK };
+    assert_safe(bounds, 1);
+    for weakening in
+        [Weakening::NoWatermarkTerm, Weakening::NoWatermarkLog, Weakening::WatermarkAfterReply]
+    {
+        assert_unsafe(bounds, weakening);
+    }
+}
+
+#[test]
+fn skipping_the_gate_is_safe_only_with_the_fences_recorded() {
+    let bounds = Bounds { is_supervised: true, ..REPLACEMENT_THEN_ROLLBACK };
+    assert_safe(bounds, 1);
+    assert_unsafe(bounds, Weakening::NoWatermarkIncarnations);
+}
+
+#[test]
+fn skipping_the_gate_is_safe_only_after_catching_up_and_with_commits_recorded() {
+    let bounds = Bounds { max_restart_count: 1, is_supervised: true, ..ROLLBACK };
+    assert_safe(bounds, 1);
+    assert_unsafe(bounds, Weakening::WatermarkBeforeCatchUp);
+    assert_unsafe(bounds, Weakening::NoWatermarkCommit);
+}
+
+#[test]
+fn a_disk_that_is_put_back_is_safe_only_if_the_gate_erased_the_watermark() {
+    let disk_faults = &[DiskFault::Rollback { process: 0 }; 2];
+    let bounds = Bounds { max_log_length: 2, disk_faults, is_supervised: true, ..ROLLBACK };
+    assert_safe(bounds, 1);
+    assert_unsafe(bounds, Weakening::WatermarkKeptBehindGate);
+}
+
+#[test]
 #[ignore = "needs about 10 minutes on 6 cores, and gigabytes of memory"]
 fn larger_bounds_are_safe() {
     for bounds in [
@@ -199,5 +261,22 @@ fn larger_bounds_are_safe() {
         Bounds { max_log_length: 2, ..REPLACEMENT_THEN_ROLLBACK },
     ] {
         assert_safe(bounds, 6);
+    }
+}
+
+#[test]
+#[ignore = "needs minutes on 4 cores"]
+fn larger_supervised_bounds_are_safe() {
+    for bounds in [
+        Bounds { max_delayed_count: 1, ..ROLLBACK },
+        Bounds { max_log_length: 2, ..TWO_ROLLBACKS },
+        Bounds { max_term: 3, max_log_length: 2, ..ROLLBACK },
+        Bounds { max_term: 1, max_restart_count: 2, ..ROLLBACK },
+        Bounds { max_term: 1, max_restart_count: 1, ..REPLACEMENT },
+        Bounds { max_restart_count: 1, ..REPLACEMENT },
+        Bounds { max_restart_count: 2, ..ROLLBACK },
+        Bounds { max_log_length: 2, max_restart_count: 1, ..ROLLBACK },
+    ] {
+        assert_safe(Bounds { is_supervised: true, ..bounds }, 4);
     }
 }

@@ -1,5 +1,6 @@
 //! One replica process of the model: minimal Raft behind the real [`Gate`].
 
+use super::Weakening;
 use crate::gate::{Gate, Report};
 use crate::types::{LogId, PerReplica, list_peers};
 
@@ -63,6 +64,10 @@ pub struct Process {
     pub role: Role,
     pub gate: Gate,
     pub may_campaign: bool,
+    /// In the supervisor's memory.
+    pub watermark: Option<Report>,
+    /// What a supervised process has committed as a leader, until it has synced that too.
+    pub unsynced_commit: Option<LogId>,
 }
 
 impl Process {
@@ -80,6 +85,8 @@ impl Process {
             role: Role::Follower,
             gate: Gate::new(index, CURRENT_NONCE),
             may_campaign: false,
+            watermark: None,
+            unsynced_commit: None,
         }
     }
 
@@ -104,7 +111,51 @@ impl Process {
     pub fn restart(&mut self, log: Log) {
         (self.log, self.synced_length) = (log, log.get_length());
         (self.role, self.may_campaign) = (Role::Follower, false);
+        self.unsynced_commit = None;
         self.gate = Gate::new(self.index, CURRENT_NONCE);
+    }
+
+    pub fn report_synced_state(&self) -> Report {
+        let last_log_id = self.log.get_prefix(self.synced_length).get_last_id();
+        Report {
+            term: self.term.into(),
+            last_log_id,
+            incarnations: self.incarnations.map(u64::from),
+        }
+    }
+
+    /// Mirrors `Watermark`. A step's replies take effect only in later steps, so a
+    /// record at its end precedes them.
+    pub fn record_watermark(&mut self, weakening: Option<Weakening>) {
+        let is_synced = self.synced_length == self.log.get_length();
+        let is_recording = match weakening {
+            Some(Weakening::WatermarkBeforeCatchUp) => self.has_passed_gate(),
+            _ => self.may_campaign && (is_synced || self.watermark.is_some()),
+        };
+        let synced = self.report_synced_state();
+        self.unsynced_commit.take_if(|id| {
+            Some(*id) <= synced.last_log_id || weakening == Some(Weakening::NoWatermarkCommit)
+        });
+        if is_recording {
+            self.watermark =
+                Some(Report { last_log_id: self.unsynced_commit.or(synced.last_log_id), ..synced });
+        }
+    }
+
+    /// Mirrors `ReplicaContext::start`, after `restart`.
+    pub fn resume(&mut self, weakening: Option<Weakening>) {
+        let Some(mut watermark) = self.watermark else { return };
+        match weakening {
+            Some(Weakening::NoWatermarkTerm) => watermark.term = 0,
+            Some(Weakening::NoWatermarkLog) => watermark.last_log_id = None,
+            Some(Weakening::NoWatermarkIncarnations) => watermark.incarnations = [0; 3],
+            _ => {}
+        }
+        if self.gate.resume(watermark, self.report_synced_state()) {
+            self.store_term_floor();
+        } else if weakening != Some(Weakening::WatermarkKeptBehindGate) {
+            self.watermark = None;
+        }
     }
 
     pub fn start_round(&mut self) {

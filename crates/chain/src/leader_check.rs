@@ -1,0 +1,105 @@
+//! Tests whether this replica reaches everything that a sequencer needs.
+
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::GetChain;
+use buttonwood_messages::checker::CheckerService;
+use buttonwood_node::{AggregatorCallError, PoolProbe};
+use buttonwood_protocol::{Height, NodeId};
+use buttonwood_replication::{LeaderCheck, LeaderNeed, MAX_LEADER_CHECK_TIME};
+use buttonwood_runtime::BoxFuture;
+use buttonwood_transport::RpcClient;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::ChainHandle;
+
+/// A sequencer cannot tell a lost gateway or relayer from an idle one, so it probes them this often.
+const PROBE_INTERVAL: Duration = Duration::from_secs(4);
+
+pub struct SequencerCheck {
+    handle: ChainHandle,
+    gateways: PoolProbe,
+    relayers: PoolProbe,
+    /// As of the last call of `has_symptom`.
+    certified_height: Mutex<Option<Height>>,
+    probed_at: Mutex<Instant>,
+}
+
+impl SequencerCheck {
+    pub fn new(handle: ChainHandle) -> Self {
+        let endpoint = &handle.chain.context.endpoint;
+        Self {
+            gateways: PoolProbe::new(endpoint, |node| matches!(node, NodeId::Gateway(_))),
+            relayers: PoolProbe::new(endpoint, |node| matches!(node, NodeId::Relayer(_))),
+            handle,
+            certified_height: Mutex::default(),
+            probed_at: Mutex::new(Instant::now()),
+        }
+    }
+
+    async fn reaches_aggregator_leader(&self) -> bool {
+        let chain = &self.handle.chain;
+        let call = chain.context.aggregator.call(GetChain { chain: chain.id });
+        matches!(
+            timeout(MAX_LEADER_CHECK_TIME, call).await,
+            Ok(Ok(_) | Err(AggregatorCallError::Refused(_)))
+        )
+    }
+
+    async fn reaches_enough_checkers(&self) -> bool {
+        let context = &self.handle.chain.context;
+        let registry = context.registry.get();
+        let threshold = usize::from(registry.get_attestation_threshold());
+        let nodes =
+            Vec::from_iter(registry.iterate_active_checkers().map(|(id, _)| NodeId::Checker(id.0)));
+        let attempts = FuturesUnordered::from_iter(nodes.into_iter().map(|node| async move {
+            RpcClient::<CheckerService>::new(&context.endpoint, node).connect().await.ok()
+        }));
+        let count = attempts.filter_map(std::future::ready).take(threshold).count();
+        timeout(MAX_LEADER_CHECK_TIME, count).await == Ok(threshold)
+    }
+
+    async fn probe_pools(&self) -> (bool, bool) {
+        *self.probed_at.lock() = Instant::now();
+        tokio::join!(
+            self.gateways.reaches_any(MAX_LEADER_CHECK_TIME),
+            self.relayers.reaches_any(MAX_LEADER_CHECK_TIME)
+        )
+    }
+}
+
+impl LeaderCheck for SequencerCheck {
+    fn has_symptom(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async {
+            let status = self.handle.get_status().await;
+            let previous_height = self.certified_height.lock().replace(status.certified_height);
+            let awaits_hub =
+                !status.is_sequencer || status.committed_height > status.certified_height;
+            if awaits_hub && !status.is_refused && previous_height == Some(status.certified_height)
+            {
+                return true;
+            }
+            let is_probe_due = self.probed_at.lock().elapsed() >= PROBE_INTERVAL;
+            is_probe_due && Box::pin(self.probe_pools()).await != (true, true)
+        })
+    }
+
+    fn list_missing_needs(&self) -> BoxFuture<'_, Vec<LeaderNeed>> {
+        Box::pin(async {
+            let (has_aggregator, has_checkers, (has_gateway, has_relayer)) = tokio::join!(
+                self.reaches_aggregator_leader(),
+                self.reaches_enough_checkers(),
+                self.probe_pools()
+            );
+            LeaderNeed::list_missing([
+                (LeaderNeed::Aggregator, has_aggregator),
+                (LeaderNeed::Checkers, has_checkers),
+                (LeaderNeed::Gateways, has_gateway),
+                (LeaderNeed::Relayers, has_relayer),
+            ])
+        })
+    }
+}

@@ -1,0 +1,216 @@
+//! Makes a leader that cannot do its job hand over to a peer that can.
+//!
+//! A leader hands over only to a peer that lacks less, by the same test, and only if it still fails
+//! that test afterwards. So neither a failure that all replicas share nor its end moves a leader.
+
+use std::sync::Weak;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_runtime::BoxFuture;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Role;
+use crate::context::ReplicaContext;
+use crate::leader_placement::hand_over;
+use crate::log::SYNC_STALL_TIME;
+use crate::messages::{ControlRequest, Refusal, Response};
+use crate::raft_types::Raft;
+use crate::types::{LogId, list_peers};
+
+/// The time within which [`LeaderCheck::list_missing_needs`] returns.
+pub const MAX_LEADER_CHECK_TIME: Duration = Duration::from_secs(1);
+/// Covers a peer's check, and the wait for it to apply the leader's entries.
+pub(crate) const FITNESS_CALL_TIMEOUT: Duration = Duration::from_millis(1500);
+const SYMPTOM_INTERVAL: Duration = Duration::from_secs(1);
+/// A leader that has applied none of its committed entries for this long is waiting for its disk.
+const APPLY_STALL_TIME: Duration = Duration::from_secs(2);
+/// A peer's disk is better than a stalled one if its syncs are this many times shorter.
+const MIN_SYNC_SPEEDUP: u32 = 4;
+/// The pause after an attempt to hand over doubles from the minimum to the maximum, until there has
+/// been no attempt for `BACKOFF_RESET_TIME`.
+const MIN_ATTEMPT_PAUSE: Duration = Duration::from_millis(250);
+const MAX_ATTEMPT_PAUSE: Duration = Duration::from_secs(4);
+const BACKOFF_RESET_TIME: Duration = Duration::from_secs(15);
+
+/// What a leader needs besides its quorum and its key, the least important first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum LeaderNeed {
+    Gateways,
+    Relayers,
+    Checkers,
+    Aggregator,
+    Chains,
+}
+
+impl LeaderNeed {
+    /// Takes each need with whether it is met.
+    pub fn list_missing(results: impl IntoIterator<Item = (Self, bool)>) -> Vec<Self> {
+        results.into_iter().filter_map(|(need, is_met)| (!is_met).then_some(need)).collect()
+    }
+}
+
+/// A role's test of whether this replica can do a leader's job.
+pub trait LeaderCheck: Send + Sync {
+    /// Called on the leader every second, so it is cheap. `true` starts the full test.
+    fn has_symptom(&self) -> BoxFuture<'_, bool>;
+    /// The full test, on a leader or a follower.
+    fn list_missing_needs(&self) -> BoxFuture<'_, Vec<LeaderNeed>>;
+}
+
+/// What a successor must do better.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Impairment {
+    StalledSync {
+        age_ms: u64,
+    },
+    StalledApply {
+        committed_id: LogId,
+    },
+    /// The most important first, so that the lesser list is the lesser impairment.
+    MissingNeeds(Vec<LeaderNeed>),
+}
+
+pub(crate) async fn list_missing_needs(context: &ReplicaContext) -> Vec<LeaderNeed> {
+    let Some(check) = context.leader_check.get().and_then(Weak::upgrade) else { return Vec::new() };
+    let mut needs = check.list_missing_needs().await;
+    needs.sort_unstable_by(|left, right| right.cmp(left));
+    needs
+}
+
+/// Answers [`ControlRequest::CompareFitness`].
+pub(crate) async fn compare_fitness(
+    context: &ReplicaContext,
+    impairment: Impairment,
+) -> Result<Response, Refusal> {
+    let (raft, log) = (context.get_raft()?, &context.peers.log);
+    let is_fitter = match impairment {
+        Impairment::StalledSync { age_ms } => {
+            log.estimate_sync_duration() * MIN_SYNC_SPEEDUP < Duration::from_millis(age_ms)
+        }
+        Impairment::StalledApply { committed_id } => {
+            let wait = raft.wait(Some(MAX_LEADER_CHECK_TIME));
+            wait.applied_index_at_least(Some(committed_id.index), "fitness").await.is_ok()
+        }
+        Impairment::MissingNeeds(needs) => {
+            list_missing_needs(context).await < needs && log.get_sync_age() < SYNC_STALL_TIME
+        }
+    };
+    Ok(Response::IsFitter(is_fitter && matches!(*context.role.borrow(), Role::Follower { .. })))
+}
+
+/// Runs forever.
+pub(crate) async fn hand_over_when_impaired(context: &ReplicaContext, raft: &Raft) {
+    let mut role = context.role.subscribe();
+    let [mut sync_backoff, mut role_backoff] = [(); 2].map(|()| AttemptBackoff::default());
+    while role.wait_for(|role| matches!(role, Role::Leader { .. })).await.is_ok() {
+        let (successor, impairment) = tokio::select! {
+            biased;
+            _ = role.changed() => continue,
+            found = watch_syncs(context, &mut sync_backoff) => found,
+            found = Box::pin(watch_symptoms(context, raft, &mut role_backoff)) => found,
+        };
+        tracing::warn!(successor, ?impairment, "handing over to a fitter replica");
+        hand_over(context, successor).await;
+    }
+}
+
+/// It outlasts terms, so that replicas which pass the test but fail as leaders take turns slowly.
+#[derive(Default)]
+struct AttemptBackoff {
+    /// With the pause that follows it.
+    last_attempt: Option<(Instant, Duration)>,
+}
+
+impl AttemptBackoff {
+    async fn wait_for_attempt(&mut self) {
+        let mut next_pause = MIN_ATTEMPT_PAUSE;
+        if let Some((time, pause)) =
+            self.last_attempt.filter(|(time, _)| time.elapsed() < BACKOFF_RESET_TIME)
+        {
+            tokio::time::sleep_until(time + pause).await;
+            next_pause = MAX_ATTEMPT_PAUSE.min(2 * pause);
+        }
+        self.last_attempt = Some((Instant::now(), next_pause));
+    }
+}
+
+/// Returns a successor once the log's sync has stalled here but not there.
+async fn watch_syncs(context: &ReplicaContext, backoff: &mut AttemptBackoff) -> (u8, Impairment) {
+    let log = &context.peers.log;
+    let is_stalled = || log.get_sync_age() >= SYNC_STALL_TIME;
+    loop {
+        while !is_stalled() {
+            log.wait_for_stall().await;
+        }
+        backoff.wait_for_attempt().await;
+        let impairment = Impairment::StalledSync { age_ms: log.get_sync_age().as_millis() as u64 };
+        if let Some(successor) = find_fitter_peer(context, &impairment).await
+            && is_stalled()
+        {
+            return (successor, impairment);
+        }
+    }
+}
+
+/// Returns a successor once applying has stalled, or the role's test fails, here but not there.
+async fn watch_symptoms(
+    context: &ReplicaContext,
+    raft: &Raft,
+    backoff: &mut AttemptBackoff,
+) -> (u8, Impairment) {
+    let read_ids = || {
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        [metrics.last_applied, metrics.local_committed].map(|id| id.map(LogId::from))
+    };
+    let (mut progress_id, mut progressed_at) = (None, Instant::now());
+    loop {
+        sleep(SYMPTOM_INTERVAL).await;
+        let [applied_id, committed_id] = read_ids();
+        if applied_id != progress_id || applied_id >= committed_id {
+            (progress_id, progressed_at) = (applied_id, Instant::now());
+        }
+        if let Some(committed_id) =
+            committed_id.filter(|_| progressed_at.elapsed() >= APPLY_STALL_TIME)
+        {
+            backoff.wait_for_attempt().await;
+            let impairment = Impairment::StalledApply { committed_id };
+            if let Some(successor) = find_fitter_peer(context, &impairment).await
+                && read_ids()[0] == applied_id
+            {
+                return (successor, impairment);
+            }
+        } else if let Some(check) = context.leader_check.get().and_then(Weak::upgrade)
+            && timeout(MAX_LEADER_CHECK_TIME, check.has_symptom()).await.unwrap_or(true)
+        {
+            let needs = list_missing_needs(context).await;
+            if needs.is_empty() {
+                continue;
+            }
+            backoff.wait_for_attempt().await;
+            let impairment = Impairment::MissingNeeds(needs.clone());
+            if let Some(successor) = find_fitter_peer(context, &impairment).await
+                && list_missing_needs(context).await >= needs
+            {
+                return (successor, impairment);
+            }
+        }
+    }
+}
+
+/// Returns the first peer that reports that it is free of `impairment`.
+async fn find_fitter_peer(context: &ReplicaContext, impairment: &Impairment) -> Option<u8> {
+    let request = &ControlRequest::CompareFitness(impairment.clone());
+    let ask_peer = |peer| async move { (peer, context.peers.call_peer(peer, request).await) };
+    let mut responses =
+        FuturesUnordered::from_iter(list_peers(context.peers.own_index).map(ask_peer));
+    loop {
+        if let (peer, Ok(Response::IsFitter(true))) = responses.next().await? {
+            return Some(peer);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Failures of one machine that must cost no chain its deadline, with no operator action.
+
+use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
+use buttonwood_runtime::simulation::{Failure, SimulationSettings};
+use buttonwood_simulation::{Cluster, Configuration, Workload};
+use buttonwood_transport::testing::list_replicas;
+
+use crate::support::*;
+
+const GROUPS: [GroupId; 2] = [GroupId::Chain(SOURCE), GroupId::Aggregator];
+const DEADLINE_SECONDS: u32 = 10;
+/// Long enough for leadership to return to a preferred replica.
+const FAULT_SECONDS: u32 = 35;
+
+/// Replica 0 is the preferred leader of every group, and replicas flush often.
+fn start_cluster() -> Cluster {
+    let mut configuration = Configuration::new(1);
+    let chains = configuration.chains.iter_mut().map(|chain| &mut chain.replication);
+    for settings in chains.chain([&mut configuration.aggregator.replication]) {
+        (settings.flush_interval_bytes, settings.preferred_leader) = (1 << 10, Some(0));
+    }
+    let mut cluster = Cluster::start(configuration);
+    for group in cluster.list_groups() {
+        let preferred = Some(NodeId::Replica { group, index: 0 });
+        cluster.wait_until("the preferred replica leads", |cluster| {
+            cluster.find_leader(group) == preferred
+        });
+    }
+    cluster.simulation.run_for(2 * SECOND);
+    cluster
+}
+
+/// Runs for `FAULT_SECONDS`, and requires that every chain is certified within each deadline.
+#[track_caller]
+fn assert_deadlines_met(cluster: &mut Cluster, description: &str) {
+    let chains: [ChainId; 2] = [SOURCE, DESTINATION];
+    let started_at = cluster.simulation.get_elapsed();
+    let mut advances = chains.map(|_| (None, started_at));
+    while cluster.simulation.get_elapsed() < started_at + FAULT_SECONDS * SECOND {
+        for (chain, (last_height, advanced_at)) in chains.into_iter().zip(&mut advances) {
+            let height = read_certified_height(cluster, chain);
+            let now = cluster.simulation.get_elapsed();
+            assert!(
+                now - *advanced_at < DEADLINE_SECONDS * SECOND,
+                "{description}: chain {chain} is late"
+            );
+            if last_height.replace(height).is_some_and(|previous| previous < height) {
+                *advanced_at = now;
+            }
+        }
+        cluster.simulation.run_for(SECOND / 4);
+    }
+}
+
+#[test]
+fn a_replica_that_crashes_rejoins_without_its_dead_peer() {
+    for group in GROUPS {
+        for crashed_offset in [0, 1] {
+            let mut cluster = start_cluster();
+            let leader = cluster.wait_for_leader(group);
+            let mut replicas = list_replicas(group);
+            replicas.sort_by_key(|node| *node != leader);
+            let [crashed, dead] =
+                [crashed_offset, 2].map(|offset| cluster.get_machine(replicas[offset]));
+            cluster.simulation.fail_machine(dead, Failure::PowerLoss);
+            cluster.restart_machine(crashed);
+            assert_deadlines_met(&mut cluster, &format!("{}", replicas[crashed_offset]));
+            cluster.restart_machine(dead);
+            settle_and_check(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_stalls_hands_over_for_as_long_as_it_lasts() {
+    for group in GROUPS {
+        let mut cluster = start_cluster();
+        let (workload, leader) = (Workload::start(&cluster), cluster.wait_for_leader(group));
+        let (machine, stall_ms) =
+            (cluster.get_machine(leader), u64::from(FAULT_SECONDS + 2) * 1000);
+        cluster.simulation.set_sync_ms(machine, stall_ms..=stall_ms);
+        assert_deadlines_met(&mut cluster, &format!("{leader}"));
+        assert_ne!(cluster.wait_for_leader(group), leader);
+        cluster.simulation.set_sync_ms(machine, SimulationSettings::default().sync_ms);
+        // A flush that has begun would wait for each of its syncs.
+        cluster.restart_machine(machine);
+        workload.finish(&mut cluster);
+        settle_and_check(&mut cluster);
+    }
+}
+
+/// Cuts the leader of `group` off from the nodes that `is_cut` selects, in an idle network.
+fn cut_leader_off(group: GroupId, is_cut: fn(&NodeId) -> bool) {
+    let mut cluster = start_cluster();
+    let leader = cluster.wait_for_leader(group);
+    let mut nodes = cluster.list_servers();
+    // The simulated clients have gateway credentials too.
+    nodes.extend([0, 1].map(NodeId::Gateway));
+    nodes.retain(is_cut);
+    assert!(!nodes.is_empty());
+    let (inside, outside) = (cluster.list_machines(&[leader]), cluster.list_machines(&nodes));
+    cluster.simulation.block_links(&inside, &outside);
+    cluster.simulation.block_links(&outside, &inside);
+    assert_deadlines_met(&mut cluster, &format!("{leader} without {nodes:?}"));
+    assert_ne!(cluster.wait_for_leader(group), leader);
+    cluster.run_as_operator("withdrawing", |client| async move {
+        client.submit_operations(vec![sign_withdrawal(&client, 1, ClaimMode::Automatic)]).await;
+    });
+    cluster.simulation.heal_network();
+    assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 1);
+}
+
+#[test]
+fn a_sequencer_that_alone_cannot_reach_the_aggregator_hands_over() {
+    cut_leader_off(GroupId::Chain(SOURCE), |node| node.get_group() == Some(GroupId::Aggregator));
+}
+
+#[test]
+fn a_sequencer_that_alone_cannot_reach_the_checkers_hands_over() {
+    cut_leader_off(GroupId::Chain(SOURCE), |node| matches!(node, NodeId::Checker(_)));
+}
+
+#[test]
+fn a_sequencer_that_alone_cannot_reach_the_relayers_hands_over() {
+    cut_leader_off(GroupId::Chain(DESTINATION), |node| matches!(node, NodeId::Relayer(_)));
+}
+
+#[test]
+fn a_leader_that_alone_cannot_reach_the_gateways_hands_over() {
+    for group in GROUPS {
+        cut_leader_off(group, |node| matches!(node, NodeId::Gateway(_)));
+    }
+}
+
+#[test]
+fn an_aggregator_leader_that_alone_cannot_reach_the_chains_hands_over() {
+    cut_leader_off(GroupId::Aggregator, |node| node.get_chain().is_some());
+}
+
+#[test]
+fn a_failure_that_all_replicas_share_moves_no_leader_even_when_it_ends() {
+    for outage_ms in [5_000, 5_300, 5_600, 20_000] {
+        let mut cluster = start_cluster();
+        let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));
+        let role = read_status(&mut cluster, leader).role;
+        let aggregator = cluster.list_machines(&list_replicas(GroupId::Aggregator));
+        cluster.simulation.partition_machines(&aggregator);
+        cluster.simulation.run_for(outage_ms * SECOND / 1000);
+        cluster.simulation.heal_network();
+        cluster.simulation.run_for(10 * SECOND);
+        // It names the term.
+        assert_eq!(read_status(&mut cluster, leader).role, role, "after {outage_ms} ms");
+    }
+}
