@@ -109,7 +109,51 @@ lost disk. If a second disk fails before the first replica has caught up, the fl
 continues without those entries. That is outside the fault model, but the role is already `Follower`
 while the replica catches up, so only `last_log_index` shows an operator when the next disk may be replaced.
 
+## A crash is not a rollback
+
+With one host dead, one crash of an aggregator replica stopped every chain until the operator replaced the host.
+
+| Where to keep the evidence that a disk is current | Verdict |
+|---|---|
+| A file on the disk, or a clean-shutdown mark | It is rolled back with the disk |
+| A file in `/run` or `/dev/shm` | It outlives the supervisor, so an unsupervised run in between would leave it stale |
+| A message to the supervisor for each sync | A wake-up of one shared process for every entry of every replica |
+| **A `memfd` that the supervisor holds and the replica writes** | One `pwrite` a sync, and it ends with the supervisor |
+
+`watermark.rs` records the term, the last synced log id and the known incarnations before each sync's replies, once the replica has
+caught up. `Gate::resume` opens the gate for a disk that is at least there, with that term as its floor. Any other start erases the
+watermark.
+
+**The first design was unsafe, and the model check found it** in 13 steps. A follower acknowledges an entry, loses its disk, and gets
+the other follower's report before that one has the entry. The leader commits with both acknowledgements, without having synced the
+entry itself, and crashes. It resumed, because its disk was at its last *synced* id. It then reported the shorter log, which opened the
+follower's gate, and the two elected a leader without the entry. So the watermark also covers the last *committed* id, before that
+is applied or announced. Covering every entry that was sent would be safe too, but would gate a busy leader whenever it crashes with a
+write queued. With a dead peer a commit needs the leader's own sync, so this rule costs nothing where the feature matters.
+
+| Disk faults, all supervised | Terms | Entries | Restarts | States |
+|---|---|---|---|---|
+| Rollback | 2 | 2 | 0 | 207,163 |
+| Rollback | 2 | 1 | 1 | 1,039,749 |
+| Two rollbacks of one replica, at any time | 2 | 2 | 0 | 434,951 |
+| Replacement, then a peer's rollback | 2 | 1 | 0 | 600,422 |
+
+In every state of these, a replica that has caught up and synced its log also needs no peer after a crash.
+
+| Weakening | Counterexample |
+|---|---|
+| No term | A wiped voter campaigns in the term in which it voted |
+| No log id | A leader loses a committed entry, keeps its term, and is elected again |
+| No committed id | The one above |
+| No incarnations | A peer forgets the fence, and the old process and its replacement both win one term |
+| Recorded after the reply | A voter is rolled back in between, and votes twice |
+| Recorded before catching up | A wiped replica passes the gate, crashes, and so loses its log floor |
+| Not erased at the gate | The replica acknowledges while it catches up, and a disk from before that then matches the old watermark |
+
+A snapshot of a virtual machine that includes its memory restores the supervisor too. It also restores the running replica,
+which no gate can notice, so it was already outside the fault model.
+
 ## Cost
 
-With one replica dead, another that restarts waits for it or for its replacement, and the group has
+With one replica dead, another that restarts without a watermark waits for it or for its replacement, and the group has
 no quorum meanwhile. The status says which replica is awaited.
