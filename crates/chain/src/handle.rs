@@ -9,12 +9,13 @@ use buttonwood_messages::chain::{
 };
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_metrics::{Monitored, Scrape};
-use buttonwood_protocol::ChainId;
+use buttonwood_protocol::{ChainId, measure_encoding};
 use buttonwood_replication::Role;
 use buttonwood_runtime::BoxFuture;
 use buttonwood_transport::serve_rpc;
 use tokio::sync::watch;
 
+use crate::call_budget::CallBudget;
 use crate::health::check_sequencer_readiness;
 use crate::leadership::Phase;
 use crate::metrics::collect_metrics;
@@ -30,6 +31,7 @@ const ANSWER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_sub(Duration::from_mill
 pub struct ChainHandle {
     pub(crate) chain: Arc<Chain>,
     pub(crate) phase: watch::Receiver<Phase>,
+    pub(crate) call_budget: Arc<CallBudget>,
 }
 
 pub(crate) fn get_leader(role: &Role) -> Option<u8> {
@@ -83,6 +85,7 @@ impl ChainHandle {
         if let ChainRequest::GetReplicaStatus(_) = request {
             return Ok(ChainReply::GetReplicaStatus(self.get_status().await));
         }
+        let _charge = self.call_budget.charge_call(client, measure_encoding(&request))?;
         let mut phases = self.phase.clone();
         let recovered = phases.wait_for(|phase| !matches!(phase, Phase::Recovering));
         drop(tokio::time::timeout(RECOVERY_TIMEOUT, recovered).await);

@@ -10,8 +10,8 @@ use buttonwood_messages::checker::{
 use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{
-    Attestation, ChainId, CheckerId, CheckpointCache, HubAuthorization, NodeRecord, Registry,
-    RegistryVersion, SecretKey, Witness, WitnessError, verify_witness_cached,
+    Attestation, ChainId, CheckerId, CheckpointCache, HubAuthorization, HubMethod, NodeRecord,
+    Registry, RegistryVersion, SecretKey, Witness, WitnessError, verify_witness_cached,
 };
 use buttonwood_runtime::{BoxFuture, FairSemaphore, FairSemaphoreLimits};
 use buttonwood_transport::serve_rpc;
@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use crate::CheckerSettings;
 use crate::metrics::CheckerMetrics;
 
+const ESTIMATED_NS_PER_HASHED_BYTE: u64 = 1;
 const ESTIMATED_NS_PER_WITNESS_BYTE: u64 = 25;
 /// A witness up to this size has its own pool, so it never waits for a large one. Its estimated
 /// cost is low enough to run without a hand-off to a thread.
@@ -111,19 +112,25 @@ impl Checker {
         result
     }
 
-    /// A gateway cannot use the queue of a chain that has not signed a call.
+    /// A gateway cannot use the queue of a chain that has not signed this call.
     async fn handle_forwarded(
         self: Arc<Self>,
         (authorization, request): (HubAuthorization, CheckWitness),
     ) -> Result<Attestation, CheckError> {
         self.fetch_registry(request.minimum_registry_version).await?;
         let (registry, chain) = (self.context.registry.get(), authorization.chain);
+        let refuse_call = |cause| {
+            Err(CheckError::InvalidWitness { registry_version: registry.get_version(), cause })
+        };
         if authorization.find_signer(&registry).is_none() {
-            let cause = format!("the call is not signed by the key of chain {chain}");
-            return Err(CheckError::InvalidWitness {
-                registry_version: registry.get_version(),
-                cause,
-            });
+            return refuse_call(format!("the call is not signed by the key of chain {chain}"));
+        }
+        let witness = request.witness.clone();
+        let cost = Duration::from_nanos(witness.len() as u64 * ESTIMATED_NS_PER_HASHED_BYTE);
+        let compute_hash = move || HubMethod::CheckWitness.compute_request_hash(&witness);
+        let request_hash = self.context.get_host().run_computation(cost, compute_hash).await;
+        if request_hash != authorization.request_hash {
+            return refuse_call("request_hash is not that of a check of this witness".to_owned());
         }
         self.handle_request(chain, request).await
     }

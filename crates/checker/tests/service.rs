@@ -163,23 +163,23 @@ async fn refuses_an_invalid_witness_with_its_cause() {
 async fn forwarded_call_needs_a_signature_by_the_chain_of_the_witness() {
     let fixture = Fixture::start(GENESIS_CHECKER_SEED, Vec::new()).await;
     let (witness, header) = build_witness(1, 0);
-    let forward_call = async |chain, key_seed| {
+    let forward_call = async |chain, key_seed, method: HubMethod| {
         let (witness, nonce) = (encode(&witness), HubNonce { time_ms: 0, random: 0 });
-        let (hash, key) =
-            (HubMethod::CheckWitness.compute_request_hash(&witness), build_key(key_seed));
+        let (hash, key) = (method.compute_request_hash(&witness), build_key(key_seed));
         let authorization =
             HubAuthorization::sign(ChainId(chain), nonce, hash, fixture.network, &key);
         let request =
             CheckWitness { minimum_registry_version: RegistryVersion(0), witness: witness.into() };
         fixture.gateway.call(&(authorization, request), CALL_TIMEOUT).await.unwrap()
     };
-    let attestation = forward_call(0, CHAIN_SEED).await.unwrap();
+    let attestation = forward_call(0, CHAIN_SEED, HubMethod::CheckWitness).await.unwrap();
     assert!(fixture.is_signed(attestation, &header, GENESIS_CHECKER_SEED));
-    for (chain, key_seed, expected_cause) in [
-        (0, OPERATOR_SEED, "not signed by the key of chain 0"),
-        (1, CHAIN_SEED, "the caller is chain 1"),
+    for (chain, key_seed, method, expected_cause) in [
+        (0, CHAIN_SEED, HubMethod::GetChainView, "request_hash"),
+        (0, OPERATOR_SEED, HubMethod::CheckWitness, "not signed by the key of chain 0"),
+        (1, CHAIN_SEED, HubMethod::CheckWitness, "the caller is chain 1"),
     ] {
-        let result = forward_call(chain, key_seed).await;
+        let result = forward_call(chain, key_seed, method).await;
         let Err(CheckError::InvalidWitness { cause, .. }) = result else { panic!("{result:?}") };
         assert!(cause.contains(expected_cause), "cause={cause}");
     }

@@ -2,7 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use buttonwood_client::{Client, TransferQuery};
+use buttonwood_client::listings::PageRequest;
+use buttonwood_client::messages::chain::Balances;
+use buttonwood_client::messages::listing::MAX_PAGE_ITEMS;
+use buttonwood_client::{Client, ErrorCode, TransferQuery};
 use buttonwood_input::parse_token;
 use buttonwood_protocol::{Address, Amount, ChainId, Height, TransferId, encode};
 use clap::{Args, Subcommand};
@@ -94,7 +97,12 @@ async fn get_balances(
 ) -> Result<Value, Failure> {
     let registry = &client.get_registry();
     let token = token.map(|text| parse_token(&text, registry)).transpose()?;
-    let balances = client.get_balances(chain, addresses, token).await?;
+    let balances = match client.get_balances(chain, addresses, token).await {
+        Err(error) if error.code == ErrorCode::RequestTooLarge && token.is_none() => {
+            collect_balance_pages(client, chain, addresses).await?
+        }
+        result => result?,
+    };
     let rows = addresses.iter().zip(balances.wallets).flat_map(|(address, mut holdings)| {
         if holdings.is_empty() {
             holdings.extend(token.map(|token| (token, Amount::ZERO)));
@@ -104,6 +112,24 @@ async fn get_balances(
         })
     });
     Ok(json!({ "chain": chain.0, "height": balances.height.0, "balances": Vec::from_iter(rows) }))
+}
+
+/// For more balances than one reply holds. The height is that of the last page.
+async fn collect_balance_pages(
+    client: &Client,
+    chain: ChainId,
+    addresses: &[Address],
+) -> Result<Balances, Failure> {
+    let mut balances = Balances { height: Height(0), wallets: vec![Vec::new(); addresses.len()] };
+    for (address, holdings) in addresses.iter().zip(&mut balances.wallets) {
+        let mut next = Some(PageRequest { size: Some(MAX_PAGE_ITEMS as u32), token: None });
+        while let Some(request) = next {
+            let (page, height) = client.list_balances(chain, *address, &request).await?;
+            holdings.extend(page.items);
+            (next, balances.height) = (page.next, height);
+        }
+    }
+    Ok(balances)
 }
 
 async fn get_certificate(

@@ -10,11 +10,12 @@ pub use buttonwood_messages::listing::{
     EntryKind, EpochSummary, HistoryEntry, MAX_PAGE_ITEMS, Order, TokenHolding,
 };
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Address, ChainId, Height, TransferId};
+use buttonwood_protocol::{Address, Amount, ChainId, Height, TokenId, TransferId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
 use crate::failure::{Failure, accept_field, check_match};
+use crate::reads::parse_balance;
 
 /// How often a page is requested while it lacks an `UNAVAILABLE` chain. A gateway waits 3 s for a
 /// chain, so this covers an election, and a chain that stays down does not cost the whole deadline.
@@ -282,6 +283,28 @@ impl Client {
                 server.stub.get_balance_tree(request).await?.into_owned();
             let height = Height(accept_field(require_field("height", height))?);
             Ok((parse_page(page, &entries, TryInto::try_into, &next_page_token, &[])?, height))
+        });
+        call.await
+    }
+
+    /// Returns a page of the wallet's nonzero balances in token order, and the height at which it held.
+    pub async fn list_balances(
+        &self,
+        chain: ChainId,
+        wallet: Address,
+        page: &PageRequest,
+    ) -> Result<(Page<(TokenId, Amount)>, Height), ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::ListBalancesRequest {
+                chain: Some(chain.0),
+                wallet: wallet.to_string(),
+                page_size: page.size,
+                page_token: page.get_token(),
+            };
+            let proto::ListBalancesResponse { balances, next_page_token, height } =
+                server.stub.list_balances(request).await?.into_owned();
+            let height = Height(accept_field(require_field("height", height))?);
+            Ok((parse_page(page, &balances, parse_balance, &next_page_token, &[])?, height))
         });
         call.await
     }

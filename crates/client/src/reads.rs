@@ -17,10 +17,11 @@ use crate::server::Server;
 /// The largest encoded chain genesis that the client accepts.
 const MAX_GENESIS_BYTES: usize = 1 << 30;
 
+pub(crate) fn parse_balance(balance: &proto::TokenBalance) -> Result<(TokenId, Amount), ApiError> {
+    Ok((parse_text("token", &balance.token)?, parse_amount("amount", &balance.amount)?))
+}
+
 fn parse_balances(response: proto::GetBalancesResponse) -> Result<Balances, ApiError> {
-    let parse_balance = |balance: &proto::TokenBalance| -> Result<_, ApiError> {
-        Ok((parse_text("token", &balance.token)?, parse_amount("amount", &balance.amount)?))
-    };
     let wallets = response.wallets.iter();
     let wallets = wallets.map(|wallet| wallet.balances.iter().map(parse_balance).collect());
     Ok(Balances {

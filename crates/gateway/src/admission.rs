@@ -12,8 +12,13 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::ChainId;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::GatewaySettings;
+
+/// The reads of one client that are at one chain at a time. All clients' calls share a connection and
+/// a thread there, so a client's further reads wait here.
+const MAX_FORWARDED_READS: usize = 512;
 
 #[derive(Clone)]
 pub(crate) struct Admission(Arc<Shared>);
@@ -31,6 +36,8 @@ struct Usage {
     by_client: Counts<ClientId>,
     by_chain: Counts<ChainId>,
     by_pair: Counts<(ClientId, ChainId)>,
+    /// Holds only keys of `by_pair`.
+    read_windows: BTreeMap<(ClientId, ChainId), Arc<Semaphore>>,
 }
 
 /// Holds only nonzero counts.
@@ -123,13 +130,26 @@ impl Admission {
     }
 }
 
+impl Permit {
+    pub async fn wait_for_read_window(&self) -> OwnedSemaphorePermit {
+        let create_window = || Arc::new(Semaphore::new(MAX_FORWARDED_READS));
+        let (usage, pair) = (&self.admission.0.usage, (self.client, self.chain));
+        let window = usage.lock().read_windows.entry(pair).or_insert_with(create_window).clone();
+        window.acquire_owned().await.expect("the semaphore is never closed")
+    }
+}
+
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut usage = self.admission.0.usage.lock();
         usage.total -= self.item_count;
         usage.by_client.subtract(self.client, self.item_count);
         usage.by_chain.subtract(self.chain, self.item_count);
-        usage.by_pair.subtract((self.client, self.chain), self.item_count);
+        let pair = (self.client, self.chain);
+        usage.by_pair.subtract(pair, self.item_count);
+        if usage.by_pair.get(pair) == 0 {
+            usage.read_windows.remove(&pair);
+        }
     }
 }
 

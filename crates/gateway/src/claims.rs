@@ -13,6 +13,10 @@ use buttonwood_protocol::{ClaimBundle, Position};
 
 use crate::gateway::{CallResult, Gateway, refuse_reply};
 
+/// Beyond this size, a proof counts by its bytes if that is more than by its exits.
+const SMALL_PROOF_BYTES: usize = 4 << 10;
+const PROOF_BYTES_PER_ITEM: usize = 128;
+
 fn parse_bundle(request: &proto::ClaimRequest) -> Result<ClaimBundle, ApiError> {
     check_length("proof", request.proof.len(), MAX_CLAIM_PROOF_BYTES)?;
     let bundle: ClaimBundle = decode_field("proof", &request.proof)?;
@@ -57,7 +61,9 @@ impl Gateway {
     ) -> CallResult<proto::ClaimResponse> {
         let bundle = parse_bundle(&request)?;
         let (chain, exit_count) = (bundle.destination, bundle.exits.len());
-        let permit = self.admission.try_acquire(client, chain, exit_count)?;
+        let extra_bytes = request.proof.len().saturating_sub(SMALL_PROOF_BYTES);
+        let item_count = exit_count.max(extra_bytes / PROOF_BYTES_PER_ITEM);
+        let permit = self.admission.try_acquire(client, chain, item_count)?;
         let results = self.call_admitted(&permit, None, SubmitClaim { bundle }).await?;
         if results.len() != exit_count {
             return Err(refuse_reply(chain));

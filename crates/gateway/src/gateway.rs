@@ -1,10 +1,11 @@
 //! The state that all calls share, and the path of every call to a chain.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use buttonwood_api::proto;
 use buttonwood_messages::aggregator::NetworkStatus;
-use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, ClientRequest};
+use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ChainRequest, ClientId, ClientRequest};
 use buttonwood_messages::health::DeliverySurvey;
 use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_metrics::LabeledCounter;
@@ -23,6 +24,9 @@ use crate::{Backend, GatewaySettings};
 
 /// The items that a read counts as if its reply can have megabytes.
 pub(crate) const BULK_READ_ITEMS: usize = 8_192;
+
+/// Longer than a forwarded call takes, so only a read that has waited to be forwarded reaches it.
+const READ_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::from_millis(1_500));
 
 /// Errors take their wire form early, because only the caller of a chain knows whose sequencer a
 /// `NOT_SEQUENCER` error means.
@@ -68,7 +72,7 @@ impl Gateway {
         }
     }
 
-    /// Admits `call` as `item_count` items and sends it to the sequencer of `chain`.
+    /// Admits the read `call` as `item_count` items and sends it to the sequencer of `chain`.
     pub async fn call_chain<C: Call<ChainRequest, ChainReply>>(
         &self,
         client: ClientId,
@@ -77,7 +81,15 @@ impl Gateway {
         call: C,
     ) -> CallResult<C::Output> {
         let permit = self.admission.try_acquire(client, chain, item_count)?;
-        self.call_admitted(&permit, None, call).await
+        let reply = tokio::time::timeout(READ_TIMEOUT, async {
+            let _window = permit.wait_for_read_window().await;
+            self.call_admitted(&permit, None, call).await
+        });
+        reply.await.map_err(|_| {
+            let message =
+                format!("chain {chain} did not answer this client's earlier reads in time");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?
     }
 
     pub async fn call_admitted<C: Call<ChainRequest, ChainReply>>(

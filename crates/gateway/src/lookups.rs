@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use buttonwood_api::field::{parse_address, parse_chain, parse_text};
 use buttonwood_api::listing::{format_page_token, parse_page_size, parse_page_token};
 use buttonwood_api::proto;
-use buttonwood_messages::chain::{ClientId, GetBalances};
+use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::listing::{
-    CursorPage, EntryKind, GetAction, ListExitDestinations, ListHistory, ListSenders, Order,
+    CursorPage, EntryKind, GetAction, ListBalances, ListExitDestinations, ListHistory, ListSenders,
+    Order,
 };
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{Action, Address, ChainId, ClaimMode, Height, Output, TokenId};
@@ -135,14 +136,8 @@ impl Gateway {
         wallet: Address,
     ) -> CallResult<bool> {
         // The genesis gives a wallet a balance without a history.
-        let call = GetBalances { wallets: vec![wallet], token: None };
-        if self
-            .call_chain(client, chain, 1, call)
-            .await?
-            .wallets
-            .iter()
-            .any(|held| !held.is_empty())
-        {
+        let call = ListBalances { wallet, after: None, max_count: 1 };
+        if !self.call_chain(client, chain, 1, call).await?.balances.items.is_empty() {
             return Ok(true);
         }
         let mut after = None;

@@ -4,11 +4,13 @@ use buttonwood_api::field::{
     check_length, encode_field, parse_address, parse_chain, parse_height, parse_max_count,
     parse_optional_height, parse_text, refuse_field,
 };
+use buttonwood_api::listing::{format_page_token, parse_page_size, parse_page_token};
 use buttonwood_api::proto;
 use buttonwood_messages::chain::{
     ClientId, GetBalances, GetCertificate, GetGenesisChunk, GetReplicaStatus, MAX_BATCH_WALLETS,
     ReadEpochs,
 };
+use buttonwood_messages::listing::ListBalances;
 use buttonwood_protocol::{Amount, REPLICA_COUNT, TokenId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -50,6 +52,25 @@ impl Gateway {
         Ok(proto::GetBalancesResponse {
             height: Some(balances.height.0),
             wallets: wallets.collect(),
+        })
+    }
+
+    pub async fn list_balances(
+        &self,
+        client: ClientId,
+        request: proto::ListBalancesRequest,
+    ) -> CallResult<proto::ListBalancesResponse> {
+        let chain = parse_chain("chain", request.chain)?;
+        let call = ListBalances {
+            wallet: parse_address("wallet", &request.wallet)?,
+            after: parse_page_token(&request.page_token)?,
+            max_count: parse_page_size(request.page_size)?,
+        };
+        let page = self.call_chain(client, chain, call.max_count as usize, call).await?;
+        Ok(proto::ListBalancesResponse {
+            balances: page.balances.items.iter().map(describe_balance).collect(),
+            next_page_token: format_page_token(page.balances.next),
+            height: Some(page.height.0),
         })
     }
 

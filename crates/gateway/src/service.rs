@@ -106,6 +106,7 @@ impl proto::Buttonwood for ApiService {
         get_transfer_status(GetTransferStatusRequest) -> GetTransferStatusResponse
             = get_transfer_status;
         get_balances(GetBalancesRequest) -> GetBalancesResponse = get_balances;
+        list_balances(ListBalancesRequest) -> ListBalancesResponse = list_balances;
         get_certificate(GetCertificateRequest) -> GetCertificateResponse = get_certificate;
         get_witness(GetWitnessRequest) -> GetWitnessResponse = get_witness;
         read_epochs(ReadEpochsRequest) -> ReadEpochsResponse = read_epochs;

@@ -17,9 +17,9 @@ use bytes::Bytes;
 use crate::call::define_calls;
 use crate::health::{DeliveryReport, GetDeliveryReport};
 use crate::listing::{
-    BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, FilterUnclaimed, GetAction,
-    GetBalanceTree, GetPolicyHolds, HistoryPage, ListCertificates, ListExitDestinations,
-    ListExitPositions, ListHistory, ListSenders, ReadExits,
+    BalancePage, BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, FilterUnclaimed,
+    GetAction, GetBalanceTree, GetPolicyHolds, HistoryPage, ListBalances, ListCertificates,
+    ListExitDestinations, ListExitPositions, ListHistory, ListSenders, ReadExits,
 };
 use crate::{ApiError, ErrorCode};
 
@@ -83,6 +83,7 @@ define_calls! {
     GetDeliveryReport -> DeliveryReport,
     GetAction -> Option<Action>,
     ListExitDestinations -> Vec<ChainId>,
+    ListBalances -> BalancePage,
 }
 
 /// Answered with one result for each operation, when all have one.

@@ -166,6 +166,21 @@ pub struct GetBalanceTree {
     pub max_count: u32,
 }
 
+/// Asks for one wallet's nonzero balances, in token order.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ListBalances {
+    pub wallet: Address,
+    pub after: Option<TokenId>,
+    pub max_count: u32,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BalancePage {
+    pub balances: CursorPage<(TokenId, Amount), TokenId>,
+    /// The certified height at which the page held.
+    pub height: Height,
+}
+
 /// One token in a chain's balance tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TokenHolding {

@@ -30,6 +30,8 @@ impl Service for ForwardedCheckerService {
     type Request = (HubAuthorization, CheckWitness);
     type Response = Result<Attestation, CheckError>;
     const MAX_REQUEST_BYTES: usize = 4 << 20;
+    /// A gateway forwards at most 16 MiB for one chain.
+    const MAX_IN_FLIGHT_BYTES: usize = 256 << 20;
     const MAX_RESPONSE_BYTES: usize = CheckerService::MAX_RESPONSE_BYTES;
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
@@ -66,6 +68,8 @@ impl Service for ChainService {
     type Response = Result<ChainReply, ApiError>;
     const MAX_REQUEST_BYTES: usize = 2 << 20;
     const MAX_RESPONSE_BYTES: usize = MAX_REPLY_BYTES;
+    /// The chain divides most of this among the clients.
+    const MAX_IN_FLIGHT_BYTES: usize = 160 << 20;
 
     fn compute_max_response_bytes(call: &ClientRequest) -> usize {
         call.request.compute_max_reply_bytes()

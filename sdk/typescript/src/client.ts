@@ -310,8 +310,16 @@ export class Client {
 
   /** Reads up to 10,000 wallets at one certified height. No proof covers a wallet's balance. */
   getBalances(chain: number, wallets: string[], options?: CallOptions): Promise<Balances> {
+    return this.#readBalances({ chain, wallets }, options);
+  }
+
+  #readBalances(
+    request: { chain: number; wallets: string[]; token?: string },
+    options?: CallOptions,
+  ): Promise<Balances> {
+    const { wallets } = request;
     return this.#caller.call(async (service, signal) => {
-      const response = await service.getBalances({ chain, wallets }, { signal });
+      const response = await service.getBalances(request, { signal });
       checkProof(
         response.height !== undefined && response.wallets.length === wallets.length,
         `expected a height and the balances of ${wallets.length} wallets`,
@@ -333,8 +341,20 @@ export class Client {
     options?: CallOptions,
   ): Promise<bigint> {
     const tokenId = normalizeToken(token);
-    const { wallets } = await this.getBalances(chain, [wallet], options);
+    const { wallets } = await this.#readBalances(
+      { chain, wallets: [wallet], token: tokenId },
+      options,
+    );
     return wallets[0]?.get(tokenId) ?? 0n;
+  }
+
+  /** Yields a wallet's nonzero balances in token order, however many. No proof covers them. */
+  listBalances(
+    query: listings.BalanceQuery,
+    options?: CallOptions,
+  ): AsyncGenerator<listings.TokenBalance, void> {
+    const fetchPage = listings.createBalanceFetcher(query);
+    return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
   }
 
   /** Yields a wallet's entries on one chain. No proof covers them: credit only `subscribeDeposits`. */

@@ -11,8 +11,10 @@ export {
 } from "./client.js";
 export { ButtonwoodError } from "./error.js";
 export type {
+  BalanceQuery,
   HistoryEntry,
   HistoryQuery,
+  TokenBalance,
   TransferIdQuery,
   TransferMatch,
   UnclaimedQuery,

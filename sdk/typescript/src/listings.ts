@@ -7,10 +7,18 @@ import { checkProof, createUnavailableError } from "./error.js";
 import type * as proto from "./proto.js";
 
 export type HistoryQuery = MessageInitShape<typeof proto.ListHistoryRequestSchema>;
+export type BalanceQuery = MessageInitShape<typeof proto.ListBalancesRequestSchema>;
 export type UnclaimedQuery = MessageInitShape<typeof proto.ListUnclaimedTransfersRequestSchema>;
 export type TransferIdQuery = MessageInitShape<typeof proto.FindTransfersRequestSchema>;
 
 export type HistoryEntry = Omit<proto.HistoryEntry, "$typeName" | "amount"> & { amount: bigint };
+
+export interface TokenBalance {
+  token: string;
+  amount: bigint;
+  /** The certified height at which it held. */
+  height: bigint;
+}
 
 export interface UnclaimedTransfer {
   source: number;
@@ -59,6 +67,20 @@ export async function* iteratePages<Item>(
     yield* page.items;
     pageToken = page.nextPageToken;
   } while (pageToken !== "");
+}
+
+export function createBalanceFetcher(query: BalanceQuery): FetchPage<TokenBalance> {
+  return async (service, pageToken, signal) => {
+    const response = await service.listBalances({ ...query, pageToken }, { signal });
+    const { balances, height, nextPageToken } = response;
+    checkProof(height !== undefined, "expected the height of the balances");
+    const items = balances.map(({ token, amount }) => ({
+      token,
+      amount: readAmount(amount),
+      height,
+    }));
+    return { items, nextPageToken };
+  };
 }
 
 export function createHistoryFetcher(query: HistoryQuery): FetchPage<HistoryEntry> {

@@ -158,6 +158,13 @@ test("the feed records every kind of deposit exactly once across SIGKILLs", asyn
     return sumsByToken;
   });
   assert.deepEqual(sums, (await client.getBalances(1, wallets)).wallets);
+  for (const [index, wallet] of wallets.entries()) {
+    const listed = new Map<string, bigint>();
+    for await (const { token, amount } of client.listBalances({ chain: 1, wallet, pageSize: 1 })) {
+      listed.set(token, amount);
+    }
+    assert.deepEqual(listed, sums[index]);
+  }
 });
 
 test("the feed refuses another chain's journal, and leaves it unchanged", async () => {

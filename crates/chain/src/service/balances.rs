@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use buttonwood_messages::chain::{Balances, GetBalances, MAX_BATCH_WALLETS, MAX_REPLY_BALANCES};
+use buttonwood_messages::listing::{BalancePage, CursorPage, ListBalances, MAX_PAGE_ITEMS};
 use buttonwood_messages::{ApiError, check_length};
 use buttonwood_protocol::{Amount, TokenId};
 use buttonwood_storage::StorageError;
@@ -58,6 +59,25 @@ impl BalanceReader {
 }
 
 impl Call<'_> {
+    pub(super) async fn list_balances(
+        &self,
+        ListBalances { wallet, after, max_count }: ListBalances,
+    ) -> Result<BalancePage, ApiError> {
+        let max_count = max_count.max(1) as usize;
+        check_length("balances", max_count, MAX_PAGE_ITEMS)?;
+        self.confirm_recency().await?;
+        let page =
+            self.epochs.read_snapshot(self.client, max_count / ROWS_PER_LOOKUP, move |state| {
+                let mut items = tables::list_balances(&state.view, wallet, after, max_count + 1)?;
+                let next = (items.len() > max_count).then(|| items[max_count - 1].0);
+                items.truncate(max_count);
+                Ok(BalancePage { balances: CursorPage { items, next }, height: state.height })
+            });
+        let page = page.await?;
+        self.epochs.wait_until_readable(page.height).await?;
+        Ok(page)
+    }
+
     pub(super) async fn get_balances(&self, request: GetBalances) -> Result<Balances, ApiError> {
         check_length("wallets", request.wallets.len(), MAX_BATCH_WALLETS)?;
         self.confirm_recency().await?;

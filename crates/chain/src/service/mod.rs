@@ -41,6 +41,7 @@ impl Call<'_> {
             }
             Request::GetClaim(call) => self.get_claim(call).await.map(Reply::GetClaim),
             Request::GetBalances(call) => self.get_balances(call).await.map(Reply::GetBalances),
+            Request::ListBalances(call) => self.list_balances(call).await.map(Reply::ListBalances),
             Request::GetCertificate(call) => {
                 self.get_certificate(call).await.map(Reply::GetCertificate)
             }

@@ -27,6 +27,7 @@ mod payouts;
 #[cfg(target_os = "linux")]
 mod processes;
 mod public_port;
+mod read_floods;
 #[cfg(target_os = "linux")]
 mod self_signed_tls;
 #[cfg(target_os = "linux")]

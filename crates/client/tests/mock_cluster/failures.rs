@@ -338,3 +338,39 @@ async fn an_unlisted_token_is_refused_for_good_only_under_the_latest_registry() 
         assert_eq!(error.code, expected);
     }
 }
+
+#[tokio::test]
+async fn a_clients_reads_beyond_its_window_wait_at_the_gateway() {
+    const WINDOW: usize = 512;
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    server.lock_state().stalled_chains.insert(ChainId(1));
+    let read_claim = |chain| client.get_claim(ChainId(chain), ChainId(0), Position(0));
+    let flood = futures::future::join_all((0..2 * WINDOW).map(|_| read_claim(1)));
+    let read_other_chain = async {
+        server.wait_for_requests(WINDOW).await;
+        assert_eq!(read_claim(2).await, Ok(None));
+    };
+    tokio::select! {
+        biased;
+        _ = flood => unreachable!("the chain is stalled"),
+        () = read_other_chain => assert_eq!(server.lock_state().requests.len(), WINDOW + 1),
+    }
+}
+
+#[tokio::test]
+async fn large_claims_are_charged_by_their_bytes_before_they_reach_the_chain() {
+    use futures::StreamExt;
+    const CLAIM_COUNT: usize = 40;
+    const MAX_FORWARDED_COUNT: usize = 16;
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    let mut bundle = withdraw_once(&client, 0).await.unwrap().build_claim_bundle(0).unwrap();
+    bundle.exit_proof = vec![[0; 32]; 32_000];
+    server.lock_state().stalled_chains.insert(bundle.destination);
+    let claims = (0..CLAIM_COUNT).map(|_| client.claim(&bundle));
+    let codes =
+        futures::stream::FuturesUnordered::from_iter(claims).map(|result| result.unwrap_err().code);
+    let codes: Vec<_> = codes.take(CLAIM_COUNT - MAX_FORWARDED_COUNT).collect().await;
+    assert_eq!(codes, [ErrorCode::Overloaded; CLAIM_COUNT - MAX_FORWARDED_COUNT]);
+}

@@ -94,7 +94,7 @@ export interface Responses {
     payments?: Pick<Payment, "destination" | "recipient" | "token" | "amount">[];
     mint?: boolean;
   };
-  GetBalances: { height: string; wallets: { balances?: { token: string; amount: string }[] }[] };
+  ListBalances: Page & { height: string; balances?: { token: string; amount: string }[] };
   ListHistory: Page & {
     entries?: (Payment & { kind: string; height: string; timestampMs: string })[];
   };

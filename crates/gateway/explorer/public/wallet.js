@@ -12,7 +12,7 @@ import {
   createWalletLink,
 } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
-import { createLoadedView, createPagedView } from "./loading.js";
+import { createPagedView } from "./loading.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
 import { describeWait } from "./transfer.js";
 import { createValidatedView } from "./validation.js";
@@ -25,14 +25,24 @@ const PAGE_SIZE = 25;
  * @param {Account} account
  * @param {AbortSignal} signal
  */
-async function loadBalances({ wallet, chain }, signal) {
-  const { height, wallets } = await callApi("GetBalances", { chain, wallets: [wallet] }, signal);
-  const balances = wallets[0]?.balances ?? [];
-  await loadListings(balances, signal);
-  const rows = balances.map((balance) => [createAmount(balance), describeToken(balance.token)]);
-  const asOf = `certified height ${formatCount(BigInt(height))}`;
-  if (rows.length === 0) return [createNote(`No balance at ${asOf}.`)];
-  return [createTable({ Balance: "number", Token: "prose" }, rows), createNote(`At ${asOf}.`)];
+function createBalanceView(account, signal) {
+  let asOf = "";
+  return createPagedView(signal, {
+    pageSize: PAGE_SIZE,
+    async fetchPage(pageToken) {
+      const request = { ...account, pageToken, pageSize: PAGE_SIZE };
+      const page = await callApi("ListBalances", request, signal);
+      const items = page.balances ?? [];
+      await loadListings(items, signal);
+      asOf = `At certified height ${formatCount(BigInt(page.height))}.`;
+      return { ...page, items };
+    },
+    render(balances) {
+      const rows = balances.map((balance) => [createAmount(balance), describeToken(balance.token)]);
+      return [createTable({ Balance: "number", Token: "prose" }, rows), createNote(asOf)];
+    },
+    emptyText: "No balance.",
+  });
 }
 
 /**
@@ -130,10 +140,7 @@ function createAccountSections(account, signal) {
   const onChain = `on chain ${account.chain}`;
   return [
     createNote(`The tables were requested at ${formatTime(Date.now())} and do not update.`),
-    createSection(
-      `Balances ${onChain}`,
-      createLoadedView(signal, () => loadBalances(account, signal)),
-    ),
+    createSection(`Balances ${onChain}`, createBalanceView(account, signal)),
     createSection(
       `Unclaimed transfers to this wallet ${onChain}`,
       createUnclaimedView(account, "WALLET_ROLE_RECIPIENT", signal),

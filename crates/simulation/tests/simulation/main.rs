@@ -3,6 +3,7 @@
 mod abandonment;
 mod checks;
 mod final_errors;
+mod floods;
 mod operator;
 mod partitions;
 mod pipeline;
