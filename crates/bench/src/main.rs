@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use buttonwood_bench::check::{Conclusion, check_history};
-use buttonwood_bench::faults::{SkewedNodeOptions, run_skewed_node};
+use buttonwood_bench::faults::{FaultyNodeOptions, run_faulty_node};
 use buttonwood_bench::recovery_drill::{DrillOptions, run_drill};
 use buttonwood_bench::run::{
     JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, RunOptions, join_run,
@@ -47,9 +47,9 @@ enum Command {
         /// The run's output directory.
         result: PathBuf,
     },
-    /// Runs a node with a wrong clock. Only `run` starts it.
+    /// Runs a node with a wrong clock or a stalling disk. Only `run` starts it.
     #[command(hide = true)]
-    SkewedNode(SkewedNodeOptions),
+    FaultyNode(FaultyNodeOptions),
     /// Runs as a rogue chain or a lying relayer in place of a node. Only `run` starts it.
     #[command(hide = true)]
     RogueNode {
@@ -93,7 +93,7 @@ fn execute_command(command: Command) -> anyhow::Result<Conclusion> {
         Command::Join(options) => join_run(options).map(|()| Conclusion::Passed),
         Command::Monitor(options) => monitor_host(options).map(|()| Conclusion::Passed),
         Command::MarkFault(options) => mark_fault(options).map(|()| Conclusion::Passed),
-        Command::SkewedNode(options) => Ok(run_skewed_node(&options).map(|()| Conclusion::Passed)?),
+        Command::FaultyNode(options) => Ok(run_faulty_node(&options).map(|()| Conclusion::Passed)?),
         Command::RogueNode { config, .. } => match buttonwood_rogue::run_rogue_node(&config)? {},
         Command::CheckHistory { result } => {
             let verdict = check_history(&result)?;

@@ -222,3 +222,33 @@ fn a_replacement_starts_once_when_another_fault_restarts_its_replica() {
         1,
     );
 }
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "start_abuse needs Linux")]
+fn abuse_by_clients_and_members_stops_no_transfer() {
+    let report = run_trace(&generate_trace("abuse", 8), "adaptive");
+    assert_counts_positive(&report, "start_abuse", "request_count", 5);
+}
+
+#[test]
+fn invalid_signatures_are_refused_beside_valid_ones() {
+    let report = run_trace(&generate_trace("invalid-signatures", 8), "adaptive");
+    assert_counts_positive(&report, "flood_invalid_signatures", "refused_count", 1);
+}
+
+/// The other scenarios of high rates differ from these only in their size.
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "measure_window needs Linux")]
+fn each_shape_of_load_settles() {
+    for scenario in [
+        "shifting-peak",
+        "busy-neighbours",
+        "sudden-floods",
+        "idle",
+        "one-source",
+        "one-destination",
+        "bursty-overload",
+    ] {
+        run_trace(&generate_trace(scenario, 3), "adaptive");
+    }
+}

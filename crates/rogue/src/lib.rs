@@ -22,7 +22,7 @@ pub use hub::create_client_context;
 pub use lies::{Liar, Lie};
 pub use node::run_rogue_node;
 pub use relayer::{Distortion, LyingRelayer};
-pub use takeover::{RogueChain, SpamPlan, SpamStatus};
+pub use takeover::{AnswerMode, RogueChain, SpamPlan, SpamStatus};
 
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.expect("the blocking work does not panic")

@@ -1,4 +1,4 @@
-//! How the nodes start that have a wrong clock, or a disk that will fill up.
+//! How the nodes start that have a wrong clock, or a disk that will fill up or stall.
 
 use std::ffi::OsString;
 use std::io;
@@ -11,6 +11,7 @@ use buttonwood_protocol::NodeId;
 use buttonwood_runtime::Host;
 
 use super::selection::is_targeted;
+use super::stalling_disk::add_stalling_disk;
 use crate::trace::{Fault, FaultAction, FaultTarget};
 
 /// Consecutive nodes get these multiples of half the offset, so a group's clocks all disagree, and
@@ -19,10 +20,10 @@ const HALF_OFFSET_MULTIPLES: [i64; 3] = [2, -2, 1];
 /// Ignoring SIGXFSZ makes a write past the file-size limit fail instead of ending the process.
 const IGNORE_SIGNAL_SCRIPT: &str = r#"trap "" XFSZ; exec "$0" "$@""#;
 
-/// The arguments of the hidden subcommand that runs a node with a wrong clock.
+/// The arguments of the hidden subcommand that runs a node with a wrong clock or a stalling disk.
 #[derive(Clone, Debug, clap::Args)]
-pub struct SkewedNodeOptions {
-    #[arg(long, allow_negative_numbers = true)]
+pub struct FaultyNodeOptions {
+    #[arg(long, allow_negative_numbers = true, default_value_t = 0)]
     clock_offset_ms: i64,
     #[arg(long)]
     config: PathBuf,
@@ -30,8 +31,9 @@ pub struct SkewedNodeOptions {
     exit_with_parent: bool,
 }
 
-pub fn run_skewed_node(options: &SkewedNodeOptions) -> Result<(), DeploymentError> {
+pub fn run_faulty_node(options: &FaultyNodeOptions) -> Result<(), DeploymentError> {
     let host = Host::real().with_clock_offset_ms(options.clock_offset_ms);
+    let host = add_stalling_disk(host, &options.config);
     run_node(LoadedNode::load(&options.config)?, host, NodeLifetime::BoundToParent)
 }
 
@@ -41,6 +43,10 @@ pub(super) fn override_commands(
     faults: &[Fault],
 ) -> io::Result<()> {
     let overrides = &mut options.command_overrides;
+    let faulty_node = NodeCommand {
+        arguments: vec!["faulty-node".into()],
+        ..NodeCommand::new(std::env::current_exe()?)
+    };
     for fault in faults {
         let FaultAction::SkewClocks { offset_ms } = fault.action else { continue };
         let is_skewed =
@@ -49,18 +55,19 @@ pub(super) fn override_commands(
             nodes.iter().filter(is_skewed).zip(HALF_OFFSET_MULTIPLES.iter().cycle())
         {
             let offset = format!("--clock-offset-ms={}", offset_ms / 2 * multiple);
-            let arguments = vec!["skewed-node".into(), offset.into()];
-            overrides.insert(
-                *node,
-                NodeCommand { arguments, ..NodeCommand::new(std::env::current_exe()?) },
-            );
+            let mut command = faulty_node.clone();
+            command.arguments.push(offset.into());
+            overrides.insert(*node, command);
         }
     }
     for &node in nodes {
-        let fills_disk = |fault: &Fault| {
-            matches!(fault.action, FaultAction::FillDisk { .. }) && is_targeted(fault.target, node)
+        let has_action = |is_match: fn(FaultAction) -> bool| {
+            faults.iter().any(|fault| is_match(fault.action) && is_targeted(fault.target, node))
         };
-        if faults.iter().any(fills_disk) {
+        if has_action(|action| matches!(action, FaultAction::StallDisk { .. })) {
+            overrides.entry(node).or_insert_with(|| faulty_node.clone());
+        }
+        if has_action(|action| matches!(action, FaultAction::FillDisk { .. })) {
             let command = overrides.entry(node).or_insert_with(|| options.command.clone());
             let program = std::mem::replace(&mut command.program, "sh".into());
             let prefix: [OsString; 3] = ["-c".into(), IGNORE_SIGNAL_SCRIPT.into(), program.into()];

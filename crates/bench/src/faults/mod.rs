@@ -1,5 +1,6 @@
 //! Schedules a trace's faults, dispatches each to its action, and records it in the history.
 
+mod abuse;
 mod claim_flood;
 mod claim_history;
 mod commands;
@@ -10,6 +11,7 @@ mod expiry;
 mod filler;
 mod injection;
 mod log_damage;
+mod neighbours;
 mod nodes;
 mod partition;
 mod pipeline;
@@ -20,6 +22,9 @@ mod recovery;
 mod replacement;
 mod rogue;
 mod selection;
+mod sick_nodes;
+mod signature_flood;
+mod stalling_disk;
 mod window;
 
 use std::sync::Arc;
@@ -32,8 +37,8 @@ use tokio_util::task::TaskTracker;
 
 use crate::history::{Event, FaultImpact, Recorder};
 use crate::load::Load;
-use crate::trace::{Fault, FaultAction, FaultTarget, ReplicaRole, Trace};
-pub use commands::{SkewedNodeOptions, run_skewed_node};
+use crate::trace::{Direction, Fault, FaultAction, FaultTarget, ReplicaRole, Trace};
+pub use commands::{FaultyNodeOptions, run_faulty_node};
 use injection::{FaultState, Injection};
 use nodes::{Condition, NodeControl};
 pub use power_loss::{ClusterDisk, UNSYNCED_WRITES_DROPPED};
@@ -162,6 +167,17 @@ impl Injection<'_> {
             SendExpiringTransfers { validity_ms } => {
                 self.send_expiring_transfers(validity_ms).await
             }
+            CrashBesideDeadReplica { role } => self.crash_beside_dead_replicas(role).await,
+            StallDisk { role } => self.stall_disks(role).await,
+            IsolateLeader { peers } => {
+                self.isolate_leaders(peers.into(), Direction::Both).await;
+                Ok(())
+            }
+            StartAbuse { mode } => self.start_abuse(mode),
+            FloodInvalidSignatures { operations_per_second } => {
+                self.flood_invalid_signatures(operations_per_second).await
+            }
+            SpinProcesses { process_count } => self.spin_processes(process_count).await,
             MeasureWindow => self.measure_window().await,
             PrefillExitTree { exit_count } => {
                 anyhow::ensure!(
@@ -205,6 +221,10 @@ fn get_impact(fault: &Fault) -> FaultImpact {
     match (fault.action, fault.target) {
         (PowerLoss, _) => FaultImpact::Network,
         (KillAggregatorLeader, _) => FaultImpact::Failover,
+        // The group recovers by itself within the deadline.
+        (CrashBesideDeadReplica { .. } | StallDisk { .. } | IsolateLeader { .. }, _) => {
+            FaultImpact::None
+        }
         // A pool survives the loss of one node, and extra requests may delay nobody.
         (
             KillChecker
@@ -212,6 +232,9 @@ fn get_impact(fault: &Fault) -> FaultImpact {
             | KillGateway
             | StartLyingRelayer { .. }
             | FloodClaims { .. }
+            | FloodInvalidSignatures { .. }
+            | StartAbuse { .. }
+            | SpinProcesses { .. }
             | DuplicateWithdrawals { .. }
             | DuplicateClaims { .. }
             | ReplayAcknowledgedClaims { .. }
@@ -233,8 +256,8 @@ fn is_endless(fault: &Fault) -> bool {
     use FaultAction::*;
     let ends_with_trace = matches!(
         fault.action,
-        StartSpam { .. } | StartLying { .. } | StartLyingRelayer { .. } | FloodClaims { .. }
-    );
+        StartSpam { .. } | StartLying { .. } | StartLyingRelayer { .. } | StartAbuse { .. }
+    ) || fault.action.is_flood();
     fault.get_end_time_ms().is_none() && !ends_with_trace
 }
 

@@ -11,7 +11,7 @@ use super::Injection;
 use super::proxy::{Flow, Hold, Party, Proxies};
 use super::selection::is_targeted;
 use crate::trace::{
-    Direction, Fault, FaultAction, FaultTarget, PartitionMode, PipelineStep, ReplicaRole,
+    Direction, Fault, FaultAction, FaultTarget, LostPeers, PartitionMode, PipelineStep,
 };
 
 /// The other side of a cut.
@@ -23,7 +23,19 @@ pub(super) enum Peers {
     AllButClients,
     SameGroup,
     Checkers,
+    Relayers,
     Aggregator,
+}
+
+impl From<LostPeers> for Peers {
+    fn from(peers: LostPeers) -> Self {
+        match peers {
+            LostPeers::Aggregator => Self::Aggregator,
+            LostPeers::Checkers => Self::Checkers,
+            LostPeers::Relayers => Self::Relayers,
+            LostPeers::OutsideGroup => Self::OutsideGroup,
+        }
+    }
 }
 
 impl Peers {
@@ -37,6 +49,7 @@ impl Peers {
             Self::AllButClients if is_aggregator(node) => is_same_group,
             Self::AllButClients => !matches!(peer, NodeId::Gateway(_)),
             Self::Checkers => matches!(peer, NodeId::Checker(_)),
+            Self::Relayers => matches!(peer, NodeId::Relayer(_)),
             Self::Aggregator if is_aggregator(node) => !is_same_group,
             Self::Aggregator => is_aggregator(peer),
         }
@@ -58,20 +71,21 @@ impl Peers {
 }
 
 /// Returns the peers whose connections with the fault's target need a proxy.
-fn list_proxied_peers(action: FaultAction) -> &'static [Peers] {
+fn list_proxied_peers(action: FaultAction) -> Vec<Peers> {
     use FaultAction::*;
     match action {
-        PartitionChain { mode: PartitionMode::WholeChain, .. } => &[Peers::OutsideGroup],
-        PartitionChain { mode: PartitionMode::SequencerOnly, .. } => &[Peers::AllButClients],
-        PartitionChain { mode: PartitionMode::AggregatorReplies, .. } => &[Peers::Aggregator],
-        ReplaceReplica { .. } => &[Peers::All],
+        PartitionChain { mode: PartitionMode::WholeChain, .. } => vec![Peers::OutsideGroup],
+        PartitionChain { mode: PartitionMode::SequencerOnly, .. } => vec![Peers::AllButClients],
+        PartitionChain { mode: PartitionMode::AggregatorReplies, .. } => vec![Peers::Aggregator],
+        IsolateLeader { peers } => vec![peers.into()],
+        ReplaceReplica { .. } => vec![Peers::All],
         KillSequencer { step: Some(step), .. } | PauseSequencer { step: Some(step), .. } => {
             match step {
-                PipelineStep::BeforeCommit => &[Peers::SameGroup],
-                _ => &[Peers::Checkers, Peers::Aggregator],
+                PipelineStep::BeforeCommit => vec![Peers::SameGroup],
+                _ => vec![Peers::Checkers, Peers::Aggregator],
             }
         }
-        _ => &[],
+        _ => Vec::new(),
     }
 }
 
@@ -82,10 +96,14 @@ fn connects_to(client: NodeId, server: NodeId) -> bool {
         _ if client == server => false,
         NodeId::Replica { group: GroupId::Aggregator, .. } => true,
         NodeId::Replica { .. } => {
-            is_peer || matches!(client, NodeId::Relayer(_) | NodeId::Gateway(_))
+            is_peer
+                || client.get_group() == Some(GroupId::Aggregator)
+                || matches!(client, NodeId::Relayer(_) | NodeId::Gateway(_))
         }
         NodeId::Checker(_) | NodeId::Relayer(_) => client.get_chain().is_some(),
-        NodeId::Gateway(_) | NodeId::Operator => false,
+        // A replica probes whether it reaches its callers.
+        NodeId::Gateway(_) => client.get_group().is_some(),
+        NodeId::Operator => false,
     }
 }
 
@@ -123,7 +141,7 @@ pub(super) fn start_proxies(
     faults: &[Fault],
 ) -> anyhow::Result<Option<Proxies>> {
     let cuts = Vec::from_iter(faults.iter().flat_map(|fault| {
-        list_proxied_peers(fault.action).iter().map(|peers| (fault.target, *peers))
+        list_proxied_peers(fault.action).into_iter().map(|peers| (fault.target, peers))
     }));
     if cuts.is_empty() {
         return Ok(None);
@@ -159,25 +177,18 @@ impl Injection<'_> {
         let target = self.fault.target;
         let cut_target = |peers: Peers, direction| {
             let is_inside = move |party: Party| is_targeted(target, party.node);
-            vec![
-                self.get_proxies()
-                    .hold_flows(move |flow| peers.matches_flow(is_inside, direction, flow)),
-            ]
+            self.get_proxies()
+                .hold_flows(move |flow| peers.matches_flow(is_inside, direction, flow))
         };
         let is_aggregator = target == FaultTarget::Aggregator;
-        let _holds = match mode {
+        let _hold = match mode {
             PartitionMode::WholeChain => cut_target(Peers::OutsideGroup, direction),
             PartitionMode::AggregatorReplies if is_aggregator => {
                 cut_target(Peers::Aggregator, Direction::Outbound)
             }
             PartitionMode::AggregatorReplies => cut_target(Peers::Aggregator, Direction::Inbound),
             PartitionMode::SequencerOnly => {
-                let leaders = self.select_replicas(ReplicaRole::Sequencer).await;
-                self.mark_injected();
-                leaders
-                    .into_iter()
-                    .map(|leader| self.cut_node(leader, Peers::AllButClients, direction))
-                    .collect()
+                return self.isolate_leaders(Peers::AllButClients, direction).await;
             }
         };
         self.wait_for_duration().await;

@@ -11,7 +11,9 @@ use anyhow::{Context, bail, ensure};
 use buttonwood_client::GetClaimProof;
 use buttonwood_deployment::NodeCommand;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, Position, encode};
-use buttonwood_rogue::{Distortion, Liar, Lie, LyingRelayer, RogueChain, RogueError, SpamPlan};
+use buttonwood_rogue::{
+    AnswerMode, Distortion, Liar, Lie, LyingRelayer, RogueChain, RogueError, SpamPlan,
+};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -227,12 +229,12 @@ pub(super) async fn start_lying(
     let (chain, trace) = (get_target_chain(fault)?, context.load.get_trace());
     let duration = compute_duration(trace, fault);
     let end = Instant::now() + duration;
-    if mode == LyingMode::WithholdExitData {
+    if let Ok(answer_mode) = mode.to_string().parse() {
         let rogue = take_over_chain(context, chain).await?;
-        rogue.set_withholding(true).await?;
+        rogue.set_answer_mode(answer_mode).await?;
         if fault.duration_ms > 0 && fault.get_end_time_ms().is_some() {
             sleep_until(end).await;
-            rogue.set_withholding(false).await?;
+            rogue.set_answer_mode(AnswerMode::Honest).await?;
         }
         return Ok(());
     }

@@ -158,7 +158,7 @@ impl TransferTable {
         index
     }
 
-    pub(super) fn get_valid_until_ms(&self, index: TransferIndex) -> u64 {
+    pub fn get_valid_until_ms(&self, index: TransferIndex) -> u64 {
         let is_row = (index as usize) < self.flags.len();
         let expiry_ms = (!is_row).then(|| self.expiries_ms.read().get(&index).copied());
         expiry_ms.flatten().unwrap_or(self.valid_until_ms)

@@ -23,6 +23,17 @@ pub(super) const SUDDEN_FLOODS: Scenario = Scenario {
     extend_trace: Some(add_sudden_floods),
 };
 
+pub(super) const BUSY_NEIGHBOURS: Scenario = Scenario {
+    name: "busy-neighbours",
+    description: "The peak beside 16 processes that spin",
+    workload: PEAK,
+    extend_trace: Some(|trace, workload, _| {
+        let process_count = (16 * workload.chain_count).div_ceil(PEAK.chain_count);
+        let step = format!("0,spin_processes,60000,process_count={process_count}");
+        Timeline::new(trace, workload, 60).add_steps(0, "all", &[step]);
+    }),
+};
+
 pub(super) const IDLE: Scenario = Scenario {
     name: "idle",
     description: "300 chains without a transfer for 60 s",

@@ -2,6 +2,7 @@
 
 mod faults;
 mod hosts;
+mod isolation;
 mod latency;
 mod performance;
 mod random_faults;
@@ -66,6 +67,7 @@ const SCENARIOS: &[Scenario] = &[
     performance::CLAIM_HISTORY,
     latency::SHIFTING_PEAK,
     latency::SUDDEN_FLOODS,
+    latency::BUSY_NEIGHBOURS,
     latency::IDLE,
     throughput::ONE_SOURCE,
     throughput::AGING_SOURCE,
@@ -84,6 +86,11 @@ const SCENARIOS: &[Scenario] = &[
     faults::PROCESS_FAILURES,
     faults::PARTITIONS,
     faults::FINAL_ERRORS,
+    isolation::ABUSE,
+    isolation::ABUSE_BASELINE,
+    isolation::INVALID_SIGNATURES,
+    isolation::SICK_SEQUENCERS,
+    isolation::SICK_AGGREGATOR,
     random_faults::RANDOM_FAULTS,
     random_faults::SPAM_AND_RANDOM_FAULTS,
 ];

@@ -57,6 +57,12 @@ pub enum FaultAction {
     SkewClocks { offset_ms: i64 },
     MeasureWindow,
     SendExpiringTransfers { validity_ms: u32 },
+    CrashBesideDeadReplica { role: ReplicaRole },
+    StallDisk { role: ReplicaRole },
+    IsolateLeader { peers: LostPeers },
+    StartAbuse { mode: AbuseMode },
+    FloodInvalidSignatures { operations_per_second: u32 },
+    SpinProcesses { process_count: u32 },
 }
 
 const DEFAULT_UNCLAIMED_PERCENT: u8 = 50;
@@ -76,11 +82,13 @@ define_choices! {
     PipelineStep { BeforeCommit, AfterCommit, AfterAttestation, AfterCertification }
     LogDamage { TornTail, CorruptRecord }
     ClaimType { InvalidProof, ValidSpamExit }
+    LostPeers { Aggregator, Checkers, Relayers, OutsideGroup }
+    AbuseMode { IdleConnections, UnreadStreams, LargeReads, LargeClaims, FinishedOperations }
     LyingMode {
         Overdraw, OverdrawOwnToken, MintPastCap, DoubleClaim, ClaimUncertifiedRoot,
         ClaimForgedCheckpoint, ClaimForeignExit, RewriteExitTree, WrongRangeStart, FutureTimestamp,
         PastTimestamp, UnknownRegistryVersion, Equivocate, Flood, ReadSlowly, ReadNever,
-        WithholdExitData
+        WithholdExitData, OversizedErrors
     }
 }
 
@@ -209,6 +217,18 @@ impl FaultAction {
             "send_expiring_transfers" => {
                 Self::SendExpiringTransfers { validity_ms: arguments.take("validity_ms")?.parse()? }
             }
+            "crash_beside_dead_replica" => {
+                Self::CrashBesideDeadReplica { role: arguments.take_choice("role")? }
+            }
+            "stall_disk" => Self::StallDisk { role: arguments.take_choice("role")? },
+            "isolate_leader" => Self::IsolateLeader { peers: arguments.take_choice("peers")? },
+            "start_abuse" => Self::StartAbuse { mode: arguments.take_choice("mode")? },
+            "flood_invalid_signatures" => Self::FloodInvalidSignatures {
+                operations_per_second: arguments.take("operations_per_second")?.parse()?,
+            },
+            "spin_processes" => {
+                Self::SpinProcesses { process_count: arguments.take("process_count")?.parse()? }
+            }
             "measure_window" => Self::MeasureWindow,
             "kill_follower" => Self::KillFollower,
             "replace_replica" => Self::ReplaceReplica { role: arguments.take_choice("role")? },
@@ -244,11 +264,19 @@ impl FaultAction {
             Self::WipeReplicaDisk { role }
             | Self::RestoreOldDisk { role }
             | Self::ReplaceReplica { role }
+            | Self::CrashBesideDeadReplica { role }
+            | Self::StallDisk { role }
             | Self::FillDisk { role } => {
                 format!("role={role}")
             }
             Self::DamageLog { role, damage } => format!("role={role};damage={damage}"),
             Self::SendExpiringTransfers { validity_ms } => format!("validity_ms={validity_ms}"),
+            Self::IsolateLeader { peers } => format!("peers={peers}"),
+            Self::StartAbuse { mode } => format!("mode={mode}"),
+            Self::FloodInvalidSignatures { operations_per_second } => {
+                format!("operations_per_second={operations_per_second}")
+            }
+            Self::SpinProcesses { process_count } => format!("process_count={process_count}"),
             Self::SkewClocks { offset_ms } => format!("offset_ms={offset_ms}"),
             Self::PartitionChain { mode, direction: Direction::Both } => format!("mode={mode}"),
             Self::PartitionChain { mode, direction } => {
@@ -297,7 +325,7 @@ impl FaultAction {
     }
 
     pub fn is_flood(&self) -> bool {
-        matches!(self, Self::FloodClaims { .. })
+        matches!(self, Self::FloodClaims { .. } | Self::FloodInvalidSignatures { .. })
     }
 
     /// Returns whether the action happens before the clock starts, whatever its `time_ms` is.

@@ -10,7 +10,10 @@ const LASTING_LIES: [&str; 3] = ["flood", "read_slowly", "read_never"];
 
 #[test]
 fn every_lie_is_a_lying_mode() {
-    assert_eq!(LyingMode::VARIANTS, [Lie::VARIANTS, &["withhold_exit_data"]].concat());
+    assert_eq!(
+        LyingMode::VARIANTS,
+        [Lie::VARIANTS, &["withhold_exit_data", "oversized_errors"]].concat()
+    );
 }
 
 #[test]

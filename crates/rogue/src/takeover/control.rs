@@ -35,12 +35,24 @@ pub struct SpamStatus {
     pub sample_positions: Vec<Position>,
 }
 
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::EnumString,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum AnswerMode {
+    Honest,
+    /// The chain certifies withdrawals, but serves no exit, receipt or proof.
+    WithholdExitData,
+    /// The chain answers each batch of operations with an error text of 1 MiB.
+    OversizedErrors,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Command {
     GetStatus,
     StartSpam(SpamPlan),
     StopSpam,
-    SetWithholding(bool),
+    SetAnswerMode(AnswerMode),
     DrawProofs { destination: ChainId, count: u32 },
 }
 
@@ -117,9 +129,8 @@ impl RogueChain {
         self.send_command(Command::StopSpam).await.map(drop)
     }
 
-    /// While it withholds, the chain certifies withdrawals but serves no exit, receipt or proof.
-    pub async fn set_withholding(&self, is_withholding: bool) -> Result<(), RogueError> {
-        self.send_command(Command::SetWithholding(is_withholding)).await.map(drop)
+    pub async fn set_answer_mode(&self, mode: AnswerMode) -> Result<(), RogueError> {
+        self.send_command(Command::SetAnswerMode(mode)).await.map(drop)
     }
 
     /// Returns the proofs of up to `count` random certified spam exits to `destination`.

@@ -9,21 +9,21 @@ use buttonwood_delivery::{
 };
 use buttonwood_protocol::{ChainId, ClaimBundle, Gap, Position};
 
-use super::Chain;
 use super::history::{CertifiedEntry, SealedEpoch};
 use super::sealer::Job;
+use super::{AnswerMode, Chain};
 use crate::run_blocking;
 
 impl Chain {
     /// Serves relayers, except while the chain withholds its exits.
     pub(super) async fn publish_exits(self: &Arc<Self>) -> Infallible {
         let publisher = Publisher::start(&self.hub.context, Arc::default(), || None);
-        let mut is_withholding = self.is_withholding.subscribe();
+        let mut answer_mode = self.answer_mode.subscribe();
         loop {
-            drop(is_withholding.wait_for(|is_withholding| !is_withholding).await);
+            drop(answer_mode.wait_for(|mode| *mode != AnswerMode::WithholdExitData).await);
             tokio::select! {
                 () = publisher.serve(self.clone(), self.deliverable_epochs.subscribe()) => {}
-                _ = is_withholding.changed() => {}
+                _ = answer_mode.changed() => {}
             }
         }
     }

@@ -28,8 +28,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::Instant;
 
+pub use self::control::{AnswerMode, RogueChain, SpamPlan, SpamStatus};
 use self::control::{Command, ControlService, MAX_DRAWN_PROOFS};
-pub use self::control::{RogueChain, SpamPlan, SpamStatus};
 use self::history::History;
 use self::sealer::{Job, Sealer};
 use crate::hub::{Hub, is_height_taken};
@@ -51,7 +51,7 @@ struct Chain {
     deliverable_epochs: broadcast::Sender<CertifiedExits>,
     /// Holds the spam epochs of a whole burst allowance, which every destination catches up on.
     rebuilt_epochs: Mutex<EpochCache<ExitLog>>,
-    is_withholding: watch::Sender<bool>,
+    answer_mode: watch::Sender<AnswerMode>,
     checkpoint_cache: CheckpointCache,
 }
 
@@ -73,7 +73,7 @@ pub(crate) async fn run_rogue_chain(
         latest_certificate: watch::Sender::new(certificate),
         deliverable_epochs: broadcast::Sender::new(MAX_UNPUBLISHED_EPOCHS),
         rebuilt_epochs: Mutex::new(EpochCache::new(usize::MAX, |log| log.get_exits().len())),
-        is_withholding: watch::Sender::new(false),
+        answer_mode: watch::Sender::new(AnswerMode::Honest),
         checkpoint_cache: CheckpointCache::default(),
     });
     chain.start_serving(node).await?;
@@ -165,7 +165,7 @@ impl Chain {
                 self.sealer.lock().await.start_spam(plan, Instant::now())?
             }
             Command::StopSpam => self.sealer.lock().await.stop_spam(),
-            Command::SetWithholding(value) => drop(self.is_withholding.send_replace(value)),
+            Command::SetAnswerMode(mode) => drop(self.answer_mode.send_replace(mode)),
             Command::DrawProofs { destination, count } => {
                 let draws = 0..count.min(MAX_DRAWN_PROOFS);
                 let exits = Vec::from_iter(

@@ -18,9 +18,9 @@ use futures::future::join_all;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::Chain;
 use super::history::{CertifiedEntry, SealedEpoch};
 use super::sealer::Job;
+use super::{AnswerMode, Chain};
 use crate::run_blocking;
 
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(12);
@@ -44,6 +44,11 @@ impl Chain {
     async fn route_request(&self, request: ChainRequest) -> Result<ChainReply, ApiError> {
         use {ChainReply as Reply, ChainRequest as Request};
         Ok(match request {
+            Request::SubmitOperations(_)
+                if *self.answer_mode.borrow() == AnswerMode::OversizedErrors =>
+            {
+                return Err(ApiError { message: "x".repeat(1 << 20), ..report_unavailable("") });
+            }
             Request::SubmitOperations(call) => {
                 let results =
                     call.operations.into_iter().map(|signed| self.submit_operation(signed));
@@ -82,7 +87,7 @@ impl Chain {
     }
 
     fn refuse_if_withholding(&self) -> Result<(), ApiError> {
-        match *self.is_withholding.borrow() {
+        match *self.answer_mode.borrow() == AnswerMode::WithholdExitData {
             true => {
                 Err(report_unavailable(format!("chain {} withholds its exits", self.hub.chain)))
             }

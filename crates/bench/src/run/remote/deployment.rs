@@ -22,7 +22,10 @@ pub(super) fn check_faults(trace: &Trace) -> anyhow::Result<()> {
     use FaultAction::*;
     for fault in &trace.faults {
         match fault.action {
-            StartSpam { .. } | FloodClaims { .. } | PrefillExitTree { .. } => {}
+            StartSpam { .. }
+            | FloodClaims { .. }
+            | FloodInvalidSignatures { .. }
+            | PrefillExitTree { .. } => {}
             StartLying { mode } if mode != LyingMode::DoubleClaim => {}
             _ => bail!(
                 "fault {fault} needs a local cluster; on other hosts, perform faults yourself and \
