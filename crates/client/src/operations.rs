@@ -126,6 +126,20 @@ impl Client {
         call.await
     }
 
+    pub(crate) async fn verify_queried_receipt(
+        &self,
+        server: &Server,
+        query: TransferQuery,
+        receipt: &OperationReceipt,
+    ) -> Result<(), Failure> {
+        let is_queried = |Exit { payment, .. }: &Exit| {
+            (payment.sender, payment.transfer_id) == (query.sender, query.transfer_id)
+        };
+        let is_of_source = receipt.certificate.header.chain == query.source;
+        check_match(is_of_source && receipt.get_exits().iter().all(is_queried), "the receipt")?;
+        self.verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await
+    }
+
     async fn verify_status(
         &self,
         server: &Server,
@@ -133,12 +147,7 @@ impl Client {
         status: &TransferStatus,
     ) -> Result<(), Failure> {
         let TransferStatus::Certified { receipt, outputs } = status else { return Ok(()) };
-        let is_queried = |Exit { payment, .. }: &Exit| {
-            (payment.sender, payment.transfer_id) == (query.sender, query.transfer_id)
-        };
-        let is_of_source = receipt.certificate.header.chain == query.source;
-        check_match(is_of_source && receipt.get_exits().iter().all(is_queried), "the receipt")?;
-        self.verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await?;
+        self.verify_queried_receipt(server, query, receipt).await?;
         for (exit, output) in receipt.get_exits().iter().zip(outputs) {
             if let OutputStatus::Settled(credit) = output {
                 self.verify_credit(server, credit, exit).await?;

@@ -3,6 +3,7 @@
 
 mod admission;
 mod backend;
+mod batch_receipts;
 mod chain_operator;
 mod chain_search;
 mod claims;

@@ -105,6 +105,9 @@ impl proto::Buttonwood for ApiService {
         is_claimed(IsClaimedRequest) -> IsClaimedResponse = is_claimed;
         get_transfer_status(GetTransferStatusRequest) -> GetTransferStatusResponse
             = get_transfer_status;
+        get_receipt(GetReceiptRequest) -> GetReceiptResponse = get_receipt;
+        prove_operations(ProveOperationsRequest) -> BatchReceiptsResponse = prove_operations;
+        prove_credits(ProveCreditsRequest) -> BatchReceiptsResponse = prove_credits;
         get_balances(GetBalancesRequest) -> GetBalancesResponse = get_balances;
         list_balances(ListBalancesRequest) -> ListBalancesResponse = list_balances;
         get_certificate(GetCertificateRequest) -> GetCertificateResponse = get_certificate;

@@ -14,6 +14,7 @@ use buttonwood_protocol::{
 };
 use bytes::Bytes;
 
+use crate::batch_receipts::{ProveCredits, ProveOperations, ProvenItems};
 use crate::call::define_calls;
 use crate::health::{DeliveryReport, GetDeliveryReport};
 use crate::listing::{
@@ -84,6 +85,8 @@ define_calls! {
     GetAction -> Option<Action>,
     ListExitDestinations -> Vec<ChainId>,
     ListBalances -> BalancePage,
+    ProveOperations -> ProvenItems,
+    ProveCredits -> ProvenItems,
 }
 
 /// Answered with one result for each operation, when all have one.

@@ -1,6 +1,7 @@
 //! The request and reply services between nodes, and the error codes that reach clients.
 
 pub mod aggregator;
+pub mod batch_receipts;
 mod call;
 pub mod chain;
 pub mod checker;

@@ -5,6 +5,7 @@
 mod address;
 mod attestation;
 mod balance_tree;
+mod batch_receipt;
 mod checkpoint;
 mod checkpoint_cache;
 mod claim;
@@ -38,6 +39,7 @@ mod witness;
 pub use address::{Address, WalletKey};
 pub use attestation::{Attestation, SignedHeader};
 pub use balance_tree::{BalanceTree, SupplyError, TokenOperation, TokenSupply};
+pub use batch_receipt::{BatchReceipt, ReceiptLog};
 pub use buttonwood_merkle::Hash;
 pub use buttonwood_merkle::map::NoSource;
 pub use checkpoint::{

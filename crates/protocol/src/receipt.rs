@@ -20,7 +20,7 @@ pub enum ReceiptError {
     NotIncluded { chain: ChainId, height: Height },
 }
 
-fn verify_inclusion(
+pub(crate) fn verify_inclusion(
     is_included: bool,
     certificate: &Certificate,
     registry: &Registry,

@@ -1,6 +1,7 @@
 //! The sequencer's answers to the calls of the chain service.
 
 mod balances;
+mod batch_receipts;
 mod exports;
 mod incoming_exits;
 mod listings;
@@ -39,6 +40,10 @@ impl Call<'_> {
             Request::GetExitStatus(call) => {
                 self.get_exit_status(call).await.map(Reply::GetExitStatus)
             }
+            Request::ProveOperations(call) => {
+                self.prove_operations(call).await.map(Reply::ProveOperations)
+            }
+            Request::ProveCredits(call) => self.prove_credits(call).await.map(Reply::ProveCredits),
             Request::GetClaim(call) => self.get_claim(call).await.map(Reply::GetClaim),
             Request::GetBalances(call) => self.get_balances(call).await.map(Reply::GetBalances),
             Request::ListBalances(call) => self.list_balances(call).await.map(Reply::ListBalances),

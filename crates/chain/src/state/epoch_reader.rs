@@ -5,8 +5,8 @@ use std::sync::Arc;
 use buttonwood_delivery::ExitLog;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Certificate, ClaimBundle, ClaimReceipt, EpochTransfers, Exit, Hash, OperationReceipt, Position,
-    SignedOperation, TransferKind,
+    BatchReceipt, Certificate, ClaimBundle, ClaimReceipt, EpochTransfers, Exit, Hash,
+    OperationReceipt, Position, ReceiptLog, SignedOperation, TransferKind,
 };
 
 use super::Epoch;
@@ -34,6 +34,14 @@ pub trait ItemReader {
 /// What receipts and proofs are made from. Every index and position is in the epoch. Every error is
 /// retriable.
 pub trait EpochReader {
+    /// `indexes` ascend, and there is at least one.
+    fn build_batch_receipt(
+        &self,
+        kind: ProvenKind,
+        indexes: &[u32],
+        certificate: Arc<Certificate>,
+    ) -> Result<BatchReceipt, ApiError>;
+
     fn get_content_hash(&self, index: u32) -> Result<Hash, ApiError>;
 
     fn build_operation_receipt(
@@ -65,7 +73,39 @@ pub trait EpochReader {
     fn load_exit_log(&self) -> Result<ExitLog, ApiError>;
 }
 
+/// What the indexes of a [`BatchReceipt`] count.
+#[derive(Clone, Copy)]
+pub enum ProvenKind {
+    Operations,
+    Credits,
+}
+
 impl EpochReader for Epoch {
+    fn build_batch_receipt(
+        &self,
+        kind: ProvenKind,
+        indexes: &[u32],
+        certificate: Arc<Certificate>,
+    ) -> Result<BatchReceipt, ApiError> {
+        let (log, merkle_log, hashes) = match kind {
+            ProvenKind::Operations => {
+                let (hashes, authorizations_hash) =
+                    (&self.batch.content_hashes[..], self.batch.authorizations_hash);
+                let log =
+                    ReceiptLog::Operations { count: hashes.len() as u32, authorizations_hash };
+                (log, &self.batch.operation_log, hashes)
+            }
+            ProvenKind::Credits => (
+                ReceiptLog::Credits,
+                &self.executed.claim_log,
+                self.executed.claim_log.get_leaves(),
+            ),
+        };
+        let items = indexes.iter().map(|index| (*index, hashes[*index as usize])).collect();
+        let proof = merkle_log.prove(&Vec::from_iter(indexes.iter().copied().map(u64::from)));
+        Ok(BatchReceipt { certificate, log, items, proof: proof.expect("the leaves exist") })
+    }
+
     fn get_content_hash(&self, index: u32) -> Result<Hash, ApiError> {
         Ok(Self::get_content_hash(self, index))
     }

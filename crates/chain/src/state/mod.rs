@@ -21,7 +21,7 @@ pub use archived_epoch::ArchivedEpoch;
 pub use balance_cache::BalanceCache;
 pub use entry::{Command, EpochEntry, RunId, SealedEpoch, SequencerRun};
 pub use epoch::Epoch;
-pub use epoch_reader::{EpochReader, ItemReader, report_read_failure};
+pub use epoch_reader::{EpochReader, ItemReader, ProvenKind, report_read_failure};
 pub use epoch_source::{ArchivedSource, EpochSource, LoadedEpoch};
 pub use ledger::{DraftLedger, LedgerWrites};
 pub use machine::{Abandonment, ChainMachine, Rewind, check_backup_holds_header};

@@ -76,11 +76,34 @@ pub fn find_claim(
     source: ChainId,
     position: Position,
 ) -> Result<Option<ItemLocation>, StorageError> {
-    let run = CLAIM_RUNS.find_first(view, &(source, position), &(source, Position(u64::MAX)))?;
-    Ok(run.and_then(|run| {
-        let offset = position.0.checked_sub(run.first_position.0)?;
-        Some(ItemLocation { index: run.first_credit.index + offset as u32, ..run.first_credit })
-    }))
+    Ok(find_claims(view, source, &[position])?[0])
+}
+
+/// [`find_claim`] for each of `positions`. Adjacent ones of one run share a look-up.
+pub fn find_claims(
+    view: &StoreView,
+    source: ChainId,
+    positions: &[Position],
+) -> Result<Vec<Option<ItemLocation>>, StorageError> {
+    let (mut locations, end) = (Vec::with_capacity(positions.len()), Position(u64::MAX));
+    while let Some(&start) = positions.get(locations.len()) {
+        let keys = [start, end].map(|position| CLAIM_RUNS.build_key(&(source, position)));
+        let (last, run) = match view.scan(&keys[0], &keys[1], 1)?.first() {
+            Some((key, value)) => {
+                let last = *key.last_chunk().expect("the key ends with a position");
+                (Position(u64::from_be_bytes(last)), Some(decode_value::<ClaimRun>(value)))
+            }
+            None => (end, None),
+        };
+        let covered =
+            positions[locations.len()..].iter().take_while(|it| (start..=last).contains(it));
+        locations.extend(covered.map(|position| {
+            let ClaimRun { first_position, first_credit } = run.as_ref()?;
+            let offset = position.0.checked_sub(first_position.0)?;
+            Some(ItemLocation { index: first_credit.index + offset as u32, ..*first_credit })
+        }));
+    }
+    Ok(locations)
 }
 
 /// Returns the location of the applied epoch at `height`.

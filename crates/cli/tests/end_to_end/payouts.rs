@@ -7,10 +7,12 @@ use buttonwood_client::listings::{EntryKind, HistoryEntry, HistoryQuery, Order, 
 use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
 use buttonwood_client::{Client, ClientSettings, ErrorCode};
 use buttonwood_protocol::{
-    Address, Allocation, Amount, ChainId, ClaimMode, GroupId, Quota, TokenId, TokenListing,
+    Address, Allocation, Amount, ChainId, ClaimMode, GroupId, NodeId, Quota, TokenId, TokenListing,
+    list_replicas,
 };
 use serde_json::{Value, json};
 
+use crate::curl::sum_series;
 use crate::harness::{Network, SUPPLY, TIMEOUT, TOKEN, build_command};
 use crate::wallets::start_usd_network;
 
@@ -38,7 +40,7 @@ async fn list_guards(network: &Network) -> Vec<HistoryEntry> {
     let (chain, wallet) = (ChainId(0), network.alice.get_address());
     let query =
         HistoryQuery { chain, wallet, kinds: vec![EntryKind::Local], order: Order::OldestFirst };
-    let page = PageRequest { size: Some(200), token: None };
+    let page = PageRequest { size: Some(1_000), token: None };
     let mut guards = network.client.list_history(&query, &page).await.unwrap();
     guards.items.retain(|entry| entry.recipient == wallet);
     assert!(guards.next.is_none() && !guards.items.is_empty());
@@ -467,4 +469,56 @@ async fn runs_that_saw_different_quotas_pay_each_row_once() {
     late_run.pay_and_settle().await.unwrap();
     assert_eq!(late_payout.count_rows(PaymentStatus::Settled), 100);
     network.check_balances(5_050, 5_050).await;
+}
+
+#[tokio::test]
+async fn a_payout_resumes_while_the_destination_of_a_paid_row_is_down() {
+    let network = start_usd_network().await;
+    let (client, bob, recipient) = (&network.client, network.bob.get_address(), Address([7; 20]));
+    let rows = format!("0,{recipient},USD,1\n").repeat(200);
+    write_file(&network, "a.csv", format!("{HEADER}\n1,{bob},USD,5\n{rows}"));
+    network.run(&format!("{PAYOUT} a.csv --name june")).expect_json();
+    let funding = format!("transfer --key alice.key --chain 0 --to {bob} --token USD --amount 900");
+    network.run(&funding).expect_json();
+    // Bob's run of the same file was killed after its only withdrawal.
+    copy_guards_to_bob(&network, &list_guards(&network).await).await;
+    let id = read_column(&network, "a.june.results.csv", "transfer_id")[0].parse().unwrap();
+    let outputs = vec![network.build_output(500, ClaimMode::Automatic)];
+    let receipt = client.withdraw(&network.bob, ChainId(0), id, outputs).await.unwrap();
+    client.wait_for_settlement(&receipt).await.unwrap();
+    let replicas = Vec::from_iter(list_replicas(GroupId::Chain(ChainId(1))));
+    network.cluster.kill_nodes(&replicas).unwrap();
+
+    let command = "transfer --key bob.key --chain 0 --file a.csv --name june --no-wait";
+    let report = network.run(command).expect_json();
+    assert_eq!((get_counts(&report), &report["sent_count"]), ([200, 0, 1], &json!(1)));
+    assert_eq!(client.get_balance(ChainId(0), bob, TOKEN).await, Ok(Amount(69_500)));
+}
+
+#[tokio::test]
+async fn a_finished_payout_is_confirmed_in_few_calls_from_memory_and_from_the_archive() {
+    const ROW_COUNT: u64 = 6_000;
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    let rows = (0..ROW_COUNT).map(|index| format!("{},{bob},USD,{}\n", index % 2, index + 1));
+    write_file(&network, "a.csv", format!("{HEADER}\n{}", String::from_iter(rows)));
+    let run_payout =
+        || get_counts(&network.run(&format!("{PAYOUT} a.csv --name june")).expect_json());
+    let read_results = || {
+        ["position", "credit_height"].map(|name| read_column(&network, "a.june.results.csv", name))
+    };
+    let count_requests =
+        || sum_series(&network.cluster, &[NodeId::Gateway(0)], "buttonwood_api_requests_total");
+    assert_eq!(run_payout(), [ROW_COUNT, 0, 0]);
+    let (results, first_count) = (read_results(), count_requests());
+    assert_eq!(run_payout(), [ROW_COUNT, 0, ROW_COUNT]);
+    let request_count = count_requests() - first_count;
+    assert!((1.0..ROW_COUNT as f64 / 20.0).contains(&request_count), "{request_count} requests");
+    assert!(read_results() == results);
+
+    for node in [0, 1].into_iter().flat_map(|chain| list_replicas(GroupId::Chain(ChainId(chain)))) {
+        network.cluster.restart_node(node).unwrap();
+    }
+    assert_eq!(run_payout(), [ROW_COUNT, 0, ROW_COUNT]);
+    assert!(read_results() == results);
 }

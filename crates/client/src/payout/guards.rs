@@ -29,7 +29,7 @@ fn is_conflict(error: &ApiError) -> bool {
 impl Payout {
     pub(super) async fn look_up_guards(&self, guards: Vec<Guard>) -> Result<GuardState, ApiError> {
         let lookups = guards.into_iter().map(|(transfer_id, action)| async move {
-            let Some((receipt, _)) = self.find_operation(transfer_id).await? else {
+            let Some(receipt) = self.find_receipt(transfer_id).await? else {
                 return Ok(None);
             };
             let time_ms = receipt.certificate.header.timestamp_ms;

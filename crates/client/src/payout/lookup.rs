@@ -1,53 +1,44 @@
-//! Finds out which of a payout's operations have executed. It submits nothing.
+//! Finds out which of a payout's operations have executed. It asks only the source chain.
 
-use std::time::Duration;
-
+use buttonwood_messages::batch_receipts::MAX_PROVEN_ITEMS;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Action, ChainId, Operation, OperationReceipt, Signature, SignedOperation, TransferId, WalletKey,
+    Action, Operation, OperationReceipt, Signature, SignedOperation, TransferId, WalletKey,
 };
 use futures::stream::{self, StreamExt, TryStreamExt};
-use tokio::time::{Instant, sleep};
 
 use super::Payout;
 use super::plan::Batch;
-use crate::{OutputStatus, TransferQuery, TransferStatus};
 
-pub(super) const MAX_CONCURRENT_LOOKUPS: usize = 128;
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const MAX_CONCURRENT_LOOKUPS: usize = 32;
+/// Of calls that each prove up to [`MAX_PROVEN_ITEMS`] on one chain.
+pub(super) const MAX_CONCURRENT_PROOFS: usize = 8;
+
+fn check_operation(is_expected: bool, transfer_id: TransferId) -> Result<(), ApiError> {
+    is_expected
+        .then_some(())
+        .ok_or_else(|| ApiError::new(ErrorCode::TransferIdConflict, transfer_id))
+}
 
 impl Payout {
-    /// Waits between two polls of `chain`, and fails once the client's deadline has passed.
-    pub(super) async fn wait_for_poll(
-        &self,
-        chain: ChainId,
-        started_at: Instant,
-    ) -> Result<(), ApiError> {
-        let timeout = self.client.caller.policy.deadline;
-        if started_at.elapsed() >= timeout {
-            let message = format!("chain {chain} has not certified a payment within {timeout:?}");
-            return Err(ApiError::new(ErrorCode::NotCertified, message));
-        }
-        sleep(POLL_INTERVAL).await;
-        Ok(())
-    }
-
-    /// Returns the receipt and the outputs' statuses, if `transfer_id` has executed.
-    pub(super) async fn find_operation(
+    pub(super) async fn find_receipt(
         &self,
         transfer_id: TransferId,
-    ) -> Result<Option<(OperationReceipt, Vec<OutputStatus>)>, ApiError> {
-        let (source, sender, started_at) =
-            (self.plan.source, self.wallet.get_address(), Instant::now());
-        let query = TransferQuery { source, sender, transfer_id, valid_until_ms: None };
-        loop {
-            match self.client.get_transfer_status(query).await? {
-                TransferStatus::Unknown | TransferStatus::Expired => return Ok(None),
-                TransferStatus::Committed { .. } => self.wait_for_poll(source, started_at).await?,
-                TransferStatus::Certified { receipt, outputs } => {
-                    return Ok(Some((receipt, outputs)));
-                }
-            }
+    ) -> Result<Option<OperationReceipt>, ApiError> {
+        self.client.get_receipt(self.plan.source, self.wallet.get_address(), transfer_id).await
+    }
+
+    /// A receipt covers neither the time nor the signature.
+    fn build_unsigned(&self, transfer_id: TransferId, action: Action) -> SignedOperation {
+        SignedOperation {
+            signer: WalletKey::Ed25519(self.wallet.get_key().get_public_key()),
+            operation: Operation {
+                chain: self.plan.source,
+                transfer_id,
+                valid_until_ms: 0,
+                action,
+            },
+            signature: Signature([0; _]),
         }
     }
 
@@ -58,70 +49,79 @@ impl Payout {
         transfer_id: TransferId,
         action: Action,
     ) -> Result<(), ApiError> {
-        // A receipt covers neither the time nor the signature.
-        let expected = SignedOperation {
-            signer: WalletKey::Ed25519(self.wallet.get_key().get_public_key()),
-            operation: Operation {
-                chain: self.plan.source,
-                transfer_id,
-                valid_until_ms: 0,
-                action,
-            },
-            signature: Signature([0; _]),
-        };
-        let is_match = receipt.is_for(&expected);
-        is_match
-            .then_some(())
-            .ok_or_else(|| ApiError::new(ErrorCode::TransferIdConflict, transfer_id))
+        check_operation(receipt.is_for(&self.build_unsigned(transfer_id, action)), transfer_id)
     }
 
-    /// Records and returns the next part of `batch`, if that has executed.
+    /// Records and returns the part of `batch` at `offset`, if that has executed.
     pub(super) async fn look_up_part(
         &self,
         batch: &Batch,
         offset: usize,
     ) -> Result<Option<Batch>, ApiError> {
-        let found = self.find_operation(batch.derive_part_id(offset)).await?;
-        let Some((receipt, outputs)) = found else { return Ok(None) };
+        let Some(receipt) = self.find_receipt(batch.derive_part_id(offset)).await? else {
+            return Ok(None);
+        };
         let part = batch.build_part(offset, receipt.get_exits().len().max(1));
         self.check_receipt(&receipt, part.transfer_id, self.plan.build_action(&part))?;
-        self.record_receipt(&part, &receipt, &outputs);
+        self.outcomes.record_execution(
+            &part,
+            receipt.certificate.header.height,
+            receipt.get_exits(),
+        );
         Ok(Some(part))
-    }
-
-    pub(super) fn record_receipt(
-        &self,
-        part: &Batch,
-        receipt: &OperationReceipt,
-        outputs: &[OutputStatus],
-    ) {
-        let positions = receipt.get_exits().iter().map(|exit| exit.position);
-        self.outcomes.record_execution(part, receipt.certificate.header.height, positions);
-        for (outcome, output) in self.outcomes.lock()[part.range.clone()].iter_mut().zip(outputs) {
-            if let OutputStatus::Settled(credit) = output {
-                outcome.record_credit(credit.certificate.header.height);
-            }
-        }
     }
 
     /// Records what earlier runs have paid.
     pub(super) async fn look_up_batches(&self) -> Result<(), ApiError> {
-        let look_up_batch = |index: usize| async move {
-            let (batch, mut offset) = (&self.plan.batches[index], 0);
-            while offset < batch.range.len()
-                && let Some(part) = self.look_up_part(batch, offset).await?
-            {
-                offset += part.range.len();
-            }
-            Ok(())
-        };
-        let indexes = stream::iter(0..self.plan.batches.len()).map(Ok);
-        indexes.try_for_each_concurrent(MAX_CONCURRENT_LOOKUPS, look_up_batch).await
+        let (local, remote) = self.plan.partition_batches();
+        let chunks = stream::iter(Vec::from_iter(
+            local.chunks(MAX_PROVEN_ITEMS).map(|chunk| Ok(chunk.to_vec())),
+        ));
+        chunks
+            .try_for_each_concurrent(MAX_CONCURRENT_PROOFS, |indexes| {
+                self.look_up_transfers(indexes)
+            })
+            .await?;
+        let indexes = stream::iter(remote).map(Ok);
+        indexes
+            .try_for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |index| self.look_up_withdrawal(index))
+            .await
+    }
+
+    async fn look_up_withdrawal(&self, batch_index: usize) -> Result<(), ApiError> {
+        let (batch, mut offset) = (&self.plan.batches[batch_index], 0);
+        while offset < batch.range.len()
+            && let Some(part) = self.look_up_part(batch, offset).await?
+        {
+            offset += part.range.len();
+        }
+        Ok(())
+    }
+
+    async fn look_up_transfers(&self, batch_indexes: Vec<usize>) -> Result<(), ApiError> {
+        let ids =
+            Vec::from_iter(batch_indexes.iter().map(|index| self.plan.batches[*index].transfer_id));
+        let items =
+            self.client.prove_operations(self.plan.source, self.wallet.get_address(), &ids).await?;
+        for (index, item) in batch_indexes.into_iter().zip(items) {
+            let (batch, Some(item)) = (&self.plan.batches[index], item) else { continue };
+            let expected = self.build_unsigned(batch.transfer_id, self.plan.build_action(batch));
+            check_operation(item.hash == expected.compute_content_hash(), batch.transfer_id)?;
+            self.outcomes.record_execution(batch, item.height, &[]);
+        }
+        Ok(())
     }
 
     pub(super) async fn has_any_executed(&self, ids: Vec<TransferId>) -> Result<bool, ApiError> {
-        let lookups = stream::iter(ids).map(|id| self.find_operation(id));
-        let results = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUPS);
-        results.try_any(|found| async move { found.is_some() }).await
+        for ids in ids.chunks(MAX_PROVEN_ITEMS) {
+            let items = self
+                .client
+                .prove_operations(self.plan.source, self.wallet.get_address(), ids)
+                .await?;
+            if items.iter().any(Option::is_some) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{Height, Position, TransferId};
+use buttonwood_protocol::{Exit, Hash, Height, Position, TransferId};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::plan::{Batch, Plan};
@@ -47,6 +47,8 @@ pub struct PaymentOutcome {
     pub credit_height: Option<Height>,
     /// Why this run did not send or settle it.
     pub error: Option<Box<ApiError>>,
+    /// What the proof of its credit must hold.
+    pub(super) exit_hash: Hash,
 }
 
 impl PaymentOutcome {
@@ -74,6 +76,7 @@ impl Outcomes {
                 position: None,
                 credit_height: None,
                 error: None,
+                exit_hash: Hash::default(),
             })
         });
         Self(Mutex::new(outcomes.collect()))
@@ -99,19 +102,17 @@ impl Outcomes {
         }
     }
 
-    /// `batch` has executed at `height`, with one of `positions` for each exit.
-    pub fn record_execution(
-        &self,
-        batch: &Batch,
-        height: Height,
-        positions: impl IntoIterator<Item = Position>,
-    ) {
-        let mut positions = positions.into_iter();
-        for outcome in &mut self.lock()[batch.range.clone()] {
-            (outcome.transfer_id, outcome.position) = (batch.transfer_id, positions.next());
+    /// `batch` has executed at `height`. A local transfer has no `exits`.
+    pub fn record_execution(&self, batch: &Batch, height: Height, exits: &[Exit]) {
+        for (index, outcome) in self.lock()[batch.range.clone()].iter_mut().enumerate() {
+            outcome.transfer_id = batch.transfer_id;
             (outcome.status, outcome.error) = (outcome.status.max(PaymentStatus::Sent), None);
-            if outcome.position.is_none() {
-                outcome.record_credit(height);
+            match exits.get(index) {
+                Some(exit) => {
+                    (outcome.position, outcome.exit_hash) =
+                        (Some(exit.position), exit.compute_leaf_hash())
+                }
+                None => outcome.record_credit(height),
             }
         }
     }

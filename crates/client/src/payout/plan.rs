@@ -143,6 +143,11 @@ impl Plan {
         batches
     }
 
+    /// Returns the indexes of the local transfers, and those of the withdrawals.
+    pub fn partition_batches(&self) -> (Vec<usize>, Vec<usize>) {
+        (0..self.batches.len()).partition(|index| self.batches[*index].destination == self.source)
+    }
+
     /// Returns the id of the batch at `index` of these payments under `name`.
     pub fn derive_batch_id(&self, name: &PayoutName, index: usize) -> TransferId {
         TransferId(hash_parts("batch-id", name.as_str(), &self.digest, index))

@@ -29,7 +29,8 @@ pub struct PayoutRun<'a> {
 
 impl Payout {
     /// Finds out what earlier runs have paid, and refuses a payout that could pay a row twice. It
-    /// sends nothing.
+    /// sends nothing, and needs only the source chain: the paid rows of a destination that does not
+    /// answer stay [`PaymentStatus::Sent`].
     pub async fn look_up(&self) -> Result<PayoutRun<'_>, PayoutError> {
         // Read before the look-ups: an operation that is still in flight then cannot be both
         // debited here and counted as unpaid.
@@ -37,6 +38,7 @@ impl Payout {
         let start_time_ms = self.check_name().await?;
         if start_time_ms.is_some() {
             self.look_up_batches().await?;
+            self.look_up_credits().await;
         }
         self.outcomes.set_unpaid_status(0..self.plan.payments.len(), PaymentStatus::Unpaid);
         self.outcomes

@@ -1,19 +1,25 @@
 //! Confirms the credits of a payout's withdrawals, and claims the exits that no relayer delivers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
-use buttonwood_messages::ApiError;
-use buttonwood_protocol::OperationReceipt;
+use buttonwood_messages::batch_receipts::MAX_PROVEN_ITEMS;
+use buttonwood_messages::{ApiError, ErrorCode};
 use futures::future::join_all;
-use futures::stream::{Stream, StreamExt};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
+use super::lookup::{MAX_CONCURRENT_LOOKUPS, MAX_CONCURRENT_PROOFS};
 use super::plan::Batch;
 use super::{PaymentOutcome, PaymentStatus, Payout};
-use crate::OutputStatus;
+use crate::{Client, DESTINATION_TIMEOUT, RetryPolicy, Stage, TransferQuery, TransferStatus};
 
 const MAX_CONCURRENT_SETTLEMENTS: usize = 32;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// After this many polls, a part's status is read to find the exits that no relayer will deliver.
+const POLLS_PER_STATUS: usize = 3;
 
 impl Payout {
     /// Returns the executed withdrawals that have an unconfirmed credit.
@@ -60,33 +66,95 @@ impl Payout {
     }
 
     async fn settle_part(&self, part: &Batch) -> Result<(), ApiError> {
-        let started_at = Instant::now();
-        loop {
-            if let Some((receipt, outputs)) = self.find_operation(part.transfer_id).await? {
-                self.check_receipt(&receipt, part.transfer_id, self.plan.build_action(part))?;
-                self.record_receipt(part, &receipt, &outputs);
-                let is_final = |output: &OutputStatus| {
-                    matches!(output, &OutputStatus::Settled(_))
-                        || output.needs_own_claim()
-                        || output.is_external()
-                };
-                if outputs.iter().all(is_final) {
-                    return self.claim_outputs(part, &receipt, &outputs).await;
-                }
+        let (destination, timeout) = (part.destination, self.client.caller.policy.deadline);
+        let (started_at, mut poll_count) = (Instant::now(), 0);
+        while self.confirm_credits(&self.client, part.range.clone()).await? > 0 {
+            poll_count += 1;
+            if poll_count % POLLS_PER_STATUS == 0 {
+                self.claim_undelivered_exits(part).await?;
+            } else if started_at.elapsed() < timeout {
+                sleep(POLL_INTERVAL).await;
+            } else {
+                let message =
+                    format!("chain {destination} has not credited a payment within {timeout:?}");
+                return Err(ApiError::new(ErrorCode::NotCertified, message));
             }
-            self.wait_for_poll(part.destination, started_at).await?;
         }
+        Ok(())
     }
 
-    /// One refusal does not stop the other claims.
-    async fn claim_outputs(
+    /// Records the credits of earlier runs, as far as their destinations answer.
+    pub(super) async fn look_up_credits(&self) {
+        let (mut ranges, mut start) = (Vec::new(), 0);
+        for group in
+            self.plan.payments.chunk_by(|left, right| left.destination == right.destination)
+        {
+            ranges.push(start..start + group.len());
+            start += group.len();
+        }
+        stream::iter(ranges)
+            .for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |range| self.look_up_destination(range))
+            .await;
+    }
+
+    async fn look_up_destination(&self, Range { start, end }: Range<usize>) {
+        let client =
+            &self.client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
+        let confirm_chunk =
+            |start: usize| self.confirm_credits(client, start..end.min(start + MAX_PROVEN_ITEMS));
+        let chunks = stream::iter((start..end).step_by(MAX_PROVEN_ITEMS)).map(confirm_chunk);
+        // Settling reports the error, if it lasts.
+        chunks.buffer_unordered(MAX_CONCURRENT_PROOFS).try_collect::<Vec<_>>().await.ok();
+    }
+
+    /// Records the credits of the sent payments in `range`, which have one destination. Returns the
+    /// number of those whose credit can still be expected.
+    async fn confirm_credits(
         &self,
-        part: &Batch,
-        receipt: &OperationReceipt,
-        outputs: &[OutputStatus],
-    ) -> Result<(), ApiError> {
-        let indexes =
-            Vec::from_iter((0..outputs.len()).filter(|index| outputs[*index].needs_own_claim()));
+        client: &Client,
+        range: Range<usize>,
+    ) -> Result<usize, ApiError> {
+        let destination = self.plan.payments[range.start].destination;
+        if client.get_registry().lacks_replicas(destination) {
+            return Ok(0);
+        }
+        let (indexes, positions): (Vec<_>, Vec<_>) = {
+            let outcomes = self.outcomes.lock();
+            let sent = range.filter(|index| outcomes[*index].status == PaymentStatus::Sent);
+            sent.filter_map(|index| Some((index, outcomes[index].position?))).unzip()
+        };
+        let credits = client.prove_credits(destination, self.plan.source, &positions).await?;
+        let (mut outcomes, mut missing_count) = (self.outcomes.lock(), 0);
+        for (index, credit) in indexes.into_iter().zip(credits) {
+            match credit.filter(|credit| credit.hash == outcomes[index].exit_hash) {
+                Some(credit) => outcomes[index].record_credit(credit.height),
+                None => missing_count += 1,
+            }
+        }
+        Ok(missing_count)
+    }
+
+    /// Does nothing until the part's other exits are settled. One refusal does not stop the other claims.
+    async fn claim_undelivered_exits(&self, part: &Batch) -> Result<(), ApiError> {
+        let (source, sender, transfer_id) =
+            (self.plan.source, self.wallet.get_address(), part.transfer_id);
+        let status = self
+            .client
+            .get_transfer_status(TransferQuery {
+                source,
+                sender,
+                transfer_id,
+                valid_until_ms: None,
+            })
+            .await?;
+        let TransferStatus::Certified { receipt, outputs } = &status else { return Ok(()) };
+        self.check_receipt(receipt, transfer_id, self.plan.build_action(part))?;
+        let indexes = Vec::from_iter(
+            (0..outputs.len()).filter(|index| outputs[*index].get_stage() != Stage::Settled),
+        );
+        if !indexes.iter().all(|index| outputs[*index].needs_own_claim()) {
+            return Ok(());
+        }
         let claims = indexes.into_iter().map(|index| async move {
             let credit = self.client.claim_output(receipt, index).await?;
             let height = credit.certificate.header.height;

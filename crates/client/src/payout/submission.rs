@@ -62,8 +62,7 @@ impl Payout {
                 }
             }
         };
-        let (local, remote): (Vec<_>, Vec<_>) =
-            (0..batches.len()).partition(|index| batches[*index].destination == self.plan.source);
+        let (local, remote) = self.plan.partition_batches();
         let max_row_count = remote.iter().map(|index| batches[*index].range.len()).max();
         let batch_limit = (exit_limit / max_row_count.unwrap_or(MAX_BATCH_ROWS)).max(1);
         // Unless they are boxed, the compiler cannot prove that they are `Send`.
@@ -86,7 +85,8 @@ impl Payout {
         let error = match self.submit_action(part.transfer_id, self.plan.build_action(&part)).await
         {
             Ok(receipt) => {
-                self.record_receipt(&part, &receipt, &[]);
+                let height = receipt.certificate.header.height;
+                self.outcomes.record_execution(&part, height, receipt.get_exits());
                 return Ok(part);
             }
             Err(error) => error,

@@ -11,16 +11,16 @@ use buttonwood_delivery::ExitLog;
 use buttonwood_merkle::log::GroupedLog;
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
-    Certificate, ChainId, ClaimBundle, ClaimReceipt, ClaimedExit, EpochTransfers, Exit, Hash,
-    LedgerBatch, OperationInclusion, OperationReceipt, Position, SignedOperation, TransferKind,
-    Withdrawal, hash_exits,
+    BatchReceipt, Certificate, ChainId, ClaimBundle, ClaimReceipt, ClaimedExit, EpochTransfers,
+    Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt, Position, ReceiptLog,
+    SignedOperation, TransferKind, Withdrawal, hash_exits,
 };
 use buttonwood_storage::ArchiveReader;
 
 use self::layout::{CLAIMED_EXIT_BYTES, EpochLayout, GROUP_LEVEL, GROUP_SIZE, WITHDRAWAL_BYTES};
 pub(super) use self::layout::{EncodedOperations, archive_epoch};
 use super::tables::{EpochLocation, decode_value};
-use super::{ArchivedSource, EpochReader, ItemReader, report_read_failure};
+use super::{ArchivedSource, EpochReader, ItemReader, ProvenKind, report_read_failure};
 
 /// Returns the indexes of the group that holds `index`, in a log of `size` leaves.
 fn find_group(index: u32, size: u32) -> Range<u32> {
@@ -33,7 +33,7 @@ fn prove_leaves(
     size: u32,
     indexes: &[u64],
     group_roots: &[Hash],
-    hash_group: impl Fn(Range<u32>) -> Result<Vec<Hash>, ApiError>,
+    mut hash_group: impl FnMut(Range<u32>) -> Result<Vec<Hash>, ApiError>,
 ) -> Result<Vec<Hash>, ApiError> {
     let mut leaves_by_start = BTreeMap::new();
     for group in indexes.iter().map(|index| find_group(*index as u32, size)) {
@@ -146,6 +146,47 @@ impl ArchivedEpoch {
 }
 
 impl EpochReader for ArchivedEpoch {
+    fn build_batch_receipt(
+        &self,
+        kind: ProvenKind,
+        indexes: &[u32],
+        certificate: Arc<Certificate>,
+    ) -> Result<BatchReceipt, ApiError> {
+        let (layout, count) = (&self.layout, self.location.operation_count);
+        let (log, size, group_roots) = match kind {
+            ProvenKind::Operations => {
+                let log = ReceiptLog::Operations {
+                    count,
+                    authorizations_hash: layout.authorizations_hash,
+                };
+                (log, count, &layout.operation_group_roots)
+            }
+            ProvenKind::Credits => {
+                (ReceiptLog::Credits, layout.credit_count, &layout.credit_group_roots)
+            }
+        };
+        let mut items = Vec::with_capacity(indexes.len());
+        let hash_group = |group: Range<u32>| {
+            let (hashes, leaves) = match kind {
+                ProvenKind::Operations => {
+                    let batch = LedgerBatch::new(&self.read_operation_group(group.start)?);
+                    (batch.content_hashes, batch.operation_log.get_leaves().to_vec())
+                }
+                ProvenKind::Credits => {
+                    let leaves = hash_exits(&self.read_credits(group.clone())?);
+                    (leaves.clone(), leaves)
+                }
+            };
+            items.extend(
+                group.zip(hashes).filter(|(index, _)| indexes.binary_search(index).is_ok()),
+            );
+            Ok(leaves)
+        };
+        let leaf_indexes = Vec::from_iter(indexes.iter().copied().map(u64::from));
+        let proof = prove_leaves(size, &leaf_indexes, group_roots, hash_group)?;
+        Ok(BatchReceipt { certificate, log, items, proof })
+    }
+
     fn load_exit_log(&self) -> Result<ExitLog, ApiError> {
         self.read_exits(0..self.location.exit_count).map(ExitLog::from_exits)
     }

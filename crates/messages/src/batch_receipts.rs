@@ -1,0 +1,30 @@
+//! The calls of a chain's service that prove many operations or credits at once.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{Address, BatchReceipt, ChainId, Position, TransferId};
+
+/// The most ids or positions in one call.
+pub const MAX_PROVEN_ITEMS: usize = 1_000;
+/// The most receipts in one reply.
+pub const MAX_PROVEN_EPOCHS: usize = 32;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ProveOperations {
+    pub sender: Address,
+    pub transfer_ids: Vec<TransferId>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ProveCredits {
+    pub source: ChainId,
+    pub positions: Vec<Position>,
+}
+
+/// Names the items by their index in the request. One that it leaves out is in a further epoch.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ProvenItems {
+    /// The items that are in no committed epoch.
+    pub absent_indexes: Vec<u32>,
+    /// Each receipt follows the indexes of its items.
+    pub receipts: Vec<(Vec<u32>, BatchReceipt)>,
+}
