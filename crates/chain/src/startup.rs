@@ -68,6 +68,7 @@ pub async fn start(
         publisher,
         checkpoint_cache,
         retirement_cache,
+        wallet_verifier: Default::default(),
         height_fetches: Default::default(),
         progress,
         metrics,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use buttonwood_delivery::Publisher;
 use buttonwood_node::{Keyring, NodeContext};
-use buttonwood_protocol::{ChainId, CheckpointCache, Height};
+use buttonwood_protocol::{ChainId, CheckpointCache, Height, WalletVerifier};
 use buttonwood_replication::Replica;
 use parking_lot::Mutex;
 
@@ -23,6 +23,7 @@ pub struct Chain {
     pub settings: ChainSettings,
     pub publisher: Publisher,
     pub checkpoint_cache: CheckpointCache,
+    pub wallet_verifier: WalletVerifier,
     pub retirement_cache: RetirementCache,
     pub height_fetches: HeightFetches,
     pub progress: Mutex<Progress>,

@@ -150,9 +150,15 @@ impl Sequencer {
         let (chain, host) = (self.chain.clone(), self.chain.context.get_host());
         let (registry, random_seed) = (chain.context.registry.get(), host.get_random_seed());
         let chunk = host.run_computation(estimate_chunk_cost(&jobs), move || {
-            let Chain { id, checkpoint_cache, retirement_cache, .. } = &*chain;
-            Verifier { chain: *id, registry: &registry, checkpoint_cache, retirement_cache }
-                .verify_chunk(jobs, random_seed)
+            let Chain { id, checkpoint_cache, retirement_cache, wallet_verifier, .. } = &*chain;
+            Verifier {
+                chain: *id,
+                registry: &registry,
+                checkpoint_cache,
+                retirement_cache,
+                wallet_verifier,
+            }
+            .verify_chunk(jobs, random_seed)
         });
         self.shell.handle_event(Event::Verified(number, chunk.await));
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
     ChainId, CheckpointCache, ClaimBundle, ClaimMode, Registry, SignedOperation, VerifiedClaims,
-    verify_signatures,
+    WalletVerifier,
 };
 
 use super::job::{
@@ -23,6 +23,7 @@ pub struct Verifier<'a> {
     pub registry: &'a Registry,
     pub checkpoint_cache: &'a CheckpointCache,
     pub retirement_cache: &'a RetirementCache,
+    pub wallet_verifier: &'a WalletVerifier,
 }
 
 #[derive(Default)]
@@ -86,19 +87,18 @@ impl Verifier<'_> {
     /// Replaces each operation with an invalid signature by its error.
     fn check_signatures(&self, jobs: &mut [VerifiedJob], random_seed: [u8; 32]) {
         let network = self.registry.get_network();
-        let operation_jobs = jobs.iter_mut().filter_map(|job| match job {
-            Job::Operations(OperationJob { operations, .. }) => Some(operations.as_mut_slice()),
-            Job::Claims(_) => None,
-        });
-        let operations =
-            Vec::from_iter(operation_jobs.flatten().filter(|operation| operation.is_ok()));
-        let hashed = operations.iter().filter_map(|operation| operation.as_ref().ok());
-        let checks = Vec::from_iter(hashed.map(|VerifiedOperation { signed, hashes, .. }| {
-            signed.build_check_from_hash(network, &hashes.content_hash)
-        }));
-        for (operation, is_valid) in
-            operations.into_iter().zip(verify_signatures(&checks, random_seed))
-        {
+        let (mut operations, mut checks) = (Vec::new(), Vec::new());
+        for job in jobs {
+            let Job::Operations(job) = job else { continue };
+            for operation in job.operations.as_mut_slice() {
+                let Ok(VerifiedOperation { signed, hashes, .. }) = operation else { continue };
+                let check = signed.build_check_from_hash(network, &hashes.content_hash);
+                checks.push((job.client.0, check));
+                operations.push(operation);
+            }
+        }
+        let results = self.wallet_verifier.verify_signatures(&checks, random_seed);
+        for (operation, is_valid) in operations.into_iter().zip(results) {
             if !is_valid {
                 let message = format!(
                     "the signature is not the signer's over this operation on network {network}"
@@ -113,7 +113,7 @@ impl Verifier<'_> {
         mut bundle: ClaimBundle,
         origin: &ClaimOrigin,
     ) -> Result<VerifiedClaims, ApiError> {
-        let Self { chain, registry, checkpoint_cache, retirement_cache } = *self;
+        let Self { chain, registry, checkpoint_cache, retirement_cache, .. } = *self;
         if bundle.destination != chain {
             let message =
                 format!("the exits are for chain {}, not for chain {chain}", bundle.destination);

@@ -9,7 +9,7 @@ use buttonwood_runtime::{FairQueue, FairQueueLimits};
 use crate::sequencer::job::{ClaimJob, Job, PendingReply};
 
 /// The cost that one core verifies at a time: large enough for batch verification to pay.
-pub const CHUNK_COST: u64 = 256;
+pub const CHUNK_COST: u64 = 512;
 const REQUEST_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 32_768, total_cost: 65_536, quantum: 64 };
 /// Each source's credit windows, for its subscription and for rescans, bound the total.

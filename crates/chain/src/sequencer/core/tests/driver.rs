@@ -353,12 +353,13 @@ impl Driver {
     }
 
     fn verify_chunk(&mut self, number: ChunkNumber) -> Event {
-        let (checkpoint_cache, retirement_cache) = &Default::default();
+        let (checkpoint_cache, retirement_cache, wallet_verifier) = &Default::default();
         let verifier = Verifier {
             chain: ChainId(0),
             registry: &self.chain.network.registry,
             checkpoint_cache,
             retirement_cache,
+            wallet_verifier,
         };
         Event::Verified(
             number,
