@@ -10,8 +10,8 @@ use buttonwood_messages::aggregator::{
 };
 use buttonwood_node::AggregatorCallError;
 use buttonwood_protocol::{Height, RegistryVersion};
-use futures::StreamExt;
-use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::broadcast;
 
 use super::abandonment::abandon_forged_epochs;
@@ -20,8 +20,8 @@ use super::confirmed_time::ConfirmedTime;
 use super::core::Event;
 use super::{Chain, Interruption, Progress, Sequencer};
 
-/// A second call lets a new header leave while the first waits for a distant aggregator.
-const MAX_CONCURRENT_SUBMISSIONS: usize = 2;
+/// New headers leave while earlier calls wait for a distant aggregator.
+const MAX_CONCURRENT_SUBMISSIONS: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a refused chain asks whether the registry has changed.
 const REGISTRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,69 +56,73 @@ async fn certify_epochs(
     let registry_version = registry.borrow_and_update().get_version();
     let collector = AttestationCollector::new(chain);
     let mut certification = sequencer.certification.subscribe();
-    let (mut attesting, mut submissions) = (FuturesOrdered::new(), FuturesUnordered::new());
+    let (mut attesting, mut submissions) = (FuturesOrdered::new(), FuturesOrdered::new());
     let mut attested = VecDeque::<AttestedHeader>::new();
-    let (mut attesting_height, mut has_unsubmitted) = (Height(0), false);
+    // The first `sent_count` of `attested` are in `submissions`, each in one call.
+    let (mut attesting_height, mut sent_count) = (Height(0), 0);
     loop {
         for epoch in certification.borrow_and_update().list_uncertified_after(attesting_height) {
             attesting_height = epoch.get_header().height;
             attesting.push_back(collector.attest_epoch(epoch.clone()));
         }
-        let max_submissions = if has_unsubmitted { MAX_CONCURRENT_SUBMISSIONS } else { 1 };
-        if let Some(last) = attested.back().filter(|_| submissions.len() < max_submissions) {
+        if let Some(last) = attested.range(sent_count..).next_back()
+            && submissions.len() < MAX_CONCURRENT_SUBMISSIONS
+        {
             sequencer.certification.send_if_modified(|state| {
                 state.submitted_height = state.submitted_height.max(last.signed.header.height);
                 false
             });
-            submissions.push(submit_headers(sequencer, attested.iter().cloned().collect()));
-            has_unsubmitted = false;
+            let (headers, is_pipelined) =
+                (Vec::from_iter(attested.range(sent_count..).cloned()), sent_count > 0);
+            let header_count = headers.len();
+            submissions.push_back(
+                submit_headers(sequencer, headers)
+                    .map(move |result| (result, header_count, is_pipelined)),
+            );
+            sent_count = attested.len();
         }
         tokio::select! {
-            biased;
-            Some((first_height, result)) = submissions.next() => {
-                match result {
-                    Ok(reply) => record_certifications(sequencer, certified, first_height, reply).await,
-                    // The other submission has overtaken this one.
-                    Err(_) if first_height <= certification.borrow().get_certified_height() => {}
-                    Err(error) => {
-                        if let Some(refusal) = classify_error(chain, error, registry_version)? {
-                            return Ok(Some(refusal));
-                        }
-                    }
-                }
-                let certified_height = certification.borrow().get_certified_height();
-                attested.retain(|header| header.signed.header.height > certified_height);
-            }
-            Some(result) = attesting.next() => match result {
-                Ok(header) => {
-                    attested.push_back(header);
-                    has_unsubmitted = true;
-                }
-                Err(refusal) => return Ok(Some(refusal)),
-            },
-            _ = certification.changed() => {}
-            _ = registry.changed() => return Ok(None),
+                    biased;
+                    Some((result, header_count, is_pipelined)) = submissions.next() => match result {
+                        Ok(reply) => {
+                            let first_height = attested[0].signed.header.height;
+                            sent_count -= attested.drain(..reply.inclusions.len()).len();
+        if reply.inclusions.len() < header_count {
+        (submissions, sent_count) = (FuturesOrdered::new(), 0);
         }
+                            record_certifications(sequencer, certified, first_height, reply).await;
+                        }
+                        Err(error) => {
+                            (submissions, sent_count) = (FuturesOrdered::new(), 0);
+                            // A pipelined call may have overtaken the one before it, so its error proves nothing.
+                            if !is_pipelined {
+                                if let Some(refusal) = classify_error(chain, error, registry_version)? {
+                                    return Ok(Some(refusal));
+                                }
+                                tokio::time::sleep(RETRY_INTERVAL).await;
+                            }
+                        }
+                    },
+                    Some(result) = attesting.next() => match result {
+                        Ok(header) => attested.push_back(header),
+                        Err(refusal) => return Ok(Some(refusal)),
+                    },
+                    _ = certification.changed() => {}
+                    _ = registry.changed() => return Ok(None),
+                }
     }
 }
 
-/// Returns the first header's height with the answer. A failure is returned after a pause.
 async fn submit_headers(
     sequencer: &Sequencer,
     headers: Vec<AttestedHeader>,
-) -> (Height, Result<Certifications, AggregatorCallError>) {
-    let first_height = headers[0].signed.header.height;
+) -> Result<Certifications, AggregatorCallError> {
     let context = &sequencer.chain.context;
     let requested_at = context.get_host().get_local_time();
-    let result = context.aggregator.call(SubmitHeaders { headers }).await;
-    match &result {
-        Ok(reply) => {
-            let (time_ms, received_at) = (reply.quota.time_ms, context.get_host().get_local_time());
-            sequencer.time.lock().merge_reply(ConfirmedTime { time_ms, requested_at, received_at });
-        }
-        Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
-    }
-    (first_height, result)
+    let reply = context.aggregator.call(SubmitHeaders { headers }).await?;
+    let (time_ms, received_at) = (reply.quota.time_ms, context.get_host().get_local_time());
+    sequencer.time.lock().merge_reply(ConfirmedTime { time_ms, requested_at, received_at });
+    Ok(reply)
 }
 
 async fn record_certifications(
