@@ -18,12 +18,12 @@ pub struct CertifiedExits {
 /// A source's certified history.
 pub trait ExitHistory: Send + Sync + 'static {
     /// Returns the first certified epoch that is within quota and has an automatic exit to
-    /// `destination` at `from` or later. It covers at least the epochs that were passed to the
-    /// publisher before the call.
+    /// `destination` at `gap.start` or later. It may return `None` instead if that exit is after
+    /// `gap`. It covers at least the epochs that were passed to the publisher before the call.
     fn find_epoch(
         &self,
         destination: ChainId,
-        from: Position,
+        gap: Gap,
     ) -> impl Future<Output = Option<CertifiedExits>> + Send;
 }
 
@@ -32,7 +32,7 @@ pub trait ExitHistory: Send + Sync + 'static {
 pub enum DeliveryPath {
     /// In position order from its subscription. Committing the bundle advances the source's cursor.
     Subscription,
-    /// In answer to a request for open gaps.
+    /// Out of order: in answer to a request for open gaps, or ahead of a subscription's backlog.
     Rescan,
 }
 
@@ -72,5 +72,7 @@ pub trait ClaimSink: Send + Sync + 'static {
 
 /// The credit that one bundle takes from its source's window, beside one for each exit.
 pub const BUNDLE_CREDIT_OVERHEAD: u64 = 8;
-/// The most credit that a destination has outstanding for one source on each path.
+/// The most credit that a destination has outstanding for one source on each path, by default.
 pub const CREDIT_WINDOW: u64 = 32_768;
+/// A subscription's window holds one second of its source's quota, up to this.
+pub const MAX_CREDIT_WINDOW: u64 = 8 * CREDIT_WINDOW;

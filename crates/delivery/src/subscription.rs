@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{ClaimMode, ClaimedExit, Gap, Position};
 
-use crate::{BUNDLE_CREDIT_OVERHEAD, CREDIT_WINDOW};
+use crate::{BUNDLE_CREDIT_OVERHEAD, CREDIT_WINDOW, MAX_CREDIT_WINDOW};
 
 pub const MAX_SUBSCRIPTION_GAPS: usize = 384;
 
@@ -34,9 +34,13 @@ pub struct Subscription {
     /// subscription can be ignored.
     pub id: u64,
     pub credit: u64,
+    /// Bounds `credit`.
+    pub window: u64,
     /// The positions that may still be delivered: ascending, disjoint and not empty. A cursor is one
     /// open-ended gap.
     pub gaps: VecDeque<Gap>,
+    /// One past the last exit that was delivered ahead of the backlog.
+    pub fresh_position: Position,
 }
 
 impl Subscription {
@@ -46,13 +50,14 @@ impl Subscription {
 
     /// `gaps` are ascending and disjoint. Empty ones are left out.
     pub fn from_gaps(id: u64, credit: u64, gaps: impl IntoIterator<Item = Gap>) -> Self {
-        Self { id, credit, gaps: gaps.into_iter().filter(|gap| gap.start < gap.end).collect() }
+        let gaps = gaps.into_iter().filter(|gap| gap.start < gap.end).collect();
+        Self { id, credit, window: CREDIT_WINDOW, gaps, fresh_position: Position(0) }
     }
 
     /// The other methods expect this of a received subscription.
     pub fn is_well_formed(&self) -> bool {
         let mut pairs = self.gaps.iter().zip(self.gaps.iter().skip(1));
-        self.credit <= CREDIT_WINDOW
+        (self.credit..=MAX_CREDIT_WINDOW).contains(&self.window)
             && self.gaps.len() <= MAX_SUBSCRIPTION_GAPS
             && self.gaps.iter().all(|gap| gap.start < gap.end)
             && pairs.all(|(gap, next)| gap.end <= next.start)
@@ -63,9 +68,11 @@ impl Subscription {
         self.gaps.front().map_or(Gap::OPEN_END, |gap| gap.start)
     }
 
-    /// Returns the most exits that the next bundle may hold.
-    pub fn get_bundle_capacity(&self) -> usize {
-        self.credit.saturating_sub(BUNDLE_CREDIT_OVERHEAD).min(MAX_BUNDLE_EXITS as u64) as usize
+    /// Returns the most exits that the next bundle may hold if it leaves `reserved_credit`.
+    pub fn get_bundle_capacity(&self, reserved_credit: u64) -> usize {
+        self.credit
+            .saturating_sub(reserved_credit + BUNDLE_CREDIT_OVERHEAD)
+            .min(MAX_BUNDLE_EXITS as u64) as usize
     }
 
     pub fn contains_position(&self, position: Position) -> bool {
@@ -74,7 +81,7 @@ impl Subscription {
     }
 
     pub fn add_credit(&mut self, credit: u64) {
-        self.credit = self.credit.saturating_add(credit).min(CREDIT_WINDOW);
+        self.credit = self.credit.saturating_add(credit).min(self.window);
     }
 
     /// Removes the positions before `position`.
@@ -85,8 +92,13 @@ impl Subscription {
         }
     }
 
-    /// Takes the credit for one bundle and advances past it. An error changes nothing.
-    pub fn accept_bundle(&mut self, exits: &[ClaimedExit]) -> Result<(), Violation> {
+    /// Takes the credit for one bundle and advances past it. A fresh bundle is one ahead of the
+    /// backlog, whose exits come again in order. An error changes nothing.
+    pub fn accept_bundle(
+        &mut self,
+        exits: &[ClaimedExit],
+        is_fresh: bool,
+    ) -> Result<(), Violation> {
         if !(1..=MAX_BUNDLE_EXITS).contains(&exits.len()) {
             return Err(Violation::ExitCount(exits.len()));
         }
@@ -94,7 +106,7 @@ impl Subscription {
         if required > available {
             return Err(Violation::CreditOverrun { required, available });
         }
-        let mut next_position = Position(0);
+        let mut next_position = if is_fresh { self.fresh_position } else { Position(0) };
         for exit in exits {
             if exit.position < next_position
                 || exit.payment.claim_mode != ClaimMode::Automatic
@@ -105,7 +117,10 @@ impl Subscription {
             next_position = exit.position.next();
         }
         self.credit -= required;
-        self.advance_to(next_position);
+        match is_fresh {
+            true => self.fresh_position = next_position,
+            false => self.advance_to(next_position),
+        }
         Ok(())
     }
 }
@@ -119,7 +134,7 @@ mod tests {
     fn build_subscription(credit: u64, gaps: &[(u64, u64)]) -> Subscription {
         let gaps =
             gaps.iter().map(|&(start, end)| Gap { start: Position(start), end: Position(end) });
-        Subscription { id: 1, credit, gaps: gaps.collect() }
+        Subscription { gaps: gaps.collect(), ..Subscription::from_gaps(1, credit, []) }
     }
 
     fn build_exits(positions: &[u64]) -> Vec<ClaimedExit> {
@@ -131,8 +146,18 @@ mod tests {
     #[test]
     fn bundle_takes_credit_and_advances_across_gaps() {
         let mut subscription = build_subscription(20, &[(2, 4), (6, 9), (12, 13)]);
-        subscription.accept_bundle(&build_exits(&[3, 6])).unwrap();
+        subscription.accept_bundle(&build_exits(&[3, 6]), false).unwrap();
         assert_eq!(subscription, build_subscription(10, &[(7, 9), (12, 13)]));
+    }
+
+    #[test]
+    fn fresh_exit_is_accepted_once_ahead_of_the_backlog_and_once_in_order() {
+        let (mut subscription, exits) =
+            (build_subscription(100, &[(2, u64::MAX)]), build_exits(&[9]));
+        let results = [true, true, false, false].map(|is_fresh| {
+            (subscription.accept_bundle(&exits, is_fresh).is_ok(), subscription.get_position().0)
+        });
+        assert_eq!(results, [(true, 2), (false, 2), (true, 10), (false, 10)]);
     }
 
     #[test]
@@ -149,7 +174,7 @@ mod tests {
             (manual, Violation::UnrequestedExit(Position(2))),
         ] {
             let mut subscription = original.clone();
-            assert_eq!(subscription.accept_bundle(&exits), Err(expected));
+            assert_eq!(subscription.accept_bundle(&exits, false), Err(expected));
             assert_eq!(subscription, original);
         }
     }

@@ -34,7 +34,8 @@ impl Service for SubscriptionService {
     const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
     const MAX_CONNECTIONS_PER_PEER: usize = 2;
     const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
-    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_millis(750));
+    /// A destination that has traffic sends a [`RelayRequest::Probe`] much sooner.
+    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_millis(1500));
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         client.get_chain().is_some() && matches!(server, NodeId::Relayer(_))
@@ -74,11 +75,28 @@ impl Service for PublisherService {
     const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
     const MAX_CONNECTIONS_PER_PEER: usize = 2;
     const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
-    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_millis(750));
-    const PING_TIMEOUT: Duration = Duration::from_millis(750);
+    /// A failover does not wait for it, because the new sequencer announces itself.
+    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(3));
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         SubscriptionService::is_allowed(server, client)
+    }
+}
+
+/// A new sequencer opens and closes this channel, so that a relayer leaves its silent predecessor.
+pub struct AnnouncementService;
+
+impl Service for AnnouncementService {
+    const ID: u8 = 41;
+    const NAME: &str = "sequencer-announcement";
+    type Request = ();
+    type Response = ();
+    const MAX_REQUEST_BYTES: usize = 64;
+    const MAX_RESPONSE_BYTES: usize = 64;
+    const MAX_CONNECTIONS_PER_PEER: usize = 2;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        SubscriptionService::is_allowed(client, server)
     }
 }
 
@@ -118,12 +136,15 @@ impl ExitFilter {
 /// From a destination to a relayer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RelayRequest {
-    /// Each subscription replaces this connection's earlier one at that source.
+    /// Each subscription replaces this connection's earlier one at that source. Another filter
+    /// than the previous one ends all of the earlier subscriptions.
     Subscribe {
         filter: Arc<ExitFilter>,
         subscriptions: Vec<(ChainId, Subscription)>,
     },
     Credit(Vec<CreditGrant>),
+    /// Answered by a message without bundles.
+    Probe,
 }
 
 /// More credit for a subscription on [`DeliveryPath::Subscription`].
@@ -139,6 +160,8 @@ pub struct CreditGrant {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Delivery {
     pub subscription_id: u64,
+    /// See [`Subscription::accept_bundle`].
+    pub is_fresh: bool,
     pub source_durations: SourceDurations,
     pub bundle: ClaimBundle,
 }
@@ -194,6 +217,7 @@ pub struct EpochExits {
 pub struct PublishedBundle {
     pub destination: ChainId,
     pub subscription_id: u64,
+    pub is_fresh: bool,
     pub exits: Vec<ClaimedExit>,
     pub exit_proof: Vec<Hash>,
 }

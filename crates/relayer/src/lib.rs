@@ -15,7 +15,7 @@ mod source_table;
 use std::sync::Arc;
 
 use buttonwood_delivery::DeliveryPath;
-use buttonwood_delivery::wire::{RescanService, SubscriptionService};
+use buttonwood_delivery::wire::{AnnouncementService, RescanService, SubscriptionService};
 use buttonwood_metrics::Monitored;
 use buttonwood_node::NodeContext;
 pub use settings::RelayerSettings;
@@ -27,10 +27,10 @@ use crate::session::accept_sessions;
 pub fn start(context: NodeContext, settings: RelayerSettings) -> Arc<dyn Monitored> {
     let subscriptions = context.endpoint.accept::<SubscriptionService>();
     let rescans = context.endpoint.accept::<RescanService>();
+    let announcements = context.endpoint.accept::<AnnouncementService>();
     let relay = Arc::new(Relay::new(context, settings));
     tokio::spawn(accept_sessions(relay.clone(), subscriptions, DeliveryPath::Subscription));
     tokio::spawn(accept_sessions(relay.clone(), rescans, DeliveryPath::Rescan));
-    let monitored = relay.clone();
-    tokio::spawn(async move { relay.run_linger_timer().await });
-    monitored
+    tokio::spawn(relay.clone().accept_announcements(announcements));
+    relay
 }

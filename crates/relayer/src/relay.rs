@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
+use buttonwood_delivery::wire::AnnouncementService;
 use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::ChainId;
 use buttonwood_runtime::BoxFuture;
+use buttonwood_transport::Incoming;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
 
 use crate::RelayerSettings;
 use crate::router::{Router, SessionId, SessionKey};
@@ -23,7 +23,6 @@ pub(crate) struct Relay {
     pub connected_source_count: AtomicUsize,
     /// Held only for table and queue operations. Decoding, encoding and TLS run outside it.
     state: Mutex<State>,
-    linger_wakeup: Notify,
 }
 
 #[derive(Default)]
@@ -31,8 +30,6 @@ struct State {
     router: Router,
     links: BTreeMap<ChainId, Arc<LinkWakeups>>,
     session_wakeups: BTreeMap<SessionKey, Arc<Notify>>,
-    /// The sessions to wake when the linger ends.
-    lingering_sessions: Vec<SessionKey>,
 }
 
 impl Monitored for Relay {
@@ -59,8 +56,8 @@ impl Monitored for Relay {
 
 impl Relay {
     pub fn new(context: NodeContext, settings: RelayerSettings) -> Self {
-        let (connected_source_count, state, linger_wakeup) = Default::default();
-        Self { context, settings, connected_source_count, state, linger_wakeup }
+        let (connected_source_count, state) = Default::default();
+        Self { context, settings, connected_source_count, state }
     }
 
     pub fn modify_router<R>(self: &Arc<Self>, modify: impl FnOnce(&mut Router) -> R) -> R {
@@ -73,12 +70,9 @@ impl Relay {
                 tokio::spawn(run_source_link(self.clone(), source, link.clone()));
                 link
             });
-            link[path as usize].notify_one();
+            link.requests[path as usize].notify_one();
         }
-        if state.lingering_sessions.is_empty() && !wakeups.sessions.is_empty() {
-            self.linger_wakeup.notify_one();
-        }
-        state.lingering_sessions.extend(wakeups.sessions);
+        wakeups.sessions.iter().for_each(|key| state.session_wakeups[key].notify_one());
         result
     }
 
@@ -92,20 +86,16 @@ impl Relay {
         (id, wakeup)
     }
 
-    /// One timer serves all destinations, and runs only while a bundle waits.
-    pub async fn run_linger_timer(&self) {
-        let linger = Duration::from_millis(self.settings.delivery_linger_ms);
+    pub async fn accept_announcements(
+        self: Arc<Self>,
+        mut incoming: Incoming<AnnouncementService>,
+    ) {
         loop {
-            self.linger_wakeup.notified().await;
-            if !linger.is_zero() {
-                sleep(linger + self.context.get_host().get_collection_delay()).await;
+            let replica = incoming.next().await.0.node;
+            let source = replica.get_chain().expect("the service allows only chains");
+            if let Some(link) = self.state.lock().links.get(&source) {
+                link.announced_sequencer.send_replace(Some(replica));
             }
-            let wakeups = {
-                let mut state = self.state.lock();
-                let keys = std::mem::take(&mut state.lingering_sessions);
-                keys.iter().map(|key| state.session_wakeups[key].clone()).collect::<Vec<_>>()
-            };
-            wakeups.iter().for_each(|wakeup| wakeup.notify_one());
         }
     }
 }

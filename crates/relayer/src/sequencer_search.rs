@@ -10,14 +10,14 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
 use buttonwood_runtime::Backoff;
 use buttonwood_transport::{Endpoint, Receiver, Sender, TransportError};
 use futures::future::select_all;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 /// The time between attempts at one replica doubles from the first to the second.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(crate) type SourceChannel = (Sender<PublisherRequest>, Receiver<Publication>);
+pub(crate) type SourceChannel = (NodeId, Sender<PublisherRequest>, Receiver<Publication>);
 
 /// By replica index, notified when another replica names that one as the leader.
 type Redirects = [Notify; REPLICA_COUNT as usize];
@@ -28,6 +28,38 @@ pub(crate) async fn connect_to_sequencer(endpoint: &Endpoint, source: ChainId) -
     let searches = (0..REPLICA_COUNT)
         .map(|index| Box::pin(wait_until_serving(endpoint, source, index, &redirects)));
     select_all(searches).await.0
+}
+
+/// Returns a connection to a replica other than `current` that has announced itself and serves.
+pub(crate) async fn connect_to_successor(
+    endpoint: &Endpoint,
+    current: NodeId,
+    announcements: &mut watch::Receiver<Option<NodeId>>,
+) -> SourceChannel {
+    let mut successor = None;
+    loop {
+        let connect = async {
+            match successor {
+                Some(node) if node != current => {
+                    probe_replica(endpoint, node, &Redirects::default()).await.ok()
+                }
+                _ => None,
+            }
+        };
+        // The pause bounds the handshakes that a source can cause.
+        let next_announcement = async {
+            if successor.is_some() {
+                sleep(MIN_RETRY_INTERVAL).await;
+            }
+            announcements.changed().await.expect("the link holds the sender");
+            *announcements.borrow_and_update()
+        };
+        successor = tokio::select! {
+            biased;
+            Some(channel) = connect => return channel,
+            node = next_announcement => node,
+        };
+    }
 }
 
 async fn wait_until_serving(
@@ -66,7 +98,7 @@ async fn probe_replica(
         message = receiver.receive().await?;
     }
     match message {
-        Publication::Serving => Ok((sender, receiver)),
+        Publication::Serving => Ok((node, sender, receiver)),
         _ => Err(TransportError::Malformed { node, cause: "expected Serving".to_owned() }),
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_delivery::DeliveryPath;
 use buttonwood_delivery::wire::{Delivery, RelayRequest};
@@ -54,8 +55,8 @@ pub(crate) async fn accept_sessions<
         tokio::spawn(async move {
             let Err(error) = tokio::select! {
                 biased;
-                result = send_deliveries(&relay, id, &wakeup, sender) => result,
-                result = receive_requests(&relay, id, &throttle, receiver) => result,
+                result = send_deliveries(&relay, id, &wakeup, &sender) => result,
+                result = receive_requests(&relay, id, &throttle, &sender, receiver) => result,
             };
             tracing::debug!(%destination, ?path, %error, "a session has ended");
             relay.modify_router(|router| router.close_session(id));
@@ -67,8 +68,9 @@ async fn send_deliveries(
     relay: &Arc<Relay>,
     id: SessionId,
     wakeup: &Notify,
-    sender: Sender<Vec<Delivery>>,
+    sender: &Sender<Vec<Delivery>>,
 ) -> Result<Infallible, ConnectionError> {
+    let linger = Duration::from_millis(relay.settings.delivery_linger_ms);
     loop {
         wakeup.notified().await;
         let (deliveries, has_more) = relay.modify_router(|router| router.take_deliveries(id))?;
@@ -77,6 +79,8 @@ async fn send_deliveries(
         }
         if has_more {
             wakeup.notify_one();
+        } else if !linger.is_zero() {
+            tokio::time::sleep(linger).await;
         }
     }
 }
@@ -85,6 +89,7 @@ async fn receive_requests(
     relay: &Arc<Relay>,
     id: SessionId,
     throttle: &Mutex<Throttle>,
+    sender: &Sender<Vec<Delivery>>,
     mut receiver: Receiver<RelayRequest>,
 ) -> Result<Infallible, ConnectionError> {
     loop {
@@ -93,12 +98,19 @@ async fn receive_requests(
         if let RelayRequest::Subscribe { filter, subscriptions } = &request {
             let filter_bytes = measure_encoding(filter);
             cost += subscriptions.len() * (REQUEST_OVERHEAD_BYTES + filter_bytes / FILTER_SHARING);
-            if let Some(source) = subscriptions.iter().map(|(source, _)| *source).max() {
-                let record = relay.context.registry.fetch_chain(source).await;
-                record.ok_or(ConnectionError::UnknownSource(source))?;
-            }
         }
         throttle.lock().await.charge_cost(cost as u64).await;
+        match &request {
+            RelayRequest::Subscribe { subscriptions, .. } => {
+                if let Some(source) = subscriptions.iter().map(|(source, _)| *source).max() {
+                    let record = relay.context.registry.fetch_chain(source).await;
+                    record.ok_or(ConnectionError::UnknownSource(source))?;
+                }
+            }
+            // If the queue is full, its messages are the answer.
+            RelayRequest::Probe => _ = sender.try_send(&Vec::new()),
+            RelayRequest::Credit(_) => {}
+        }
         relay.modify_router(|router| router.apply_request(id, request))?;
     }
 }

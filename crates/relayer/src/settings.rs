@@ -11,8 +11,7 @@ const MIN_SOURCE_BYTES_PER_SECOND: u64 = 1 << 20;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RelayerSettings {
-    /// How long bundles wait to share a message to their destination. The sources that one
-    /// checkpoint certifies publish within a few milliseconds of each other.
+    /// The pause after a message to a destination, in which bundles collect for the next one.
     pub delivery_linger_ms: u64,
     /// How long rescans wait to share a message to their source.
     pub rescan_linger_ms: u64,
@@ -23,7 +22,7 @@ pub struct RelayerSettings {
 impl Default for RelayerSettings {
     fn default() -> Self {
         Self {
-            delivery_linger_ms: 5,
+            delivery_linger_ms: 0,
             rescan_linger_ms: 1000,
             max_source_bytes_per_second: 64 << 20,
         }

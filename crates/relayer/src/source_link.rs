@@ -10,15 +10,15 @@ use buttonwood_delivery::wire::{
 };
 use buttonwood_delivery::{DeliveryPath, Violation};
 use buttonwood_protocol::limits::{MAX_BUNDLE_EXITS, MAX_EPOCH_EXITS};
-use buttonwood_protocol::{ChainId, ClaimBundle, measure_encoding};
+use buttonwood_protocol::{ChainId, ClaimBundle, NodeId, measure_encoding};
 use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Receiver, Sender, TransportError};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::relay::Relay;
 use crate::router::SizedDelivery;
-use crate::sequencer_search::connect_to_sequencer;
+use crate::sequencer_search::{connect_to_sequencer, connect_to_successor};
 
 /// Spaces the messages with subscriptions and credit, so that destinations share them.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
@@ -32,8 +32,12 @@ const MIN_MESSAGE_COST_BYTES: usize = 8 << 10;
 const MAX_INCLUSION_HASHES: usize = 32 + 64;
 const MAX_PROOF_HASHES_PER_EXIT: usize = MAX_EPOCH_EXITS.ilog2() as usize;
 
-/// By path, notified when the router has a request for the source.
-pub(crate) type LinkWakeups = [Notify; 2];
+#[derive(Default)]
+pub(crate) struct LinkWakeups {
+    /// By path, notified when the router has a request for the source.
+    pub requests: [Notify; 2],
+    pub announced_sequencer: watch::Sender<Option<NodeId>>,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SourceError {
@@ -56,27 +60,38 @@ pub(crate) async fn run_source_link(relay: Arc<Relay>, source: ChainId, wakeups:
     let mut throttle = Throttle::new(rate, rate);
     let link = SourceLink { relay: &relay, source, wakeups: &wakeups };
     let rescan_linger = Duration::from_millis(relay.settings.rescan_linger_ms);
+    let (endpoint, mut announcements) =
+        (&relay.context.endpoint, wakeups.announced_sequencer.subscribe());
+    let mut successor = None;
     loop {
-        let (sender, receiver) = connect_to_sequencer(&relay.context.endpoint, source).await;
+        let (sequencer, sender, receiver) = match successor.take() {
+            Some(channel) => channel,
+            None => connect_to_sequencer(endpoint, source).await,
+        };
         let connected_at = Instant::now();
         relay.connected_source_count.fetch_add(1, Ordering::Relaxed);
         relay.modify_router(|router| router.resend_subscriptions(source));
-        let Err(error) = tokio::select! {
+        let result = tokio::select! {
             biased;
-            result = link.send_requests(&sender, DeliveryPath::Subscription, MIN_REQUEST_INTERVAL)
-                => result,
-            result = link.send_requests(&sender, DeliveryPath::Rescan, rescan_linger) => result,
-            result = link.receive_bundles(receiver, &mut throttle) => result,
+            Err(error) = link.send_requests(&sender, DeliveryPath::Subscription, MIN_REQUEST_INTERVAL)
+                => Err(error),
+            Err(error) = link.send_requests(&sender, DeliveryPath::Rescan, rescan_linger) => Err(error),
+            Err(error) = link.receive_bundles(receiver, &mut throttle) => Err(error),
+            channel = connect_to_successor(endpoint, sequencer, &mut announcements) => Ok(channel),
         };
         drop(sender);
         relay.connected_source_count.fetch_sub(1, Ordering::Relaxed);
-        if let SourceError::Transport(_) = error {
-            tracing::debug!(%source, %error, "the connection to a source has ended");
-            sleep_until(connected_at + MIN_CONNECTION_INTERVAL).await;
-        } else {
-            tracing::warn!(%source, %error, "a source has broken the protocol");
-            sleep(FAULT_DELAY).await;
+        match result {
+            Ok(channel) => successor = Some(channel),
+            Err(SourceError::Transport(error)) => {
+                tracing::debug!(%source, %error, "the connection to a source has ended");
+            }
+            Err(error) => {
+                tracing::warn!(%source, %error, "a source has broken the protocol");
+                sleep(FAULT_DELAY).await;
+            }
         }
+        sleep_until(connected_at + MIN_CONNECTION_INTERVAL).await;
     }
 }
 
@@ -101,7 +116,7 @@ impl SourceLink<'_> {
                 sender.send(&request).await?;
             }
             sleep(interval).await;
-            self.wakeups[path as usize].notified().await;
+            self.wakeups.requests[path as usize].notified().await;
         }
     }
 
@@ -139,14 +154,14 @@ pub(crate) fn build_deliveries(
     let inclusion_hash_count = inclusion.proof.len() + inclusion.retirement_proof.len();
     check_proof_size(inclusion_hash_count, MAX_INCLUSION_HASHES)?;
     let deliveries = bundles.into_iter().map(|bundle| {
-        let PublishedBundle { destination, subscription_id, exits, exit_proof } = bundle;
+        let PublishedBundle { destination, subscription_id, is_fresh, exits, exit_proof } = bundle;
         if !(1..=MAX_BUNDLE_EXITS).contains(&exits.len()) {
             return Err(Violation::ExitCount(exits.len()).into());
         }
         check_proof_size(exit_proof.len(), exits.len() * MAX_PROOF_HASHES_PER_EXIT)?;
         let inclusion = inclusion.clone();
         let bundle = ClaimBundle { destination, source, inclusion, exits, exit_proof };
-        let delivery = Delivery { subscription_id, source_durations, bundle };
+        let delivery = Delivery { subscription_id, is_fresh, source_durations, bundle };
         let size_bytes = measure_encoding(&delivery);
         Ok((delivery, size_bytes))
     });

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use buttonwood_delivery::wire::{
     CreditGrant, ExitFilter, ForwardedSubscription, PublisherRequest, TARGET_MESSAGE_BYTES,
 };
-use buttonwood_delivery::{CREDIT_WINDOW, DeliveryPath, Subscription};
+use buttonwood_delivery::{DeliveryPath, Subscription};
 use buttonwood_protocol::{ChainId, measure_encoding};
 
 pub(crate) struct Route {
@@ -67,7 +67,7 @@ impl SourceTable {
             return;
         };
         // The source must never hold more credit than the route, or it would seem to overrun it.
-        let credit = credit.min(CREDIT_WINDOW - route.subscription.credit);
+        let credit = credit.min(route.subscription.window - route.subscription.credit);
         route.subscription.add_credit(credit);
         if !route.is_paused
             && let Change::AddCredit(total) =

@@ -121,11 +121,13 @@ impl RelayState {
         &mut self,
         EpochExits { source, inclusion, path, source_durations, bundles }: EpochExits,
     ) {
-        for PublishedBundle { destination, subscription_id, exits, exit_proof } in bundles {
+        for PublishedBundle { destination, subscription_id, is_fresh, exits, exit_proof } in bundles
+        {
             let Some(session) = self.sessions.get(&(destination, path)) else { continue };
             let inclusion = inclusion.clone();
             let bundle = ClaimBundle { destination, source, inclusion, exits, exit_proof };
-            let mut deliveries = vec![Delivery { subscription_id, source_durations, bundle }];
+            let mut deliveries =
+                vec![Delivery { subscription_id, is_fresh, source_durations, bundle }];
             let distortion = self.distortion.filter(|_| rand::random());
             match distortion {
                 Some(Distortion::Skip) => deliveries.clear(),
@@ -166,14 +168,15 @@ pub(crate) async fn run_lying_relayer(context: NodeContext) -> Infallible {
             channel = rescans.next() => (DeliveryPath::Rescan, channel),
         };
         let destination = peer.node.get_chain().expect("the services admit only chain replicas");
-        state.lock().sessions.insert((destination, path), sender);
-        tokio::spawn(forward_requests(destination, path, receiver, links.clone()));
+        state.lock().sessions.insert((destination, path), sender.clone());
+        tokio::spawn(forward_requests(destination, path, sender, receiver, links.clone()));
     }
 }
 
 async fn forward_requests(
     destination: ChainId,
     path: DeliveryPath,
+    sender: Sender<Vec<Delivery>>,
     mut receiver: Receiver<RelayRequest>,
     links: Arc<[mpsc::Sender<PublisherRequest>]>,
 ) {
@@ -193,6 +196,7 @@ async fn forward_requests(
                     );
                 }
             }
+            RelayRequest::Probe => _ = sender.try_send(&Vec::new()),
             RelayRequest::Credit(grants) => {
                 for grant in grants {
                     let grants = vec![CreditGrant { chain: destination, ..grant }];

@@ -60,7 +60,7 @@ fn run_relay_request(input: &[u8]) -> bool {
     for (_, mut subscription) in subscriptions {
         let (position, payment) = (subscription.get_position(), build_withdrawal(0, 1).payment);
         let exits = [ClaimedExit { position, range_start: position, payment }];
-        if subscription.is_well_formed() && subscription.accept_bundle(&exits).is_ok() {
+        if subscription.is_well_formed() && subscription.accept_bundle(&exits, false).is_ok() {
             assert!(subscription.is_well_formed() && !subscription.contains_position(position));
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use buttonwood_delivery::{CertifiedExits, ExitHistory};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_protocol::{ChainId, Height, Position};
+use buttonwood_protocol::{ChainId, Gap, Height, Position};
 
 use super::EpochStore;
 
@@ -49,7 +49,11 @@ impl EpochStore {
 }
 
 impl ExitHistory for EpochStore {
-    async fn find_epoch(&self, destination: ChainId, from: Position) -> Option<CertifiedExits> {
+    async fn find_epoch(
+        &self,
+        destination: ChainId,
+        Gap { start: from, .. }: Gap,
+    ) -> Option<CertifiedExits> {
         loop {
             match self.load_delivery(destination, from).await {
                 Ok(exits) => return exits,

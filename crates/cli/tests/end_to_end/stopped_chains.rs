@@ -3,9 +3,9 @@
 use buttonwood_client::listings::PageRequest;
 use buttonwood_client::{ErrorCode, RetryPolicy, generate_transfer_id};
 use buttonwood_deployment::list_replicas;
-use buttonwood_protocol::{Action, ChainId, ClaimMode, GroupId, Operation};
+use buttonwood_protocol::{Action, ChainId, ClaimMode, GroupId, NodeId, Operation};
 
-use crate::harness::{Network, wait_until, withdraw_unchecked};
+use crate::harness::{Network, TOKEN, wait_until, withdraw_unchecked};
 
 const CHAIN: ChainId = ChainId(1);
 
@@ -101,4 +101,30 @@ async fn closed_chain_takes_no_new_exit_and_fails_no_call_about_other_chains() {
         client.wait_for_settlement(&receipt).await.unwrap();
     }
     network.check_balances(6, 6).await;
+}
+
+#[tokio::test]
+async fn new_transfer_settles_while_a_backlog_waits_for_its_budget() {
+    let network = Network::start().await;
+    let Network { cluster, client, alice, .. } = &network;
+    let withdraw = |count| {
+        let outputs = vec![network.build_output(1, ClaimMode::Automatic); count];
+        withdraw_unchecked(client, alice, ChainId(0), outputs)
+    };
+    cluster.kill_nodes(&[0, 1].map(NodeId::Relayer)).unwrap();
+    let backlog = futures::future::join_all([1_000; 12].map(withdraw)).await;
+    let last = backlog.iter().max_by_key(|receipt| receipt.get_exits()[0].position).unwrap();
+    // At this rate the backlog takes hours.
+    network.run("operator --deployment . set-quota 0 --exits-per-second 1").expect_json();
+    let old_at_ms = last.certificate.inclusion.get_checkpoint().time_ms + 3_000;
+    while client.get_certificate(CHAIN, None).await.unwrap().header.timestamp_ms < old_at_ms {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    cluster.start_node(NodeId::Relayer(0)).unwrap();
+    let balance = format!("balance --chain 1 {}", network.bob.get_address());
+    wait_until("the catch-up has begun", || network.run(&balance).stdout.contains("\"1000\""));
+
+    client.wait_for_settlement(&withdraw(1).await).await.unwrap();
+    let balance = client.get_balance(CHAIN, network.bob.get_address(), TOKEN).await.unwrap();
+    assert!(balance.0 < 2_000, "the backlog has exceeded its budget: {balance}");
 }

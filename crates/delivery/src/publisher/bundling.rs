@@ -54,33 +54,51 @@ impl ExitRun<'_> {
         &self.exits[self.exits.partition_point(|exit| exit.position < position)..]
     }
 
-    /// Appends the bundles that `subscription` allows, and advances it past them and past the
-    /// exits that `filter` refuses.
+    /// Appends the bundles that `subscription` allows beside `reserved_credit`, and advances it
+    /// past them and past the exits that `filter` refuses.
     pub fn append_bundles(
         &self,
         log: &ExitLog,
         filter: &ExitFilter,
         subscription: &mut Subscription,
+        reserved_credit: u64,
         bundles: &mut Vec<PublishedBundle>,
     ) {
-        while subscription.get_bundle_capacity() > 0 {
-            let exits = (self.get_exits_from(subscription.get_position()).iter())
-                .filter(|exit| subscription.contains_position(exit.position))
-                .filter(|exit| filter.accepts_payment(&exit.payment))
-                .take(subscription.get_bundle_capacity())
-                .map(ClaimedExit::from)
-                .collect::<Vec<_>>();
-            if exits.is_empty() {
-                return subscription.advance_to(self.get_end());
+        while let capacity @ 1.. = subscription.get_bundle_capacity(reserved_credit) {
+            match self.take_bundle(log, filter, subscription, capacity, false) {
+                Some(bundle) => bundles.push(bundle),
+                None => return subscription.advance_to(self.get_end()),
             }
-            subscription.accept_bundle(&exits).expect("the subscription selected the exits");
-            bundles.push(PublishedBundle {
-                destination: self.destination,
-                subscription_id: subscription.id,
-                exit_proof: log.prove_exits(&exits),
-                exits,
-            });
         }
+    }
+
+    /// `subscription` has credit for `capacity` exits.
+    pub fn take_bundle(
+        &self,
+        log: &ExitLog,
+        filter: &ExitFilter,
+        subscription: &mut Subscription,
+        capacity: usize,
+        is_fresh: bool,
+    ) -> Option<PublishedBundle> {
+        let from = if is_fresh { subscription.fresh_position } else { subscription.get_position() };
+        let exits = (self.get_exits_from(from).iter())
+            .filter(|exit| subscription.contains_position(exit.position))
+            .filter(|exit| filter.accepts_payment(&exit.payment))
+            .take(capacity)
+            .map(ClaimedExit::from)
+            .collect::<Vec<_>>();
+        if exits.is_empty() {
+            return None;
+        }
+        subscription.accept_bundle(&exits, is_fresh).expect("the subscription selected the exits");
+        Some(PublishedBundle {
+            destination: self.destination,
+            subscription_id: subscription.id,
+            is_fresh,
+            exit_proof: log.prove_exits(&exits),
+            exits,
+        })
     }
 }
 

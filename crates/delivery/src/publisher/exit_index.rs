@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_protocol::{ChainId, Gap, Position};
+use buttonwood_protocol::{ChainId, Gap, NodeId, Position};
 use tokio::time::Instant;
 
 use crate::DeliveryPath;
@@ -31,10 +31,18 @@ struct DestinationIndex {
     published_count: u64,
     /// For each epoch younger than [`MIN_RESCAN_AGE`], its time and the `exit_end` before it.
     recent_epochs: VecDeque<(Instant, Position)>,
-    /// From start to end, ranges without a deliverable exit that `empty_range_filter` accepts. They
-    /// let a repeated request resume after a long run of filtered exits.
-    empty_ranges: BTreeMap<Position, Position>,
-    empty_range_filter: Option<Arc<ExitFilter>>,
+    /// The deliverable exits of the last epoch that had any.
+    last_run_length: u64,
+    /// One for each filter, under the relayer that was first to name it. A relayer thus replaces no
+    /// more than one of them.
+    empty_ranges: BTreeMap<NodeId, EmptyRanges>,
+}
+
+/// They let a repeated request resume after a long run of filtered exits.
+struct EmptyRanges {
+    filter: Arc<ExitFilter>,
+    /// By start, the end of each range without a deliverable exit that `filter` accepts.
+    ends: BTreeMap<Position, Position>,
 }
 
 impl ExitIndex {
@@ -56,7 +64,13 @@ impl ExitIndex {
     }
 
     pub fn add_published_count(&mut self, destination: ChainId, exit_count: usize) {
-        self.destinations.entry(destination).or_default().published_count += exit_count as u64;
+        let index = self.destinations.entry(destination).or_default();
+        index.last_run_length = exit_count as u64;
+        index.published_count += exit_count as u64;
+    }
+
+    pub fn get_last_run_length(&self, destination: ChainId) -> u64 {
+        self.destinations.get(&destination).map_or(0, |index| index.last_run_length)
     }
 
     /// Returns how many deliverable exits to `destination` were published.
@@ -92,17 +106,23 @@ impl ExitIndex {
 
     pub fn record_empty_range(
         &mut self,
-        destination: ChainId,
+        (relayer, destination): (NodeId, ChainId),
         filter: &Arc<ExitFilter>,
         mut start: Position,
         mut end: Position,
     ) {
         let index = self.destinations.entry(destination).or_default();
-        if index.empty_range_filter.as_ref() != Some(filter) {
-            index.empty_range_filter = Some(filter.clone());
-            index.empty_ranges.clear();
+        let mut known = index.empty_ranges.iter();
+        let owner = known.find(|(_, ranges)| ranges.filter == *filter).map(|(owner, _)| *owner);
+        if owner != Some(relayer) {
+            index.empty_ranges.remove(&relayer);
         }
-        let ranges = &mut index.empty_ranges;
+        let build_ranges = || EmptyRanges { filter: filter.clone(), ends: BTreeMap::new() };
+        let ranges = &mut index
+            .empty_ranges
+            .entry(owner.unwrap_or(relayer))
+            .or_insert_with(build_ranges)
+            .ends;
         ranges.retain(|other_start, other_end| {
             let is_disjoint = *other_end < start || end < *other_start;
             if !is_disjoint {
@@ -118,9 +138,12 @@ impl ExitIndex {
         ranges.insert(start, end);
     }
 
+    /// Leaves out a destination for which relayers have named different filters.
     pub fn list_last_empty_ranges(&self) -> Vec<(ChainId, Gap)> {
         let ranges = self.destinations.iter().filter_map(|(destination, index)| {
-            let (&start, &end) = index.empty_ranges.last_key_value()?;
+            let ranges =
+                index.empty_ranges.values().next().filter(|_| index.empty_ranges.len() == 1)?;
+            let (&start, &end) = ranges.ends.last_key_value()?;
             Some((*destination, Gap { start, end }))
         });
         ranges.collect()
@@ -134,8 +157,9 @@ impl ExitIndex {
         position: Position,
     ) -> Option<Position> {
         let index = self.destinations.get(&destination)?;
-        let (_, end) = index.empty_ranges.range(..=position).next_back()?;
-        (position < *end && index.empty_range_filter.as_ref() == Some(filter)).then_some(*end)
+        let ranges = index.empty_ranges.values().find(|ranges| ranges.filter == *filter)?;
+        let (_, end) = ranges.ends.range(..=position).next_back()?;
+        (position < *end).then_some(*end)
     }
 }
 

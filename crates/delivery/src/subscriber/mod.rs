@@ -1,6 +1,7 @@
 //! A destination's end of delivery: its connections to the primary relayer and for rescans.
 
 mod blame;
+mod primary;
 mod rescan_planner;
 mod state;
 
@@ -9,25 +10,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_node::NodeContext;
-use buttonwood_protocol::{ChainId, ClaimPolicy, NodeId, Registry};
+use buttonwood_protocol::{ChainId, ClaimPolicy, Gap, NodeId, Registry};
 use buttonwood_runtime::Throttle;
-use buttonwood_transport::{Receiver, Sender, Service, TransportError, race_staggered};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use buttonwood_transport::{Receiver, Sender, Service, TransportError};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use self::rescan_planner::{MAX_SWEEP_GAPS, RescanPlanner};
 use self::state::{RelayerFault, SubscriberState};
 use crate::monitor::BundleTimes;
 use crate::shared_state::SharedState;
-use crate::wire::{Delivery, ExitFilter, RelayRequest, RescanService, SubscriptionService};
+use crate::wire::{Delivery, ExitFilter, RelayRequest, RescanService};
 use crate::{
-    ClaimSink, DeliveryMonitor, DeliveryOutcome, DeliveryPath, Subscription, compute_bundle_credit,
+    CREDIT_WINDOW, ClaimSink, DeliveryMonitor, DeliveryOutcome, DeliveryPath, MAX_CREDIT_WINDOW,
+    Subscription, compute_bundle_credit,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The delay before the next relayer doubles until a connection lasts for [`STABLE_DURATION`].
-const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
-const STABLE_DURATION: Duration = Duration::from_secs(5);
 /// A longer time without a relayer is a problem, and is logged once.
 pub const MAX_RELAYER_OUTAGE: Duration = Duration::from_secs(5);
 /// With the most gaps and the largest filter, this many still fit in a message.
@@ -35,6 +34,10 @@ const MAX_REQUEST_SUBSCRIPTIONS: usize = 256;
 
 const MIN_RESCAN_INTERVAL: Duration = Duration::from_secs(4);
 const RESCAN_JITTER_MS: u64 = 2000;
+/// Added after this many consecutive rounds without a delivery or a closed gap. The next round can
+/// then find only a first exit that the primary relayer withholds.
+const IDLE_RESCAN_DELAY: Duration = Duration::from_secs(10);
+const MIN_IDLE_ROUNDS: u32 = 2;
 /// One rescan round in this many asks the primary relayer, which may be the only honest one.
 const PRIMARY_RESCAN_PERIOD: usize = 3;
 /// A round that follows one without credits sweeps from this to twice as many gaps. The count is
@@ -44,7 +47,7 @@ const MIN_SWEEP_GAPS: u64 = 12;
 /// Bounds the work that a relayer causes beside the bundles that it has credit for: each message
 /// and each ignored bundle is charged in units of credit.
 const OVERHEAD_CREDIT_PER_SECOND: u64 = 400_000;
-const MESSAGE_OVERHEAD_CREDIT: u64 = 100;
+const MESSAGE_OVERHEAD_CREDIT: u64 = 20;
 
 #[derive(Debug, thiserror::Error)]
 enum RelayerError {
@@ -61,8 +64,8 @@ struct Subscriber<'a, S> {
     sink: Arc<S>,
     monitor: Arc<DeliveryMonitor>,
     state: Arc<SharedState<SubscriberState>>,
-    /// The index of the primary relayer in [`Self::list_relayers`], modulo its length.
-    primary_index: SharedState<usize>,
+    /// The primary relayer, and then the others.
+    relayers: Mutex<Vec<NodeId>>,
 }
 
 /// Pulls the automatic exits to this replica's chain into `sink`. It runs while the replica is the
@@ -75,38 +78,13 @@ pub async fn run_subscriber(
 ) {
     let chain = context.endpoint.get_node_id().get_chain().expect("the node is a chain's replica");
     let state = Arc::new(SharedState::new(SubscriberState::default()));
-    let primary_index = SharedState::new(0);
-    let subscriber = Subscriber { context, chain, policy, sink, monitor, state, primary_index };
+    let subscriber =
+        Subscriber { context, chain, policy, sink, monitor, state, relayers: Mutex::default() };
     subscriber.add_sources(&context.registry.get());
     tokio::join!(biased; subscriber.run_subscriptions(), subscriber.run_rescans());
 }
 
-/// Orders `relayers` for `chain`. Chains start at different relayers, and those that share their
-/// first relayer have different second ones, so a failed relayer's load spreads evenly.
-fn order_relayers(mut relayers: Vec<NodeId>, chain: ChainId) -> Vec<NodeId> {
-    let (count, chain) = (relayers.len(), chain.0 as usize);
-    if count > 1 {
-        relayers.rotate_left(chain % count);
-        relayers[1..].rotate_left(chain / count % (count - 1));
-    }
-    relayers
-}
-
 impl<S: ClaimSink> Subscriber<'_, S> {
-    fn list_relayers(&self) -> Vec<NodeId> {
-        let mut nodes = self.context.endpoint.get_directory().list_nodes();
-        nodes.retain(|node| matches!(node, NodeId::Relayer(_)));
-        order_relayers(nodes, self.chain)
-    }
-
-    /// Returns the relayers in the order in which to try them, starting with the primary.
-    fn list_relayers_from_primary(&self) -> Vec<NodeId> {
-        let mut relayers = self.list_relayers();
-        let index = self.primary_index.read(|index| index.checked_rem(relayers.len()));
-        relayers.rotate_left(index.unwrap_or(0));
-        relayers
-    }
-
     fn add_sources(&self, registry: &Registry) {
         let sources = (0..registry.get_chain_count()).map(ChainId).filter(|source| {
             *source != self.chain
@@ -114,7 +92,17 @@ impl<S: ClaimSink> Subscriber<'_, S> {
                 && !self.policy.blocked_sources.contains(source)
         });
         let now = Instant::now();
-        self.state.modify(|state| sources.for_each(|source| state.add_source(source, now)));
+        self.state.modify(|state| {
+            for source in sources {
+                let rate =
+                    registry.get_chain(source).map_or(0, |record| record.quota.exits_per_second);
+                state.set_source_window(
+                    source,
+                    u64::from(rate).clamp(CREDIT_WINDOW, MAX_CREDIT_WINDOW),
+                    now,
+                );
+            }
+        });
     }
 
     fn build_exit_filter(&self) -> Arc<ExitFilter> {
@@ -129,58 +117,6 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         opened.map_err(|_| TransportError::Timeout { node, timeout: CONNECT_TIMEOUT })?
     }
 
-    async fn run_subscriptions(&self) {
-        let (mut delay, mut is_outage_logged) = (MIN_RECONNECT_DELAY, false);
-        self.monitor.set_relayer_lost_at(Some(Instant::now()));
-        loop {
-            let started_at = Instant::now();
-            let relayers = self.list_relayers_from_primary();
-            let attempts = relayers
-                .iter()
-                .map(|node| self.open_channel::<SubscriptionService>(*node))
-                .collect();
-            if let Some(Ok((skipped_count, channel))) = race_staggered(attempts).await {
-                self.primary_index.modify(|index| *index += skipped_count);
-                let relayer = relayers[skipped_count];
-                self.monitor.set_relayer_lost_at(None);
-                let Err(error) = self.run_primary_connection(channel).await;
-                self.monitor.set_relayer_lost_at(Some(Instant::now()));
-                is_outage_logged = false;
-                match error {
-                    RelayerError::Fault(_) => tracing::warn!(%relayer, %error, "leaving a relayer"),
-                    RelayerError::Transport(_) => tracing::debug!(%error, "leaving a relayer"),
-                }
-                self.state.modify(|state| state.drop_subscriptions(Instant::now()));
-                self.primary_index.modify(|index| *index += 1);
-            } else if !is_outage_logged
-                && self.monitor.get_relayer_outage() > Some(MAX_RELAYER_OUTAGE)
-            {
-                tracing::warn!(chain = %self.chain, "no relayer answers, so no automatic exit arrives");
-                is_outage_logged = true;
-            }
-            if started_at.elapsed() >= STABLE_DURATION {
-                delay = MIN_RECONNECT_DELAY;
-            }
-            sleep(delay).await;
-            delay = MAX_RECONNECT_DELAY.min(2 * delay);
-        }
-    }
-
-    async fn run_primary_connection(
-        &self,
-        (sender, receiver): (Sender<RelayRequest>, Receiver<Vec<Delivery>>),
-    ) -> Result<Infallible, RelayerError> {
-        self.state.modify(SubscriberState::start_connection);
-        tokio::select! {
-            biased;
-            () = self.state.wait_until(|state| state.get_fault().is_some()) => {
-                Err(self.state.read(SubscriberState::get_fault).expect("a fault stays set").into())
-            }
-            result = self.receive_deliveries(receiver, DeliveryPath::Subscription) => result,
-            result = self.send_requests(sender) => result,
-        }
-    }
-
     async fn send_requests(
         &self,
         sender: Sender<RelayRequest>,
@@ -190,7 +126,7 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         let mut filter = self.build_exit_filter();
         loop {
             let due_time = self.state.read(SubscriberState::get_next_subscription_time);
-            let has_news = |state: &SubscriberState| {
+            let has_news = move |state: &SubscriberState| {
                 state.has_grants() || state.get_next_subscription_time() != due_time
             };
             tokio::select! {
@@ -226,20 +162,30 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         let mut throttle = Throttle::new(OVERHEAD_CREDIT_PER_SECOND, OVERHEAD_CREDIT_PER_SECOND);
         loop {
             let mut overhead_credit = MESSAGE_OVERHEAD_CREDIT;
-            for delivery in receiver.receive().await? {
+            let (deliveries, now) = (receiver.receive().await?, Instant::now());
+            if path == DeliveryPath::Subscription {
+                self.state.modify(|state| {
+                    state.last_message_at = Some(now);
+                    if !deliveries.is_empty() {
+                        state.last_bundle_at = Some(now);
+                    }
+                });
+            }
+            for delivery in deliveries {
                 let accepted = self.state.modify(|state| state.accept_delivery(path, &delivery))?;
                 let Some(queued) = accepted else {
                     overhead_credit += compute_bundle_credit(delivery.bundle.exits.len());
                     continue;
                 };
                 let (state, monitor) = (self.state.clone(), self.monitor.clone());
-                let times = BundleTimes::new(&delivery, Instant::now());
+                let times = BundleTimes::new(&delivery, now);
                 let report = move |outcome| {
                     if let DeliveryOutcome::Committed { credited_count: count @ 1.. } = outcome {
                         monitor.record_credits(times, count);
                     }
                     state.modify(|state| state.record_outcome(queued, outcome, Instant::now()));
                 };
+                let path = if delivery.is_fresh { DeliveryPath::Rescan } else { path };
                 self.sink.submit(delivery.bundle, path, Box::new(report));
             }
             throttle.charge_cost(overhead_credit).await;
@@ -254,19 +200,25 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         };
         let mut planner = RescanPlanner::new(self.sink.get_cursors().await);
         let mut round_end = compute_round_end();
+        let mut idle_round_count = 0_u32;
         for round in 0.. {
             sleep_until(round_end).await;
             // Planning comes second, so that a slow connection does not make the gaps stale.
             let channel = self.open_rescan_channel(round).await;
             round_end = compute_round_end();
             let Some((sender, receiver)) = channel else { continue };
-            let rescans = self.plan_rescans(&mut planner).await;
+            let (rescans, is_idle) = self.plan_rescans(&mut planner).await;
+            idle_round_count = if is_idle { idle_round_count.saturating_add(1) } else { 0 };
             let run_round = async {
                 send_subscriptions(&sender, &self.build_exit_filter(), &rescans).await?;
                 self.receive_deliveries(receiver, DeliveryPath::Rescan).await
             };
             if let Ok(Err(error)) = timeout_at(round_end, run_round).await {
                 tracing::debug!(%error, "a rescan has failed");
+            } else if idle_round_count >= MIN_IDLE_ROUNDS {
+                let _ =
+                    timeout(IDLE_RESCAN_DELAY, self.state.wait_until(SubscriberState::has_changes))
+                        .await;
             }
         }
     }
@@ -275,7 +227,7 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         &self,
         round: usize,
     ) -> Option<(Sender<RelayRequest>, Receiver<Vec<Delivery>>)> {
-        let mut relayers = self.list_relayers_from_primary();
+        let mut relayers = self.relayers.lock().clone();
         let count = relayers.len();
         if count > 1 && !(round + 1).is_multiple_of(PRIMARY_RESCAN_PERIOD) {
             relayers[1..].rotate_left((round - round / PRIMARY_RESCAN_PERIOD) % (count - 1));
@@ -290,7 +242,11 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         None
     }
 
-    async fn plan_rescans(&self, planner: &mut RescanPlanner) -> Vec<(ChainId, Subscription)> {
+    /// Also returns whether the round is idle.
+    async fn plan_rescans(
+        &self,
+        planner: &mut RescanPlanner,
+    ) -> (Vec<(ChainId, Subscription)>, bool) {
         let (changed, has_rescan_credited) = self.state.modify(SubscriberState::take_changes);
         let sweep_gap_count = if has_rescan_credited {
             MAX_SWEEP_GAPS
@@ -299,7 +255,9 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         };
         let sources = self.state.read(SubscriberState::list_sources);
         let gaps = planner.plan_round(&*self.sink, &sources, &changed, sweep_gap_count).await;
-        self.state.modify(|state| state.start_rescan_round(gaps))
+        let is_idle =
+            changed.is_empty() && gaps.values().flatten().all(|gap| gap.end == Gap::OPEN_END);
+        (self.state.modify(|state| state.start_rescan_round(gaps)), is_idle)
     }
 }
 
@@ -313,18 +271,4 @@ async fn send_subscriptions(
         sender.send(&RelayRequest::Subscribe { filter, subscriptions }).await?;
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::*;
-
-    #[test]
-    fn consecutive_chains_cover_every_pair_of_first_and_second_relayer() {
-        let relayers = Vec::from_iter((0..4).map(NodeId::Relayer));
-        let orders = (0..12).map(|chain| order_relayers(relayers.clone(), ChainId(chain)));
-        assert_eq!(BTreeSet::from_iter(orders.map(|order| (order[0], order[1]))).len(), 12);
-    }
 }

@@ -62,6 +62,9 @@ pub(super) struct SubscriberState {
     has_rescan_credited: bool,
     blame: Blame,
     fault: Option<RelayerFault>,
+    /// When the primary relayer last sent a message, and when it last sent a bundle.
+    pub last_message_at: Option<Instant>,
+    pub last_bundle_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -70,6 +73,10 @@ struct SourceState {
     subscriptions: [Option<Subscription>; 2],
     /// By path, the credit of the bundles that the sink has not reported yet.
     queued_credits: [u64; 2],
+    /// That of the subscription. A rescan's is [`CREDIT_WINDOW`].
+    window: u64,
+    /// The credit of the bundles that have arrived in order since the last rescan round.
+    received_credit: u64,
     /// Where the present subscription started.
     first_position: Position,
     /// Precedes the failed bundles. The sink's cursor passes them if a later bundle commits.
@@ -82,11 +89,12 @@ impl SourceState {
     fn compute_free_credit(&self, path: DeliveryPath) -> u64 {
         let granted =
             self.subscriptions[path as usize].as_ref().map_or(0, |current| current.credit);
-        CREDIT_WINDOW - self.queued_credits[path as usize] - granted
+        let window = [self.window, CREDIT_WINDOW][path as usize];
+        window.saturating_sub(self.queued_credits[path as usize] + granted)
     }
 
     fn is_subscription_backlogged(&self) -> bool {
-        self.queued_credits[DeliveryPath::Subscription as usize] > CREDIT_WINDOW / 2
+        self.queued_credits[DeliveryPath::Subscription as usize] >= MIN_CREDIT_GRANT
     }
 }
 
@@ -105,11 +113,13 @@ impl SubscriberState {
         }
     }
 
-    pub fn add_source(&mut self, chain: ChainId, now: Instant) {
-        self.sources.entry(chain).or_insert_with(|| {
-            self.unsubscribed.insert(chain, now);
-            SourceState::default()
-        });
+    /// Subscribes to `chain` anew unless it already has this `window`.
+    pub fn set_source_window(&mut self, chain: ChainId, window: u64, now: Instant) {
+        let source = self.sources.entry(chain).or_default();
+        if std::mem::replace(&mut source.window, window) != window {
+            source.subscriptions[DeliveryPath::Subscription as usize] = None;
+            self.unsubscribed.entry(chain).or_insert(now);
+        }
     }
 
     pub fn list_sources(&self) -> Vec<ChainId> {
@@ -128,6 +138,10 @@ impl SubscriberState {
         !self.grantable.is_empty()
     }
 
+    pub fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
     /// Creates the subscriptions that are due. `cursors` are the sink's.
     pub fn take_subscriptions(
         &mut self,
@@ -143,8 +157,14 @@ impl SubscriberState {
             source.first_position = source.retry_position.take().unwrap_or(cursor).min(cursor);
             self.last_subscription_id += 1;
             let credit = source.compute_free_credit(DeliveryPath::Subscription);
-            let subscription =
-                Subscription::from_cursor(self.last_subscription_id, credit, source.first_position);
+            let subscription = Subscription {
+                window: source.window,
+                ..Subscription::from_cursor(
+                    self.last_subscription_id,
+                    credit,
+                    source.first_position,
+                )
+            };
             source.subscriptions[DeliveryPath::Subscription as usize] = Some(subscription.clone());
             (chain, subscription)
         });
@@ -178,9 +198,14 @@ impl SubscriberState {
         let rescans = self.sources.iter_mut().filter_map(|(chain, source)| {
             source.subscriptions[DeliveryPath::Rescan as usize] = None;
             let mut gaps = gaps.remove(chain)?;
-            if source.is_subscription_backlogged() {
+            if std::mem::take(&mut source.received_credit) >= MIN_CREDIT_GRANT
+                || source.is_subscription_backlogged()
+            {
                 // The rescan would only repeat what the subscription is working through.
-                gaps.retain(|gap| gap.end != Gap::OPEN_END);
+                let subscription =
+                    source.subscriptions[DeliveryPath::Subscription as usize].as_ref();
+                let position = subscription.map_or(Gap::OPEN_END, Subscription::get_position);
+                gaps.retain(|gap| gap.end < position);
             }
             self.last_subscription_id += 1;
             let credit = source.compute_free_credit(DeliveryPath::Rescan);
@@ -195,7 +220,7 @@ impl SubscriberState {
     pub fn accept_delivery(
         &mut self,
         path: DeliveryPath,
-        Delivery { subscription_id, bundle, .. }: &Delivery,
+        Delivery { subscription_id, is_fresh, bundle, .. }: &Delivery,
     ) -> Result<Option<QueuedBundle>, RelayerFault> {
         let chain = bundle.source.chain;
         let Some(source) = self.sources.get_mut(&chain) else { return Ok(None) };
@@ -205,10 +230,13 @@ impl SubscriberState {
             return Ok(None);
         };
         let previous_position = subscription.get_position();
-        let accepted = subscription.accept_bundle(&bundle.exits);
+        let accepted = subscription.accept_bundle(&bundle.exits, *is_fresh);
         accepted.map_err(|violation| RelayerFault::Violation(chain, violation))?;
         let credit = compute_bundle_credit(bundle.exits.len());
         source.queued_credits[path as usize] += credit;
+        if path == DeliveryPath::Subscription && !is_fresh {
+            source.received_credit += credit;
+        }
         let is_missed = path == DeliveryPath::Rescan
             && source.subscriptions[DeliveryPath::Subscription as usize].is_some()
             && !source.is_subscription_backlogged()

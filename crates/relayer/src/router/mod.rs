@@ -8,18 +8,20 @@ use std::sync::Arc;
 use buttonwood_delivery::wire::{
     Delivery, ExitFilter, PublisherRequest, RelayRequest, TARGET_MESSAGE_BYTES,
 };
-use buttonwood_delivery::{DeliveryPath, Violation};
+use buttonwood_delivery::{CREDIT_WINDOW, DeliveryPath, FilterCache, MAX_CREDIT_WINDOW, Violation};
 use buttonwood_protocol::ChainId;
 use buttonwood_runtime::{FairQueue, FairQueueLimits};
 
 use crate::source_table::{Route, SourceTable};
 
-/// In bytes, for the bundles that wait for one session, keyed by source. One source's share holds
-/// the largest bundle, and a whole credit window of full ones.
-const QUEUE_LIMITS: FairQueueLimits =
-    FairQueueLimits { per_key_cost: 2 << 20, total_cost: 8 << 20, quantum: 16 << 10 };
-/// The most filters that are remembered so that destinations with equal ones share a copy.
-const MAX_INTERNED_FILTERS: usize = 16;
+/// In bytes, for the bundles that wait for one session, keyed by source.
+const QUEUE_LIMITS: FairQueueLimits = FairQueueLimits {
+    per_key_cost: QUEUED_BYTES_PER_CREDIT * MAX_CREDIT_WINDOW,
+    total_cost: QUEUED_BYTES_PER_CREDIT * MAX_CREDIT_WINDOW + (8 << 20),
+    quantum: 16 << 10,
+};
+/// One source's share of that follows its window: 2 MiB by default, which holds the largest bundle.
+const QUEUED_BYTES_PER_CREDIT: u64 = 64;
 
 /// A destination has at most one session on each path.
 pub(crate) type SessionKey = (ChainId, DeliveryPath);
@@ -56,7 +58,7 @@ pub(crate) struct Wakeups {
 pub(crate) struct Router {
     sources: BTreeMap<ChainId, SourceTable>,
     sessions: BTreeMap<SessionKey, Session>,
-    filters: BTreeSet<Arc<ExitFilter>>,
+    filters: FilterCache,
     last_session_number: u64,
     wakeups: Wakeups,
     delivered_bundle_count: u64,
@@ -67,6 +69,8 @@ struct Session {
     number: u64,
     queue: FairQueue<ChainId, SizedDelivery>,
     paused_sources: BTreeSet<ChainId>,
+    /// `None` until it has a route.
+    filter: Option<Arc<ExitFilter>>,
 }
 
 impl Router {
@@ -79,7 +83,8 @@ impl Router {
         self.remove_session(key);
         self.last_session_number += 1;
         let (number, queue) = (self.last_session_number, FairQueue::new(QUEUE_LIMITS));
-        self.sessions.insert(key, Session { number, queue, paused_sources: BTreeSet::new() });
+        self.sessions
+            .insert(key, Session { number, queue, paused_sources: BTreeSet::new(), filter: None });
         SessionId { key, number }
     }
 
@@ -99,7 +104,7 @@ impl Router {
         let (destination, path) = id.key;
         match request {
             RelayRequest::Subscribe { filter, subscriptions } => {
-                let filter = self.intern_filter(filter)?;
+                let filter = self.set_filter(id, filter)?;
                 for (source, subscription) in subscriptions {
                     if !subscription.is_well_formed() {
                         return Err(SessionError::MalformedSubscription(source));
@@ -119,7 +124,7 @@ impl Router {
                     });
                 }
             }
-            RelayRequest::Credit(_) => {}
+            RelayRequest::Credit(_) | RelayRequest::Probe => {}
         }
         Ok(())
     }
@@ -142,11 +147,15 @@ impl Router {
             };
             let key = (destination, path);
             let session = self.sessions.get_mut(&key).expect("every route has a session");
-            if !session.queue.has_capacity(&source, size_bytes as u64) {
+            let share_bytes =
+                QUEUED_BYTES_PER_CREDIT * route.subscription.window.max(CREDIT_WINDOW);
+            if session.queue.get_key_cost(&source) + size_bytes as u64 > share_bytes
+                || !session.queue.has_capacity(&source, size_bytes as u64)
+            {
                 self.pause_route(source, key);
                 continue;
             }
-            route.subscription.accept_bundle(&delivery.bundle.exits)?;
+            route.subscription.accept_bundle(&delivery.bundle.exits, delivery.is_fresh)?;
             delivery.subscription_id = route.destination_id;
             if session.queue.is_empty() {
                 self.wakeups.sessions.push(key);
@@ -202,13 +211,17 @@ impl Router {
         session.filter(|session| session.number == id.number).ok_or(SessionError::Replaced)
     }
 
-    fn remove_session(&mut self, key @ (destination, path): SessionKey) {
-        if self.sessions.remove(&key).is_some() {
-            for source in self.sources.keys().copied().collect::<Vec<_>>() {
-                self.modify_source(source, path, |table| {
-                    table.remove_route(destination, path);
-                });
-            }
+    fn remove_session(&mut self, key: SessionKey) {
+        if self.sessions.remove(&key).is_some_and(|session| session.filter.is_some()) {
+            self.remove_routes(key);
+        }
+    }
+
+    fn remove_routes(&mut self, (destination, path): SessionKey) {
+        for source in self.sources.keys().copied().collect::<Vec<_>>() {
+            self.modify_source(source, path, |table| {
+                table.remove_route(destination, path);
+            });
         }
     }
 
@@ -250,18 +263,20 @@ impl Router {
         }
     }
 
-    fn intern_filter(&mut self, filter: Arc<ExitFilter>) -> Result<Arc<ExitFilter>, SessionError> {
+    /// A session holds one filter at a time.
+    fn set_filter(
+        &mut self,
+        id: SessionId,
+        filter: Arc<ExitFilter>,
+    ) -> Result<Arc<ExitFilter>, SessionError> {
         if !filter.is_well_formed() {
             return Err(SessionError::MalformedFilter);
         }
-        if let Some(interned) = self.filters.get(&filter) {
-            return Ok(interned.clone());
+        let filter = self.filters.intern_filter(&filter).unwrap_or(filter);
+        if self.get_session(id)?.filter.take_if(|previous| *previous != filter).is_some() {
+            self.remove_routes(id.key);
         }
-        self.filters.retain(|interned| Arc::strong_count(interned) > 1);
-        if self.filters.len() < MAX_INTERNED_FILTERS {
-            self.filters.insert(filter.clone());
-        }
-        Ok(filter)
+        Ok(self.get_session(id)?.filter.get_or_insert(filter).clone())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use buttonwood_delivery::wire::CreditGrant;
 use buttonwood_delivery::{CREDIT_WINDOW, Subscription};
-use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
+use buttonwood_protocol::testing::{TOKEN, TestNetwork, build_withdrawal};
 use buttonwood_protocol::{Amount, ClaimBundle, ClaimedExit, Position, measure_encoding};
 
 use super::*;
@@ -46,7 +46,8 @@ fn forward_exits(
     let exits = positions.map(|at| ClaimedExit { position: Position(at), ..template.exits[0] });
     let (destination, exits) = (ChainId(destination), exits.collect());
     let bundle = ClaimBundle { destination, exits, ..template.clone() };
-    let delivery = Delivery { subscription_id, source_durations: Default::default(), bundle };
+    let delivery =
+        Delivery { subscription_id, is_fresh: false, source_durations: Default::default(), bundle };
     let size_bytes = measure_encoding(&delivery);
     router.forward_bundles(SOURCE, PATH, vec![(delivery, size_bytes)])
 }
@@ -141,4 +142,19 @@ fn subscription_with_more_than_a_window_of_credit_is_refused() {
         vec![(SOURCE, Subscription::from_cursor(1, CREDIT_WINDOW + 1, Position(0)))];
     let request = RelayRequest::Subscribe { filter: Arc::default(), subscriptions };
     assert_eq!(router.apply_request(id, request), Err(SessionError::MalformedSubscription(SOURCE)));
+}
+
+#[test]
+fn destination_cannot_make_the_relayer_hold_a_filter_for_each_source() {
+    let mut router = Router::default();
+    let id = router.open_session((ChainId(1), PATH));
+    let filters = Vec::from_iter((0..100).map(|index: u32| {
+        let minimum_amounts = [(TOKEN, Amount(index.into()))].into();
+        let filter = Arc::new(ExitFilter { accepted_tokens: None, minimum_amounts });
+        let reference = Arc::downgrade(&filter);
+        let subscriptions = vec![(ChainId(index), Subscription::from_cursor(1, 10, Position(0)))];
+        router.apply_request(id, RelayRequest::Subscribe { filter, subscriptions }).unwrap();
+        reference
+    }));
+    assert!(filters.iter().filter(|filter| filter.strong_count() > 0).count() <= 2);
 }

@@ -23,6 +23,7 @@ pub const SOURCE: u32 = 1;
 pub const DESTINATION: u32 = 0;
 pub const OTHER_CHAIN: u32 = 2;
 pub const PRIMARY_RELAYER: NodeId = NodeId::Relayer(0);
+pub const OTHER_RELAYER: NodeId = NodeId::Relayer(1);
 /// Ends before a rescan can answer, so a subscription has done whatever happens within it.
 pub const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
 

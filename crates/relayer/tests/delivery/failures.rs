@@ -34,7 +34,7 @@ fn relayer_leaves_a_paused_sequencer() {
     cluster.simulation.set_paused(cluster.machines[&get_replica(SOURCE, 0)], true);
     cluster.get_chain(SOURCE).leader.send_replace(Some(1));
     cluster.publish_exits(SOURCE, 1);
-    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(1700));
+    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(100));
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn destination_leaves_a_paused_relayer() {
     let mut cluster = start_with_one_credit();
     cluster.simulation.set_paused(cluster.machines[&PRIMARY_RELAYER], true);
     cluster.publish_exits(SOURCE, 1);
-    cluster.wait_for_credits(DESTINATION, 2, Duration::from_secs(3));
+    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(450));
 }
 
 #[test]
@@ -102,4 +102,24 @@ fn every_exit_is_credited_through_random_faults() {
         cluster.wait_for_credits(destination, 400, Duration::from_secs(20));
         assert_eq!(cluster.get_chain(destination).lock_state().invalid_count, 0);
     }
+}
+
+#[test]
+fn idle_destination_leaves_a_paused_relayer() {
+    let mut cluster = Cluster::start();
+    cluster.simulation.set_paused(cluster.machines[&PRIMARY_RELAYER], true);
+    cluster.publish_exits(SOURCE, 1);
+    cluster.wait_for_credits(DESTINATION, 1, Duration::from_secs(3));
+}
+
+#[test]
+fn destination_returns_to_its_first_relayer_after_that_has_recovered() {
+    let mut cluster = start_with_one_credit();
+    for (is_paused, duration_ms) in [(true, 5_000), (false, 120_000)] {
+        cluster.simulation.set_paused(cluster.machines[&PRIMARY_RELAYER], is_paused);
+        cluster.run_for_ms(duration_ms);
+    }
+    cluster.simulation.set_paused(cluster.machines[&OTHER_RELAYER], true);
+    cluster.publish_exits(SOURCE, 1);
+    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(40));
 }

@@ -36,11 +36,18 @@ async fn run_lying_relayer(context: NodeContext, source: Arc<MockChain>, distort
             };
             let subscription = subscriptions.iter().find(|(chain, _)| chain.0 == SOURCE);
             let subscription_id = subscription.unwrap().1.id;
+            let probe_sender = sender.clone();
+            tokio::spawn(async move {
+                while receiver.receive().await.is_ok() {
+                    let _ = probe_sender.send(&Vec::new()).await;
+                }
+            });
             while let Ok(certified) = epochs.recv().await {
                 for bundle in distort(bundle_first_exit(&certified)) {
                     let _ = sender
                         .send(&vec![Delivery {
                             subscription_id,
+                            is_fresh: false,
                             source_durations: Default::default(),
                             bundle,
                         }])
@@ -150,7 +157,13 @@ async fn run_lying_source(context: NodeContext, owner: Arc<MockChain>, copy_coun
         for forwarded in request.subscriptions {
             let (exits, exit_proof) = (exits.clone(), exit_proof.clone());
             let subscription_id = forwarded.subscription.id;
-            let bundle = PublishedBundle { destination, subscription_id, exits, exit_proof };
+            let bundle = PublishedBundle {
+                destination,
+                subscription_id,
+                is_fresh: false,
+                exits,
+                exit_proof,
+            };
             let (inclusion, bundles) = (inclusion.clone(), vec![bundle; copy_count]);
             let message = EpochExits {
                 source,

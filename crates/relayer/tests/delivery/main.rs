@@ -3,5 +3,6 @@
 mod cluster;
 mod failures;
 mod healthy;
+mod isolation;
 mod lying_nodes;
 mod mock_chain;

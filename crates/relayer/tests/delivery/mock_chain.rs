@@ -31,6 +31,8 @@ pub struct ChainState {
     pub filter: ClaimPolicy,
     pub history: Vec<CertifiedExits>,
     pub lookup_count: usize,
+    /// By destination, how long a look-up takes.
+    pub lookup_durations: BTreeMap<ChainId, Duration>,
     /// Every exit that arrived, in order.
     pub arrivals: Vec<(ChainId, Position, DeliveryPath)>,
     /// The `range_start` of each credited exit.
@@ -38,6 +40,8 @@ pub struct ChainState {
     pub invalid_count: usize,
     /// While set, bundles stay in `queue`.
     pub is_stalled: bool,
+    /// While set, each commit takes one bundle.
+    pub is_slow: bool,
     /// This many of the next bundles are dropped.
     pub drop_count: usize,
     pub queue: VecDeque<(ClaimBundle, DeliveryPath, Report)>,
@@ -83,6 +87,9 @@ impl MockChain {
                 && let Some((bundle, path, report)) = state.queue.pop_front()
             {
                 report(state.commit_bundle(bundle, path, &context.registry.get(), &self.cache));
+                if state.is_slow {
+                    break;
+                }
             }
         }
     }
@@ -117,14 +124,22 @@ impl ChainState {
 }
 
 impl ExitHistory for MockChain {
-    async fn find_epoch(&self, destination: ChainId, from: Position) -> Option<CertifiedExits> {
+    async fn find_epoch(
+        &self,
+        destination: ChainId,
+        Gap { start: from, end }: Gap,
+    ) -> Option<CertifiedExits> {
+        let duration = self.lock_state().lookup_durations.get(&destination).copied();
+        if let Some(duration) = duration {
+            tokio::time::sleep(duration).await;
+        }
         let mut state = self.lock_state();
         state.lookup_count += 1;
         let is_match = |certified: &&CertifiedExits| {
             !certified.certificate.inclusion.is_over_quota
                 && certified.log.get_exits().iter().any(|exit| {
                     exit.destination == destination
-                        && exit.position >= from
+                        && (from..end).contains(&exit.position)
                         && exit.payment.claim_mode == ClaimMode::Automatic
                 })
         };

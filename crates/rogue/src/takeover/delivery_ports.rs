@@ -43,7 +43,11 @@ impl Chain {
 }
 
 impl ExitHistory for Chain {
-    async fn find_epoch(&self, destination: ChainId, from: Position) -> Option<CertifiedExits> {
+    async fn find_epoch(
+        &self,
+        destination: ChainId,
+        Gap { start: from, .. }: Gap,
+    ) -> Option<CertifiedExits> {
         let entry = self.lock_history().find_delivery_epoch(destination, from)?;
         Some(self.load_exits(entry).await)
     }

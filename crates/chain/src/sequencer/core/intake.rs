@@ -1,6 +1,6 @@
 //! The bounded queues of unverified jobs: one for each client and one for each source chain.
 
-use buttonwood_delivery::CREDIT_WINDOW;
+use buttonwood_delivery::MAX_CREDIT_WINDOW;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
@@ -14,7 +14,7 @@ const REQUEST_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 32_768, total_cost: 65_536, quantum: 64 };
 /// Each source's credit windows, for its subscription and for rescans, bound the total.
 const DELIVERY_LIMITS: FairQueueLimits =
-    FairQueueLimits { per_key_cost: 2 * CREDIT_WINDOW, total_cost: u64::MAX, quantum: 64 };
+    FairQueueLimits { per_key_cost: 2 * MAX_CREDIT_WINDOW, total_cost: u64::MAX, quantum: 64 };
 
 pub struct Intake {
     chain: ChainId,

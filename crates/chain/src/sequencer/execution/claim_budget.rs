@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use buttonwood_delivery::DeliveryPath;
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{ChainId, Quota, Registry, VerifiedClaims};
 use buttonwood_runtime::RateLimiter;
@@ -10,6 +11,8 @@ use tokio::time::Instant;
 use crate::sequencer::job::{ClaimJob, ClaimOrigin};
 
 const OVER_QUOTA_BUDGET: Quota = Quota { exits_per_second: 1_000, burst_seconds: 1 };
+/// A younger delivery never waits, because its source's quota has just bounded it.
+const MIN_BACKLOG_AGE_MS: u64 = 2_500;
 
 #[derive(Default)]
 pub struct ClaimBudgets {
@@ -21,11 +24,12 @@ pub struct ClaimBudgets {
 
 impl ClaimBudgets {
     /// Charges for up to `count` first credits of `job`, and returns it with how many were charged.
-    /// A delivery is charged whole and in order, or else kept for [`Self::take_deferred`].
+    /// A backlog's delivery is charged whole and in order, or else kept for [`Self::take_deferred`].
     pub fn charge_job(
         &mut self,
-        job: ClaimJob<VerifiedClaims>,
+        mut job: ClaimJob<VerifiedClaims>,
         count: usize,
+        timestamp_ms: u64,
         registry: &Registry,
         now: Instant,
     ) -> Option<(ClaimJob<VerifiedClaims>, usize)> {
@@ -40,12 +44,17 @@ impl ClaimBudgets {
         if entry.0 != quota {
             *entry = build_limiter();
         }
-        let charged_count = entry.1.get_available(now).min(count as u64);
-        if matches!(job.origin, ClaimOrigin::Relayer { .. })
+        let mut charged_count = entry.1.get_available(now).min(count as u64);
+        if let ClaimOrigin::Relayer { path, .. } = &mut job.origin
             && (charged_count < count as u64 || self.deferred.contains_key(&source))
         {
-            self.deferred.entry(source).or_default().push_back(job);
-            return None;
+            let age_ms = timestamp_ms.saturating_sub(job.bundle.inclusion.get_checkpoint().time_ms);
+            if age_ms >= MIN_BACKLOG_AGE_MS || is_over_quota {
+                self.deferred.entry(source).or_default().push_back(job);
+                return None;
+            }
+            // The cursor must not pass the deliveries that it overtakes.
+            (*path, charged_count) = (DeliveryPath::Rescan, count as u64);
         }
         entry.1.take_saturating(charged_count, now);
         Some((job, charged_count as usize))

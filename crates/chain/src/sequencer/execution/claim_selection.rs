@@ -48,8 +48,13 @@ impl Execution<'_> {
         let mut selections = self.select_exits(&job);
         let unspent_count =
             selections.iter().filter(|selection| **selection == Selection::Credit).count();
-        let (ClaimJob { bundle, origin }, credited_count) =
-            self.executor.budgets.charge_job(job, unspent_count, &self.rules.registry, self.now)?;
+        let (ClaimJob { bundle, origin }, credited_count) = self.executor.budgets.charge_job(
+            job,
+            unspent_count,
+            self.executor.draft.content.timestamp_ms,
+            &self.rules.registry,
+            self.now,
+        )?;
         for selection in selections
             .iter_mut()
             .filter(|selection| **selection == Selection::Credit)

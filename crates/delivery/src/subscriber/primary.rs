@@ -1,0 +1,197 @@
+//! Chooses a destination's primary relayer, and replaces it when it fails, lies or falls silent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use buttonwood_protocol::{ChainId, NodeId};
+use buttonwood_transport::{Receiver, Sender, race_staggered};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::state::SubscriberState;
+use super::{MAX_RELAYER_OUTAGE, RelayerError, Subscriber};
+use crate::wire::{Delivery, RelayRequest, SubscriptionService};
+use crate::{ClaimSink, DeliveryPath, list_relayers};
+
+/// The delay before the next relayer doubles until a connection lasts for [`STABLE_DURATION`].
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const STABLE_DURATION: Duration = Duration::from_secs(5);
+
+/// For this long after a bundle, a silence of [`PROBE_INTERVAL`] is answered with a probe.
+const ACTIVE_DURATION: Duration = Duration::from_secs(3);
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Then the probe's answer races a connection to another relayer.
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
+
+/// How long other relayers are preferred to one that has failed, or has lied.
+const FAILURE_PENALTY: Duration = Duration::from_secs(60);
+const FAULT_PENALTY: Duration = Duration::from_secs(3_600);
+/// A destination moves to the relayer that two consecutive rankings prefer.
+const RANKING_INTERVAL: Duration = Duration::from_secs(30);
+
+type Connection = (NodeId, (Sender<RelayRequest>, Receiver<Vec<Delivery>>));
+/// When each relayer's penalty ends.
+type Penalties = BTreeMap<NodeId, Instant>;
+
+/// Orders `relayers` for `chain`. Chains start at different relayers, and those that share their
+/// first relayer have different second ones, so a failed relayer's load spreads evenly.
+fn order_relayers(mut relayers: Vec<NodeId>, chain: ChainId) -> Vec<NodeId> {
+    let (count, chain) = (relayers.len(), chain.0 as usize);
+    if count > 1 {
+        relayers.rotate_left(chain % count);
+        relayers[1..].rotate_left(chain / count % (count - 1));
+    }
+    relayers
+}
+
+impl<S: ClaimSink> Subscriber<'_, S> {
+    pub(super) async fn run_subscriptions(&self) {
+        let (mut delay, mut is_outage_logged) = (MIN_RECONNECT_DELAY, false);
+        let (mut penalties, mut previous_relayer, mut connection) = (Penalties::new(), None, None);
+        self.monitor.set_relayer_lost_at(Some(Instant::now()));
+        loop {
+            let started_at = Instant::now();
+            if connection.is_none() {
+                let mut relayers = self.rank_relayers(&penalties).await;
+                relayers.sort_by_key(|relayer| Some(*relayer) == previous_relayer);
+                connection = self.connect_to_first(relayers).await;
+            }
+            if let Some((relayer, channel)) = connection.take() {
+                self.monitor.set_relayer_lost_at(None);
+                let mut penalty = FAILURE_PENALTY;
+                match self.run_connection((relayer, channel), &penalties).await {
+                    Ok(replacement) => connection = Some(replacement),
+                    Err(RelayerError::Transport(error)) => {
+                        tracing::debug!(%error, "leaving a relayer")
+                    }
+                    Err(RelayerError::Fault(error)) => {
+                        tracing::warn!(%relayer, %error, "leaving a relayer");
+                        penalty = FAULT_PENALTY;
+                    }
+                }
+                let now = Instant::now();
+                self.monitor.set_relayer_lost_at(Some(now));
+                self.state.modify(|state| state.drop_subscriptions(now));
+                let penalty_end = penalties.entry(relayer).or_insert(now);
+                *penalty_end = (now + penalty).max(*penalty_end);
+                (previous_relayer, is_outage_logged) = (Some(relayer), false);
+            } else if !is_outage_logged
+                && self.monitor.get_relayer_outage() > Some(MAX_RELAYER_OUTAGE)
+            {
+                tracing::warn!(chain = %self.chain, "no relayer answers, so no automatic exit arrives");
+                is_outage_logged = true;
+            }
+            if started_at.elapsed() >= STABLE_DURATION {
+                delay = MIN_RECONNECT_DELAY;
+            }
+            sleep(delay).await;
+            delay = MAX_RECONNECT_DELAY.min(2 * delay);
+        }
+    }
+
+    /// Returns the relayers without a penalty first, and among those the ones in this zone.
+    async fn rank_relayers(&self, penalties: &Penalties) -> Vec<NodeId> {
+        let endpoint = &self.context.endpoint;
+        let (nearby, distant) = endpoint.partition_by_distance(list_relayers(endpoint)).await;
+        let mut relayers = [nearby, distant].map(|part| order_relayers(part, self.chain)).concat();
+        let now = Instant::now();
+        relayers.sort_by_key(|relayer| penalties.get(relayer).filter(|end| **end > now));
+        relayers
+    }
+
+    async fn connect_to_first(&self, relayers: Vec<NodeId>) -> Option<Connection> {
+        let attempts = relayers.iter().map(|node| self.open_channel::<SubscriptionService>(*node));
+        let (index, channel) = race_staggered(attempts.collect()).await?.ok()?;
+        Some((relayers[index], channel))
+    }
+
+    /// Runs until the connection fails, or returns the one that replaces it.
+    async fn run_connection(
+        &self,
+        (relayer, (sender, receiver)): Connection,
+        penalties: &Penalties,
+    ) -> Result<Connection, RelayerError> {
+        self.state.modify(SubscriberState::start_connection);
+        tokio::select! {
+            biased;
+            () = self.state.wait_until(|state| state.get_fault().is_some()) => {
+                Err(self.state.read(SubscriberState::get_fault).expect("a fault stays set").into())
+            }
+            Err(error) = self.receive_deliveries(receiver, DeliveryPath::Subscription) => Err(error),
+            Err(error) = self.send_requests(sender.clone()) => Err(error),
+            replacement = self.replace_if_silent(relayer, &sender, penalties) => Ok(replacement),
+            replacement = self.replace_if_outranked(relayer, penalties) => Ok(replacement),
+        }
+    }
+
+    async fn replace_if_silent(
+        &self,
+        primary: NodeId,
+        sender: &Sender<RelayRequest>,
+        penalties: &Penalties,
+    ) -> Connection {
+        let connected_at = Instant::now();
+        loop {
+            let (message_at, bundle_at) =
+                self.state.read(|state| (state.last_message_at, state.last_bundle_at));
+            let probe_at =
+                message_at.map_or(connected_at, |time| time.max(connected_at)) + PROBE_INTERVAL;
+            if bundle_at.is_none_or(|time| time.elapsed() > ACTIVE_DURATION) {
+                self.state.wait_until(move |state| state.last_bundle_at != bundle_at).await;
+            } else if Instant::now() < probe_at {
+                sleep_until(probe_at).await;
+            } else {
+                // A relayer that lets the queue fill up is as good as silent.
+                let _ = sender.try_send(&RelayRequest::Probe);
+                tokio::select! {
+                    biased;
+                    () = self.state.wait_until(move |state| state.last_message_at != message_at) => {}
+                    replacement = self.hedge_connection(primary, penalties) => return replacement,
+                }
+            }
+        }
+    }
+
+    async fn hedge_connection(&self, primary: NodeId, penalties: &Penalties) -> Connection {
+        sleep(HEDGE_DELAY).await;
+        loop {
+            let mut relayers = self.rank_relayers(penalties).await;
+            relayers.retain(|relayer| *relayer != primary);
+            match self.connect_to_first(relayers).await {
+                Some(replacement) => return replacement,
+                None => sleep(MAX_RECONNECT_DELAY).await,
+            }
+        }
+    }
+
+    async fn replace_if_outranked(&self, primary: NodeId, penalties: &Penalties) -> Connection {
+        let mut previous_first = primary;
+        loop {
+            let mut relayers = order_relayers(list_relayers(&self.context.endpoint), self.chain);
+            relayers.sort_by_key(|relayer| *relayer != primary);
+            *self.relayers.lock() = relayers;
+            sleep(RANKING_INTERVAL).await;
+            let first = self.rank_relayers(penalties).await.first().copied().unwrap_or(primary);
+            if std::mem::replace(&mut previous_first, first) == first
+                && first != primary
+                && let Some(replacement) = self.connect_to_first(vec![first]).await
+            {
+                return replacement;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn consecutive_chains_cover_every_pair_of_first_and_second_relayer() {
+        let relayers = Vec::from_iter((0..4).map(NodeId::Relayer));
+        let orders = (0..12).map(|chain| order_relayers(relayers.clone(), ChainId(chain)));
+        assert_eq!(BTreeSet::from_iter(orders.map(|order| (order[0], order[1]))).len(), 12);
+    }
+}

@@ -1,0 +1,83 @@
+//! A backlog, a relayer or a destination takes all that it can of a source. Times are simulated.
+
+use std::time::Duration;
+
+use buttonwood_delivery::wire::{ForwardedSubscription, PublisherRequest, PublisherService};
+use buttonwood_delivery::{CREDIT_WINDOW, DeliveryPath, Subscription};
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::testing::build_withdrawal;
+use buttonwood_protocol::{ChainId, Position};
+
+use crate::cluster::*;
+
+#[test]
+fn fresh_exits_overtake_a_backlog_which_still_arrives_in_order() {
+    let mut cluster = Cluster::new();
+    cluster.get_chain(DESTINATION).lock_state().is_slow = true;
+    (0..150).for_each(|_| cluster.publish_exits(SOURCE, 1_000));
+    cluster.get_chain(DESTINATION).leader.send_replace(None);
+    cluster.start_remaining_nodes();
+    cluster.get_chain(DESTINATION).leader.send_replace(Some(0));
+    // The first is certified before the subscription has reached the source.
+    for position in (150_000..150_003).map(Position) {
+        cluster.publish_exits(SOURCE, 1);
+        cluster.run_for_ms(200);
+        let credits = &cluster.get_chain(DESTINATION).lock_state().credits;
+        assert!(credits.contains_key(&(ChainId(SOURCE), position)) && credits.len() < 150_000);
+    }
+    cluster.run_for_ms(1_500);
+    cluster.wait_for_credits(DESTINATION, 150_003, Duration::ZERO);
+    let arrivals = cluster.list_arrivals(SOURCE, DeliveryPath::Subscription);
+    assert!(arrivals.into_iter().eq(0..150_003));
+}
+
+/// Asks [`SOURCE`] again and again for all of its exits to [`OTHER_CHAIN`].
+async fn run_greedy_relayer(context: NodeContext) {
+    let forwarded = ForwardedSubscription {
+        destination: ChainId(OTHER_CHAIN),
+        path: DeliveryPath::Subscription,
+        filter_index: 0,
+        subscription: Subscription::from_cursor(1, CREDIT_WINDOW, Position(0)),
+    };
+    let (filters, subscriptions) = (vec![Default::default()], vec![forwarded]);
+    let request = PublisherRequest { filters, subscriptions, ..Default::default() };
+    loop {
+        let channel = context.endpoint.open::<PublisherService>(get_replica(SOURCE, 0)).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        while let Ok((sender, _)) = &channel
+            && sender.send(&request).await.is_ok()
+        {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+/// [`DESTINATION`] is 300 epochs behind, which take 1 ms each to read. Those for [`OTHER_CHAIN`]
+/// take 100 ms.
+fn check_catch_up(mut cluster: Cluster, timeout: Duration) {
+    cluster.get_chain(DESTINATION).leader.send_replace(None);
+    for (destination, duration_ms) in [(OTHER_CHAIN, 100), (DESTINATION, 1)] {
+        (0..300)
+            .for_each(|_| cluster.publish_epoch(SOURCE, vec![build_withdrawal(destination, 5)]));
+        let durations = &mut cluster.get_chain(SOURCE).lock_state().lookup_durations;
+        durations.insert(ChainId(destination), Duration::from_millis(duration_ms));
+    }
+    cluster.start_remaining_nodes();
+    // This makes it the source's busiest destination.
+    cluster.publish_epoch(SOURCE, vec![build_withdrawal(OTHER_CHAIN, 5)]);
+    cluster.get_chain(DESTINATION).leader.send_replace(Some(0));
+    cluster.wait_for_credits(DESTINATION, 300, timeout);
+}
+
+#[test]
+fn greedy_relayer_takes_no_lookup_from_another() {
+    let mut cluster = Cluster::new();
+    cluster.get_chain(OTHER_CHAIN).leader.send_replace(None);
+    cluster.start_node(OTHER_RELAYER, run_greedy_relayer);
+    check_catch_up(cluster, Duration::from_millis(450));
+}
+
+#[test]
+fn destination_with_costly_lookups_gets_only_its_share_of_the_time() {
+    check_catch_up(Cluster::new(), SUBSCRIPTION_TIMEOUT);
+}
