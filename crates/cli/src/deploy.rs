@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use buttonwood_client::ErrorCode;
 use buttonwood_deployment::{
@@ -18,6 +19,7 @@ use crate::backup::{back_up_network, verify_network_backup};
 use crate::failure::{Failure, FailureClass};
 use crate::operator::add_publication;
 use crate::output::print_notice;
+use crate::placement::{apply_topology_file, run_controller};
 
 /// `deploy status` names this many of a host's nodes that are not ready.
 const MAX_LISTED_PROBLEMS: usize = 3;
@@ -43,6 +45,19 @@ enum DeployCommand {
         /// Wait only for this host's nodes
         #[arg(long)]
         host: Option<String>,
+    },
+    /// Bring the running network to an edited topology file; safe to repeat
+    Apply {
+        topology_file: PathBuf,
+        /// Only print the plan
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Serve the hosts' bundles and rebuild the nodes of a dead host, until SIGTERM or Ctrl-C
+    Controller {
+        /// How long a host must be silent before its nodes are rebuilt on the others
+        #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(5..))]
+        dead_host_seconds: u32,
     },
     /// Copy the running network at one consistent cut, without any key, and verify the copy
     Backup {
@@ -107,6 +122,19 @@ pub async fn run_command(
                 .await
                 .map_err(Failure::from_admin_error)?;
             Ok(json!({ "state": "caught up", "node_count": node_count }))
+        }
+        DeployCommand::Apply { topology_file, dry_run } => {
+            apply_topology_file(
+                &open_with_hosts(root).await?,
+                &topology_file,
+                dry_run,
+                options.get_timeout(),
+            )
+            .await
+        }
+        DeployCommand::Controller { dead_host_seconds } => {
+            run_controller(&Deployment::open(root)?, Duration::from_secs(dead_host_seconds.into()))
+                .await
         }
         DeployCommand::Backup { output_directory, member_chains } => {
             back_up_network(

@@ -4,7 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use buttonwood_deployment::{
-    Deployment, NodeCommand, Supervisor, SupervisorEvent, SupervisorOptions, read_text_file,
+    BundleSync, Deployment, NodeCommand, Supervisor, SupervisorEvent, SupervisorOptions,
+    read_text_file,
 };
 use clap::{Args, Subcommand, value_parser};
 use serde_json::{Value, json};
@@ -21,7 +22,7 @@ const STATUS_FILE: &str = "supervisor-status.json";
 pub enum HostCommand {
     /// Run every node of a bundle and restart those that die, until SIGTERM or Ctrl-C
     Run {
-        /// The host's directory from `deploy generate`; it is only read
+        /// The host's directory from `deploy generate`; with a controller, it is kept up to date
         #[arg(long, value_name = "DIRECTORY")]
         bundle: PathBuf,
         #[command(flatten)]
@@ -78,7 +79,14 @@ pub async fn run_command(command: HostCommand, printer: Printer) -> Result<(), F
             data.get_lock().acquire()?;
             let status_path = data.data_directory.join(STATUS_FILE);
             // Only a signal ends it.
-            _ = signals.run_until_signal(supervise(&mut supervisor, &status_path)).await;
+            let (data_directory, stopper) = (data.data_directory, supervisor.get_stopper());
+            let run = async {
+                tokio::select! {
+                    result = supervise(&mut supervisor, &status_path) => result,
+                    never = BundleSync { bundle, data_directory, stopper }.run(print_notice) => match never {},
+                }
+            };
+            _ = signals.run_until_signal(run).await;
             print_notice("stopping");
             supervisor.stop_nodes().await;
             Ok(())

@@ -19,6 +19,7 @@ mod member;
 mod operator;
 mod output;
 mod payout;
+mod placement;
 mod policy;
 mod queries;
 mod signals;

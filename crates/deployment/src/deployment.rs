@@ -113,9 +113,11 @@ impl Deployment {
     pub fn list_nodes(&self) -> Vec<NodeId> {
         let is_operated = |node: &NodeId| match node.get_chain() {
             Some(chain) => chain.0 < self.get_chain_count() || self.get_host_name(*node).is_some(),
-            None => *node != NodeId::Operator,
+            None => true,
         };
-        self.records.lock().keys().copied().filter(is_operated).collect()
+        let records = self.records.lock();
+        let nodes = records.iter().filter(|(_, signed)| !signed.record.address.is_empty());
+        nodes.map(|(node, _)| *node).filter(is_operated).collect()
     }
 
     pub fn list_records(&self) -> Vec<SignedNodeRecord> {
@@ -159,6 +161,14 @@ impl Deployment {
     /// Returns `None` for a node that is in no host's bundle.
     pub fn get_host_name(&self, node: NodeId) -> Option<&str> {
         self.hosts.iter().find(|(_, nodes)| nodes.contains(&node)).map(|(name, _)| name.as_str())
+    }
+
+    /// Returns every node that is in a bundle, with its host.
+    pub(crate) fn map_nodes_to_hosts(&self) -> BTreeMap<NodeId, Option<String>> {
+        let hosts = self.hosts.iter();
+        hosts
+            .flat_map(|(host, nodes)| nodes.iter().map(|node| (*node, Some(host.clone()))))
+            .collect()
     }
 
     pub fn get_bundle_directory(&self, host: &str) -> PathBuf {

@@ -51,7 +51,7 @@ impl SigningKeys {
                 self.chains.get(chain.0 as usize)
             }
             NodeId::Checker(index) => self.checkers.get(usize::from(index)),
-            NodeId::Operator | NodeId::Relayer(_) | NodeId::Gateway(_) => None,
+            _ => None,
         }
     }
 }

@@ -15,6 +15,7 @@ mod member;
 mod network_backup;
 mod network_health;
 mod operator;
+mod placement;
 mod prometheus_targets;
 mod replacement;
 mod retry;
@@ -39,5 +40,6 @@ pub use member::{
 pub use network_backup::{NetworkBackup, NetworkBackupReport, RestoreOutcome};
 pub use network_health::NodeHealth;
 pub use operator::Operator;
+pub use placement::{NodeMove, TopologyPlan, apply_topology, run_controller};
 pub use spec::{ChainSpec, NetworkSpec, RoleSettings};
 pub use topology::{HostAddresses, HostRole, HostSpec, Topology};

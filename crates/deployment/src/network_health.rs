@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use buttonwood_messages::health::HealthService;
+use buttonwood_messages::health::{HealthService, NodeReport};
 use buttonwood_protocol::{CheckerId, GroupId, NodeId};
 use buttonwood_replication::{ReplicaStatus, Role};
 use buttonwood_transport::RpcClient;
@@ -25,6 +25,23 @@ pub enum NodeHealth {
     Ready,
     /// Holds the cause.
     NotReady(String),
+}
+
+impl NodeHealth {
+    pub fn is_ready(&self) -> bool {
+        !matches!(self, Self::NotReady(_))
+    }
+}
+
+/// Returns why the group of `node` cannot spare it. `health` covers that group.
+pub(crate) fn find_unready_peer(
+    health: &BTreeMap<NodeId, NodeHealth>,
+    node: NodeId,
+) -> Option<String> {
+    list_replicas(node.get_group()?).find_map(|peer| match &health[&peer] {
+        NodeHealth::NotReady(cause) if peer != node => Some(format!("{peer}: {cause}")),
+        _ => None,
+    })
 }
 
 type Statuses = BTreeMap<NodeId, Result<ReplicaStatus, String>>;
@@ -53,6 +70,13 @@ async fn map_concurrently<T, F: Future<Output = T>>(
 }
 
 impl Operator {
+    pub(crate) async fn fetch_report(&self, node: NodeId) -> Result<NodeReport, String> {
+        let record = self.deployment.get_record(node).map_err(|error| error.to_string())?;
+        self.endpoint.get_directory().insert_record(record);
+        let client = RpcClient::<HealthService>::new(&self.endpoint, node);
+        client.call(&(), REPORT_TIMEOUT).await.map_err(|error| error.to_string())
+    }
+
     /// Asks the node for its readiness, and a gateway for its survey too. Of that, only the chains
     /// that the operator hosts count, so that no member can block a rolling restart.
     async fn check_report(&self, node: NodeId) -> Result<(), String> {
@@ -63,10 +87,7 @@ impl Operator {
         {
             return Ok(());
         }
-        let record = self.deployment.get_record(node).map_err(|error| error.to_string())?;
-        self.endpoint.get_directory().insert_record(record);
-        let client = RpcClient::<HealthService>::new(&self.endpoint, node);
-        let report = client.call(&(), REPORT_TIMEOUT).await.map_err(|error| error.to_string())?;
+        let report = self.fetch_report(node).await?;
         report.readiness?;
         let NodeId::Gateway(_) = node else { return Ok(()) };
         self.probe_node(node).await?;
@@ -79,6 +100,20 @@ impl Operator {
     }
 
     pub async fn check_health(&self, nodes: &[NodeId]) -> BTreeMap<NodeId, NodeHealth> {
+        self.check_nodes(nodes, async |node| self.check_report(node).await).await
+    }
+
+    /// Unlike [`Self::check_health`], it asks only whether each node runs and has caught up.
+    pub(crate) async fn check_replication(&self, nodes: &[NodeId]) -> BTreeMap<NodeId, NodeHealth> {
+        self.check_nodes(nodes, async |node| self.fetch_report(node).await.map(drop)).await
+    }
+
+    async fn check_nodes(
+        &self,
+        nodes: &[NodeId],
+        check_report: impl AsyncFn(NodeId) -> Result<(), String>,
+    ) -> BTreeMap<NodeId, NodeHealth> {
+        let check_report = &check_report;
         let get_status = |replica| self.get_replica_status(replica);
         let groups = BTreeSet::from_iter(nodes.iter().copied().filter_map(NodeId::get_group));
         let earlier =
@@ -100,7 +135,7 @@ impl Operator {
             if let NodeHealth::NotReady(_) = health {
                 return health;
             }
-            self.check_report(node).await.map_or_else(NodeHealth::NotReady, |()| health)
+            check_report(node).await.map_or_else(NodeHealth::NotReady, |()| health)
         };
         map_concurrently(nodes.iter().copied(), check_node).await
     }
@@ -108,18 +143,31 @@ impl Operator {
     /// Waits until each of `nodes` has been ready once.
     pub async fn wait_until_caught_up(
         &self,
-        mut nodes: Vec<NodeId>,
+        nodes: Vec<NodeId>,
         deadline: Instant,
     ) -> Result<(), DeploymentError> {
+        Self::wait_for_nodes(nodes, deadline, async |nodes| self.check_health(nodes).await).await
+    }
+
+    /// As [`Self::wait_until_caught_up`], with [`Self::check_replication`].
+    pub(crate) async fn wait_until_replicating(
+        &self,
+        nodes: Vec<NodeId>,
+        deadline: Instant,
+    ) -> Result<(), DeploymentError> {
+        Self::wait_for_nodes(nodes, deadline, async |nodes| self.check_replication(nodes).await)
+            .await
+    }
+
+    async fn wait_for_nodes(
+        mut nodes: Vec<NodeId>,
+        deadline: Instant,
+        check_nodes: impl AsyncFn(&[NodeId]) -> BTreeMap<NodeId, NodeHealth>,
+    ) -> Result<(), DeploymentError> {
         loop {
-            let causes =
-                self.check_health(&nodes).await.into_iter().filter_map(|(node, health)| {
-                    if let NodeHealth::NotReady(cause) = health {
-                        Some((node, cause))
-                    } else {
-                        None
-                    }
-                });
+            let causes = check_nodes(&nodes).await.into_iter().filter_map(|(node, health)| {
+                if let NodeHealth::NotReady(cause) = health { Some((node, cause)) } else { None }
+            });
             let causes = BTreeMap::from_iter(causes);
             let Some((node, cause)) = causes.first_key_value() else { return Ok(()) };
             if Instant::now() >= deadline {

@@ -18,6 +18,7 @@ fn get_role_name(node: NodeId) -> &'static str {
         NodeId::Relayer(_) => "relayer",
         NodeId::Gateway(_) => "gateway",
         NodeId::Operator => "operator",
+        NodeId::Supervisor(_) => "supervisor",
     }
 }
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use buttonwood_node::FIRST_INCARNATION;
-use buttonwood_protocol::{NodeId, NodeRecord, SignedNodeRecord};
+use buttonwood_protocol::{NodeId, NodeRecord, SecretKey, SignedNodeRecord};
 use rayon::prelude::*;
 
 use crate::addresses::{join_port, parse_port, remove_port};
@@ -15,6 +15,7 @@ use crate::files::{
     replace_key_file, sync_parent_directory,
 };
 use crate::layout;
+use crate::placement::{Placement, PlacementEditor};
 use crate::topology::check_name;
 use crate::{Deployment, DeploymentError, HostAddresses, NodeAddresses, NodeConfig};
 
@@ -38,20 +39,36 @@ impl Deployment {
         addresses: &HostAddresses,
     ) -> Result<Self, DeploymentError> {
         let (deployment, _lock) = self.lock_and_reopen()?;
-        if deployment.has_renamed_host(old_host, new_host, addresses) {
-            return Ok(deployment);
+        let mut editor = PlacementEditor::open_existing(&deployment)?;
+        let deployment = Self::open(deployment.get_root())?;
+        if !deployment.has_renamed_host(old_host, new_host, addresses) {
+            deployment.rewrite_bundle(old_host, new_host, addresses, editor.as_mut())?;
         }
-        let nodes = deployment.list_host_nodes(old_host)?;
+        editor.map_or(Ok(()), |mut editor| {
+            editor.enroll_replacement(old_host, new_host, addresses)
+        })?;
+        Self::open(deployment.get_root())
+    }
+
+    fn rewrite_bundle(
+        &self,
+        old_host: &str,
+        new_host: &str,
+        addresses: &HostAddresses,
+        editor: Option<&mut PlacementEditor>,
+    ) -> Result<(), DeploymentError> {
+        let nodes = self.list_host_nodes(old_host)?;
         check_name("name", new_host).and(addresses.validate()).map_err(refuse_spec)?;
-        let new_directory = deployment.get_bundle_directory(new_host);
+        let new_directory = self.get_bundle_directory(new_host);
         if new_host != old_host && new_directory.exists() {
             return Err(refuse_spec(format!("there already is a host {new_host:?}")));
         }
-        deployment.check_address_is_free(addresses, &nodes)?;
-        deployment.mark_stranded_replicas(old_host, &nodes)?;
+        self.check_address_is_free(addresses, &nodes)?;
+        editor.map_or(Ok(()), |editor| editor.revoke_enrollment(old_host))?;
+        self.mark_stranded_replicas(old_host, &nodes)?;
         let mut replacements = Vec::new();
         for node in nodes {
-            let config = NodeConfig::read(&deployment.get_config_path(node))?;
+            let config = NodeConfig::read(&self.get_config_path(node))?;
             let get_port = |address: Option<String>| parse_port(&address?).ok();
             let addresses = addresses.add_ports(
                 node,
@@ -61,16 +78,15 @@ impl Deployment {
             );
             replacements.push((node, Some(addresses)));
         }
-        deployment.issue_replacements(replacements)?;
-        deployment.write_prometheus_targets()?;
-        let old_directory = deployment.get_bundle_directory(old_host);
+        self.issue_replacements(replacements)?;
+        self.write_prometheus_targets()?;
+        let old_directory = self.get_bundle_directory(old_host);
         remove_path(&old_directory.join(layout::REMOVED_CONFIG_FILE))?;
         fs::rename(&old_directory, &new_directory).with_path("rename", &old_directory)?;
-        sync_parent_directory(&new_directory)?;
-        Self::open(deployment.get_root())
+        sync_parent_directory(&new_directory)
     }
 
-    /// The rename is the last step of [`Self::replace_host`].
+    /// The rename is the last step of [`Self::rewrite_bundle`].
     fn has_renamed_host(&self, old_host: &str, new_host: &str, addresses: &HostAddresses) -> bool {
         let is_moved = |node: &NodeId| {
             self.get_record(*node).is_ok_and(|SignedNodeRecord { record, .. }| {
@@ -128,10 +144,8 @@ impl Deployment {
         self.get_record(node)
     }
 
-    fn issue_replacements(
-        &self,
-        replacements: Vec<(NodeId, Option<NodeAddresses>)>,
-    ) -> Result<(), DeploymentError> {
+    /// Also returns the key's index.
+    pub(crate) fn read_current_operator_key(&self) -> Result<(SecretKey, usize), DeploymentError> {
         let operator_key = self.read_operator_key()?;
         let registry = self.read_registry()?;
         if operator_key.get_public_key() != registry.get_operator_key() {
@@ -142,10 +156,20 @@ impl Deployment {
                 registry.get_operator_key()
             )));
         }
-        let key_index = registry.get_operator_key_index();
+        Ok((operator_key, registry.get_operator_key_index()))
+    }
+
+    fn issue_replacements(
+        &self,
+        replacements: Vec<(NodeId, Option<NodeAddresses>)>,
+    ) -> Result<(), DeploymentError> {
+        let (operator_key, key_index) = self.read_current_operator_key()?;
+        let standby_incarnations = Placement::read(self)?.unwrap_or_default().last_incarnations;
         let new_records = replacements.into_par_iter().map(|(node, addresses)| {
-            let previous = self.get_record(node)?;
-            let record = self.write_replacement(&previous.record, key_index, addresses)?;
+            let mut previous = self.get_record(node)?.record;
+            previous.incarnation =
+                previous.incarnation.max(standby_incarnations.get(&node).copied().unwrap_or(0));
+            let record = self.write_replacement(&previous, key_index, addresses)?;
             Ok(record.sign(self.get_network_id(), &operator_key))
         });
         self.insert_records(new_records.collect::<Result<_, DeploymentError>>()?)
@@ -166,21 +190,29 @@ impl Deployment {
         };
         if let Some(addresses) = addresses {
             addresses.validate(node).map_err(refuse_spec)?;
+            self.set_listen_addresses(node, addresses.clone())?;
             (record.address, record.public_address) = (addresses.address, addresses.public_address);
-            self.edit_config(node, |config| {
-                let was_exposed = config.has_exposed_api();
-                config.listen_address = addresses.listen_address;
-                config.public_listen_address = addresses.public_listen_address;
-                config.monitoring_listen_address = addresses.monitoring_address;
-                // The clients of an exposed port keep the scheme of their URLs.
-                if !was_exposed {
-                    config.enable_default_tls();
-                }
-            })?;
         }
         let path = self.get_node_directory(node).join(layout::CREDENTIAL_FILE);
         replace_key_file(&path, &credential)?;
         Ok(record)
+    }
+
+    pub(crate) fn set_listen_addresses(
+        &self,
+        node: NodeId,
+        addresses: NodeAddresses,
+    ) -> Result<(), DeploymentError> {
+        self.edit_config(node, |config| {
+            let was_exposed = config.has_exposed_api();
+            config.listen_address = addresses.listen_address;
+            config.public_listen_address = addresses.public_listen_address;
+            config.monitoring_listen_address = addresses.monitoring_address;
+            // The clients of an exposed port keep the scheme of their URLs.
+            if !was_exposed {
+                config.enable_default_tls();
+            }
+        })
     }
 
     /// Two hosts at one address could hold two replicas of a group.

@@ -36,7 +36,7 @@ impl Service for AnnouncementService {
     /// restart gate, and the operator issues them.
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         match (client, server) {
-            (NodeId::Operator, _) | (_, NodeId::Operator) => false,
+            (NodeId::Operator | NodeId::Supervisor(_), _) | (_, NodeId::Operator) => false,
             (_, NodeId::Replica { group: GroupId::Aggregator, .. }) => false,
             (NodeId::Replica { group: GroupId::Aggregator, .. }, _) => true,
             (NodeId::Replica { .. }, _) => {

@@ -254,7 +254,7 @@ impl MembershipSync {
         let (endpoint, host) = (&self.context.endpoint, self.context.get_host());
         let own_node = endpoint.get_node_id();
         let mut others = endpoint.get_directory().list_nodes();
-        others.retain(|node| *node != NodeId::Operator && PullService::is_allowed(own_node, *node));
+        others.retain(|node| PullService::is_allowed(own_node, *node));
         let draw_node =
             |_| others.get(host.get_random_u64().checked_rem(others.len() as u64)? as usize);
         let mut sources =

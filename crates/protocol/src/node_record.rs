@@ -29,10 +29,15 @@ pub enum GroupId {
 )]
 pub enum NodeId {
     Operator,
-    Replica { group: GroupId, index: u8 },
+    Replica {
+        group: GroupId,
+        index: u8,
+    },
     Checker(u16),
     Relayer(u16),
     Gateway(u16),
+    /// A host's supervisor. It talks only to the controller, and is in no network's records.
+    Supervisor(u32),
 }
 
 /// `address` is `host:port`.
@@ -80,6 +85,7 @@ impl fmt::Display for NodeId {
             Self::Checker(index) => write!(formatter, "checker-{index}"),
             Self::Relayer(index) => write!(formatter, "relayer-{index}"),
             Self::Gateway(index) => write!(formatter, "gateway-{index}"),
+            Self::Supervisor(index) => write!(formatter, "supervisor-{index}"),
         }
     }
 }
@@ -113,7 +119,8 @@ pub struct NodeRecord {
     pub node: NodeId,
     /// Higher for each replacement of the node.
     pub incarnation: u64,
-    /// Where other nodes connect, as `host:port`.
+    /// Where other nodes connect, as `host:port`. Empty for a node that only opens connections, and
+    /// for one that has been removed from its pool.
     pub address: String,
     /// Where clients reach the public API, for a gateway or a chain replica.
     pub public_address: Option<String>,

@@ -1,7 +1,8 @@
 //! [`NodeAddresses`]: where a node listens and is reached, and the form `host:port`.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::NodeId;
 
 pub fn has_public_api(node: NodeId) -> bool {
@@ -9,7 +10,7 @@ pub fn has_public_api(node: NodeId) -> bool {
 }
 
 /// Each address is `host:port`. The public ones are set exactly for gateways and chain replicas.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeAddresses {
     /// Where other nodes connect.
     pub address: String,
@@ -84,4 +85,13 @@ fn get_wildcard(host: &str) -> IpAddr {
 
 pub fn join_port(host: &str, port: u16) -> String {
     if get_wildcard(host).is_ipv6() { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+/// Returns where a process listens that is reached at the valid `address`.
+pub fn get_listen_address(address: &str) -> String {
+    let interface = match address.parse::<SocketAddr>() {
+        Ok(socket) => get_default_interface(&socket.ip().to_string()),
+        Err(_) => get_default_interface(address),
+    };
+    SocketAddr::new(interface, parse_port(address).expect("the address is valid")).to_string()
 }

@@ -13,6 +13,8 @@ pub const DIRECTORIES: [&str; 4] =
     ["operator", NETWORK_DIRECTORY, NODES_DIRECTORY, HOSTS_DIRECTORY];
 pub const NETWORK_DIRECTORY: &str = "network";
 pub const NODES_DIRECTORY: &str = "nodes";
+/// In a bundle: the directories of the replicas whose data the host copies before they move to it.
+pub const INCOMING_DIRECTORY: &str = "incoming";
 /// Holds each host's bundle, which has a `network` and a `nodes` directory of its own.
 pub const HOSTS_DIRECTORY: &str = "hosts";
 pub const GENESIS_FILE: &str = "network/genesis.bin";
@@ -35,6 +37,8 @@ pub const CREDENTIAL_FILE: &str = "credential.key";
 pub const SIGNING_KEY_FILE: &str = "signing.key";
 pub const DATA_DIRECTORY: &str = "data";
 pub const LOG_FILE: &str = "node.log";
+/// A supervisor restarts a node when the controller changes this file.
+pub const GENERATION_FILE: &str = "generation";
 
 pub fn get_chain_genesis_file(chain: ChainId) -> String {
     format!("network/chain-{chain}-genesis.bin")

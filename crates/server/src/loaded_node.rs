@@ -248,9 +248,14 @@ impl LoadedNode {
     }
 
     /// Returns an endpoint with this node's credential, for calls to the running node itself.
-    pub fn create_local_client(&self, host: Host) -> Endpoint {
+    pub fn create_client(&self, host: Host) -> Endpoint {
         let (record, credential) = (self.own_record.clone(), self.credential.clone());
-        let endpoint = create_endpoint(host, &self.genesis, record, credential, &self.records);
+        create_endpoint(host, &self.genesis, record, credential, &self.records)
+    }
+
+    /// As [`Self::create_client`], on the node's own machine.
+    pub fn create_local_client(&self, host: Host) -> Endpoint {
+        let endpoint = self.create_client(host);
         let address = match self.config.listen_address.rsplit_once(':') {
             Some(("0.0.0.0", port)) => format!("127.0.0.1:{port}"),
             Some(("[::]", port)) => format!("[::1]:{port}"),

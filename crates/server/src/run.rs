@@ -188,7 +188,9 @@ pub async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, Dep
             let gateway = gateway.map_err(|error| node.describe_api_error(error))?;
             (RunningRole::Gateway(gateway.clone()), vec![gateway])
         }
-        NodeId::Operator => unreachable!("a validated configuration does not name the operator"),
+        NodeId::Operator | NodeId::Supervisor(_) => {
+            unreachable!("a validated configuration names a node")
+        }
     };
     monitor.set_sources(sources);
     let gateway =

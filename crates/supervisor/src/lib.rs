@@ -1,10 +1,16 @@
-//! Runs the nodes of one host's bundle as child processes.
+//! Runs the nodes of one host's bundle as child processes, and keeps that bundle current.
 
+mod bundle_files;
+mod bundle_service;
+mod bundle_sync;
 mod process;
 mod rotating_log;
 mod supervisor;
 
+pub use bundle_files::{read_files, write_files};
+pub use bundle_service::*;
+pub use bundle_sync::BundleSync;
 pub use process::{NodeCommand, Spawner, read_log_tail};
 pub use supervisor::{
-    STOP_TIMEOUT, SupervisedNode, Supervisor, SupervisorEvent, SupervisorOptions,
+    NodeStopper, STOP_TIMEOUT, SupervisedNode, Supervisor, SupervisorEvent, SupervisorOptions,
 };

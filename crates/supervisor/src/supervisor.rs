@@ -1,6 +1,7 @@
 //! [`Supervisor`]: runs a process for each node in a directory, and restarts those that die.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use buttonwood_server::layout::{self, list_node_directories};
 use buttonwood_server::{DeploymentError, raise_open_file_limit};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::unix::pipe;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -97,6 +99,8 @@ pub struct SupervisedNode {
     last_listed_at: Instant,
     /// Set once the process has been told to stop.
     kill_time: Option<Instant>,
+    /// Dropped once the process has exited.
+    stop_waiter: Option<StopWaiter>,
 }
 
 impl SupervisedNode {
@@ -109,6 +113,7 @@ impl SupervisedNode {
             backoff: Backoff::new(MIN_RESTART_DELAY, MAX_RESTART_DELAY),
             last_listed_at: now,
             kill_time: None,
+            stop_waiter: None,
         }
     }
 
@@ -146,6 +151,22 @@ impl SupervisedNode {
     }
 }
 
+type StopWaiter = mpsc::Sender<Infallible>;
+
+/// Lets another task stop single nodes.
+#[derive(Clone)]
+pub struct NodeStopper(mpsc::Sender<(BTreeSet<NodeId>, StopWaiter)>);
+
+impl NodeStopper {
+    /// Makes a planned stop of those of `nodes` that run, and waits for their exit. Each node that is
+    /// in the directory starts at once, or starts again.
+    pub async fn stop_nodes(&self, nodes: BTreeSet<NodeId>) {
+        let (waiter, mut exits) = mpsc::channel(1);
+        _ = self.0.send((nodes, waiter)).await;
+        exits.recv().await;
+    }
+}
+
 /// Dropping it kills every node, and so does the death of this process.
 pub struct Supervisor {
     options: SupervisorOptions,
@@ -155,6 +176,8 @@ pub struct Supervisor {
     log_tasks: JoinSet<(NodeId, String)>,
     next_scan_time: Instant,
     is_stopping: bool,
+    stopper: NodeStopper,
+    stop_requests: mpsc::Receiver<(BTreeSet<NodeId>, StopWaiter)>,
 }
 
 impl Supervisor {
@@ -163,6 +186,7 @@ impl Supervisor {
         raise_open_file_limit();
         list_node_directories(&options.nodes_directory)?;
         create_directory(&options.data_directory)?;
+        let (stop_sender, stop_requests) = mpsc::channel(1);
         Ok(Self {
             options,
             spawner: Spawner::new().with_action("prepare to spawn processes")?,
@@ -170,11 +194,26 @@ impl Supervisor {
             log_tasks: JoinSet::new(),
             next_scan_time: Instant::now(),
             is_stopping: false,
+            stopper: NodeStopper(stop_sender),
+            stop_requests,
         })
     }
 
     pub fn get_nodes(&self) -> &BTreeMap<NodeId, SupervisedNode> {
         &self.nodes
+    }
+
+    pub fn get_stopper(&self) -> NodeStopper {
+        self.stopper.clone()
+    }
+
+    fn begin_stops(&mut self, nodes: &BTreeSet<NodeId>, waiter: &StopWaiter) {
+        self.next_scan_time = Instant::now();
+        self.nodes.retain(|node, state| !nodes.contains(node) || state.child.is_some());
+        for (_, state) in self.nodes.iter_mut().filter(|(node, _)| nodes.contains(node)) {
+            state.stop_process(Instant::now());
+            state.stop_waiter = Some(waiter.clone());
+        }
     }
 
     /// Supervises until something happens. It can be cancelled and called again.
@@ -188,6 +227,7 @@ impl Supervisor {
                     let (node, log_tail) = result.expect("copying a log does not panic");
                     return vec![self.reap_node(node, log_tail)];
                 }
+                Some((nodes, waiter)) = self.stop_requests.recv() => self.begin_stops(&nodes, &waiter),
                 () = sleep_until(wake_time) => {}
             }
             let mut events = self.scan_directory();

@@ -76,9 +76,11 @@ impl Directory {
         self.state.lock().records.values().for_each(visit);
     }
 
-    /// Returns the known nodes in ascending order.
+    /// Returns the known nodes that have an address, in ascending order.
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        self.state.lock().records.keys().copied().collect()
+        let state = self.state.lock();
+        let records = state.records.iter().filter(|(_, signed)| !signed.record.address.is_empty());
+        records.map(|(node, _)| *node).collect()
     }
 
     /// Returns a receiver that is notified whenever a record is stored. A handshake stores the

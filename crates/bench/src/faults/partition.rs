@@ -103,7 +103,7 @@ fn connects_to(client: NodeId, server: NodeId) -> bool {
         NodeId::Checker(_) | NodeId::Relayer(_) => client.get_chain().is_some(),
         // A replica probes whether it reaches its callers.
         NodeId::Gateway(_) => client.get_group().is_some(),
-        NodeId::Operator => false,
+        NodeId::Operator | NodeId::Supervisor(_) => false,
     }
 }
 

@@ -1,6 +1,7 @@
 //! [`Site`]: a deployment whose hosts are loopback addresses of this machine.
 
 use std::fs::{self, File};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -10,6 +11,20 @@ use tokio::process::{Child, Command};
 
 /// How long each step of a command may take.
 const TIMEOUT_SECONDS: u32 = 180;
+
+const MAX_HUB_NODES_PER_HOST: u32 = 32;
+const LOWEST_PORT: u16 = 7_000;
+
+/// Returns the first ports of three ranges. Another program may listen on a port of every address.
+fn find_free_ranges(address: &str, port_count: u16) -> anyhow::Result<[u16; 3]> {
+    let is_free = |first: &u16| {
+        (*first..first + port_count).all(|port| TcpListener::bind((address, port)).is_ok())
+    };
+    let first_ports =
+        (LOWEST_PORT..=u16::MAX - port_count).step_by(port_count.into()).filter(is_free);
+    let first_ports = Vec::from_iter(first_ports.take(3)).try_into().ok();
+    first_ports.with_context(|| format!("{address} lacks three ranges of {port_count} free ports"))
+}
 
 /// Dropping it kills every node.
 pub struct Site {
@@ -29,12 +44,15 @@ impl Site {
     ) -> anyhow::Result<Self> {
         // A subnet of its own keeps the ports apart from those of other networks on this machine.
         let subnet = format!("127.{}.{}", rand::random_range(1..=254), rand::random::<u8>());
+        let port_count = u16::try_from(chain_count + MAX_HUB_NODES_PER_HOST)?;
+        let [port, public_port, monitoring_port] =
+            find_free_ranges(&format!("{subnet}.1"), port_count)?;
         let hosts = Vec::from_iter((1..=host_count).map(|index| format!("host{index}")));
         let tables = hosts.iter().zip(1..).map(|(name, index)| {
             format!(
                 "[[hosts]]\nname = '{name}'\nzone = 'zone{}'\naddress = '{subnet}.{index}'\n\
-                 listen_address = '{subnet}.{index}'\nfirst_port = 2000\nfirst_public_port = 4000\n\
-                 first_monitoring_port = 6100\n",
+                 listen_address = '{subnet}.{index}'\nfirst_port = {port}\n\
+                 first_public_port = {public_port}\nfirst_monitoring_port = {monitoring_port}\n",
                 index % 3
             )
         });

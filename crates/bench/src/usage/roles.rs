@@ -71,7 +71,7 @@ fn get_role(node: NodeId, honest_chains: &[ChainId]) -> &'static str {
         NodeId::Checker(_) => "checker",
         NodeId::Relayer(_) => "relayer",
         NodeId::Gateway(_) => "gateway",
-        NodeId::Operator => "operator",
+        NodeId::Operator | NodeId::Supervisor(_) => "operator",
     }
 }
 

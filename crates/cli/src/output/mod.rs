@@ -12,8 +12,7 @@ use serde_json::{Value, json};
 
 pub use self::file::{OutputFile, escape_cell, write_file};
 pub use self::overwrite::{ProtectedKind, check_overwrite};
-use self::text::render_lines;
-pub use self::text::render_pairs;
+pub use self::text::{render_lines, render_pairs};
 use crate::failure::{Failure, FailureClass, IoContext};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);

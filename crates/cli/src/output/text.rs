@@ -24,7 +24,7 @@ fn is_scalar(value: &Value) -> bool {
     !value.is_object() && !value.is_array()
 }
 
-pub(super) fn render_lines(value: &Value) -> Vec<String> {
+pub fn render_lines(value: &Value) -> Vec<String> {
     match value {
         Value::Object(fields) => fields.iter().flat_map(render_field).collect(),
         Value::Array(items) if items.is_empty() => vec!["(none)".to_owned()],

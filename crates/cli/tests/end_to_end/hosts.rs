@@ -25,15 +25,32 @@ pub fn get_wallet(seed: u8) -> Wallet {
     Wallet::from_seed([seed; 32])
 }
 
+/// Returns the topology's table of a host at 127.0.0.`index`, with the 64 ports from `port`.
+pub fn format_host(name: &str, index: u8, port: u16) -> String {
+    format!(
+        "[[hosts]]\nname = '{name}'\nzone = '{}'\naddress = '127.0.0.{index}'\n\
+         listen_address = '127.0.0.{index}'\nfirst_port = {port}\n\
+         first_public_port = {}\nfirst_monitoring_port = {}\n",
+        &name[..1],
+        port + 24,
+        port + 40,
+    )
+}
+
 /// The operator's directory is `deployment`. Each host has its copy of a bundle in `NAME/bundle`.
 pub struct Hosts {
     supervisors: BTreeMap<&'static str, Child>,
     pub directory: TempDir,
+    pub first_port: u16,
     _ports: LoopbackPorts,
 }
 
 impl Hosts {
     fn generate() -> Self {
+        Self::generate_with(|_| {})
+    }
+
+    fn generate_with(edit_topology: impl FnOnce(&Self)) -> Self {
         // The first port of a reserved block, so that concurrent tests use other ports.
         let mut ports = LoopbackPorts::new(PortRange::Temporary);
         let address = ports.allocate_address().unwrap();
@@ -44,14 +61,7 @@ impl Hosts {
             HOSTS.len()
         );
         for (name, index) in HOSTS.iter().zip(2..) {
-            topology += &format!(
-                "[[hosts]]\nname = '{name}'\nzone = '{}'\naddress = '127.0.0.{index}'\n\
-                 listen_address = '127.0.0.{index}'\nfirst_port = {port}\n\
-                 first_public_port = {}\nfirst_monitoring_port = {}\n",
-                &name[..1],
-                port + 16,
-                port + 32,
-            );
+            topology += &format_host(name, index, port);
         }
         let sender = get_wallet(1).get_address();
         let rows = (0..CHAIN_COUNT).map(|chain| format!("{chain},{sender},{TOKEN},{BALANCE}\n"));
@@ -61,14 +71,20 @@ impl Hosts {
         let directory = tempfile::tempdir().unwrap();
         fs::write(directory.path().join("topology.toml"), topology).unwrap();
         fs::write(directory.path().join("allocations.csv"), allocations).unwrap();
-        let hosts = Self { supervisors: BTreeMap::new(), directory, _ports: ports };
+        let hosts =
+            Self { supervisors: BTreeMap::new(), directory, first_port: port, _ports: ports };
+        edit_topology(&hosts);
         hosts.run("deploy generate topology.toml").expect_json();
         HOSTS.into_iter().for_each(|host| hosts.copy_bundle(host));
         hosts
     }
 
     pub fn start() -> Self {
-        let mut hosts = Self::generate();
+        Self::start_with(|_| {})
+    }
+
+    pub fn start_with(edit_topology: impl FnOnce(&Self)) -> Self {
+        let mut hosts = Self::generate_with(edit_topology);
         HOSTS.into_iter().for_each(|host| hosts.start_host(host));
         hosts.run("deploy init").expect_json();
         hosts

@@ -12,6 +12,7 @@ use crate::error::refuse_change;
 use crate::files::{PUBLIC_MODE, create_directory, read_or_create_key_file, replace_file};
 use crate::generate::build_config;
 use crate::layout::{self, REMOVED_CONFIG_FILE};
+use crate::placement::Placement;
 use crate::replacement::is_at_host;
 use crate::retry::retry_until;
 use crate::{
@@ -99,6 +100,11 @@ impl RegistryAdmin {
             }
             return LoopbackPorts::new(PortRange::Persistent).allocate_node_addresses(node);
         };
+        if let Some(placement) = Placement::read(&self.deployment)?
+            && let Some(host) = placement.find_host(host)
+        {
+            return placement.allocate_addresses(&self.deployment, host, node);
+        }
         let nodes = self.deployment.list_host_nodes(host)?.into_iter();
         let saved_path = self.deployment.get_bundle_directory(host).join(REMOVED_CONFIG_FILE);
         let paths = nodes.map(|node| self.deployment.get_config_path(node));

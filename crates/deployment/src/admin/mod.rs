@@ -89,6 +89,17 @@ impl RegistryAdmin {
         &self.deployment
     }
 
+    /// Reads the nodes and records again, after the holder of this value has changed them.
+    pub(crate) fn reopen_deployment(&mut self) -> Result<(), DeploymentError> {
+        self.deployment = Deployment::open(self.deployment.get_root())?;
+        let directory = self.endpoint.get_directory();
+        self.deployment
+            .list_records()
+            .into_iter()
+            .for_each(|signed| _ = directory.insert_record(signed));
+        Ok(())
+    }
+
     fn compute_deadline(&self) -> Instant {
         Instant::now() + self.timeout
     }
@@ -192,8 +203,6 @@ impl RegistryAdmin {
     /// Returns every node of the network, members' replicas included and removed checkers not.
     fn list_all_nodes(&self) -> Vec<NodeId> {
         let nodes = self.endpoint.get_directory().list_nodes().into_iter();
-        nodes
-            .filter(|node| *node != NodeId::Operator && !self.registry.is_removed_checker(*node))
-            .collect()
+        nodes.filter(|node| !self.registry.is_removed_checker(*node)).collect()
     }
 }

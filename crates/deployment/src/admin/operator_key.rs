@@ -20,6 +20,7 @@ use crate::files::{
 };
 use crate::layout::{OPERATOR_CREDENTIAL_FILE, OPERATOR_KEY_FILE};
 use crate::loaded_node::create_endpoint;
+use crate::placement::PlacementEditor;
 use crate::{Deployment, DeploymentError, read_key_file};
 
 /// Written second and removed first.
@@ -127,6 +128,11 @@ impl RegistryAdmin {
         }
         self.deployment.insert_records(vec![next.record])?;
         self.endpoint = self.create_next_endpoint()?.expect("the next identity was just read");
+        // Nodes refuse a record of the retired key that they have not seen.
+        if let Some(mut editor) = PlacementEditor::open_existing(&self.deployment)? {
+            editor.renew_standbys()?;
+            self.reopen_deployment()?;
+        }
         for path in [NEXT_KEY_FILE, NEXT_CREDENTIAL_FILE].map(|name| self.get_path(name)) {
             fs::remove_file(&path).with_path("remove", &path)?;
             sync_parent_directory(&path)?;

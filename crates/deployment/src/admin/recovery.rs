@@ -91,7 +91,7 @@ impl RegistryAdmin {
     }
 
     /// Retries `call` until the aggregator answers or refuses it.
-    pub(super) async fn call_aggregator<C: Call<AggregatorRequest, AggregatorReply> + Clone>(
+    pub(crate) async fn call_aggregator<C: Call<AggregatorRequest, AggregatorReply> + Clone>(
         &self,
         condition: &str,
         call: C,

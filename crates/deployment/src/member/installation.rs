@@ -12,7 +12,7 @@ use buttonwood_protocol::{
 use tokio::time::Instant;
 
 use super::{Admission, Member};
-use crate::addresses::{get_default_interface, parse_port, remove_port, replace_port};
+use crate::addresses::{get_listen_address, parse_port, remove_port, replace_port};
 use crate::config::edit_config_text;
 use crate::error::{IoContext, refuse_change};
 use crate::files::{
@@ -59,14 +59,6 @@ impl MonitoringOptions {
 /// Returns the host of `address` as the name of a directory.
 fn get_host_name(address: &str) -> String {
     format!("at-{}", remove_port(address).trim_matches(['[', ']']).replace(':', "-"))
-}
-
-fn get_listen_address(address: &str) -> String {
-    let interface = match address.parse::<SocketAddr>() {
-        Ok(socket) => get_default_interface(&socket.ip().to_string()),
-        Err(_) => get_default_interface(address),
-    };
-    SocketAddr::new(interface, parse_port(address).expect("the request is valid")).to_string()
 }
 
 impl Member {

@@ -8,8 +8,10 @@ use buttonwood_protocol::limits::MAX_CHAINS;
 use buttonwood_protocol::{Address, Amount, ChainId, Quota, TokenId, TokenList, TokenListing};
 use serde::Deserialize;
 use serde_with::{As, DisplayFromStr, MapPreventDuplicates, Same};
+use toml::{Table, Value};
 
 use super::allocations_file::read_allocations;
+use crate::addresses::parse_port;
 use crate::files::{generate_key, read_toml_file};
 use crate::{
     ChainSpec, ConfigError, ConfigErrorCode, HostSpec, NetworkSpec, RoleSettings, Topology,
@@ -35,6 +37,9 @@ struct TopologyFile {
     attestation_threshold: Option<u8>,
     #[serde(default)]
     settings: RoleSettings,
+    controller_address: Option<String>,
+    #[serde(default)]
+    hosted_members: Vec<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -76,9 +81,32 @@ impl QuotaTable {
     }
 }
 
+/// Returns the file's `settings` table, with the one setting that follows from another.
+fn read_named_settings(path: &Path, parsed: &RoleSettings) -> Result<Table, ConfigError> {
+    let Some(Value::Table(mut settings)) = read_toml_file::<Table>(path)?.remove("settings") else {
+        return Ok(Table::new());
+    };
+    if let Some(interval_ms) = parsed.build_aggregator_settings().submission_interval_ms
+        && let Value::Table(aggregator) =
+            settings.entry("aggregator").or_insert(Table::new().into())
+    {
+        aggregator.insert("submission_interval_ms".to_owned(), Value::Integer(interval_ms as i64));
+    }
+    Ok(settings)
+}
+
 impl Topology {
     /// Parses and validates the file at `path`, and the allocations that it names.
     pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        Self::read_file(path, true)
+    }
+
+    /// For a network that exists already.
+    pub fn read_without_allocations(path: &Path) -> Result<Self, ConfigError> {
+        Self::read_file(path, false)
+    }
+
+    fn read_file(path: &Path, reads_allocations: bool) -> Result<Self, ConfigError> {
         let refuse = |key: &str, cause: String| {
             ConfigError::new(ConfigErrorCode::InvalidValue, path, cause).with_key(key)
         };
@@ -124,8 +152,15 @@ impl Topology {
         replace_if_set(&mut spec.gateway_count, file.gateway_count);
         replace_if_set(&mut spec.attestation_threshold, file.attestation_threshold);
         topology.locate_nodes().map_err(|cause| refuse("hosts", cause))?;
-        if let Some(allocations_file) = file.allocations_file {
-            let directory = path.parent().unwrap_or(Path::new(""));
+        let directory = path.parent().unwrap_or(Path::new(""));
+        if let Some(address) = &file.controller_address {
+            parse_port(address).map_err(|cause| refuse("controller_address", cause))?;
+        }
+        topology.controller_address = file.controller_address;
+        topology.hosted_members =
+            file.hosted_members.iter().map(|member| directory.join(member)).collect();
+        topology.named_settings = read_named_settings(path, &topology.spec.settings)?;
+        if let Some(allocations_file) = file.allocations_file.filter(|_| reads_allocations) {
             read_allocations(
                 &directory.join(allocations_file),
                 &tokens,

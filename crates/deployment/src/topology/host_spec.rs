@@ -1,7 +1,9 @@
 //! [`HostSpec`]: one machine of a deployment, and the addresses of its nodes.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{GroupId, NodeId};
 use serde::Deserialize;
 
@@ -14,7 +16,7 @@ const DEFAULT_FIRST_PUBLIC_PORT: u16 = 10_000;
 const DEFAULT_FIRST_MONITORING_PORT: u16 = 13_000;
 const MAX_NAME_BYTES: usize = 253;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum HostRole {
     Aggregator,
@@ -35,7 +37,7 @@ impl HostRole {
             NodeId::Checker(_) => Self::Checker,
             NodeId::Relayer(_) => Self::Relayer,
             NodeId::Gateway(_) => Self::Gateway,
-            NodeId::Operator => unreachable!("the operator does not run on a host"),
+            NodeId::Operator | NodeId::Supervisor(_) => unreachable!("{node} is in no bundle"),
         }
     }
 
@@ -45,7 +47,7 @@ impl HostRole {
 }
 
 /// `docs/deployment.md` describes each key.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HostSpec {
     /// Names the directory of the host's bundle.
@@ -188,10 +190,36 @@ impl HostSpec {
     pub(crate) fn validate(&self) -> Result<(), String> {
         check_name("name", &self.name)?;
         check_name("zone", &self.zone)?;
-        if self.cores == 0 || self.roles.is_empty() {
-            return Err("cores must be at least 1, and roles must not be empty".to_owned());
+        if self.cores == 0 {
+            return Err("cores must be at least 1".to_owned());
         }
         self.get_addresses().validate()
+    }
+
+    /// Returns whether `node`, which is on the host `name`, can stay where it is as a node of this host.
+    pub(crate) fn can_keep(&self, node: NodeId, name: Option<&str>) -> bool {
+        name == Some(&self.name) && self.roles.contains(&HostRole::from_node(node))
+    }
+
+    /// Gives `node` the lowest port of each range that is not in `used_ports`.
+    pub(crate) fn allocate_addresses(
+        &self,
+        node: NodeId,
+        used_ports: &mut BTreeSet<u16>,
+    ) -> Result<NodeAddresses, String> {
+        let first_ports = [self.first_port, self.first_public_port, self.first_monitoring_port];
+        let mut allocate_port = |first_port: u16| {
+            let mut ports = (first_port..=u16::MAX)
+                .take_while(|port| *port == first_port || !first_ports.contains(port));
+            ports.find(|port| used_ports.insert(*port)).ok_or_else(|| {
+                format!("host {:?} has no free port in its range from {first_port}", self.name)
+            })
+        };
+        let public_port =
+            has_public_api(node).then(|| allocate_port(self.first_public_port)).transpose()?;
+        let (port, monitoring_port) =
+            (allocate_port(self.first_port)?, allocate_port(self.first_monitoring_port)?);
+        Ok(self.get_addresses().add_ports(node, port, public_port, Some(monitoring_port)))
     }
 
     /// Gives `nodes` consecutive ports, in their order.

@@ -6,16 +6,17 @@ mod host_spec;
 mod placement;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use buttonwood_protocol::{NodeId, SecretKey};
 
 pub(crate) use self::host_spec::check_name;
 pub use self::host_spec::{HostAddresses, HostRole, HostSpec};
-pub(crate) use self::placement::get_preferred_leader;
 use self::placement::place_nodes;
+pub(crate) use self::placement::{Replanner, get_preferred_leader};
 use crate::error::refuse_spec;
 use crate::generate::{NodeLocation, generate_files};
+use crate::placement::{Hosting, initialize_placement};
 use crate::{Deployment, DeploymentError, NetworkSpec, NodeAddresses};
 
 const MAX_HOSTS: usize = 1_024;
@@ -34,6 +35,12 @@ pub struct Topology {
     pub external_nodes: BTreeMap<NodeId, NodeAddresses>,
     /// A token authority that was generated for this network. It is saved with the operator's keys.
     pub(crate) token_authority_key: Option<SecretKey>,
+    /// The `host:port` at which the supervisors reach the controller.
+    pub controller_address: Option<String>,
+    /// The directories of the members whose replicas run on `hosts`.
+    pub hosted_members: Vec<PathBuf>,
+    /// Only the settings that the file names.
+    pub(crate) named_settings: toml::Table,
 }
 
 impl Topology {
@@ -54,15 +61,36 @@ impl Topology {
         ] {
             *pool_size = u16::try_from(size_for_hosts).unwrap_or(u16::MAX).max(*pool_size);
         }
-        Self { hosts, spec, external_nodes: BTreeMap::new(), token_authority_key: None }
+        Self {
+            hosts,
+            spec,
+            external_nodes: BTreeMap::new(),
+            token_authority_key: None,
+            controller_address: None,
+            hosted_members: Vec::new(),
+            named_settings: toml::Table::new(),
+        }
     }
 
     /// Writes a new network into `root`, with a bundle for each host in `hosts/`. An invalid topology
     /// writes nothing, and no existing file is overwritten.
     pub fn generate(self, root: &Path) -> Result<Deployment, DeploymentError> {
         let mut locations = self.locate_nodes().map_err(refuse_spec)?;
-        generate_files(root, self.spec, self.token_authority_key, |node| {
+        let hosting = self.describe_hosting();
+        let deployment = generate_files(root, self.spec, self.token_authority_key, |node| {
             Ok(locations.remove(&node).expect("every node has a location"))
+        })?;
+        hosting.map_or(Ok(()), |hosting| initialize_placement(&deployment, hosting))?;
+        Ok(deployment)
+    }
+
+    /// Returns `None` without a controller.
+    pub(crate) fn describe_hosting(&self) -> Option<Hosting> {
+        Some(Hosting {
+            controller_address: self.controller_address.clone()?,
+            hosts: self.hosts.clone(),
+            chain_weights: self.spec.chains.iter().map(|chain| chain.weight).collect(),
+            settings: self.named_settings.to_string(),
         })
     }
 

@@ -3,11 +3,14 @@
 //! A group's replicas are on three hosts, in as many zones as possible. Each chain has a preferred
 //! sequencer, and the replica with the next index takes over when that one's host is gone.
 
+mod replanner;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
 
+pub(crate) use self::replanner::Replanner;
 use crate::{HostRole, HostSpec, NetworkSpec, list_replicas};
 
 /// The rough cost of a sequencer of weight 1. All costs are relative to one of its followers.
@@ -64,16 +67,26 @@ impl Placer<'_> {
         peers: &[usize],
         get_load: impl Fn(usize) -> f64,
     ) -> usize {
-        let hosts = self.hosts;
-        let get_rank = |index: usize| {
-            let on_host = peers.iter().filter(|peer| **peer == index).count();
-            let in_zone = peers.iter().filter(|peer| hosts[**peer].zone == hosts[index].zone);
-            // The bits of positive floats are ordered as their values.
-            let get_share = |load: f64| (load / f64::from(hosts[index].cores)).to_bits();
-            (on_host, in_zone.count(), get_share(get_load(index)), get_share(self.loads[index]))
-        };
-        let candidates = (0..hosts.len()).filter(|index| hosts[*index].roles.contains(&role));
-        candidates.min_by_key(|index| get_rank(*index)).expect("a host has the role")
+        let candidates = self.list_hosts(role);
+        candidates
+            .min_by_key(|host| self.rank_host(*host, peers, get_load(*host)))
+            .expect("a host has the role")
+    }
+
+    fn list_hosts(&self, role: HostRole) -> impl Iterator<Item = usize> {
+        (0..self.hosts.len()).filter(move |host| self.hosts[*host].roles.contains(&role))
+    }
+
+    /// Counts those of `peers` that are on `host`, and those that are in its zone.
+    fn count_neighbours(&self, host: usize, peers: &[usize]) -> (usize, usize) {
+        let in_zone = peers.iter().filter(|peer| self.hosts[**peer].zone == self.hosts[host].zone);
+        (peers.iter().filter(|peer| **peer == host).count(), in_zone.count())
+    }
+
+    fn rank_host(&self, host: usize, peers: &[usize], load: f64) -> impl Ord + use<> {
+        // The bits of positive floats are ordered as their values.
+        let get_share = |load: f64| (load.max(0.0) / self.get_core_count(host)).to_bits();
+        (self.count_neighbours(host, peers), get_share(load), get_share(self.loads[host]))
     }
 
     fn assign_node(&mut self, node: NodeId, host: usize, cost: f64) {
@@ -193,7 +206,11 @@ mod tests {
     use super::*;
     use crate::{ChainSpec, Topology};
 
-    fn build_topology(host_count: usize, zone_count: usize, chain_count: usize) -> Topology {
+    pub(super) fn build_topology(
+        host_count: usize,
+        zone_count: usize,
+        chain_count: usize,
+    ) -> Topology {
         let hosts = (0..host_count).map(|index| {
             let name = format!("host{index}");
             HostSpec::new(&name, &name, &format!("zone{}", index % zone_count))

@@ -7,7 +7,7 @@ use buttonwood_protocol::Hash;
 use buttonwood_runtime::Host;
 use buttonwood_storage::DirectoryIdentity;
 
-use super::file::{copy_replica, unpack_backup};
+use super::file::{copy_replica, run_isolated, unpack_backup};
 use super::{BackupError, BackupSummary};
 use crate::LoadedNode;
 use crate::error::IoContext;
@@ -40,6 +40,16 @@ impl LoadedNode {
         file.persist_noclobber(path).with_path("create", path)?;
         sync_parent_directory(path)?;
         Ok(trial.summary)
+    }
+
+    /// Creates the data directory from the same replica, which still runs on another machine.
+    pub async fn copy_running_replica(self) -> Result<(), BackupError> {
+        let target = self.get_data_path()?;
+        create_directory(get_parent(&target))?;
+        let endpoint = self.create_client(Host::real());
+        let file = copy_replica(&endpoint, self.config.node, &target, async |_| Ok(0)).await?;
+        endpoint.close().await;
+        run_isolated(async move || self.restore_backup(file.path(), None).await.map(drop)).await
     }
 
     /// Creates the replica's data directory, which must be absent or empty, from a backup of any

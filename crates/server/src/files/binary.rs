@@ -36,6 +36,12 @@ pub const ADMISSION: FileKind =
     FileKind { magic: *b"BWADMISS", description: "chain admission", has_checksum: true };
 pub const BACKUP_MANIFEST: FileKind =
     FileKind { magic: *b"BWBACKUP", description: "backup manifest", has_checksum: true };
+pub const PLACEMENT: FileKind =
+    FileKind { magic: *b"BWPLACEM", description: "placement", has_checksum: true };
+pub const ENROLLMENT: FileKind =
+    FileKind { magic: *b"BWENROLL", description: "host enrollment", has_checksum: true };
+pub const PUBLISHED_BUNDLE: FileKind =
+    FileKind { magic: *b"BWBUNDLE", description: "published bundle", has_checksum: true };
 
 impl FileKind {
     pub fn encode(self, network: NetworkId, value: &impl BorshSerialize) -> Vec<u8> {

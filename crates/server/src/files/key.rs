@@ -8,7 +8,7 @@ use buttonwood_runtime::Host;
 use super::{create_file, read_text_file, replace_file, sync_parent_directory};
 use crate::{ConfigError, ConfigErrorCode, DeploymentError};
 
-const SECRET_MODE: u32 = 0o600;
+pub const SECRET_MODE: u32 = 0o600;
 
 pub fn generate_key() -> SecretKey {
     SecretKey::from_seed(Host::real().get_random_seed())

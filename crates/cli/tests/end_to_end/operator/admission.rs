@@ -21,7 +21,7 @@ impl Hosts {
         addresses.map(|address| format!("{host}:{}", address.rsplit_once(':').unwrap().1)).join(",")
     }
 
-    fn start_member_host(&mut self, host: &'static str) {
+    pub fn start_member_host(&mut self, host: &'static str) {
         self.copy_files(&format!("member/hosts/at-{host}"), &format!("{host}/bundle"));
         self.start_host(host);
     }

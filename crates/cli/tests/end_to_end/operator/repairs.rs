@@ -3,7 +3,7 @@
 use std::fs;
 
 use buttonwood_deployment::NodeConfig;
-use buttonwood_protocol::{ChainId, GroupId, NodeId, list_replicas};
+use buttonwood_protocol::{ChainId, GroupId, list_replicas};
 use serde_json::Value;
 
 use super::admission::install_admission;
@@ -17,13 +17,10 @@ const MEMBER_ADDRESSES: [&str; 3] = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
 
 impl Hosts {
     /// Admits a chain whose replicas have unused ports of the block that this value has reserved.
-    fn admit_member_on_own_hosts(&self) {
-        let record = self
-            .open_deployment()
-            .get_record(NodeId::Replica { group: GroupId::Aggregator, index: 0 });
-        let port: u16 = record.unwrap().record.address.rsplit_once(':').unwrap().1.parse().unwrap();
-        let replicas = MEMBER_ADDRESSES
-            .map(|host| format!("--replica {host}:{},{host}:{}", port + 48, port + 49));
+    pub fn admit_member_at(&self, addresses: [&str; 3]) {
+        let port = self.first_port;
+        let replicas =
+            addresses.map(|host| format!("--replica {host}:{},{host}:{}", port + 38, port + 39));
         let authority = get_wallet(3).get_address();
         self.run(&format!("member request --token-authority {authority} {}", replicas.join(" ")))
             .expect_json();
@@ -32,7 +29,7 @@ impl Hosts {
         install_admission(self, "admission.bin").expect_json();
     }
 
-    fn start_new_host(&mut self, host: &'static str) {
+    pub fn start_new_host(&mut self, host: &'static str) {
         self.copy_bundle(host);
         self.start_host(host);
     }
@@ -53,7 +50,7 @@ impl Hosts {
 #[test]
 fn replicas_of_a_hosted_member_are_checked_and_replaced_with_their_host() {
     let mut hosts = Hosts::start();
-    hosts.admit_member_on_own_hosts();
+    hosts.admit_member_at(MEMBER_ADDRESSES);
     for (address, host) in MEMBER_ADDRESSES.into_iter().zip(HOSTS) {
         hosts
             .copy_files(&format!("member/hosts/at-{address}"), &format!("deployment/hosts/{host}"));
@@ -75,7 +72,7 @@ fn replicas_of_a_hosted_member_are_checked_and_replaced_with_their_host() {
 #[test]
 fn a_members_replica_outside_the_bundle_is_reported_until_it_is_replaced_too() {
     let mut hosts = Hosts::start();
-    hosts.admit_member_on_own_hosts();
+    hosts.admit_member_at(MEMBER_ADDRESSES);
     for (address, host) in MEMBER_ADDRESSES.into_iter().zip(HOSTS) {
         hosts.copy_files(&format!("member/hosts/at-{address}"), &format!("{host}/bundle"));
     }

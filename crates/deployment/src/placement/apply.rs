@@ -1,0 +1,212 @@
+//! Brings a running network to an edited topology. Each step starts from what the files say, so the
+//! command can be repeated after any interruption.
+
+use std::time::Duration;
+
+use buttonwood_protocol::{CheckerId, NodeId};
+use tokio::time::{Instant, sleep};
+
+use super::assignment::renew_generation;
+use super::bundle_server::BundleServer;
+use super::{PlacementEditor, TopologyPlan};
+use crate::files::remove_path;
+use crate::{
+    Deployment, DeploymentError, HostReport, NodeConfig, Operator, RegistryAdmin, Topology, layout,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) struct Application<'a> {
+    pub admin: RegistryAdmin,
+    pub editor: PlacementEditor,
+    pub server: BundleServer,
+    pub plan: &'a TopologyPlan,
+    /// How long each wait may last without progress.
+    pub timeout: Duration,
+    pub report_progress: &'a dyn Fn(&str),
+}
+
+/// `report_plan` runs before the first change. Returns the plan and the changed deployment.
+pub async fn apply_topology(
+    deployment: &Deployment,
+    topology: &Topology,
+    timeout: Duration,
+    report_plan: impl FnOnce(&TopologyPlan),
+    report_progress: &dyn Fn(&str),
+) -> Result<(TopologyPlan, Deployment), DeploymentError> {
+    let admin = RegistryAdmin::open(deployment, timeout).await?;
+    let mut editor = PlacementEditor::open(deployment)?;
+    let plan = TopologyPlan::compute(&editor.deployment, topology)?;
+    report_plan(&plan);
+    editor.placement.hosting = plan.hosting.clone();
+    editor.placement.hosting.settings = plan.settings.merge_tables();
+    editor.placement.needs_rebalancing = plan.needs_rebalancing;
+    editor.save_placement()?;
+    editor.enroll_hosts()?;
+    for host in editor.deployment.list_hosts() {
+        remove_path(
+            &editor.deployment.get_bundle_directory(&host).join(layout::INCOMING_DIRECTORY),
+        )?;
+    }
+    editor.publish_bundles(&[])?;
+    let server = BundleServer::start(&editor.deployment, &editor.placement).await?;
+    let mut application =
+        Application { admin, editor, server, plan: &plan, timeout, report_progress };
+    application.run_steps().await?;
+    let deployment = application.editor.deployment;
+    Ok((plan, deployment))
+}
+
+impl Application<'_> {
+    async fn run_steps(&mut self) -> Result<(), DeploymentError> {
+        (self.report_progress)("waiting for every host's supervisor");
+        self.distribute_bundles().await?;
+        self.move_nodes().await?;
+        self.update_pools().await?;
+        self.change_settings().await?;
+        self.release_old_data(self.editor.placement.list_moving_nodes()).await?;
+        for host in &self.plan.removed_hosts {
+            self.editor.revoke_enrollment(host)?;
+            remove_path(&self.editor.deployment.get_bundle_directory(host))?;
+        }
+        self.editor.placement.hosting = self.plan.hosting.clone();
+        self.editor.placement.needs_rebalancing = false;
+        self.editor.renew_standbys()?;
+        (self.report_progress)("waiting until every node is ready");
+        let nodes = self.editor.deployment.map_nodes_to_hosts().into_keys().collect();
+        self.create_operator()?.wait_until_caught_up(nodes, Instant::now() + self.timeout).await
+    }
+
+    pub fn create_operator(&self) -> Result<Operator, DeploymentError> {
+        Operator::new(&self.editor.deployment)
+    }
+
+    /// Waits until `host` has installed its bundle and `check` accepts its report. The timeout starts
+    /// again whenever `check` fails without a cause.
+    pub async fn wait_for_host(
+        &self,
+        host: &str,
+        check: impl Fn(&HostReport) -> Result<(), Option<String>>,
+    ) -> Result<(), DeploymentError> {
+        let (supervisor, mut progressed_at) =
+            (self.editor.placement.supervisors[host], Instant::now());
+        loop {
+            let report = self
+                .server
+                .get_current_report(supervisor)?
+                .filter(|_| self.server.is_polling(supervisor));
+            match report.as_ref().map(&check) {
+                Some(Ok(())) => return Ok(()),
+                Some(Err(None)) => progressed_at = Instant::now(),
+                _ if progressed_at.elapsed() < self.timeout => {}
+                result => {
+                    let bundle = self.editor.deployment.get_bundle_directory(host);
+                    let last_error = result.and_then(|result| result.err().flatten()).unwrap_or_else(|| {
+                        format!(
+                            "its supervisor has not installed its bundle; copy {} to it, run it, and \
+                             see its log, or remove a dead host from the topology",
+                            bundle.display()
+                        )
+                    });
+                    return Err(DeploymentError::Timeout {
+                        condition: format!("host {host}"),
+                        last_error,
+                    });
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// A host that leaves the topology may be dead.
+    pub async fn wait_for_hosts(&self) -> Result<(), DeploymentError> {
+        for host in &self.plan.hosting.hosts {
+            self.wait_for_host(&host.name, |_| Ok(())).await?;
+        }
+        for host in &self.plan.removed_hosts {
+            if self.server.is_polling(self.editor.placement.supervisors[host]) {
+                self.wait_for_host(host, |_| Ok(())).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn distribute_bundles(&mut self) -> Result<(), DeploymentError> {
+        self.editor.publish_bundles(&[])?;
+        self.wait_for_hosts().await
+    }
+
+    /// Waits until `nodes` have caught up, and only then lets their old hosts delete their data.
+    pub async fn release_old_data(&mut self, nodes: Vec<NodeId>) -> Result<(), DeploymentError> {
+        let placed_nodes = nodes
+            .iter()
+            .copied()
+            .filter(|node| self.editor.deployment.get_host_name(*node).is_some());
+        self.create_operator()?
+            .wait_until_replicating(placed_nodes.collect(), Instant::now() + self.timeout)
+            .await?;
+        self.editor.placement.release_old_data(&nodes);
+        self.editor.save_placement()?;
+        self.distribute_bundles().await
+    }
+
+    /// New checkers count before any other stops counting, and a removed node stops before it is fenced.
+    async fn update_pools(&mut self) -> Result<(), DeploymentError> {
+        self.admin.reopen_deployment()?;
+        for node in self.editor.deployment.map_nodes_to_hosts().into_keys() {
+            if let NodeId::Checker(id) = node
+                && !self.admin.get_registry().is_removed_checker(node)
+            {
+                self.admin.add_checker(CheckerId(id), None).await?;
+            }
+        }
+        let signer = self.editor.create_signer()?;
+        for &node in &self.plan.removed_nodes {
+            (self.report_progress)(&format!("removing {node}"));
+            if let NodeId::Checker(id) = node {
+                self.admin.remove_checker(CheckerId(id)).await?;
+            }
+            self.editor.remove_node(&signer, node)?;
+        }
+        self.distribute_bundles().await?;
+        self.admin.reopen_deployment()?;
+        self.admin.publish().await;
+        Ok(())
+    }
+
+    /// Restarts the changed nodes of one host at a time, and only while every group is complete.
+    async fn change_settings(&mut self) -> Result<(), DeploymentError> {
+        let deployment = self.editor.deployment.clone();
+        for host in deployment.list_hosts() {
+            let mut configs = Vec::new();
+            for node in deployment.list_host_nodes(&host)? {
+                configs.extend(
+                    self.plan
+                        .settings
+                        .apply_to(&NodeConfig::read(&deployment.get_config_path(node))?)?,
+                );
+            }
+            if configs.is_empty() {
+                continue;
+            }
+            // A node that an earlier, wrong setting keeps from starting must not block its correction.
+            let nodes = deployment.map_nodes_to_hosts().into_iter();
+            let other_nodes = nodes
+                .filter(|(_, own_host)| own_host.as_ref() != Some(&host))
+                .map(|(node, _)| node);
+            self.create_operator()?
+                .wait_until_replicating(other_nodes.collect(), Instant::now() + self.timeout)
+                .await?;
+            (self.report_progress)(&format!(
+                "restarting {} nodes of host {host} with new settings",
+                configs.len()
+            ));
+            for config in configs {
+                renew_generation(&deployment.get_node_directory(config.node))?;
+                deployment.edit_config(config.node, |current| *current = config)?;
+            }
+            self.distribute_bundles().await?;
+        }
+        Ok(())
+    }
+}

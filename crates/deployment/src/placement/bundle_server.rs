@@ -1,0 +1,176 @@
+//! [`BundleServer`]: gives each supervisor its own published bundle, and keeps its latest report.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_protocol::{ChainId, NodeId};
+use buttonwood_runtime::Host;
+use buttonwood_transport::{Endpoint, serve_rpc};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::Placement;
+use super::editor::read_controller_identity;
+use super::publication::read_published;
+use crate::addresses::get_listen_address;
+use crate::error::{IoContext, refuse_change};
+use crate::retry::retry_until;
+use crate::{
+    BundleReply, BundleRequest, BundleService, Deployment, DeploymentError, GENESIS_CHUNK_BYTES,
+    HostReport, create_bundle_endpoint, layout,
+};
+
+/// A running controller gives up the port within this time of another command's start.
+const LISTEN_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_POLL_AGE: Duration = Duration::from_secs(5);
+
+/// Dropping it stops serving.
+pub(super) struct BundleServer {
+    shared: Arc<Shared>,
+    endpoint: Endpoint,
+    started_at: Instant,
+    _task: JoinSet<()>,
+}
+
+struct Shared {
+    /// Only its root and network id are used.
+    deployment: Deployment,
+    reports: Mutex<BTreeMap<NodeId, (Instant, HostReport)>>,
+    /// The number of a version that a host has and this deployment has not published.
+    foreign_version: Mutex<Option<u64>>,
+}
+
+impl BundleServer {
+    pub async fn start(
+        deployment: &Deployment,
+        placement: &Placement,
+    ) -> Result<Self, DeploymentError> {
+        let (key, record) = read_controller_identity(deployment, placement)?;
+        let address = get_listen_address(&record.record.address);
+        let endpoint =
+            create_bundle_endpoint(deployment.get_network_id(), record.clone(), record, key);
+        let (reports, foreign_version) = Default::default();
+        let shared = Arc::new(Shared { deployment: deployment.clone(), reports, foreign_version });
+        let (server, mut task) = (shared.clone(), JoinSet::new());
+        task.spawn(serve_rpc::<BundleService>(&endpoint, move |peer, request| {
+            let server = server.clone();
+            let answer = move || {
+                server.answer_request(peer.node, request).map_err(|error| error.to_string())
+            };
+            async move { Host::real().run_blocking(answer).await }
+        }));
+        let listen = || async {
+            endpoint.listen(&address).await.map(drop).map_err(|error| error.to_string())
+        };
+        retry_until(Instant::now() + LISTEN_TIMEOUT, "the port of controller_address", listen)
+            .await?;
+        Ok(Self { shared, endpoint, started_at: Instant::now(), _task: task })
+    }
+
+    /// Releases the port.
+    pub async fn close(self) {
+        self.endpoint.close().await;
+    }
+
+    /// Returns how long `supervisor` has not polled this server.
+    pub fn measure_silence(&self, supervisor: NodeId) -> Duration {
+        self.shared
+            .reports
+            .lock()
+            .get(&supervisor)
+            .map_or(self.started_at, |(time, _)| *time)
+            .elapsed()
+    }
+
+    pub fn is_polling(&self, supervisor: NodeId) -> bool {
+        self.shared
+            .reports
+            .lock()
+            .get(&supervisor)
+            .is_some_and(|(time, _)| time.elapsed() < MAX_POLL_AGE)
+    }
+
+    /// Returns the report of `supervisor` if it has installed its published bundle.
+    pub fn get_current_report(
+        &self,
+        supervisor: NodeId,
+    ) -> Result<Option<HostReport>, DeploymentError> {
+        self.check_deployment_is_latest()?;
+        let version =
+            read_published(&self.shared.deployment, supervisor)?.map(|(version, _)| version);
+        let report = self.shared.reports.lock().get(&supervisor).map(|(_, report)| report.clone());
+        Ok(report.filter(|report| report.is_installed && Some(report.version) == version))
+    }
+
+    pub fn check_deployment_is_latest(&self) -> Result<(), DeploymentError> {
+        self.shared.check_deployment_is_latest()
+    }
+}
+
+impl Shared {
+    fn check_deployment_is_latest(&self) -> Result<(), DeploymentError> {
+        self.foreign_version.lock().map_or(Ok(()), |number| {
+            Err(refuse_change(format!(
+                "a host has layout version {number}, which {} has not published; it is an older or a \
+                 second copy of the deployment",
+                self.deployment.get_root().display()
+            )))
+        })
+    }
+
+    fn answer_request(
+        &self,
+        supervisor: NodeId,
+        request: BundleRequest,
+    ) -> Result<BundleReply, DeploymentError> {
+        let published = read_published(&self.deployment, supervisor)?;
+        let (version, contents) =
+            published.ok_or_else(|| refuse_change("the controller has no bundle for this host"))?;
+        match request {
+            BundleRequest::Poll(report) => {
+                let is_known = report.version == version
+                    || Placement::read(&self.deployment)?
+                        .is_some_and(|placement| placement.has_published(report.version));
+                if !is_known {
+                    *self.foreign_version.lock() = Some(report.version.number);
+                }
+                self.check_deployment_is_latest()?;
+                let is_current = report.is_installed && report.version == version;
+                self.reports.lock().insert(supervisor, (Instant::now(), report));
+                Ok(if is_current {
+                    BundleReply::Unchanged
+                } else {
+                    BundleReply::Bundle(version, contents)
+                })
+            }
+            BundleRequest::ReadChainGenesis { chain, offset } => {
+                self.read_genesis_chunk(supervisor, chain, offset).map(BundleReply::Chunk)
+            }
+        }
+    }
+
+    fn read_genesis_chunk(
+        &self,
+        supervisor: NodeId,
+        chain: ChainId,
+        offset: u64,
+    ) -> Result<Vec<u8>, DeploymentError> {
+        let mut supervisors =
+            Placement::read(&self.deployment)?.unwrap_or_default().supervisors.into_iter();
+        let (host, _) = supervisors
+            .find(|(_, node)| *node == supervisor)
+            .ok_or(DeploymentError::UnknownNode(supervisor))?;
+        let path =
+            self.deployment.get_bundle_directory(&host).join(layout::get_chain_genesis_file(chain));
+        let mut chunk = Vec::new();
+        let result = File::open(&path).and_then(|mut file| {
+            file.seek(SeekFrom::Start(offset))?;
+            file.take(GENESIS_CHUNK_BYTES as u64).read_to_end(&mut chunk)
+        });
+        result.map(|_| chunk).with_path("read", &path)
+    }
+}

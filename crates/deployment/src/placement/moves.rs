@@ -1,0 +1,210 @@
+//! Moves nodes between hosts. A replica's data is copied first, and it moves only while both of its
+//! peers have caught up, so its group keeps three full copies and a majority that runs.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use buttonwood_messages::aggregator::GetChain;
+use buttonwood_protocol::{GroupId, Height, NodeId, list_replicas};
+use futures::future::join_all;
+use tokio::time::Instant;
+
+use super::NodeMove;
+use super::apply::Application;
+use super::assignment::renew_generation;
+use super::publication::is_node_state;
+use crate::error::{IoContext, refuse_spec};
+use crate::files::{PUBLIC_MODE, generate_key, remove_path, replace_file, replace_key_file};
+use crate::network_health::find_unready_peer;
+use crate::topology::get_preferred_leader;
+use crate::{DeploymentError, HostRole, NodeConfig, NodeHealth, layout, read_files, write_files};
+
+/// Bounds the copies that run at a time, and the sequencers that hand over together.
+const MAX_BATCH_MOVES: usize = 16;
+
+/// Returns whether the two nodes are of one group or one pool.
+fn are_peers(left: NodeId, right: NodeId) -> bool {
+    (HostRole::from_node(left), left.get_chain()) == (HostRole::from_node(right), right.get_chain())
+}
+
+impl Application<'_> {
+    pub async fn move_nodes(&mut self) -> Result<(), DeploymentError> {
+        let mut moves = self.plan.moves.clone();
+        moves
+            .iter()
+            .filter(|step| step.source.is_none())
+            .try_for_each(|step| self.stage_node(step.node))?;
+        self.start_new_chains(&mut moves).await?;
+        while !moves.is_empty() {
+            let (batch, copied_nodes) = self.select_batch(&moves).await?;
+            self.copy_replicas(batch.iter().filter(|step| copied_nodes.contains(&step.node)))
+                .await?;
+            let nodes = self.switch_nodes(&batch).await?;
+            moves.retain(|step| !nodes.contains(&step.node));
+            self.release_old_data(nodes).await?;
+            let move_count = self.plan.moves.len();
+            (self.report_progress)(&format!(
+                "moved {} of {move_count} nodes",
+                move_count - moves.len()
+            ));
+        }
+        Ok(())
+    }
+
+    /// Writes the directory of a node that is in no bundle: a member's replica's own, or for a new
+    /// node a copy of another in its pool, with a signing key of its own.
+    fn stage_node(&self, node: NodeId) -> Result<(), DeploymentError> {
+        let deployment = &self.editor.deployment;
+        let directory = deployment.get_node_directory(node);
+        remove_path(&directory)?;
+        if let Some(chain) = node.get_chain() {
+            let (member, name) =
+                (&self.plan.members[&chain], layout::get_chain_genesis_file(chain));
+            let path = member.get_root().join(&name);
+            replace_file(
+                &deployment.get_root().join(&name),
+                &fs::read(&path).with_path("read", &path)?,
+                PUBLIC_MODE,
+            )?;
+            write_files(&directory, &read_files(&member.get_node_directory(node), is_node_state)?)?;
+            return deployment.edit_config(node, |config| {
+                config.chain.get_or_insert_default().replication.preferred_leader =
+                    Some(get_preferred_leader(chain));
+            });
+        }
+        let peer = deployment.map_nodes_to_hosts().into_keys().find(|peer| are_peers(*peer, node));
+        let peer = peer.ok_or_else(|| {
+            refuse_spec(format!("no bundle has another node of the pool of {node}"))
+        })?;
+        let mut files = read_files(&deployment.get_node_directory(peer), is_node_state)?;
+        files.retain(|name, _| !name.starts_with("signing"));
+        write_files(&directory, &files)?;
+        let has_signing_key = node.get_key_holder().is_some();
+        if has_signing_key {
+            replace_key_file(&directory.join(layout::SIGNING_KEY_FILE), &generate_key())?;
+        }
+        deployment.edit_config(node, |config: &mut NodeConfig| {
+            config.node = node;
+            config.signing_key_files =
+                Vec::from_iter(has_signing_key.then(|| layout::SIGNING_KEY_FILE.into()));
+        })
+    }
+
+    /// Starts and initializes all replicas of each hosted member whose chain has never run.
+    async fn start_new_chains(&mut self, moves: &mut Vec<NodeMove>) -> Result<(), DeploymentError> {
+        for &chain in self.plan.members.keys() {
+            let (group, operator) = (GroupId::Chain(chain), self.create_operator()?);
+            let view = self.admin.call_aggregator("the chain's height", GetChain { chain }).await?;
+            if view.header.height > Height(0) {
+                continue;
+            }
+            let statuses =
+                join_all(list_replicas(group).map(|replica| operator.get_replica_status(replica)))
+                    .await;
+            if statuses.iter().flatten().all(|status| status.last_log_index.is_none()) {
+                (self.report_progress)(&format!("starting chain {chain}"));
+                self.switch_nodes(&Vec::from_iter(
+                    moves.extract_if(.., |step| step.node.get_chain() == Some(chain)),
+                ))
+                .await?;
+                let deadline = Instant::now() + self.timeout;
+                self.create_operator()?
+                    .initialize_group(group, get_preferred_leader(chain), deadline)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until some of `moves` are safe. Returns them, and the replicas among them that can be copied.
+    async fn select_batch(
+        &self,
+        moves: &[NodeMove],
+    ) -> Result<(Vec<NodeMove>, Vec<NodeId>), DeploymentError> {
+        let (operator, deadline) = (self.create_operator()?, Instant::now() + self.timeout);
+        let list_group = |node: NodeId| node.get_group().into_iter().flat_map(list_replicas);
+        let is_target_free = |step: &&NodeMove| {
+            list_group(step.node)
+                .all(|peer| self.editor.deployment.get_host_name(peer) != Some(&step.target.name))
+        };
+        let possible_moves = Vec::from_iter(moves.iter().filter(is_target_free));
+        let mut last_error =
+            format!("the target of {} holds a replica of its group", moves[0].node);
+        for candidates in possible_moves.chunks(2 * MAX_BATCH_MOVES).cycle() {
+            let replicas =
+                BTreeSet::from_iter(candidates.iter().flat_map(|step| list_group(step.node)));
+            let health = operator.check_replication(&Vec::from_iter(replicas)).await;
+            let mut batch = Vec::<NodeMove>::new();
+            for &step in candidates {
+                if let Some(cause) = find_unready_peer(&health, step.node) {
+                    last_error = cause;
+                } else if batch.len() < MAX_BATCH_MOVES
+                    && !batch.iter().any(|other| are_peers(other.node, step.node))
+                {
+                    batch.push(step.clone());
+                }
+            }
+            if !batch.is_empty() {
+                let nodes = batch.iter().map(|step| step.node);
+                let copied_nodes = nodes
+                    .filter(|node| health.get(node).is_some_and(NodeHealth::is_ready))
+                    .collect();
+                return Ok((batch, copied_nodes));
+            }
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        Err(DeploymentError::Timeout {
+            condition: "a group that can spare a replica".to_owned(),
+            last_error,
+        })
+    }
+
+    async fn copy_replicas(
+        &mut self,
+        moves: impl Iterator<Item = &NodeMove> + Clone,
+    ) -> Result<(), DeploymentError> {
+        for NodeMove { node, target, .. } in moves.clone() {
+            let bundle = self.editor.deployment.get_bundle_directory(&target.name);
+            let directory = bundle.join(layout::INCOMING_DIRECTORY).join(node.to_string());
+            self.editor.link_chain_genesis(*node, &bundle)?;
+            write_files(
+                &directory,
+                &read_files(&self.editor.deployment.get_node_directory(*node), is_node_state)?,
+            )?;
+            renew_generation(&directory)?;
+        }
+        self.distribute_bundles().await?;
+        for NodeMove { node, target, .. } in moves.clone() {
+            self.wait_for_host(&target.name, |report| match report.copies.get(node) {
+                Some(result) => result.clone().map_err(Some),
+                None => Err(None),
+            })
+            .await?;
+        }
+        // A copy can take long enough for a peer to fail.
+        let replicas =
+            moves.filter_map(|step| step.node.get_group()).flat_map(list_replicas).collect();
+        self.create_operator()?
+            .wait_until_replicating(replicas, Instant::now() + self.timeout)
+            .await
+    }
+
+    /// The old processes hand over and exit before the new ones fence them. Returns the nodes.
+    async fn switch_nodes(&mut self, moves: &[NodeMove]) -> Result<Vec<NodeId>, DeploymentError> {
+        // A move supersedes the node's standbys, which frees their ports.
+        moves.iter().for_each(|step| _ = self.editor.placement.standbys.remove(&step.node));
+        let mut signer = self.editor.create_signer()?;
+        let assignments = moves
+            .iter()
+            .map(|step| self.editor.sign_assignment(&mut signer, step.node, &step.target));
+        let assignments = assignments.collect::<Result<_, _>>()?;
+        self.editor.switch_nodes(assignments)?;
+        let nodes = Vec::from_iter(moves.iter().map(|step| step.node));
+        self.editor.publish_bundles(&nodes)?;
+        let stopped = self.wait_for_hosts().await;
+        // Also after a failure, so that a host that has just died keeps no other host's replica down.
+        self.distribute_bundles().await.and(stopped).map(|()| nodes)
+    }
+}

@@ -1,0 +1,93 @@
+//! [`Placement`]: what a deployment with a controller keeps beside its bundles.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{NodeId, SignedNodeRecord};
+
+use crate::files::{PLACEMENT, SECRET_MODE, replace_file};
+use crate::{Deployment, DeploymentError, HostSpec, LayoutVersion, NodeAddresses, OldData};
+
+const PLACEMENT_FILE: &str = "operator/placement.bin";
+
+/// The part of a topology that can change.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hosting {
+    pub controller_address: String,
+    pub hosts: Vec<HostSpec>,
+    pub chain_weights: Vec<u32>,
+    /// The topology's `settings` table, as TOML.
+    pub settings: String,
+}
+
+/// All that a node needs to run on a host. The operator signs it, so using it takes no signing key.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Assignment {
+    pub host: String,
+    pub signed: SignedNodeRecord,
+    pub credential_seed: [u8; 32],
+    pub addresses: NodeAddresses,
+}
+
+impl Assignment {
+    pub fn get_node(&self) -> NodeId {
+        self.signed.record.node
+    }
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Placement {
+    pub hosting: Hosting,
+    /// Set by a change of the hosts or weights, or by a rebuild, until `deploy apply` completes.
+    pub needs_rebalancing: bool,
+    /// The tag of each published version, from number 1.
+    pub version_tags: Vec<u64>,
+    /// By host name.
+    pub supervisors: BTreeMap<String, NodeId>,
+    pub next_supervisor_index: u32,
+    /// By host name.
+    pub removed_nodes: BTreeMap<String, BTreeMap<NodeId, OldData>>,
+    /// The assignments that a crash may have left half written.
+    pub pending_switches: Vec<Assignment>,
+    /// For each node, where it goes if its host dies, by ascending incarnation.
+    pub standbys: BTreeMap<NodeId, Vec<Assignment>>,
+    /// The highest that an assignment has had. Equal incarnations would not fence each other.
+    pub last_incarnations: BTreeMap<NodeId, u64>,
+}
+
+impl Placement {
+    /// Returns `None` for a deployment without a controller.
+    pub fn read(deployment: &Deployment) -> Result<Option<Self>, DeploymentError> {
+        let path = deployment.get_root().join(PLACEMENT_FILE);
+        let read = path.exists().then(|| PLACEMENT.read(&path, Some(deployment.get_network_id())));
+        Ok(read.transpose()?.map(|(_, placement)| placement))
+    }
+
+    pub fn write(&self, deployment: &Deployment) -> Result<(), DeploymentError> {
+        let bytes = PLACEMENT.encode(deployment.get_network_id(), self);
+        replace_file(&deployment.get_root().join(PLACEMENT_FILE), &bytes, SECRET_MODE)
+    }
+
+    pub fn find_host(&self, name: &str) -> Option<&HostSpec> {
+        self.hosting.hosts.iter().find(|host| host.name == name)
+    }
+
+    /// A host has any other version only from a later or a second copy of the deployment.
+    pub fn has_published(&self, version: LayoutVersion) -> bool {
+        let index = version.number.checked_sub(1);
+        index.is_none_or(|index| self.version_tags.get(index as usize) == Some(&version.tag))
+    }
+
+    pub fn release_old_data(&mut self, caught_up_nodes: &[NodeId]) {
+        let removed = self.removed_nodes.values_mut().flatten();
+        removed
+            .filter(|(node, _)| caught_up_nodes.contains(node))
+            .for_each(|(_, old_data)| *old_data = OldData::Delete);
+    }
+
+    /// Lists the nodes whose old data is kept, because they have not caught up on their new host.
+    pub fn list_moving_nodes(&self) -> Vec<NodeId> {
+        let removed = self.removed_nodes.values().flatten();
+        removed.filter(|(_, old_data)| **old_data == OldData::Keep).map(|(node, _)| *node).collect()
+    }
+}

@@ -1,0 +1,127 @@
+//! The protocol by which a supervisor fetches its host's bundle. It carries files, never a command.
+//!
+//! Its mutual TLS has a root key of its own, so none of these credentials opens a connection to a node.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{ChainId, NetworkId, NodeId, SecretKey, SignedNodeRecord};
+use buttonwood_runtime::Host;
+use buttonwood_server::DeploymentError;
+use buttonwood_server::files::{ENROLLMENT, SECRET_MODE, replace_file};
+use buttonwood_transport::{Directory, Endpoint, Service};
+
+const ENROLLMENT_FILE: &str = "enrollment.bin";
+pub const GENESIS_CHUNK_BYTES: usize = 1 << 20;
+
+pub struct BundleService;
+
+impl Service for BundleService {
+    const ID: u8 = 64;
+    const NAME: &str = "bundle";
+    type Request = BundleRequest;
+    type Response = Result<BundleReply, String>;
+    const MAX_REQUEST_BYTES: usize = 1 << 20;
+    const MAX_RESPONSE_BYTES: usize = 64 << 20;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        matches!((client, server), (NodeId::Supervisor(_), NodeId::Operator))
+    }
+}
+
+/// Two copies of a deployment reach the same number with different random tags.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LayoutVersion {
+    pub number: u64,
+    pub tag: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HostReport {
+    pub version: LayoutVersion,
+    /// Whether this process has installed `version`, and its restarted and removed nodes have exited.
+    pub is_installed: bool,
+    /// For each incoming replica whose copy has ended, the result of the last attempt.
+    pub copies: BTreeMap<NodeId, Result<(), String>>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum BundleRequest {
+    Poll(HostReport),
+    ReadChainGenesis { chain: ChainId, offset: u64 },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum BundleReply {
+    Unchanged,
+    Bundle(LayoutVersion, BundleContents),
+    /// A chunk below `GENESIS_CHUNK_BYTES` is the last.
+    Chunk(Vec<u8>),
+}
+
+#[derive(Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BundleContents {
+    /// Without the chains' genesis files, which are large and never change.
+    pub network_files: Files,
+    pub nodes: BTreeMap<NodeId, Files>,
+    pub incoming_replicas: BTreeMap<NodeId, Files>,
+    /// The nodes that have left the host.
+    pub removed_nodes: BTreeMap<NodeId, OldData>,
+}
+
+/// By relative path.
+pub type Files = BTreeMap<String, Vec<u8>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum OldData {
+    /// The node's replacement has not caught up.
+    Keep,
+    Delete,
+}
+
+impl BundleContents {
+    pub fn list_chains(&self) -> impl Iterator<Item = ChainId> {
+        self.nodes.keys().chain(self.incoming_replicas.keys()).filter_map(|node| node.get_chain())
+    }
+}
+
+/// The file in a bundle that makes its supervisor follow a controller.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Enrollment {
+    pub controller: SignedNodeRecord,
+    pub supervisor: SignedNodeRecord,
+    pub credential_seed: [u8; 32],
+    /// The supervisor accepts no earlier one. Copying the bundle to the host resets it.
+    pub version: LayoutVersion,
+}
+
+impl Enrollment {
+    /// Returns `None` for a bundle without a controller.
+    pub fn read(bundle: &Path) -> Result<Option<(NetworkId, Self)>, DeploymentError> {
+        let path = bundle.join(ENROLLMENT_FILE);
+        Ok(path.exists().then(|| ENROLLMENT.read(&path, None)).transpose()?)
+    }
+
+    pub fn write(&self, bundle: &Path, network: NetworkId) -> Result<(), DeploymentError> {
+        replace_file(&bundle.join(ENROLLMENT_FILE), &ENROLLMENT.encode(network, self), SECRET_MODE)
+    }
+}
+
+/// The credential of `controller` is also the key that signs both records.
+pub fn create_bundle_endpoint(
+    network: NetworkId,
+    controller: SignedNodeRecord,
+    own_record: SignedNodeRecord,
+    credential: SecretKey,
+) -> Endpoint {
+    let root_key = controller.record.credential;
+    Endpoint::new(
+        Host::real(),
+        network,
+        root_key,
+        own_record,
+        credential,
+        Directory::new([controller]),
+    )
+}
