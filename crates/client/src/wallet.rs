@@ -1,6 +1,6 @@
 //! A wallet's key and address, and the signing of its operations.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
@@ -13,8 +13,10 @@ use crate::{Client, TransferQuery, TransferStatus};
 /// How long an operation from [`Wallet::sign_action`] stays valid.
 pub const DEFAULT_OPERATION_LIFETIME: Duration = Duration::from_secs(300);
 
+/// Returns the time in milliseconds and 80 random bits. A wrong clock costs a chain only a longer look-up.
 pub fn generate_transfer_id() -> TransferId {
-    TransferId(rand::random())
+    let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    TransferId(rand::random()).with_time_prefix(time_ms)
 }
 
 /// Between one and two times this many of a client's latest signings are remembered.

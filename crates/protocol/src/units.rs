@@ -115,6 +115,19 @@ define_bytes!(
     TransferId(16), "transfer id"
 );
 
+impl TransferId {
+    /// Replaces the first 48 bits with `time_ms`, as in a version 7 UUID. A chain looks up an id that
+    /// starts with the current time only among its recent ids.
+    pub fn with_time_prefix(mut self, time_ms: u64) -> Self {
+        self.0[..6].copy_from_slice(&time_ms.to_be_bytes()[2..]);
+        self
+    }
+
+    pub fn get_time_prefix_ms(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> 80) as u64
+    }
+}
+
 impl Height {
     /// Saturates, because no chain reaches `u64::MAX` and input must not cause a panic.
     pub fn next(self) -> Self {

@@ -14,8 +14,9 @@ use crate::archive::Archive;
 use crate::damage::DamageTracker;
 use crate::data_directory::{create_directory_durably, restore_file};
 use crate::error::{IoContext, Result, StorageError};
+use crate::id_index::{MANIFEST_KEY, RunFiles};
 use crate::tables::{Batch, TableView, Tables, build_empty_view, open_tables};
-use crate::{DataDirectory, StoreSettings};
+use crate::{DataDirectory, StoreSettings, StoreSnapshot};
 
 const STATE_DIRECTORY: &str = "state";
 const CURRENT_FILE: &str = "current";
@@ -42,6 +43,7 @@ struct Catalog {
 
 pub(crate) struct Generation {
     pub archive: Archive,
+    pub id_files: Mutex<RunFiles>,
     /// `None` until the first batch, because creating the tables costs seven fsyncs.
     tables: Mutex<Option<Box<dyn Tables>>>,
     number: u64,
@@ -134,12 +136,14 @@ impl StateDirectory {
         create_directory_durably(&**file_system, &path).with_path("create", &path)?;
         let archive = Archive::new(file_system.clone(), &path);
         let (tables, parent) = (Mutex::new(None), self.clone());
-        let generation = Arc::new(Generation { archive, tables, number, path, parent });
+        let id_files = Mutex::new(RunFiles::new(self.data_directory.get_host(), path.clone()));
+        let generation = Arc::new(Generation { archive, id_files, tables, number, path, parent });
         let names = file_system.list(&generation.path).with_path("list", &generation.path)?;
         if names.iter().any(|name| name == TABLES_NAME) {
             *generation.tables.lock() = Some(generation.open_tables()?);
         }
         generation.archive.recover(generation.read_archive_length(&*generation.get_view())?)?;
+        generation.id_files.lock().recover(generation.get_view().get(MANIFEST_KEY)?.as_deref())?;
         self.catalog.lock().generations.insert(number, Arc::downgrade(&generation));
         Ok(generation)
     }
@@ -207,6 +211,12 @@ impl Generation {
     /// Returns a view of the last batch. Waits for a running batch or compaction.
     pub fn get_view(&self) -> Arc<dyn TableView> {
         self.tables.lock().as_ref().map_or_else(build_empty_view, |tables| tables.get_view())
+    }
+
+    /// Returns the last flush, which has `archive_length`. No other flush may be running.
+    pub fn get_snapshot(self: &Arc<Self>, archive_length: u64) -> StoreSnapshot {
+        let id_runs = self.id_files.lock().runs.clone();
+        StoreSnapshot { tables: self.get_view(), id_runs, archive_length, generation: self.clone() }
     }
 
     pub fn read_archive_length(&self, view: &dyn TableView) -> Result<u64> {

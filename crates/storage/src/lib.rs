@@ -9,6 +9,7 @@
 //! state/current                     the name of the current generation; absent means number 0
 //! state/generation-N/tables/        keys and values
 //! state/generation-N/archive-M      segment M of the archive
+//! state/generation-N/ids-M          run M of the transfer id index
 //! state/generation-N/damage         the corruption that stopped the previous process
 //! state/generation-N/scan-offset    where the scan of the archive continues
 //! ```
@@ -20,6 +21,7 @@ mod data_directory;
 mod direction;
 mod error;
 mod generation;
+mod id_index;
 mod overlay;
 mod posting_index;
 mod record;

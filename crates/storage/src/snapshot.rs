@@ -12,11 +12,12 @@ pub use self::export::SnapshotExporter;
 pub use self::import::{ImportedSnapshot, SnapshotImporter};
 use crate::error::Result;
 use crate::generation::Generation;
+use crate::id_index::RunSet;
 use crate::tables::TableView;
 use crate::{ArchivePrefix, ArchiveRepairer, Damage, Value};
 
-/// An export is at most one `ReusePrefix`, any number of `Archive`, then of `Entries`, then one `End`.
-/// The archive comes first because a later import can reuse it.
+/// An export is at most one `ReusePrefix`, any number of `Archive`, of `IdRun` and of `Entries`, then
+/// one `End`. The archive comes first because a later import can reuse it.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Chunk {
     Entries(Vec<(Vec<u8>, Vec<u8>)>),
@@ -28,12 +29,18 @@ enum Chunk {
     ReusePrefix {
         length: u64,
     },
+    /// The next bytes of a run of the transfer id index.
+    IdRun {
+        number: u64,
+        bytes: Vec<u8>,
+    },
 }
 
 /// The immutable state of one flush. It keeps that state's files on disk until it is dropped.
 #[derive(Clone)]
 pub struct StoreSnapshot {
     pub(crate) tables: Arc<dyn TableView>,
+    pub(crate) id_runs: Arc<RunSet>,
     pub(crate) archive_length: u64,
     pub(crate) generation: Arc<Generation>,
 }

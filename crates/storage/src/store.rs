@@ -3,12 +3,14 @@
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
+use buttonwood_protocol::{Address, TransferId};
+use itertools::Itertools;
 use parking_lot::RwLock;
 
 use crate::error::{Result, StorageError};
 use crate::generation::{ARCHIVE_LENGTH_KEY, Generation, StateDirectory};
+use crate::id_index::{FingerprintKey, MANIFEST_KEY, RecentIds};
 use crate::overlay::Overlay;
-use crate::tables::TableView;
 use crate::{
     DataDirectory, Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordLocation,
     SnapshotImporter, StoreSnapshot, StoreView, Value,
@@ -35,9 +37,8 @@ impl Default for StoreSettings {
 struct LowerLayers {
     /// The overlay that is being flushed.
     frozen: Option<Overlay>,
-    tables: Arc<dyn TableView>,
-    /// As of `tables`.
-    archive_length: u64,
+    frozen_ids: RecentIds,
+    flushed: StoreSnapshot,
 }
 
 /// A store that has to be replaced with a peer's before it is used.
@@ -51,6 +52,8 @@ pub struct DamagedStore {
 /// `Result` panic on a storage failure.
 pub struct Store {
     overlay: Overlay,
+    recent_ids: RecentIds,
+    fingerprint_key: FingerprintKey,
     unflushed_bytes: usize,
     lower_layers: Arc<RwLock<LowerLayers>>,
     /// Each `FlushJob` holds a clone.
@@ -94,11 +97,14 @@ impl Store {
     }
 
     pub(crate) fn from_generation(generation: Arc<Generation>) -> Self {
-        let archive_length = generation.archive.get_length();
-        let layers = LowerLayers { frozen: None, tables: generation.get_view(), archive_length };
+        let flushed = generation.get_snapshot(generation.archive.get_length());
+        let fingerprint_key = flushed.id_runs.key;
+        let layers = LowerLayers { frozen: None, frozen_ids: RecentIds::default(), flushed };
         let (lower_layers, flush_token) = (Arc::new(RwLock::new(layers)), Arc::new(()));
         Self {
             overlay: Overlay::default(),
+            recent_ids: RecentIds::default(),
+            fingerprint_key,
             unflushed_bytes: 0,
             lower_layers,
             flush_token,
@@ -118,7 +124,7 @@ impl Store {
         let layers = self.lower_layers.read();
         match layers.frozen.as_ref().and_then(|frozen| frozen.get(key)) {
             Some(value) => Ok(value.clone()),
-            None => self.generation.get_tracker().observe_result(layers.tables.get(key)),
+            None => layers.flushed.try_get(key),
         }
     }
 
@@ -143,6 +149,25 @@ impl Store {
         self.write_entry(key, None);
     }
 
+    /// Adds a pair that the index lacks, for [`StoreView::find_transfer_id`]. `location` is below
+    /// `u64::MAX` and above all earlier ones. `time_ms` is when the operation executed.
+    pub fn insert_transfer_id(
+        &mut self,
+        sender: Address,
+        transfer_id: TransferId,
+        location: u64,
+        time_ms: u64,
+    ) {
+        let fingerprint = self.fingerprint_key.compute_fingerprint(sender, transfer_id);
+        self.recent_ids.insert_entry(fingerprint, location, transfer_id, time_ms);
+        self.unflushed_bytes += RecentIds::ENTRY_BYTES;
+    }
+
+    /// Removes the transfer ids whose locations are `location_end` or higher.
+    pub fn truncate_transfer_ids(&mut self, location_end: u64) {
+        self.recent_ids.truncate_locations(location_end);
+    }
+
     /// Returns the first `limit` entries of the range in ascending key order.
     pub fn scan(&self, start: &[u8], end_exclusive: &[u8], limit: usize) -> Vec<(Key, Value)> {
         self.stop_on_failure(self.get_view().scan(start, end_exclusive, limit))
@@ -150,9 +175,9 @@ impl Store {
 
     /// Returns the current contents, without IO or a copy. Later writes do not change them.
     pub fn get_view(&self) -> StoreView {
-        let LowerLayers { frozen, tables, archive_length } = self.lower_layers.read().clone();
-        let flushed = StoreSnapshot { tables, archive_length, generation: self.generation.clone() };
-        StoreView { overlay: self.overlay.clone(), frozen: frozen.unwrap_or_default(), flushed }
+        let LowerLayers { frozen, frozen_ids, flushed } = self.lower_layers.read().clone();
+        let (overlay, recent_ids) = (self.overlay.clone(), self.recent_ids.clone());
+        StoreView { overlay, frozen: frozen.unwrap_or_default(), recent_ids, frozen_ids, flushed }
     }
 
     /// For a read of a view without which the state cannot advance. Panics on a failure.
@@ -196,6 +221,7 @@ impl Store {
         let mut layers = self.lower_layers.write();
         let previous = layers.frozen.replace(frozen.clone());
         assert!(previous.is_none(), "the previous FlushJob was dropped before it ran");
+        layers.frozen_ids = std::mem::take(&mut self.recent_ids);
         FlushJob {
             frozen,
             archive_length,
@@ -207,8 +233,7 @@ impl Store {
 
     /// Returns the state of the last durable flush, without IO.
     pub fn get_flushed_snapshot(&self) -> StoreSnapshot {
-        let LowerLayers { tables, archive_length, .. } = self.lower_layers.read().clone();
-        StoreSnapshot { tables, archive_length, generation: self.generation.clone() }
+        self.lower_layers.read().flushed.clone()
     }
 
     /// Starts to build a replacement for this store, without IO. This store stays usable.
@@ -264,25 +289,35 @@ impl FlushJob {
     fn run_with(self, compact: impl FnOnce(&Generation) -> Result<()>) -> Result<StoreSnapshot> {
         let Self { frozen, archive_length, lower_layers, generation, _flush_token } = self;
         let publish_tables = || {
-            let layers =
-                LowerLayers { frozen: None, tables: generation.get_view(), archive_length };
-            let replacement = layers.clone();
+            let flushed = generation.get_snapshot(archive_length);
+            let replacement = LowerLayers {
+                frozen: None,
+                frozen_ids: RecentIds::default(),
+                flushed: flushed.clone(),
+            };
             let previous = std::mem::replace(&mut *lower_layers.write(), replacement);
             // Frees the overlay and deletes obsolete table files, outside the lock.
             drop(previous);
-            layers.tables
+            flushed
         };
         // A crash after this sync leaves an archive tail that the next start truncates.
         generation.archive.sync()?;
-        let batch =
-            frozen.iterate_range((Bound::Unbounded, Bound::Unbounded), Direction::Ascending);
-        generation.write_batch(&mut batch.map(|(key, value)| (&key[..], value.as_ref())))?;
+        let frozen_ids =
+            Some(lower_layers.read().frozen_ids.clone()).filter(RecentIds::has_changes);
+        let write_runs =
+            |ids| generation.id_files.lock().write_changes(&ids, generation.get_tracker());
+        let manifest = frozen_ids.map(write_runs).transpose()?.map(Value::from);
+        let rows = frozen.iterate_range((Bound::Unbounded, Bound::Unbounded), Direction::Ascending);
+        let rows = rows.map(|(key, value)| (&key[..], value.as_ref()));
+        let manifest_row = manifest.iter().map(|value| (MANIFEST_KEY, Some(value)));
+        generation.write_batch(&mut rows.merge(manifest_row))?;
         drop(frozen);
         publish_tables();
         compact(&generation)?;
-        let tables = publish_tables();
+        let flushed = publish_tables();
+        generation.id_files.lock().remove_obsolete_files()?;
         generation.parent.remove_unused_generations()?;
-        Ok(StoreSnapshot { tables, archive_length, generation })
+        Ok(flushed)
     }
 }
 

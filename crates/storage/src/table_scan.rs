@@ -1,4 +1,4 @@
-//! [`TableScan`]: verifies the tables' files in steps of bounded size.
+//! [`TableScan`]: verifies the files of the tables and of the transfer id index in steps of bounded size.
 
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -32,6 +32,7 @@ impl TableScan {
 
     fn verify_files(&mut self, snapshot: &StoreSnapshot, max_bytes: usize) -> Result<usize> {
         let mut tables = snapshot.tables.list_files();
+        tables.extend(snapshot.id_runs.iterate_files());
         tables.retain(|table| self.end_id.is_none_or(|end_id| table.id < end_id));
         tables.sort_unstable_by_key(|table| table.id);
         let mut read_bytes = 0;

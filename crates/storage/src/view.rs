@@ -6,6 +6,7 @@ use itertools::{EitherOrBoth, Itertools};
 
 use crate::error::Result;
 use crate::generation::ARCHIVE_LENGTH_KEY;
+use crate::id_index::{MANIFEST_KEY, RecentIds};
 use crate::overlay::Overlay;
 use crate::{ArchiveReader, Direction, Key, StoreSnapshot, Value};
 
@@ -16,6 +17,8 @@ pub struct StoreView {
     pub(crate) overlay: Overlay,
     /// The writes that were being flushed.
     pub(crate) frozen: Overlay,
+    pub(crate) recent_ids: RecentIds,
+    pub(crate) frozen_ids: RecentIds,
     pub(crate) flushed: StoreSnapshot,
 }
 
@@ -60,7 +63,7 @@ impl StoreView {
                 let flushed = flushed.map(|(key, value)| (Key::from_slice(&key), Some(value)));
                 read(
                     &mut merge_layers(overlay, merge_layers(frozen, flushed, direction), direction)
-                        .filter(|(key, _)| key[..] != *ARCHIVE_LENGTH_KEY)
+                        .filter(|(key, _)| ![ARCHIVE_LENGTH_KEY, MANIFEST_KEY].contains(&&key[..]))
                         .filter_map(|(key, value)| Some((key, value?))),
                 )
             });

@@ -51,8 +51,9 @@ export function generateSecretKey(): string {
   return hex.encode(randomBytes(32));
 }
 
+/** Returns 48 bits of the time in milliseconds, which make a chain's look-up short, and 80 random bits. */
 export function generateTransferId(): string {
-  return hex.encode(randomBytes(16));
+  return Date.now().toString(16).padStart(12, "0") + hex.encode(randomBytes(10));
 }
 
 export function getAddress(publicKey: Uint8Array): string {

@@ -8,6 +8,7 @@ use buttonwood_messages::{ApiError, check_length};
 use super::Call;
 use crate::epoch_store::MAX_READ_LOOKUPS;
 use crate::state::ProvenKind;
+use crate::state::operation_index;
 use crate::state::tables::{self, ItemLocation};
 
 impl Call<'_> {
@@ -21,7 +22,7 @@ impl Call<'_> {
         for ids in transfer_ids.chunks(MAX_READ_LOOKUPS).map(<[_]>::to_vec) {
             let found = self.epochs.read_snapshot(self.client, ids.len(), move |state| {
                 ids.into_iter()
-                    .map(|id| tables::OPERATIONS.read(&state.view, &(sender, id)))
+                    .map(|id| operation_index::find_operation(&state.view, &(sender, id)))
                     .collect()
             });
             locations.append(&mut found.await?);

@@ -6,7 +6,8 @@ use buttonwood_protocol::{Action, ChainId};
 
 use super::Call;
 use crate::epoch_store::MAX_READ_LOOKUPS;
-use crate::state::tables::{self, ItemLocation};
+use crate::state::operation_index;
+use crate::state::tables::ItemLocation;
 
 impl Call<'_> {
     /// Waits for no certificate, so it also answers on a paused chain.
@@ -17,7 +18,7 @@ impl Call<'_> {
         self.confirm_leadership().await?;
         // One snapshot, because an uncertified epoch may be replaced.
         let located = self.epochs.read_snapshot(self.client, 4, move |state| {
-            let location = tables::OPERATIONS.read(&state.view, &(sender, transfer_id))?;
+            let location = operation_index::find_operation(&state.view, &(sender, transfer_id))?;
             location.map(|item| Ok((item, state.locate_epoch(item.height)?))).transpose()
         });
         let Some((ItemLocation { height, index }, source)) = located.await? else {

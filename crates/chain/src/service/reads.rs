@@ -11,6 +11,7 @@ use buttonwood_protocol::{Certificate, ChainId, ClaimReceipt, Height, Position};
 
 use super::Call;
 use crate::sequencer::find_policy_hold;
+use crate::state::operation_index;
 use crate::state::tables::{self, ItemLocation};
 
 impl Call<'_> {
@@ -21,7 +22,7 @@ impl Call<'_> {
         self.confirm_recency().await?;
         let find_operation = || {
             self.epochs.read_snapshot(self.client, 1, move |state| {
-                tables::OPERATIONS.read(&state.view, &(sender, transfer_id))
+                operation_index::find_operation(&state.view, &(sender, transfer_id))
             })
         };
         let (mut location, mut certified_timestamp_ms) = (find_operation().await?, 0);

@@ -12,8 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     Address, Amount, BalanceTree, Certificate, ChainGenesis, ChainId, ChainState,
     CheckpointInclusion, EpochHeader, EpochInput, EpochRecord, Exit, Gap, Hash, Height, Ledger,
-    LedgerBatch, LedgerState, NullifierSet, Position, SignedOperation, TokenId, VersionedPolicy,
-    Witness, encode,
+    LedgerBatch, LedgerState, NullifierSet, Position, TokenId, VersionedPolicy, Witness, encode,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::join_computations;
@@ -23,6 +22,7 @@ use tokio::sync::watch;
 pub use self::abandonment::Abandonment;
 pub use self::lost_history::{Rewind, check_backup_holds_header};
 use super::archived_epoch::{EncodedOperations, archive_epoch};
+use super::operation_index::{has_table_operations, index_operations};
 use super::prepared_epoch::DerivedOperations;
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
 use super::{
@@ -50,6 +50,8 @@ pub struct ChainMachine {
     /// The epochs above `stored_height`, in order.
     unstored_epochs: VecDeque<Arc<Epoch>>,
     wallet_index: Arc<WalletIndex>,
+    /// Saves each new operation a look-up, on a chain that release 0.1.0 never ran.
+    pub has_table_operations: bool,
     policy: watch::Sender<Arc<VersionedPolicy>>,
 }
 
@@ -87,6 +89,7 @@ impl ChainMachine {
                 tables::POLICY.get(store, &()).unwrap_or_default(),
             )),
             wallet_index: Arc::new(WalletIndex::load(store)),
+            has_table_operations: has_table_operations(store),
         })
     }
 
@@ -111,6 +114,7 @@ impl ChainMachine {
             unstored_epochs: VecDeque::new(),
             policy: watch::Sender::default(),
             wallet_index: Arc::new(WalletIndex::load(store)),
+            has_table_operations: false,
         };
         machine.prepare_flush(store);
         machine
@@ -211,7 +215,7 @@ impl ChainMachine {
         let cost = OPERATION_COST * operations.len() as u32;
         let mut write_ledger = || {
             entry.ledger_changes.write_to(store);
-            index_operations(store, operations, height);
+            index_operations(store, operations, height, entry.timestamp_ms);
         };
         let encode_operations = || EncodedOperations::new(operations);
         let hash_and_encode =
@@ -267,13 +271,6 @@ impl ChainMachine {
             tables::CLAIM_RUNS.put(store, &(last.source, last.position), &value);
             first_credit.index += run.len() as u32;
         }
-    }
-}
-
-fn index_operations(store: &mut Store, operations: &[SignedOperation], height: Height) {
-    for (index, signed) in (0..).zip(operations) {
-        let key = (signed.compute_sender(), signed.operation.transfer_id);
-        tables::OPERATIONS.put(store, &key, &ItemLocation { height, index });
     }
 }
 

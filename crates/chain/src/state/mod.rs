@@ -9,6 +9,7 @@ mod epoch_reader;
 mod epoch_source;
 mod ledger;
 mod machine;
+pub mod operation_index;
 mod prepared_epoch;
 mod refusal;
 mod snapshot;

@@ -19,6 +19,7 @@ pub const MAP_NODES: Table<Hash, StoredNode> = Table::new(2);
 pub const BALANCES: Table<(Address, TokenId), Amount> = Table::new(3);
 /// The chain's own tokens, by index.
 pub const SUPPLIES: Table<u32, TokenSupply> = Table::new(4);
+/// Only what release 0.1.0 executed; see `operation_index.rs`.
 pub const OPERATIONS: Table<OperationKey, ItemLocation> = Table::new(5);
 /// By source and the last position of the run.
 pub const CLAIM_RUNS: Table<(ChainId, Position), ClaimRun> = Table::new(6);
@@ -117,25 +118,6 @@ pub fn find_exit_height(
     position: Position,
 ) -> Result<Option<Height>, StorageError> {
     EXIT_EPOCHS.find_first(view, &position, &Position(u64::MAX))
-}
-
-/// Returns, in order, up to `limit` of the senders above `after` that have used `transfer_id`.
-pub fn list_senders(
-    view: &StoreView,
-    transfer_id: TransferId,
-    after: Option<Address>,
-    limit: usize,
-) -> Result<Vec<(Address, Height)>, StorageError> {
-    let [mut start, mut end] = [after.unwrap_or(Address([0; _])), Address([u8::MAX; _])]
-        .map(|sender| OPERATIONS.build_key(&(sender, transfer_id)));
-    // A key followed by a zero byte is its successor.
-    start.extend(after.map(|_| 0));
-    end.push(0);
-    let decode_row = |key: &[u8], value: &[u8]| {
-        let sender = Address(*key.last_chunk().expect("the key ends with a sender"));
-        (sender, decode_value::<ItemLocation>(value).height)
-    };
-    Ok(view.scan(&start, &end, limit)?.iter().map(|(key, value)| decode_row(key, value)).collect())
 }
 
 /// Returns up to `limit` nonzero balances of `wallet`, of the tokens above `after`, in token order.

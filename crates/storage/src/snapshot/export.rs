@@ -6,6 +6,7 @@ use buttonwood_protocol::encode;
 
 use super::{Chunk, StoreSnapshot};
 use crate::error::Result;
+use crate::id_index::RunExport;
 use crate::record::RecordVerifier;
 use crate::tables::EntryIterator;
 use crate::{ArchivePrefix, Direction, PrefixSummary};
@@ -36,6 +37,7 @@ impl StoreSnapshot {
             reused_length: 0,
             archive_offset: 0,
             verifier: RecordVerifier::default(),
+            id_runs: RunExport::new(&self.id_runs),
             is_finished: false,
             snapshot: self.clone(),
         }
@@ -50,6 +52,7 @@ pub struct SnapshotExporter {
     reused_length: u64,
     archive_offset: u64,
     verifier: RecordVerifier,
+    id_runs: RunExport,
     is_finished: bool,
     snapshot: StoreSnapshot,
 }
@@ -64,15 +67,19 @@ impl SnapshotExporter {
             let length = std::mem::take(&mut self.reused_length);
             return Ok(Some(encode(&Chunk::ReusePrefix { length })));
         }
-        let chunk = match self.read_archive(target_bytes)? {
-            None => self.read_entries(target_bytes)?,
-            chunk => chunk,
-        };
+        let mut parts = [Self::read_archive, Self::read_id_run, Self::read_entries].into_iter();
+        let chunk = parts.find_map(|read| read(self, target_bytes).transpose()).transpose()?;
         let chunk = chunk.or_else(|| {
             let was_finished = std::mem::replace(&mut self.is_finished, true);
             (!was_finished).then_some(Chunk::End { entry_count: self.entry_count })
         });
         Ok(chunk.map(|chunk| encode(&chunk)))
+    }
+
+    fn read_id_run(&mut self, target_bytes: usize) -> Result<Option<Chunk>> {
+        let result = self.id_runs.read_bytes(target_bytes);
+        let part = self.snapshot.generation.get_tracker().observe_result(result)?;
+        Ok(part.map(|(number, bytes)| Chunk::IdRun { number, bytes }))
     }
 
     fn read_entries(&mut self, target_bytes: usize) -> Result<Option<Chunk>> {

@@ -7,6 +7,7 @@ use buttonwood_protocol::decode;
 use super::{Chunk, StoreSnapshot};
 use crate::error::{Result, StorageError, panic_on_failure};
 use crate::generation::{Generation, StateDirectory};
+use crate::id_index::{MANIFEST_KEY, RunImport};
 use crate::record::RecordVerifier;
 use crate::{ArchivePrefix, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Store, Value};
 
@@ -24,6 +25,7 @@ pub struct SnapshotImporter {
     last_key: Key,
     entry_count: u64,
     verifier: RecordVerifier,
+    id_runs: RunImport,
     progress: Progress,
 }
 
@@ -49,6 +51,7 @@ impl SnapshotImporter {
             last_key: Key::new(),
             entry_count: 0,
             verifier: RecordVerifier::default(),
+            id_runs: RunImport::default(),
             progress: Progress::Receiving,
         }
     }
@@ -86,6 +89,9 @@ impl SnapshotImporter {
                 self.verifier = RecordVerifier::new(length);
             }
             Chunk::Entries(entries) => self.add_entries(&generation, entries)?,
+            Chunk::IdRun { number, bytes } => {
+                self.id_runs.append_bytes(&generation.id_files.lock(), number, &bytes)?
+            }
             Chunk::Archive(bytes) => {
                 self.verifier.verify_bytes(&bytes).or_else(|offset| {
                     reject_snapshot(format!("the archive block at offset {offset} is corrupt"))
@@ -111,6 +117,7 @@ impl SnapshotImporter {
             return reject_snapshot(format!("the import ended in state {:?}", self.progress));
         };
         generation.archive.sync()?;
+        self.id_runs.sync_files(&generation.id_files.lock())?;
         self.write_batch(&generation)?;
         let tables = generation.get_view();
         let expected = generation.read_archive_length(&*tables)?;
@@ -119,9 +126,9 @@ impl SnapshotImporter {
                 return reject_snapshot(format!("archive length is {found}, expected {expected}"));
             }
         }
-        Ok(ImportedSnapshot {
-            snapshot: StoreSnapshot { tables, archive_length: expected, generation },
-        })
+        let manifest = tables.get(MANIFEST_KEY)?;
+        self.id_runs.open_runs(&mut generation.id_files.lock(), manifest.as_deref())?;
+        Ok(ImportedSnapshot { snapshot: generation.get_snapshot(expected) })
     }
 
     fn add_entries(

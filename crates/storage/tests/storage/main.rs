@@ -2,6 +2,7 @@
 
 mod data_directory;
 mod faults;
+mod id_index;
 mod model;
 mod posting_index;
 mod scan;

@@ -8,11 +8,13 @@ use foldhash::HashMap;
 
 use crate::sequencer::job::{Job, VerifiedJob};
 use crate::state::ChainMachine;
-use crate::state::tables::{ItemLocation, OPERATIONS, OperationKey};
+use crate::state::operation_index::{find_indexed_operation, find_operation};
+use crate::state::tables::{ItemLocation, OperationKey};
 
 pub struct AppliedView {
     pub(super) height: Height,
     pub(super) store: StoreView,
+    has_table_operations: bool,
     /// The start of each gap that the jobs' exits need, by its source and end.
     gap_starts: BTreeMap<(ChainId, Position), Position>,
     /// The chain's holding of each token that the jobs credit or issue.
@@ -54,7 +56,13 @@ impl AppliedView {
         holdings
             .iter_mut()
             .for_each(|(token, amount)| *amount = machine.get_holding(store, *token));
-        Self { height: machine.get_header().height, store: store.get_view(), gap_starts, holdings }
+        Self {
+            height: machine.get_header().height,
+            store: store.get_view(),
+            has_table_operations: machine.has_table_operations,
+            gap_starts,
+            holdings,
+        }
     }
 
     /// Returns the first gap of `source` that ends after the `position` of one of the jobs' exits.
@@ -65,7 +73,8 @@ impl AppliedView {
     }
 
     pub(super) fn find_operation(&self, key: &OperationKey) -> Option<ItemLocation> {
-        OPERATIONS.read_or_stop(&self.store, key)
+        let find = if self.has_table_operations { find_operation } else { find_indexed_operation };
+        self.store.stop_on_failure(find(&self.store, key))
     }
 
     pub(super) fn iterate_holdings(&self) -> impl Iterator<Item = (TokenId, Amount)> {

@@ -9,6 +9,7 @@ use buttonwood_protocol::{
 use buttonwood_storage::Store;
 
 use super::ChainMachine;
+use crate::state::operation_index::truncate_operations;
 use crate::state::tables::{self, StoredNodes, decode_value};
 use crate::state::{DraftLedger, Epoch, EpochEntry};
 
@@ -34,6 +35,7 @@ impl ChainMachine {
         while self.get_header().height > height {
             keep_epoch(self.revert_epoch(store));
         }
+        truncate_operations(store, height);
         Arc::make_mut(&mut self.wallet_index).truncate_epochs(store, self.state.get_header());
         // A cursor that stayed above a source's last claim would skip that source's next exits.
         for (source, cursor) in std::mem::take(&mut self.delivery_cursors) {

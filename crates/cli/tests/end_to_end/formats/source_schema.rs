@@ -23,7 +23,18 @@ const OTHER_NAMES: [(&str, &[&str]); 5] = [
     ("cli", &["EncryptedSeed"]),
     ("client", &["MAX_BATCH_ROWS"]),
     ("merkle", &["Hash"]),
-    ("storage", &["BATCH_POSTINGS", "BLOCK_BYTES", "BUCKET_BITS"]),
+    (
+        "storage",
+        &[
+            "BATCH_POSTINGS",
+            "BLOCK_BYTES",
+            "BUCKET_BITS",
+            "FILTER_BLOCK_ENTRIES",
+            "FILTER_SALTS",
+            "HASH_BITS",
+            "PAGE_ENTRIES",
+        ],
+    ),
     ("transport", &["ServerHello"]),
 ];
 

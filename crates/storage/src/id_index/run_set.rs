@@ -1,0 +1,139 @@
+//! [`RunSet`]: the runs of one flush.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{TransferId, decode, encode};
+use buttonwood_runtime::FileSystem;
+use itertools::Itertools;
+
+use super::fingerprint::{Entry, FingerprintKey, take_senders};
+use super::layout::{BLOCK_BYTES, FilterBits};
+use super::run::{Run, RunRecord, TrailerCache};
+use crate::error::{Result, StorageError};
+use crate::tables::TableFile;
+
+/// Holds the encoded [`RunManifest`], once an id has been flushed.
+pub(crate) const MANIFEST_KEY: &[u8] = b"\0storage/id_runs";
+/// The filters of about 120 million ids. Those of the largest runs beyond it are read for each
+/// look-up. Only a filter that a look-up has needed takes memory.
+const MAX_CACHED_BYTES: usize = 256 << 20;
+/// Keeps the ids of the runs' files in a scan apart from the tables'.
+const FIRST_FILE_ID: u64 = 1 << 62;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RunManifest {
+    key: FingerprintKey,
+    /// Each with its `location_end`.
+    runs: Vec<(RunRecord, u64)>,
+}
+
+#[derive(Clone)]
+pub struct LiveRun {
+    pub run: Arc<Run>,
+    /// Its entries from this location on have been removed.
+    pub location_end: u64,
+    cache: Option<Arc<TrailerCache>>,
+}
+
+impl LiveRun {
+    pub fn new(run: Run, location_end: u64) -> Self {
+        Self { run: Arc::new(run), location_end, cache: None }
+    }
+
+    pub fn without_cache(&self) -> Self {
+        Self { cache: None, ..self.clone() }
+    }
+}
+
+pub(crate) struct RunSet {
+    pub key: FingerprintKey,
+    /// The smallest first.
+    pub(super) runs: Vec<LiveRun>,
+}
+
+impl RunSet {
+    pub(super) fn new(key: FingerprintKey, mut runs: Vec<LiveRun>) -> Self {
+        runs.sort_by_key(|live| (live.run.record.entry_count, live.run.record.number));
+        let mut cached_bytes = 0;
+        for LiveRun { run, cache, .. } in &mut runs {
+            cached_bytes += run.count_trailer_blocks() * BLOCK_BYTES;
+            let get_cache = || cache.take().unwrap_or_else(|| Arc::new(run.create_cache()));
+            *cache = (cached_bytes <= MAX_CACHED_BYTES).then(get_cache);
+        }
+        Self { key, runs }
+    }
+
+    pub(super) fn open(
+        file_system: &dyn FileSystem,
+        directory: &Path,
+        manifest: &[u8],
+    ) -> Result<Self> {
+        let manifest: RunManifest = decode(manifest).map_err(|error| {
+            StorageError::corrupt(directory, format!("invalid run manifest: {error}"))
+        })?;
+        let runs = manifest.runs.into_iter().map(|(record, location_end)| {
+            Run::open(file_system, directory, record).map(|run| LiveRun::new(run, location_end))
+        });
+        Ok(Self::new(manifest.key, runs.try_collect()?))
+    }
+
+    pub fn encode_manifest(&self) -> Vec<u8> {
+        let runs = self.runs.iter().map(|live| (live.run.record, live.location_end)).collect();
+        encode(&RunManifest { key: self.key, runs })
+    }
+
+    pub fn iterate_files(&self) -> impl Iterator<Item = TableFile> {
+        self.runs.iter().map(|LiveRun { run, .. }| TableFile {
+            id: FIRST_FILE_ID + run.record.number % FIRST_FILE_ID,
+            path: run.path.clone(),
+            checksum: run.record.checksum,
+        })
+    }
+
+    fn iterate_covering(&self, id: TransferId) -> impl Iterator<Item = &LiveRun> {
+        self.runs.iter().filter(move |live| {
+            (live.run.record.ids.min_id..=live.run.record.ids.max_id).contains(&id)
+        })
+    }
+
+    /// Ignores the locations from `end` on.
+    pub(super) fn find_location(
+        &self,
+        id: TransferId,
+        fingerprint: u128,
+        end: u64,
+    ) -> Result<Option<u64>> {
+        let bits = FilterBits::new(fingerprint);
+        for LiveRun { run, location_end, cache } in self.iterate_covering(id) {
+            if run.may_contain(fingerprint, &bits, cache.as_deref())?
+                && let Some(entry) =
+                    run.iterate_from(fingerprint, cache.as_deref())?.next().transpose()?
+                && entry.fingerprint == fingerprint
+                && entry.location < end.min(*location_end)
+            {
+                return Ok(Some(entry.location));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns what [`take_senders`] takes from each run.
+    pub(super) fn list_senders(
+        &self,
+        id: TransferId,
+        start: u128,
+        count: usize,
+        end: u64,
+    ) -> Result<Vec<Entry>> {
+        let mut found = Vec::new();
+        for LiveRun { run, location_end, cache } in self.iterate_covering(id) {
+            let entries = run.iterate_from(start, cache.as_deref())?;
+            found.extend(entries.process_results(|entries| {
+                take_senders(entries, start, count, end.min(*location_end))
+            })?);
+        }
+        Ok(found)
+    }
+}

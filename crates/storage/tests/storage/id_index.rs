@@ -1,0 +1,258 @@
+//! The transfer id index against a map, through flushes, merges, truncations, imports and crashes.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use buttonwood_protocol::{Address, TransferId};
+use buttonwood_storage::{FlushJob, StoreView, TableScan};
+use proptest::prelude::*;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::*;
+
+const TIME_MS: u64 = 1_800_000_000_000;
+/// The keys from which the property test draws.
+const KEY_COUNT: u64 = 240;
+const SENDERS_PER_ID: u64 = 12;
+
+/// The location of each key, by its number.
+type Model = BTreeMap<u64, u64>;
+
+/// Consecutive keys share an id, and their senders ascend. Every three senders share a prefix, and
+/// every other id has a time prefix.
+fn build_key(number: u64) -> (Address, TransferId) {
+    let (id_number, sender_index) = (number / SENDERS_PER_ID, (number % SENDERS_PER_ID) as u8);
+    let mut sender = [sender_index / 3; 20];
+    sender[19] = sender_index;
+    let id = TransferId(xxh3_128(&id_number.to_le_bytes()).to_le_bytes());
+    (Address(sender), if id_number % 2 == 0 { id } else { id.with_time_prefix(TIME_MS) })
+}
+
+fn insert_keys(store: &mut Store, model: &mut Model, numbers: impl IntoIterator<Item = u64>) {
+    for number in numbers {
+        let ((sender, id), location) = (build_key(number), model.len() as u64);
+        model.entry(number).or_insert_with(|| {
+            store.insert_transfer_id(sender, id, location, TIME_MS);
+            location
+        });
+    }
+}
+
+fn truncate_keys(store: &mut Store, model: &mut Model, end: u64) {
+    store.truncate_transfer_ids(end);
+    model.retain(|_, location| *location < end);
+}
+
+fn find_key(view: &StoreView, number: u64) -> Result<Option<u64>, StorageError> {
+    let (sender, id) = build_key(number);
+    view.find_transfer_id(sender, id)
+}
+
+fn read_model(view: &StoreView, key_count: u64) -> Model {
+    (0..key_count).filter_map(|number| Some((number, find_key(view, number).unwrap()?))).collect()
+}
+
+fn check_view(view: &StoreView, model: &Model) {
+    assert_eq!(read_model(view, KEY_COUNT), *model);
+    for number in (0..KEY_COUNT).step_by(5) {
+        let ((sender, id), first) = (build_key(number), number - number % SENDERS_PER_ID);
+        let list_from = |start| {
+            Vec::from_iter(model.range(start..first + SENDERS_PER_ID).map(|entry| *entry.1))
+        };
+        let found = view.list_transfer_id_locations(id, Some(sender), 2).unwrap();
+        assert!(list_from(number + 1).iter().take(2).all(|location| found.contains(location)));
+        assert!(
+            found.len() <= 7 && found.iter().all(|location| list_from(first).contains(location))
+        );
+        let all = view.list_transfer_id_locations(id, None, 100).unwrap();
+        assert_eq!(all.len(), list_from(first).len());
+    }
+}
+
+fn list_run_files(disk: &SimulatedDisk) -> Vec<(PathBuf, u64)> {
+    let files = disk.list_files(Path::new("/data/node/state")).unwrap().into_iter();
+    files.filter(|(path, _)| path.to_str().unwrap().contains("/ids-")).collect()
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Insert(Vec<u64>),
+    RemoveLatest(u64),
+    /// Finishes the running flush, and starts another.
+    Freeze,
+    HoldView,
+    LosePower(u64),
+    Import,
+}
+
+fn generate_step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        20 => prop::collection::vec(0..KEY_COUNT, 1..12).prop_map(Step::Insert),
+        4 => (0..40u64).prop_map(Step::RemoveLatest),
+        20 => Just(Step::Freeze),
+        3 => Just(Step::HoldView),
+        1 => any::<u64>().prop_map(Step::LosePower),
+        1 => Just(Step::Import),
+    ]
+}
+
+fn run_steps(steps: Vec<Step>) {
+    let mut disk = SimulatedDisk::default();
+    let mut store = open_simulated_store(&disk);
+    let (mut model, mut flushed_model) = (Model::new(), Model::new());
+    let (mut flush, mut held) = (None::<(FlushJob, Model)>, (store.get_view(), Model::new()));
+    for step in steps {
+        match step {
+            Step::Insert(numbers) => insert_keys(&mut store, &mut model, numbers),
+            Step::RemoveLatest(count) => {
+                let end = (model.len() as u64).saturating_sub(count);
+                truncate_keys(&mut store, &mut model, end);
+            }
+            Step::Freeze => {
+                if let Some((job, frozen_model)) = flush.take() {
+                    job.run();
+                    flushed_model = frozen_model;
+                }
+                flush = Some((store.freeze(), model.clone()));
+            }
+            Step::HoldView => {
+                check_view(&held.0, &held.1);
+                held = (store.get_view(), model.clone());
+            }
+            Step::LosePower(seed) => {
+                disk = disk.copy_after_power_loss(seed);
+                (store, model, flush) = (open_simulated_store(&disk), flushed_model.clone(), None);
+            }
+            Step::Import => {
+                let chunks = export_chunks(&store.get_flushed_snapshot(), 5_000);
+                store = import_chunks(&store, &chunks).unwrap().commit();
+                (model, flush) = (flushed_model.clone(), None);
+            }
+        }
+        check_view(&store.get_view(), &model);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn the_index_matches_a_map(steps in prop::collection::vec(generate_step(), 1..150)) {
+        run_steps(steps);
+    }
+}
+
+#[test]
+fn a_merge_of_several_segments_spans_flushes_a_truncation_and_a_restart() {
+    const FLUSH_KEYS: u64 = 24_000;
+    const END: u64 = 9 * FLUSH_KEYS;
+    let disk = SimulatedDisk::default();
+    let (mut store, mut model) = (open_simulated_store(&disk), Model::new());
+    for index in 0..8 {
+        insert_keys(&mut store, &mut model, index * FLUSH_KEYS..(index + 1) * FLUSH_KEYS);
+        store.freeze().run();
+    }
+    assert_eq!(list_run_files(&disk).len(), 2 * (8 + 1), "both kinds of id are being merged");
+    let restarted_disk = disk.copy_after_power_loss(1);
+    let restarted = open_simulated_store(&restarted_disk);
+    assert_eq!(list_run_files(&restarted_disk).len(), 2 * 8);
+    assert!(read_model(&restarted.get_view(), END) == model);
+
+    truncate_keys(&mut store, &mut model, 7 * FLUSH_KEYS - 100);
+    insert_keys(&mut store, &mut model, (7 * FLUSH_KEYS..END).step_by(50).collect::<Vec<_>>());
+    store.freeze().run();
+    assert_eq!(list_run_files(&disk).len(), 2 * 2);
+    for store in [store, open_simulated_store(&disk.copy_after_power_loss(2))] {
+        assert!(read_model(&store.get_view(), END) == model);
+    }
+}
+
+/// Returns a store whose next flush merges its runs, and its model before and after that flush.
+fn build_store_before_merge(disk: &SimulatedDisk) -> (Store, [Model; 2]) {
+    let (mut store, mut model) = (open_simulated_store(disk), Model::new());
+    for index in 0..7 {
+        insert_keys(&mut store, &mut model, (index..KEY_COUNT).step_by(8));
+        store.freeze().run();
+    }
+    let flushed_model = model.clone();
+    insert_keys(&mut store, &mut model, 0..KEY_COUNT);
+    store.put(b"is_new", b"");
+    (store, [flushed_model, model])
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_merging_flush_leaves_the_ids_of_the_stored_tables() {
+    for operation_count in 0.. {
+        let disk = SimulatedDisk::default();
+        let (mut store, models) = build_store_before_merge(&disk);
+        disk.schedule_crash(operation_count);
+        store.freeze().run();
+        for copy in (0..8).map(|seed| disk.copy_after_power_loss(seed)).chain([disk.copy()]) {
+            let store = open_simulated_store(&copy);
+            let is_new = store.get(b"is_new").is_some();
+            assert!(is_new || disk.has_crashed());
+            check_view(&store.get_view(), &models[usize::from(is_new)]);
+            // The start has removed files, which the next one must not need.
+            let store = open_simulated_store(&copy.copy_after_power_loss(operation_count));
+            check_view(&store.get_view(), &models[usize::from(is_new)]);
+        }
+        if !disk.has_crashed() {
+            assert!(operation_count > 20 && list_run_files(&disk).len() == 2);
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_corrupt_run_is_reported_by_reads_scans_and_exports_and_never_hides_an_id() {
+    let disk = SimulatedDisk::default();
+    build_store_before_merge(&disk).0.freeze().run();
+    let (path, length) = list_run_files(&disk).remove(0);
+    for offset in (5..length).step_by(1_021) {
+        let disk = disk.copy();
+        let store = open_simulated_store(&disk);
+        disk.corrupt_byte(&path, offset).unwrap();
+        let (view, snapshot) = (store.get_view(), store.get_flushed_snapshot());
+        let results = Vec::from_iter((0..KEY_COUNT).map(|number| find_key(&view, number)));
+        assert!(
+            results
+                .iter()
+                .all(|result| matches!(result, Ok(Some(_)) | Err(StorageError::Corrupt { .. })))
+        );
+        let is_in_footer = offset >= length - 4_096;
+        assert_eq!(results.iter().all(Result::is_ok), is_in_footer, "offset {offset}");
+        assert!(TableScan::default().scan_files(&snapshot, 1 << 20).is_err());
+        assert!(snapshot.watch_damage().borrow().rebuild_cause.is_some());
+        let mut exporter = snapshot.begin_export();
+        assert!((0..3).any(|_| exporter.read_chunk(1 << 20).is_err()));
+    }
+}
+
+#[test]
+fn a_corrupt_run_stops_its_merge_but_not_the_flush() {
+    let disk = SimulatedDisk::default();
+    let (mut store, _) = build_store_before_merge(&disk);
+    disk.corrupt_byte(&list_run_files(&disk)[0].0, 0).unwrap();
+    let snapshot = store.freeze().run();
+    assert!(snapshot.watch_damage().borrow().rebuild_cause.is_some());
+    assert!(snapshot.get(b"is_new").is_some());
+}
+
+#[test]
+fn an_import_refuses_a_run_that_is_missing_repeated_or_changed() {
+    let (mut store, _) = build_store_before_merge(&SimulatedDisk::default());
+    let chunks = export_chunks(&store.freeze().run(), 10_000);
+    assert!(import_chunks(&store, &chunks).is_ok());
+    // Two runs of 16 KiB are the first four chunks.
+    for index in 0..4 {
+        let mut variants = [(); 4].map(|()| chunks.clone());
+        variants[0].remove(index);
+        variants[1].insert(index, chunks[index].clone());
+        variants[2][index][100] ^= 1;
+        variants[3].drain(index / 2 * 2..index / 2 * 2 + 2);
+        for variant in variants {
+            let result = import_chunks(&store, &variant);
+            assert!(matches!(result, Err(StorageError::InvalidSnapshot(_))), "chunk {index}");
+        }
+    }
+}
