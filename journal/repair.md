@@ -32,8 +32,8 @@ wake-ups. Tables and archive have separate passes: a corrupt table can stop the 
 ## A deleted directory
 
 Watching with inotify, or polling, leaves a window in which the replica acknowledges. So each log write compares the file at
-the segment's path with the open one, before the write and after the sync: two `statx` calls. A changed length or
-modification time makes it read its last record back, which catches `cp` over the open file and tolerates `touch`.
+the segment's path with the open one, after the sync. A length or
+modification time that has changed since the last write makes it read its last record back, which catches `cp` over the open file and tolerates `touch`.
 
 ## Wrong guesses
 

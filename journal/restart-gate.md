@@ -137,6 +137,12 @@ write queued. With a dead peer a commit needs the leader's own sync, so this rul
 | Rollback | 2 | 1 | 1 | 1,039,749 |
 | Two rollbacks of one replica, at any time | 2 | 2 | 0 | 434,951 |
 | Replacement, then a peer's rollback | 2 | 1 | 0 | 600,422 |
+| Rollback (ignored test, as are the following) | 2 | 2 | 1 | 7,922,499 |
+| Rollback | 2 | 1 | 2 | 3,091,897 |
+| Rollback | 3 | 2 | 0 | 2,672,578 |
+| Rollback, with a delayed message | 2 | 1 | 0 | 595,188 |
+| Rollbacks of two replicas | 2 | 2 | 0 | 528,399 |
+| Replacement | 2 | 1 | 1 | 4,572,281 |
 
 In every state of these, a replica that has caught up and synced its log also needs no peer after a crash.
 

@@ -36,7 +36,12 @@ impl Default for AggregatorSettings {
             headers_per_second: 250,
             header_burst: 4 * MAX_UNSTORED_EPOCHS,
             submission_interval_ms: None,
-            replication: ReplicationSettings::default(),
+            // One group saves little by batching, and every transfer waits for two of its commits.
+            replication: ReplicationSettings {
+                follower_apply_interval_ms: 0,
+                lazy_follower_interval_ms: 0,
+                ..ReplicationSettings::default()
+            },
         }
     }
 }

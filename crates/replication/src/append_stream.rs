@@ -36,6 +36,8 @@ struct Session<'a, S> {
     /// `None` after the last request.
     requests: Option<S>,
     has_sent: bool,
+    /// When the last request was sent, if it reached the end of the log.
+    caught_up_at: Option<Instant>,
     is_too_far_behind: bool,
 }
 
@@ -64,6 +66,7 @@ impl AppendConnection {
             connection: self,
             requests: Some(requests),
             has_sent: false,
+            caught_up_at: None,
             is_too_far_behind: false,
         };
         futures::stream::unfold(session, |mut session| async move {
@@ -73,7 +76,9 @@ impl AppendConnection {
             let result = session.receive_response().await.transpose()?;
             session.connection.has_failed = result.is_err();
             if let Ok(Ok(accepted_id)) = &result {
-                let overdue_index = *session.connection.peers.overdue_purge_index.lock();
+                let AppendConnection { peers, target, .. } = &*session.connection;
+                peers.lazy_follower.record_acceptance(*target, accepted_id.map(Into::into));
+                let overdue_index = *peers.overdue_purge_index.lock();
                 session.is_too_far_behind = accepted_id.map(|id| id.index) < overdue_index;
             }
             Some((result, session))
@@ -122,10 +127,19 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Session<'_, S> {
                 None if in_flight_count == 0 => return Ok(None),
                 _ => return self.connection.receive_reply().await.map(Some),
             };
+            let (peers, target) = (self.connection.peers.clone(), self.connection.target);
+            let caught_up_at = self.caught_up_at;
+            // openraft builds a request when it is polled, from all the entries that it has by then.
+            let next_request = async {
+                if let Some(sent_at) = caught_up_at {
+                    peers.lazy_follower.wait_for_next_batch(target, sent_at).await;
+                }
+                requests.next().await
+            };
             let request = tokio::select! {
                 biased;
                 response = self.connection.receive_reply() => return response.map(Some),
-                request = requests.next() => request,
+                request = next_request => request,
             };
             match request {
                 None => self.requests = None,
@@ -134,7 +148,11 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Session<'_, S> {
                 Some(request) if self.has_sent && request.entries.is_empty() => {}
                 Some(request) => {
                     self.has_sent = true;
-                    self.connection.send_request(request.into()).await?;
+                    let request = AppendRequest::from(request);
+                    let is_caught_up =
+                        request.entries.last().map(|entry| entry.id) == peers.log.get_last_id();
+                    self.caught_up_at = is_caught_up.then(Instant::now);
+                    self.connection.send_request(request).await?;
                 }
             }
         }

@@ -3,12 +3,12 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use buttonwood_protocol::{decode, encode};
 use buttonwood_runtime::Host;
 use buttonwood_storage::{ImportedSnapshot, StoreSnapshot, Value};
 use futures::{Stream, TryStreamExt};
+use openraft::impls::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use tokio::sync::{Mutex, MutexGuard, watch};
@@ -17,14 +17,14 @@ use tokio::task::JoinSet;
 use crate::ReplicationSettings;
 use crate::flush_schedule::FlushSchedule;
 use crate::log::Log;
-use crate::messages::MAX_APPEND_BATCH_BYTES;
-use crate::raft_types::{Output, RaftLogId, Types, build_stored_membership};
+use crate::raft_types::{RaftLogId, Types, build_stored_membership};
 use crate::state::{LockedState, SharedState};
 use crate::types::{Entry, LogId, Payload, get_next_index};
 
 /// Holds the id of the last entry that a flushed state contains.
 pub(crate) const APPLIED_ID_KEY: &[u8] = b"\0replication/applied";
-const APPLY_COST_NS_PER_BYTE: u64 = 5;
+/// One job, which holds the lock on the state, ends after the command that reaches this.
+const MAX_APPLY_BATCH_BYTES: usize = 128 << 10;
 
 pub(crate) fn decode_applied_id(value: Option<Value>) -> Option<LogId> {
     value.map(|value| decode(&value).expect("the store holds a valid applied log id"))
@@ -133,15 +133,12 @@ impl Applier {
     pub async fn replay_log(&mut self, last_id: Option<LogId>) -> io::Result<()> {
         while self.applied_id < last_id {
             let range = get_next_index(self.applied_id)..get_next_index(last_id);
-            let entries = self.log.read_entries(range.clone(), MAX_APPEND_BATCH_BYTES).await;
+            let entries = self.log.read_entries(range.clone(), MAX_APPLY_BATCH_BYTES).await;
             if entries.first().is_none_or(|entry| entry.id.index != range.start) {
                 return Err(io::Error::other(format!("log entry {} has been purged", range.start)));
             }
-            for entry in entries {
-                let id = entry.id;
-                self.apply_entry(entry).await;
-                self.flush_if_due(id).await?;
-            }
+            self.apply_entries(entries.into_iter().map(|entry| (entry.into(), None)).collect())
+                .await?;
         }
         Ok(())
     }
@@ -176,18 +173,30 @@ impl Applier {
         self.flushed.send_replace(flushed);
     }
 
-    async fn apply_entry(&mut self, entry: Entry) -> Option<Output> {
-        self.applied_id = Some(entry.id);
-        self.unflushed_log_bytes += entry.get_size_bytes() as u64;
-        let Payload::Command(command) = entry.payload else { return None };
+    /// Applies `entries` in one blocking job, because any read of the state may wait for the disk.
+    async fn apply_entries(&mut self, entries: Vec<EntryResponder<Types>>) -> io::Result<()> {
+        let Some(last_id) = entries.last().map(|(entry, _)| entry.log_id.into()) else {
+            return Ok(());
+        };
         let mut state = self.state.lock_state().await;
-        let command_bytes = state.measure_command(&command) as u64;
-        let cost = Duration::from_nanos(command_bytes * APPLY_COST_NS_PER_BYTE);
-        let apply =
-            move || (state.apply_command(&command), state.get_store().get_unflushed_bytes());
-        let (output, unflushed_store_bytes) = self.host.run_computation(cost, apply).await;
-        self.unflushed_store_bytes = unflushed_store_bytes as u64;
-        Some(output)
+        let apply = move || {
+            let (mut log_bytes, mut replies) = (0, Vec::new());
+            for (entry, responder) in entries {
+                let entry = Entry::from(entry);
+                log_bytes += entry.get_size_bytes() as u64;
+                let output = match entry.payload {
+                    Payload::Command(command) => Some(state.apply_command(&command)),
+                    Payload::Blank | Payload::Membership => None,
+                };
+                replies.extend(responder.map(|responder| (responder, output)));
+            }
+            (log_bytes, state.get_store().get_unflushed_bytes() as u64, replies)
+        };
+        let (log_bytes, store_bytes, replies) = self.host.run_blocking(apply).await;
+        replies.into_iter().for_each(|(responder, output)| responder.send(output));
+        (self.applied_id, self.unflushed_store_bytes) = (Some(last_id), store_bytes);
+        self.unflushed_log_bytes += log_bytes;
+        self.flush_if_due(last_id).await
     }
 
     pub async fn wait_for_flush(&mut self) -> io::Result<()> {
@@ -225,7 +234,9 @@ impl Applier {
             // The other two replicas can commit an entry before this one has synced it.
             log.wait_until_synced().await?;
             let snapshot = host.run_blocking(move || job.run()).await;
-            flushed.send_replace(FlushedState { id: Some(applied_id), snapshot });
+            let previous = flushed.send_replace(FlushedState { id: Some(applied_id), snapshot });
+            // Dropping it deletes the tables that the flush has compacted.
+            host.run_blocking(move || drop(previous)).await;
             Ok(())
         });
         Ok(())
@@ -247,15 +258,18 @@ impl RaftStateMachine<Types> for SharedApplier {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         while let Some((entry, responder)) = entries.try_next().await? {
-            let (id, mut applier) = (entry.log_id.into(), self.lock_applier().await);
-            let output = applier.apply_entry(entry.into()).await;
-            if let Some(responder) = responder {
-                responder.send(output);
+            if let EntryPayload::Normal(command) = &entry.payload {
+                batch_bytes += command.0.len();
             }
-            applier.flush_if_due(id).await?;
+            batch.push((entry, responder));
+            if batch_bytes >= MAX_APPLY_BATCH_BYTES {
+                self.lock_applier().await.apply_entries(std::mem::take(&mut batch)).await?;
+                batch_bytes = 0;
+            }
         }
-        Ok(())
+        self.lock_applier().await.apply_entries(batch).await
     }
 
     async fn get_snapshot_builder(&mut self) -> FlushedState {

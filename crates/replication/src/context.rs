@@ -2,16 +2,19 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use buttonwood_protocol::NodeId;
 use buttonwood_storage::{ArchivePrefix, DamagedStore, DataDirectory, Store, StoreSnapshot};
 use buttonwood_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::applier::{APPLIED_ID_KEY, Applier, FlushedState, SharedApplier, decode_applied_id};
 use crate::backup::serve_backups;
+use crate::commit_batcher::CommitBatcher;
 use crate::gate::{Gate, Report};
 use crate::leader_fitness::LeaderCheck;
 use crate::log::{Log, find_log_start};
@@ -51,6 +54,9 @@ pub(crate) struct ReplicaContext {
     pub settings: ReplicationSettings,
     pub state: Arc<dyn SharedState>,
     pub flushed: watch::Sender<FlushedState>,
+    pub commit_batcher: Mutex<CommitBatcher>,
+    /// Notified by a pre-vote that cannot win, because this replica has a longer log.
+    pub shorter_log_campaigned: Notify,
     pub applier: SharedApplier,
     pub storage_health: StorageHealth,
     pub role: watch::Sender<Role>,
@@ -91,9 +97,11 @@ impl ReplicaContext {
         };
         let (log, writer) = opening.await.map_err(|cause| ReplicationError::Log { path, cause })?;
 
+        if settings.use_io_uring {
+            log.enable_write_ring();
+        }
         let recovered = Report::new(&log.get_hard_state(), log.get_last_id());
-        let peers =
-            Peers::new(endpoint.clone(), log, group, index, settings.get_election_timeout());
+        let peers = Peers::new(endpoint.clone(), log, group, index, &settings);
         let incarnation = peers.own_record.record.incarnation;
         let replacement = peers.get_incarnation(index);
         if incarnation < replacement {
@@ -124,7 +132,10 @@ impl ReplicaContext {
             }
             None => Role::Gated { waiting_for: gate.list_missing_peers() },
         };
+        let apply_interval = Duration::from_millis(settings.follower_apply_interval_ms.into());
         let context = Arc::new(Self {
+            shorter_log_campaigned: Notify::new(),
+            commit_batcher: Mutex::new(CommitBatcher::new(apply_interval, Instant::now())),
             peers: Arc::new(peers),
             settings,
             state,
@@ -160,6 +171,11 @@ impl ReplicaContext {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         self.peers.endpoint.get_host().run_blocking(work).await
+    }
+
+    /// Makes a follower apply without delay for a while, from its leader's next message on.
+    pub fn suspend_apply_batching(&self) {
+        self.commit_batcher.lock().suspend_batching(Instant::now());
     }
 
     pub fn lock_gate(&self) -> MutexGuard<'_, Gate> {

@@ -83,7 +83,8 @@ pub(crate) async fn replace_leader_if_stopped(context: &ReplicaContext, peer: u8
 
     drop_lease(raft, vote).await;
     let is_first = list_peers(peer).next() == Some(peers.own_index);
-    sleep(if is_first { FIRST_CANDIDATE_DELAY } else { SECOND_CANDIDATE_DELAY }).await;
+    let delay = if is_first { FIRST_CANDIDATE_DELAY } else { SECOND_CANDIDATE_DELAY };
+    _ = timeout(delay, context.shorter_log_campaigned.notified()).await;
     if peers.log.get_vote() == Some(vote) && context.may_campaign() {
         _ = raft.trigger().elect(true).await;
     }

@@ -7,11 +7,11 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_runtime::BoxFuture;
+use buttonwood_runtime::{Backoff, BoxFuture};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Role;
 use crate::context::ReplicaContext;
@@ -92,6 +92,7 @@ pub(crate) async fn compare_fitness(
             log.estimate_sync_duration() * MIN_SYNC_SPEEDUP < Duration::from_millis(age_ms)
         }
         Impairment::StalledApply { committed_id } => {
+            context.suspend_apply_batching();
             let wait = raft.wait(Some(MAX_LEADER_CHECK_TIME));
             wait.applied_index_at_least(Some(committed_id.index), "fitness").await.is_ok()
         }
@@ -105,7 +106,7 @@ pub(crate) async fn compare_fitness(
 /// Runs forever.
 pub(crate) async fn hand_over_when_impaired(context: &ReplicaContext, raft: &Raft) {
     let mut role = context.role.subscribe();
-    let [mut sync_backoff, mut role_backoff] = [(); 2].map(|()| AttemptBackoff::default());
+    let [mut sync_backoff, mut role_backoff] = [(); 2].map(|()| AttemptBackoff::new());
     while role.wait_for(|role| matches!(role, Role::Leader { .. })).await.is_ok() {
         let (successor, impairment) = tokio::select! {
             biased;
@@ -119,22 +120,25 @@ pub(crate) async fn hand_over_when_impaired(context: &ReplicaContext, raft: &Raf
 }
 
 /// It outlasts terms, so that replicas which pass the test but fail as leaders take turns slowly.
-#[derive(Default)]
 struct AttemptBackoff {
-    /// With the pause that follows it.
-    last_attempt: Option<(Instant, Duration)>,
+    pauses: Backoff,
+    next_attempt_time: Instant,
 }
 
 impl AttemptBackoff {
-    async fn wait_for_attempt(&mut self) {
-        let mut next_pause = MIN_ATTEMPT_PAUSE;
-        if let Some((time, pause)) =
-            self.last_attempt.filter(|(time, _)| time.elapsed() < BACKOFF_RESET_TIME)
-        {
-            tokio::time::sleep_until(time + pause).await;
-            next_pause = MAX_ATTEMPT_PAUSE.min(2 * pause);
+    fn new() -> Self {
+        Self {
+            pauses: Backoff::new(MIN_ATTEMPT_PAUSE, MAX_ATTEMPT_PAUSE),
+            next_attempt_time: Instant::now(),
         }
-        self.last_attempt = Some((Instant::now(), next_pause));
+    }
+
+    async fn wait_for_attempt(&mut self) {
+        if self.next_attempt_time.elapsed() >= BACKOFF_RESET_TIME {
+            self.pauses.reset_delay();
+        }
+        sleep_until(self.next_attempt_time).await;
+        self.next_attempt_time = Instant::now() + self.pauses.take_delay();
     }
 }
 

@@ -41,6 +41,7 @@ pub(crate) fn report_applied_index(context: &ReplicaContext) -> Result<Response,
     if context.peers.log.estimate_sync_duration() >= SYNC_STALL_TIME {
         return Err(Refusal::from_error("its log's sync is slow"));
     }
+    context.suspend_apply_batching();
     let status = get_status(context);
     match status.role {
         Role::Follower { .. } => Ok(Response::AppliedIndex(status.applied_index)),
@@ -147,6 +148,7 @@ pub(crate) async fn hand_over(context: &ReplicaContext, successor: u8) {
     let (Role::Leader { term }, Ok(raft)) = (role.borrow().clone(), context.get_raft()) else {
         return;
     };
+    context.peers.lazy_follower.suspend_batching();
     context.resigned_term.store(term, Ordering::Relaxed);
     context.set_role(Role::Follower { leader: None });
     if raft.trigger().transfer_leader(successor).await.is_ok() {

@@ -8,6 +8,7 @@ mod admin;
 mod append_stream;
 mod applier;
 mod backup;
+mod commit_batcher;
 mod context;
 mod error;
 mod failover;
@@ -15,6 +16,7 @@ mod flush_schedule;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod gate;
+mod lazy_follower;
 mod leader_fitness;
 mod leader_placement;
 mod log;

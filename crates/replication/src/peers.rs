@@ -8,6 +8,8 @@ use buttonwood_storage::StorageError;
 use buttonwood_transport::{Endpoint, RpcClient, TransportError};
 use parking_lot::Mutex;
 
+use crate::ReplicationSettings;
+use crate::lazy_follower::LazyFollower;
 use crate::leader_fitness::FITNESS_CALL_TIMEOUT;
 use crate::log::Log;
 use crate::messages::{ControlRequest, ControlService, Refusal, Reply, Response};
@@ -48,6 +50,7 @@ pub(crate) struct Peers {
     pub log_pins: LogPins,
     /// openraft purges nothing that it is sending, so the stream of a follower that lacks this entry is ended.
     pub overdue_purge_index: Mutex<Option<u64>>,
+    pub lazy_follower: LazyFollower,
     pub pre_vote_block: PreVoteBlock,
     pub own_index: u8,
     pub own_record: SignedNodeRecord,
@@ -72,8 +75,9 @@ impl Peers {
         log: Log,
         group: GroupId,
         own_index: u8,
-        election_timeout: Duration,
+        settings: &ReplicationSettings,
     ) -> Self {
+        let election_timeout = settings.get_election_timeout();
         let control_clients = std::array::from_fn(|index| {
             let node = NodeId::Replica { group, index: index as u8 };
             (node != endpoint.get_node_id()).then(|| RpcClient::new(&endpoint, node))
@@ -86,6 +90,9 @@ impl Peers {
             log,
             log_pins,
             overdue_purge_index: Mutex::default(),
+            lazy_follower: LazyFollower::new(Duration::from_millis(
+                settings.lazy_follower_interval_ms.into(),
+            )),
             pre_vote_block: PreVoteBlock::new(election_timeout),
             own_index,
             own_record,
@@ -195,7 +202,7 @@ mod tests {
         let host = Host::real().with_file_system(Arc::new(SimulatedDisk::default()));
         let (log, _writer) = Log::open(host.clone(), "/".into(), None).await.unwrap();
         let endpoint = network.build_endpoint(host, own_node);
-        let peers = Peers::new(endpoint, log, group, 0, Duration::MAX);
+        let peers = Peers::new(endpoint, log, group, 0, &ReplicationSettings::default());
         for (node, expected_incarnation) in [
             (NodeId::Gateway(1), 0),
             (NodeId::Replica { group: GroupId::Chain(ChainId(0)), index: 1 }, 0),

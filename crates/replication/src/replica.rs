@@ -117,13 +117,13 @@ impl<M: StateMachine> Replica<M> {
     ) where
         F: Future<Output = Result<(), String>> + Send + 'static,
     {
-        tokio::spawn(crate::stored_size::serve_stored_size(self.handle.context.clone()));
-        serve_admin(
+        let stored_size = crate::stored_size::serve_stored_size(self.handle.context.clone());
+        let admin = serve_admin(
             &self.handle.context,
             Box::new(move || check_initialization().boxed()),
             is_run_by_member,
-        )
-        .await;
+        );
+        tokio::join!(stored_size, admin);
     }
 
     /// Until the future is dropped, makes `check` part of the test by which a leader hands over and a
@@ -169,8 +169,9 @@ impl Handle {
     async fn propose(&self, command: Bytes) -> Result<Output, NotLeader> {
         let length = command.len();
         assert!(length <= MAX_COMMAND_BYTES, "command length {length} exceeds {MAX_COMMAND_BYTES}");
-        self.run_as_leader(|raft| async { raft.client_write(Command(command)).await.ok()?.data })
-            .await
+        let proposal = self
+            .run_as_leader(|raft| async { raft.client_write(Command(command)).await.ok()?.data });
+        self.context.peers.lazy_follower.watch_proposal(length, proposal).await
     }
 
     async fn confirm_leadership(&self) -> Result<(), NotLeader> {

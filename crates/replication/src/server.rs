@@ -7,6 +7,7 @@ use buttonwood_transport::{Incoming, Receiver, Sender, Service, serve_rpc};
 use futures::StreamExt;
 use openraft::raft::TransferLeaderRequest;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::context::ReplicaContext;
 use crate::failover::{drop_lease_if_leader_campaigns, replace_leader_if_stopped};
@@ -89,10 +90,16 @@ async fn serve_appends(
 async fn handle_append(
     context: &ReplicaContext,
     peer: &NodeRecord,
-    request: AppendRequest,
+    mut request: AppendRequest,
 ) -> Result<Response, Refusal> {
     check_append(&request, get_peer_index(peer))?;
-    let result = context.get_raft()?.append_entries(request.into()).await;
+    let (raft, entry_bytes) = (context.get_raft()?, request.get_size_bytes());
+    request.committed_id = context.commit_batcher.lock().filter_commit(
+        request.committed_id,
+        entry_bytes,
+        Instant::now(),
+    );
+    let result = raft.append_entries(request.into()).await;
     Ok(Response::Append(result.map_err(Refusal::from_error)?.into()))
 }
 
@@ -158,6 +165,9 @@ async fn handle_vote(
     check_vote(request.vote, get_peer_index(peer), false)?;
     if is_pre_vote {
         drop_lease_if_leader_campaigns(context, raft, request.vote).await;
+        if request.last_log_id < context.peers.log.get_last_id() {
+            context.shorter_log_campaigned.notify_waiters();
+        }
     }
     let is_blocked = is_pre_vote && context.peers.pre_vote_block.is_active();
     if is_blocked || !context.lock_gate().may_grant_vote(request.vote.term, request.last_log_id) {

@@ -28,6 +28,16 @@ pub struct ReplicationSettings {
     /// The most log that is kept behind the flushed state for a follower that is absent. For
     /// one that is receiving a snapshot, it is 16 times this.
     pub retained_log_bytes: u64,
+    /// A follower applies committed entries at most this often, unless they are large. 0 applies each at once.
+    pub follower_apply_interval_ms: u16,
+    /// The leader sends small entries to the slower follower at most this often, unless a commit is
+    /// late. 0 sends each to both at once. See `journal/replication-cost.md`.
+    pub lazy_follower_interval_ms: u16,
+    /// Writes the log through io_uring instead of a thread, where the kernel allows it. That saves two
+    /// thread wake-ups a sync. It is off because a file system can block the submission, and with it
+    /// the replica's heartbeats, while its disk stalls. Turn it on where CPU is scarcer than such stalls.
+    /// See `journal/replication-cost.md`.
+    pub use_io_uring: bool,
     /// The rate at which all replicas with one host address together verify their stored data. A
     /// replica exceeds its share to verify its archive once a week.
     pub scan_bytes_per_second: u64,
@@ -44,6 +54,9 @@ impl Default for ReplicationSettings {
             flush_interval_bytes: 2 << 20,
             min_flush_interval_ms: 10_000,
             retained_log_bytes: 64 << 20,
+            follower_apply_interval_ms: 500,
+            lazy_follower_interval_ms: 150,
+            use_io_uring: false,
             scan_bytes_per_second: 8 << 20,
             preferred_leader: None,
         }

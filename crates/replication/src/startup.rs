@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_runtime::Backoff;
 use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -96,14 +97,13 @@ async fn pass_gate(context: &ReplicaContext) -> u64 {
     if let Some(term_floor) = context.lock_gate().get_term_floor() {
         return term_floor;
     }
-    let mut interval = MIN_PROBE_INTERVAL;
+    let mut backoff = Backoff::new(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
     loop {
         probe_missing_peers(context).await;
         if let Some(term_floor) = context.lock_gate().get_term_floor() {
             return term_floor;
         }
-        sleep(interval).await;
-        interval = (interval * 2).min(MAX_PROBE_INTERVAL);
+        sleep(backoff.take_delay()).await;
     }
 }
 

@@ -15,12 +15,6 @@ pub trait StateMachine: Send + Sized + 'static {
     /// Applies the next committed command. It must be deterministic.
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output;
 
-    /// Returns the size that the time to apply `command` follows: for a compressed command, its
-    /// uncompressed size.
-    fn measure_command(command: &[u8]) -> usize {
-        command.len()
-    }
-
     /// Writes to `store` the state that the machine has kept only in memory.
     fn prepare_flush(&mut self, store: &mut Store);
 }
@@ -40,7 +34,6 @@ pub(crate) trait SharedState: Send + Sync {
 
 pub(crate) trait LockedState: Send {
     fn get_store(&mut self) -> &mut Store;
-    fn measure_command(&self, command: &[u8]) -> usize;
     fn apply_command(&mut self, command: &[u8]) -> Output;
     fn prepare_flush(&mut self);
     /// Replaces the store, and the machine with one that is loaded from it.
@@ -74,10 +67,6 @@ impl<M: StateMachine> SharedState for TypedState<M> {
 impl<M: StateMachine> LockedState for TypedGuard<M> {
     fn get_store(&mut self) -> &mut Store {
         &mut self.state.store
-    }
-
-    fn measure_command(&self, command: &[u8]) -> usize {
-        M::measure_command(command)
     }
 
     fn apply_command(&mut self, command: &[u8]) -> Output {

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::num::NonZeroU64;
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -29,11 +30,22 @@ pub trait File: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `bytes`, extending the file if necessary.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    fn get_length(&self) -> io::Result<u64>;
+    fn get_status(&self) -> io::Result<FileStatus>;
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.get_status()?.length)
+    }
     /// Truncates the file, or extends it with zeros without allocating blocks.
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable (`fdatasync`).
     fn sync(&self) -> io::Result<()>;
+    /// Returns the operating system's descriptor, if this is one of its files.
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+    /// Waits for the writes that a process which has ended left in a `WriteRing`.
+    fn wait_for_orphaned_writes(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// Hints that the synced bytes below `end_offset` need not stay in the page cache.
     fn evict_from_cache(&self, _end_offset: NonZeroU64) -> io::Result<()> {
         Ok(())

@@ -22,6 +22,8 @@ mod shared_fetch;
 pub mod simulation;
 mod supervisor_memory;
 mod throttle;
+#[cfg_attr(not(target_os = "linux"), path = "unsupported_write_ring.rs")]
+mod write_ring;
 
 pub use backoff::{Backoff, add_jitter};
 pub use fair_queue::{FairQueue, FairQueueLimits};
@@ -35,3 +37,4 @@ pub use rate_limiter::RateLimiter;
 pub use shared_fetch::SharedFetch;
 pub use supervisor_memory::SupervisorMemory;
 pub use throttle::Throttle;
+pub use write_ring::WriteRing;

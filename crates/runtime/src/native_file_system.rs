@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -50,8 +51,8 @@ impl File for NativeFile {
         })
     }
 
-    fn get_length(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+    fn get_status(&self) -> io::Result<FileStatus> {
+        self.file.metadata().map(convert_metadata)
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
@@ -62,10 +63,24 @@ impl File for NativeFile {
         self.file.sync_data()
     }
 
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.file.as_fd())
+    }
+
+    fn wait_for_orphaned_writes(&self) -> io::Result<()> {
+        self.file.lock()?;
+        self.file.unlock()
+    }
+
     #[cfg(target_os = "linux")]
     fn evict_from_cache(&self, end_offset: std::num::NonZeroU64) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, Some(end_offset), rustix::fs::Advice::DontNeed)?)
     }
+}
+
+fn convert_metadata(metadata: fs::Metadata) -> FileStatus {
+    let id = (metadata.dev(), metadata.ino());
+    FileStatus { id, length: metadata.len(), modified_at: metadata.modified().ok() }
 }
 
 fn build_open_options() -> fs::OpenOptions {
@@ -114,9 +129,7 @@ impl FileSystem for NativeFileSystem {
     }
 
     fn get_status(&self, path: &Path) -> io::Result<FileStatus> {
-        let metadata = fs::metadata(path)?;
-        let id = (metadata.dev(), metadata.ino());
-        Ok(FileStatus { id, length: metadata.len(), modified_at: metadata.modified().ok() })
+        fs::metadata(path).map(convert_metadata)
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {

@@ -6,7 +6,7 @@ use buttonwood_protocol::{
     SignedOperation, VersionedPolicy, encode,
 };
 use bytes::Bytes;
-use lz4_flex::block::{compress_prepend_size, decompress_size_prepended, uncompressed_size};
+use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
 
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
@@ -33,10 +33,6 @@ impl Command {
 
     pub fn decompress(compressed: &[u8]) -> Self {
         decode_value(&decompress_size_prepended(compressed).expect(IS_COMPRESSED))
-    }
-
-    pub fn read_uncompressed_size(compressed: &[u8]) -> usize {
-        uncompressed_size(compressed).expect(IS_COMPRESSED).0
     }
 }
 

@@ -308,10 +308,6 @@ impl StateMachine for ChainMachine {
         }
     }
 
-    fn measure_command(command: &[u8]) -> usize {
-        Command::read_uncompressed_size(command)
-    }
-
     fn prepare_flush(&mut self, store: &mut Store) {
         for map in self.state.get_maps() {
             map.store_changes(MAX_LOADED_MAP_NODES, |hash, node| match node {

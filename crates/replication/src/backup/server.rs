@@ -8,6 +8,7 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{sleep, timeout};
 
 use super::{BackupChunk, BackupService, CHUNK_BYTES, CHUNK_TIMEOUT, Content};
+use crate::Role;
 use crate::context::ReplicaContext;
 use crate::snapshot_transfer::export_chunk;
 use crate::types::get_next_index;
@@ -82,6 +83,11 @@ async fn send_backup(
     sender: &ChunkSender,
     receiver: &mut Receiver<u64>,
 ) -> Result<(), String> {
+    if matches!(*context.role.borrow(), Role::Follower { .. }) {
+        // The leader's next message releases the commits that a follower holds back.
+        context.suspend_apply_batching();
+        sleep(context.settings.get_heartbeat_interval()).await;
+    }
     let flushed = context.flushed.borrow().clone();
     let next_index = get_next_index(flushed.id);
     let mut session = Session { context, sender, receiver, next_index, min_last_index: 0 };

@@ -21,7 +21,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_runtime::Host;
+use buttonwood_runtime::{Host, WriteRing};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -57,6 +57,8 @@ struct State {
     /// Of the last record that was written.
     last_location: Option<Location>,
     has_writer: bool,
+    /// The writer takes it for each write.
+    write_ring: Option<WriteRing>,
     watermark: Option<Arc<Watermark>>,
     /// `None` unless a batch is being written.
     sync_started_at: Option<Instant>,
@@ -111,6 +113,7 @@ impl Log {
             batch: Batch::default(),
             last_location: None,
             has_writer: true,
+            write_ring: None,
             watermark: None,
             sync_started_at: None,
             last_sync_duration: Duration::ZERO,
@@ -139,6 +142,16 @@ impl Log {
             batch.callbacks.insert(0, Box::new(move || watermark.record_sync(report)));
         }
         batch
+    }
+
+    /// From now on, writes small batches through io_uring if the system allows that.
+    pub fn enable_write_ring(&self) {
+        if self.0.host.get_file_system().is_native() {
+            let ring = WriteRing::create().inspect_err(
+                |error| tracing::warn!(%error, "io_uring is unavailable; a thread writes the log"),
+            );
+            self.lock_state().write_ring = ring.ok();
+        }
     }
 
     /// From now on, records in `watermark` what each sync has made durable.

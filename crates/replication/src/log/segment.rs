@@ -1,11 +1,11 @@
-//! One segment file: its allocation, direct reads and synced appends. Everything here blocks.
+//! One segment file: its allocation, direct reads and synced appends. All but a write through the ring blocks.
 
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use buttonwood_runtime::{DIRECT_IO_ALIGNMENT_BYTES, File, FileStatus, FileSystem};
+use buttonwood_runtime::{DIRECT_IO_ALIGNMENT_BYTES, File, FileStatus, FileSystem, WriteRing};
 
 use super::record::{Record, decode_record, encode_record};
 
@@ -50,6 +50,7 @@ impl Segment {
         let path = get_segment_path(directory, sequence);
         let file = file_system.open_direct(&path)?;
         // The previous process may have ended between a write and its sync.
+        file.wait_for_orphaned_writes()?;
         file.sync()?;
         let status = file_system.get_status(&path)?;
         Ok(Self {
@@ -165,11 +166,40 @@ impl Appender {
         file_system: &dyn FileSystem,
         records: &[Record],
     ) -> io::Result<Vec<Location>> {
-        if self.segment.check_path(file_system)? != self.status {
+        if !self.is_file_unchanged() {
             // Another program has changed the file. An older copy lacks the last record, and the
             // scan repairs damage to earlier ones.
             self.segment.read_records(self.last_record_offset..self.length)?;
         }
+        let (offset, buffer, locations) = self.encode_records(records);
+        self.segment.file.write_at(offset, &buffer)?;
+        self.segment.file.sync()?;
+        self.status = self.segment.check_path(file_system)?;
+        Ok(locations)
+    }
+
+    /// Returns whether the file's length and modification time are as the last append left them.
+    pub fn is_file_unchanged(&self) -> bool {
+        self.segment.file.get_status().is_ok_and(|status| status == self.status)
+    }
+
+    /// [`Self::append_records`] for an unchanged file, without a blocking thread. The open file keeps
+    /// its path's entries in memory, so checking the path does not wait for the disk.
+    pub async fn append_through_ring(
+        &mut self,
+        ring: WriteRing,
+        file_system: &dyn FileSystem,
+        records: &[Record],
+    ) -> io::Result<(WriteRing, Vec<Location>)> {
+        let (offset, buffer, locations) = self.encode_records(records);
+        let descriptor = self.segment.file.get_descriptor().ok_or(io::ErrorKind::Unsupported)?;
+        let ring = ring.write_durably(descriptor, offset, &buffer).await?;
+        self.status = self.segment.check_path(file_system)?;
+        Ok((ring, locations))
+    }
+
+    /// Advances past `records`. Returns the offset and the whole blocks to write, and the locations.
+    fn encode_records(&mut self, records: &[Record]) -> (u64, Vec<u8>, Vec<Location>) {
         let mut buffer = std::mem::take(&mut self.partial_block);
         let buffer_offset = self.length - buffer.len() as u64;
         let mut locations = Vec::with_capacity(records.len());
@@ -181,9 +211,6 @@ impl Appender {
         }
         self.partial_block = buffer[buffer.len() - (self.length % BLOCK_BYTES) as usize..].to_vec();
         buffer.resize(buffer.len().next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES), 0);
-        self.segment.file.write_at(buffer_offset, &buffer)?;
-        self.segment.file.sync()?;
-        self.status = self.segment.check_path(file_system)?;
-        Ok(locations)
+        (buffer_offset, buffer, locations)
     }
 }

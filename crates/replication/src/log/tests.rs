@@ -90,6 +90,26 @@ fn an_append_fails_after_an_old_copy_has_overwritten_the_segment_but_not_after_a
     assert!(append().is_err());
 }
 
+/// Where the kernel refuses io_uring, this tests the fallback.
+#[tokio::test]
+async fn entries_written_through_the_ring_and_the_thread_in_turn_are_recovered() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_log = async || Log::open(Host::real(), directory.path().into(), None).await.unwrap();
+    let (log, writer) = open_log().await;
+    let mut writer = JoinSet::from_iter([writer]);
+    log.enable_write_ring();
+    let entries = Vec::from_iter(
+        (0..12).map(|index| build_entry(1, index, [10, 5000, 300_000][index as usize % 3])),
+    );
+    for entry in entries.clone() {
+        log.append_entries([entry], || {});
+        log.wait_until_synced().await.unwrap();
+    }
+    writer.shutdown().await;
+    drop(log);
+    assert!(open_log().await.0.read_entries(0..u64::MAX, usize::MAX).await == entries);
+}
+
 #[tokio::test]
 async fn a_torn_tail_is_dropped_and_never_returns() {
     for seed in 0..40 {

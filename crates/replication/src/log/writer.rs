@@ -20,6 +20,8 @@ const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 const SEGMENT_LIFETIME: Duration = Duration::from_secs(10);
 /// From this average batch size on, writing zeros costs the disk more than the metadata that it saves.
 const MIN_SPARSE_BATCH_BYTES: u64 = 16 << 10;
+/// A larger batch is encoded and written on a blocking thread even with a write ring.
+const MAX_RING_BATCH_BYTES: u64 = 256 << 10;
 /// Purged segments wait to be recycled up to this total. The rest are deleted.
 const MAX_SPARE_BYTES: u64 = 4 << 20;
 
@@ -116,10 +118,24 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
                 batch.records.insert(0, Record::HardState(Box::new(log.get_hard_state())));
             }
             let (records, file_system) = (batch.records, pool.host.get_file_system().clone());
-            let write =
-                move || (appender.append_records(&*file_system, &records), records, appender);
-            let (result, records, returned) =
-                measure_sync(log, pool.host.run_blocking(write)).await;
+            let ring = log.lock_state().write_ring.take_if(|_| {
+                batch.size_bytes <= MAX_RING_BATCH_BYTES && appender.is_file_unchanged()
+            });
+            let write = async {
+                let Some(ring) = ring else {
+                    let write = move || {
+                        (appender.append_records(&*file_system, &records), records, appender)
+                    };
+                    return pool.host.run_blocking(write).await;
+                };
+                let result = appender.append_through_ring(ring, &*file_system, &records).await;
+                let result = result.map(|(ring, locations)| {
+                    log.lock_state().write_ring = Some(ring);
+                    locations
+                });
+                (result, records, appender)
+            };
+            let (result, records, returned) = measure_sync(log, write).await;
             appender = returned;
             let locations = result.unwrap_or_else(|error| report_failure(&pool, error));
             let mut state = log.lock_state();

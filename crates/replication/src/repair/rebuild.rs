@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_runtime::Backoff;
 use buttonwood_storage::{ArchivePrefix, ImportedSnapshot, StoreSnapshot};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -63,7 +64,7 @@ async fn copy_from_any_peer(
     min_next_index: u64,
     mut base: ArchivePrefix,
 ) -> ImportedSnapshot {
-    let mut interval = RETRY_INTERVAL;
+    let mut backoff = Backoff::new(RETRY_INTERVAL, MAX_COPY_INTERVAL);
     loop {
         for peer in list_peers(context.peers.own_index) {
             let error = match copy_state(context, peer, min_next_index, base.clone()).await {
@@ -76,8 +77,7 @@ async fn copy_from_any_peer(
                 base = base.truncate(0);
             }
         }
-        sleep(interval).await;
-        interval = MAX_COPY_INTERVAL.min(2 * interval);
+        sleep(backoff.take_delay()).await;
     }
 }
 

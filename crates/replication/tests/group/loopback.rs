@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use buttonwood_protocol::NodeId;
-use buttonwood_replication::{Replica, Role, initialize_group};
+use buttonwood_replication::{Replica, ReplicationSettings, Role, initialize_group};
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, StorageError};
 use buttonwood_transport::Endpoint;
 use buttonwood_transport::testing::{TestNetwork, list_replicas};
@@ -25,7 +25,9 @@ async fn start_replica(endpoint: &Endpoint, path: &Path) -> Replica<History> {
             result => break result.unwrap(),
         }
     };
-    Replica::start(endpoint, directory, build_small_settings(), load_history).await.unwrap()
+    let settings =
+        ReplicationSettings { use_io_uring: path.ends_with("1"), ..build_small_settings() };
+    Replica::start(endpoint, directory, settings, load_history).await.unwrap()
 }
 
 /// Commits command `id`, and returns the leader's history. A retry may repeat the command.

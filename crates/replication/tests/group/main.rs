@@ -1,5 +1,6 @@
 //! A group of three replicas, under the simulation and on real sockets and files.
 
+mod batching;
 mod cluster;
 mod history;
 mod leader_placement;

@@ -246,10 +246,7 @@ impl FileSystem for SimulatedDisk {
     }
 
     fn get_status(&self, path: &Path) -> io::Result<FileStatus> {
-        let mut state = self.0.lock();
-        let inode = state.resolve_path(path)?;
-        let length = state.get_file(inode)?.get_visible().len() as u64;
-        Ok(FileStatus { id: (0, inode as u64), length, modified_at: None })
+        self.open(path)?.get_status()
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
@@ -329,8 +326,9 @@ impl File for SimulatedFile {
         self.disk.0.lock().change_file(self.inode, offset + bytes.len(), change)
     }
 
-    fn get_length(&self) -> io::Result<u64> {
-        Ok(self.disk.0.lock().get_file(self.inode)?.get_visible().len() as u64)
+    fn get_status(&self) -> io::Result<FileStatus> {
+        let length = self.disk.0.lock().get_file(self.inode)?.get_visible().len() as u64;
+        Ok(FileStatus { id: (0, self.inode as u64), length, modified_at: None })
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

@@ -1,0 +1,97 @@
+//! [`LazyFollower`]: a commit needs one follower, so the leader sends the other its entries in batches.
+//!
+//! The follower that acknowledges a new entry first is the eager one. When a commit is late, the
+//! lazy one gets its entries at once, and so becomes the eager one if the other has failed.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::types::LogId;
+
+/// A commit is late after twice the average time, within these limits.
+const MIN_COMMIT_TIMEOUT: Duration = Duration::from_millis(3);
+const MAX_COMMIT_TIMEOUT: Duration = Duration::from_millis(25);
+/// The weight of a new sample in the average is the inverse of this.
+const AVERAGE_SAMPLE_COUNT: u32 = 8;
+/// From this size on, an entry's bytes cost more than its message and sync, so batching gains little.
+const MIN_EAGER_COMMAND_BYTES: usize = 24 << 10;
+
+pub(crate) struct LazyFollower {
+    /// Zero makes both followers eager.
+    interval: Duration,
+    state: Mutex<State>,
+    released: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    eager_follower: Option<u8>,
+    highest_accepted_id: Option<LogId>,
+    suspended_until: Option<Instant>,
+    average_commit_time: Duration,
+}
+
+impl LazyFollower {
+    pub fn new(interval: Duration) -> Self {
+        Self { interval, state: Mutex::default(), released: Notify::new() }
+    }
+
+    /// Waits until `follower`, which was sent the whole log at `sent_at`, may be sent more.
+    pub async fn wait_for_next_batch(&self, follower: u8, sent_at: Instant) {
+        let (released, now) = (self.released.notified(), Instant::now());
+        let is_lazy = {
+            let state = self.state.lock();
+            state.eager_follower.is_some_and(|eager| eager != follower)
+                && state.suspended_until.is_none_or(|time| time <= now)
+        };
+        if is_lazy && now < sent_at + self.interval {
+            _ = timeout_at(sent_at + self.interval, released).await;
+        }
+    }
+
+    pub fn record_acceptance(&self, follower: u8, accepted_id: Option<LogId>) {
+        let mut state = self.state.lock();
+        if accepted_id > state.highest_accepted_id {
+            state.highest_accepted_id = accepted_id;
+            if state.eager_follower.replace(follower) != Some(follower) {
+                self.released.notify_waiters();
+            }
+        }
+    }
+
+    /// Makes both followers eager for one interval.
+    pub fn suspend_batching(&self) {
+        self.state.lock().suspended_until = Some(Instant::now() + self.interval);
+        self.released.notify_waiters();
+    }
+
+    /// Runs the `proposal` of a command, and suspends batching if that is large or its commit late.
+    pub async fn watch_proposal<T>(
+        &self,
+        command_bytes: usize,
+        proposal: impl Future<Output = T>,
+    ) -> T {
+        if self.interval.is_zero() || command_bytes >= MIN_EAGER_COMMAND_BYTES {
+            self.suspend_batching();
+            return proposal.await;
+        }
+        let (started_at, mut proposal) = (Instant::now(), pin!(proposal));
+        let limit = (2 * self.state.lock().average_commit_time)
+            .clamp(MIN_COMMIT_TIMEOUT, MAX_COMMIT_TIMEOUT);
+        let output = match timeout(limit, &mut proposal).await {
+            Ok(output) => output,
+            Err(_) => {
+                self.suspend_batching();
+                proposal.await
+            }
+        };
+        let average = &mut self.state.lock().average_commit_time;
+        let sample = started_at.elapsed().min(MAX_COMMIT_TIMEOUT);
+        *average = (*average * (AVERAGE_SAMPLE_COUNT - 1) + sample) / AVERAGE_SAMPLE_COUNT;
+        output
+    }
+}

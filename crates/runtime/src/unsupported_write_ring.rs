@@ -1,0 +1,16 @@
+//! `WriteRing` on a system without io_uring, where none can be created.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+
+pub enum WriteRing {}
+
+impl WriteRing {
+    pub fn create() -> io::Result<Self> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub async fn write_durably(self, _: BorrowedFd<'_>, _: u64, _: &[u8]) -> io::Result<Self> {
+        match self {}
+    }
+}

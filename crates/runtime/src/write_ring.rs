@@ -1,0 +1,74 @@
+//! [`WriteRing`]: durable writes through io_uring, which wake no other thread of the process.
+
+use std::io;
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsRawFd, BorrowedFd};
+
+use io_uring::{IoUring, opcode, types};
+use rustix::fs::{FlockOperation, flock};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use crate::DIRECT_IO_ALIGNMENT_BYTES;
+
+pub struct WriteRing(Box<AsyncFd<IoUring>>);
+
+impl WriteRing {
+    /// Fails where the kernel refuses io_uring. It needs a runtime with an IO driver.
+    pub fn create() -> io::Result<Self> {
+        let ring = IoUring::new(1)?;
+        // SAFETY: `ring` owns its descriptor, and nothing replaces `ring`.
+        #[allow(unsafe_code)]
+        let registered = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) };
+        Ok(Self(Box::new(registered?)))
+    }
+
+    /// Writes `bytes` at `offset` and makes them durable (`RWF_DSYNC`). The ring is returned only
+    /// after a success, so that no write is in flight when the next one starts.
+    pub async fn write_durably(
+        mut self,
+        file: BorrowedFd<'_>,
+        offset: u64,
+        bytes: &[u8],
+    ) -> io::Result<Self> {
+        // A write can outlive a killed process, and keeps this lock meanwhile. See
+        // `File::wait_for_orphaned_writes`.
+        flock(file, FlockOperation::NonBlockingLockShared)?;
+        let mut buffer = ManuallyDrop::new(vec![0; bytes.len() + DIRECT_IO_ALIGNMENT_BYTES]);
+        let start = buffer.as_ptr().align_offset(DIRECT_IO_ALIGNMENT_BYTES);
+        let aligned = &mut buffer[start..start + bytes.len()];
+        aligned.copy_from_slice(bytes);
+        let mut written_bytes = 0;
+        while written_bytes < aligned.len() {
+            let remaining = &aligned[written_bytes..];
+            let length = u32::try_from(remaining.len()).map_err(io::Error::other)?;
+            let entry = opcode::Write::new(types::Fd(file.as_raw_fd()), remaining.as_ptr(), length)
+                .offset(offset + written_bytes as u64)
+                .rw_flags(libc::RWF_DSYNC)
+                .build();
+            // SAFETY: `buffer` is freed only after the last completion. An error or a cancellation
+            // leaks it. The kernel takes its own reference to `file` during `submit`.
+            #[allow(unsafe_code)]
+            unsafe { self.0.get_mut().submission().push(&entry) }.map_err(io::Error::other)?;
+            self.0.get_mut().submit()?;
+            written_bytes += self.wait_for_completion().await?;
+        }
+        drop(ManuallyDrop::into_inner(buffer));
+        Ok(self)
+    }
+
+    /// Returns the number of bytes written.
+    async fn wait_for_completion(&mut self) -> io::Result<usize> {
+        loop {
+            let result = self.0.get_mut().completion().next().map(|entry| entry.result());
+            match result {
+                Some(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Some(result) => {
+                    return usize::try_from(result)
+                        .map_err(|_| io::Error::from_raw_os_error(-result));
+                }
+                None => self.0.readable().await?.clear_ready(),
+            }
+        }
+    }
+}
