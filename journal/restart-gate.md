@@ -156,6 +156,10 @@ In every state of these, a replica that has caught up and synced its log also ne
 | Recorded before catching up | A wiped replica passes the gate, crashes, and so loses its log floor |
 | Not erased at the gate | The replica acknowledges while it catches up, and a disk from before that then matches the old watermark |
 
+A review by a model that did not write this found a gap between the model and the code. A resumed replica kept its old watermark, but
+began to record only once Raft ran, so on a multi-threaded aggregator an acknowledgement could come first. It now records from its start.
+The review also asked whether recovery syncs a tail that a crash left in the page cache. It does, and a test now shows that.
+
 A snapshot of a virtual machine that includes its memory restores the supervisor too. It also restores the running replica,
 which no gate can notice, so it was already outside the fault model.
 

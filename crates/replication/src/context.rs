@@ -111,10 +111,15 @@ impl ReplicaContext {
         records.chain([peers.own_record.clone()]).for_each(|record| peers.register_record(record));
 
         let mut gate = Gate::new(index, host.get_random_u64());
-        if let Some(watermark) = &peers.watermark
-            && !watermark.read_report().is_some_and(|report| gate.resume(report, recovered))
-        {
-            watermark.erase_report();
+        if let Some(watermark) = &peers.watermark {
+            if watermark.read_report().is_some_and(|report| gate.resume(report, recovered)) {
+                // It stays valid, so it must cover this process's first reply already. Recovery has
+                // synced what it found.
+                watermark.record_sync(recovered);
+                peers.log.record_watermarks(Some(watermark.clone()));
+            } else {
+                watermark.erase_report();
+            }
         }
         let flushed = watch::Sender::new(flushed);
         let applier = Applier::new(

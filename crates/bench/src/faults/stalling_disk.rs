@@ -53,7 +53,7 @@ impl File for Stalling<dyn File> {
     delegate_methods! {
         read_at(offset: u64, buffer: &mut [u8]) -> io::Result<()>;
         write_at(offset: u64, bytes: &[u8]) -> io::Result<()>;
-        get_status() -> io::Result<u64>;
+        get_status() -> io::Result<FileStatus>;
         set_length(length: u64) -> io::Result<()>;
         evict_from_cache(end_offset: NonZeroU64) -> io::Result<()>;
     }

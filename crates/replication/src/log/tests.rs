@@ -111,6 +111,19 @@ async fn entries_written_through_the_ring_and_the_thread_in_turn_are_recovered()
 }
 
 #[tokio::test]
+async fn unsynced_entries_that_a_start_recovers_survive_a_later_power_loss() {
+    let open = OpenLog::create_filled(3, 300).await;
+    // The write takes effect, but not its sync.
+    open.disk.schedule_crash(1);
+    open.append_synced(vec![build_entry(1, 3, 3000)]).await;
+    let restarted = OpenLog::open(open.disk.copy(), None).await;
+    for seed in 0..10 {
+        let open = OpenLog::open(restarted.disk.copy_after_power_loss(seed), None).await;
+        assert_eq!(open.read_all().await.len(), 4);
+    }
+}
+
+#[tokio::test]
 async fn a_torn_tail_is_dropped_and_never_returns() {
     for seed in 0..40 {
         let open = OpenLog::create_filled(3, 300).await;
