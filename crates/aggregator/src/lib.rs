@@ -15,6 +15,7 @@ mod pacer;
 mod pipeline;
 mod proposer;
 mod recovery;
+mod request_throttle;
 mod round;
 mod service;
 mod settings;

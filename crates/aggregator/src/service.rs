@@ -26,6 +26,7 @@ use crate::limiters::{HeaderLimiter, ReadLimiter};
 use crate::machine::Machine;
 use crate::proposer::Request;
 use crate::recovery::RestoreGuard;
+use crate::request_throttle::RequestThrottle;
 use crate::signer::Signer;
 use crate::state::StateView;
 use crate::submission::Submission;
@@ -111,8 +112,14 @@ impl Aggregator {
     }
 
     pub fn start_serving(self: Arc<Self>, endpoint: &Endpoint) {
-        let handle_request =
-            move |peer: Arc<NodeRecord>, request| self.clone().handle_request(peer.node, request);
+        let throttle = Arc::new(RequestThrottle::default());
+        let handle_request = move |peer: Arc<NodeRecord>, request| {
+            let (aggregator, throttle) = (self.clone(), throttle.clone());
+            async move {
+                throttle.charge_request(peer.node, &request).await;
+                aggregator.handle_request(peer.node, request).await
+            }
+        };
         tokio::spawn(serve_rpc::<AggregatorService>(endpoint, handle_request));
     }
 

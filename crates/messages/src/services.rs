@@ -45,6 +45,7 @@ impl Service for AggregatorService {
     type Request = AggregatorRequest;
     type Response = Result<AggregatorReply, AggregatorError>;
     const MAX_REQUEST_BYTES: usize = 128 << 10;
+    const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
     const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
     fn is_allowed(_: NodeId, server: NodeId) -> bool {

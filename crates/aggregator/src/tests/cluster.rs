@@ -292,3 +292,26 @@ fn checkpoint_time_advances_without_work() {
         }
     });
 }
+
+#[test]
+fn flood_of_refused_requests_is_held_to_its_byte_budget_while_another_chain_certifies() {
+    const FLOOD_BYTES: usize = 12 << 20;
+    let cluster = Cluster::start(AggregatorSettings::default());
+    cluster.run_client(async {
+        let headers = build_headers(1, 2);
+        let certify = |index| {
+            cluster.call_leader(get_chain_replica(1, 0), build_call(&headers[index..=index]))
+        };
+        certify(0).await.unwrap();
+        let client = AggregatorClient::new(&cluster.build_endpoint(get_chain_replica(0, 0)));
+        let (foreign_call, started_at) = (build_call(&build_headers(1, 64)), Instant::now());
+        let flood = async {
+            for _ in 0..FLOOD_BYTES.div_ceil(measure_encoding(&foreign_call)) {
+                client.call(foreign_call.clone()).await.unwrap_err();
+            }
+        };
+        tokio::join!(flood, certify(1)).1.unwrap();
+        // A burst of 4 MiB, and then as much each second.
+        assert!(started_at.elapsed() >= Duration::from_secs(2), "{:?}", started_at.elapsed());
+    });
+}
