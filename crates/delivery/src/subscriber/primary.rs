@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use buttonwood_protocol::{ChainId, NodeId};
+use buttonwood_runtime::Backoff;
 use buttonwood_transport::{Receiver, Sender, race_staggered};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -46,7 +47,8 @@ fn order_relayers(mut relayers: Vec<NodeId>, chain: ChainId) -> Vec<NodeId> {
 
 impl<S: ClaimSink> Subscriber<'_, S> {
     pub(super) async fn run_subscriptions(&self) {
-        let (mut delay, mut is_outage_logged) = (MIN_RECONNECT_DELAY, false);
+        let mut backoff = Backoff::new(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
+        let mut is_outage_logged = false;
         let (mut penalties, mut previous_relayer, mut connection) = (Penalties::new(), None, None);
         self.monitor.set_relayer_lost_at(Some(Instant::now()));
         loop {
@@ -82,10 +84,9 @@ impl<S: ClaimSink> Subscriber<'_, S> {
                 is_outage_logged = true;
             }
             if started_at.elapsed() >= STABLE_DURATION {
-                delay = MIN_RECONNECT_DELAY;
+                backoff.reset_delay();
             }
-            sleep(delay).await;
-            delay = MAX_RECONNECT_DELAY.min(2 * delay);
+            sleep(backoff.take_delay()).await;
         }
     }
 
