@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use buttonwood_deployment::{
-    BundleSync, Deployment, NodeCommand, Supervisor, SupervisorEvent, SupervisorOptions,
+    BundleSync, Deployment, LogQueue, NodeCommand, Supervisor, SupervisorEvent, SupervisorOptions,
     read_text_file,
 };
 use clap::{Args, Subcommand, value_parser};
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::backup::restore_host;
 use crate::failure::{Failure, FailureClass, IoContext};
-use crate::output::{Printer, print_notice};
+use crate::output::Printer;
 use crate::signals::StopSignals;
 use crate::supervisor_lock::SupervisorLock;
 
@@ -83,11 +83,11 @@ pub async fn run_command(command: HostCommand, printer: Printer) -> Result<(), F
             let run = async {
                 tokio::select! {
                     result = supervise(&mut supervisor, &status_path) => result,
-                    never = BundleSync { bundle, data_directory, stopper }.run(print_notice) => match never {},
+                    never = BundleSync { bundle, data_directory, stopper }.run(LogQueue::push_line) => match never {},
                 }
             };
             _ = signals.run_until_signal(run).await;
-            print_notice("stopping");
+            LogQueue::push_line("stopping");
             supervisor.stop_nodes().await;
             Ok(())
         }
@@ -123,10 +123,10 @@ async fn supervise(supervisor: &mut Supervisor, status_path: &Path) -> Result<()
         let result = fs::write(&temporary_path, status.to_string())
             .and_then(|()| fs::rename(&temporary_path, status_path));
         if let Err(error) = result {
-            print_notice(&format!("cannot write {}: {error}", status_path.display()));
+            LogQueue::push_line(&format!("cannot write {}: {error}", status_path.display()));
         }
         let events = supervisor.wait_for_events().await;
-        events.iter().map(SupervisorEvent::to_string).for_each(|text| print_notice(&text));
+        events.iter().map(SupervisorEvent::to_string).for_each(|text| LogQueue::push_line(&text));
     }
 }
 

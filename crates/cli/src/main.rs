@@ -35,7 +35,7 @@ mod wallet;
 
 use std::process::ExitCode;
 
-use buttonwood_deployment::{LoadedNode, NodeLifetime, run_node};
+use buttonwood_deployment::{LoadedNode, LogQueue, NodeLifetime, run_node};
 use buttonwood_protocol::NodeId;
 use buttonwood_runtime::Host;
 use clap::Parser;
@@ -55,6 +55,7 @@ fn main() -> ExitCode {
             (Printer { is_json }, Err(Failure::from_usage_error(error)))
         }
     };
+    LogQueue::wait_until_written();
     result.map_or_else(|failure| printer.print_failure(&failure), |()| ExitCode::SUCCESS)
 }
 

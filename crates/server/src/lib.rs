@@ -11,6 +11,8 @@ pub mod error;
 pub mod files;
 pub mod layout;
 pub mod loaded_node;
+mod log_queue;
+mod logging;
 pub mod membership_files;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod memory_release;
@@ -22,6 +24,7 @@ pub use config::NodeConfig;
 pub use error::{ConfigError, ConfigErrorCode, DeploymentError};
 pub use files::{create_key_file, read_key_file, read_text_file, remove_byte_order_mark};
 pub use loaded_node::LoadedNode;
+pub use log_queue::LogQueue;
 pub use run::{
     NodeLifetime, RunningRole, prepare_node_process, raise_open_file_limit, run_node, start_role,
 };

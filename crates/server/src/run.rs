@@ -1,10 +1,9 @@
 //! Runs one node as the whole of this process.
 
-use std::io::Write;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, panic, process, thread};
+use std::{io, process, thread};
 
 use buttonwood_aggregator::AggregatorHandle;
 use buttonwood_chain::{ChainConfig, ChainHandle};
@@ -15,18 +14,15 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use buttonwood_runtime::{Host, SupervisorMemory};
 use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use serde_json::json;
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::layer::SubscriberExt;
 
 use crate::error::IoContext;
+use crate::logging::{abort_on_panic, start_logging};
 use crate::monitoring::Monitor;
-use crate::{DeploymentError, LoadedNode, NodeConfig};
+use crate::{DeploymentError, LoadedNode, LogQueue, NodeConfig};
 
 /// Tokio's default is a worker for each core, which a machine with hundreds of nodes cannot afford.
 const MAX_WORKER_THREADS: usize = 4;
@@ -80,6 +76,7 @@ pub fn run_node(
     });
     // Dropping the tasks one by one would let the others see their channels close, and panic.
     std::mem::forget(runtime);
+    LogQueue::wait_until_written();
     result
 }
 
@@ -89,15 +86,7 @@ pub fn prepare_node_process(
     config: &NodeConfig,
     lifetime: NodeLifetime,
 ) -> Result<Runtime, DeploymentError> {
-    let print_panic = panic::take_hook();
-    // Tokio would contain a task's panic, and leave the node running with a broken invariant.
-    panic::set_hook(Box::new(move |panic| {
-        print_panic(panic);
-        // A supervisor reports the last line, which would otherwise be about the backtrace.
-        let record = json!({ "level": "ERROR", "message": panic.to_string().replace('\n', " ") });
-        _ = io::stderr().write_all(format!("{record}\n").as_bytes());
-        process::abort();
-    }));
+    abort_on_panic();
     start_logging(config);
     raise_open_file_limit();
 
@@ -127,20 +116,6 @@ pub fn raise_open_file_limit() {
     {
         tracing::warn!(%error, "cannot raise the open-file limit to {maximum:?}");
     }
-}
-
-fn start_logging(config: &NodeConfig) {
-    // openraft logs every failed request to a peer that is down.
-    let quiet =
-        || Targets::new().with_default(LevelFilter::WARN).with_target("openraft", LevelFilter::OFF);
-    let filter = config.parse_log_filter().ok().flatten().unwrap_or_else(quiet);
-    // A full disk or a closed standard error must not stop the node.
-    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
-    // JSON escapes line breaks and control characters, so a peer's text cannot forge a record.
-    let layer = layer.json().flatten_event(true).with_span_list(false);
-    let subscriber = tracing_subscriber::registry().with(layer).with(filter);
-    // This fails only if the calling program has its own subscriber, which then stays in effect.
-    tracing::subscriber::set_global_default(subscriber).ok();
 }
 
 fn bind_to_parent(runtime: &Runtime) -> io::Result<()> {

@@ -4,8 +4,8 @@ use std::io;
 use std::os::fd::AsFd;
 
 use buttonwood_deployment::{
-    DeploymentError, LoopbackPorts, NodeCommand, Operator, PortRange, Supervisor, SupervisorEvent,
-    SupervisorOptions,
+    DeploymentError, LogQueue, LoopbackPorts, NodeCommand, Operator, PortRange, Supervisor,
+    SupervisorEvent, SupervisorOptions,
 };
 use rustix::process::{getpid, setsid};
 use tokio::io::AsyncReadExt;
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::{Devnet, READY_TIMEOUT};
 use crate::failure::{Failure, FailureClass, IoContext};
-use crate::output::{Printer, print_notice};
+use crate::output::Printer;
 use crate::signals::StopSignals;
 
 /// With `is_launched`, standard input is the pipe from the launcher.
@@ -92,7 +92,7 @@ async fn wait_until_ready(
 async fn restart_dead_nodes(supervisor: &mut Supervisor) -> Result<(), Failure> {
     loop {
         for event in supervisor.wait_for_events().await {
-            print_notice(&event.to_string());
+            LogQueue::push_line(&event.to_string());
         }
     }
 }
