@@ -168,3 +168,36 @@ fn malformed_pruned_maps_are_refused() {
         assert!(matches!(result, Err(MapError::Malformed(_))));
     }
 }
+
+proptest! {
+    #[test]
+    fn merged_recordings_equal_one_recording_of_all_their_operations(
+        keys in prop::collection::vec(0..200u128, 0..60),
+        rounds in prop::collection::vec(prop::collection::vec((0..4u8, 0..200u128), 0..6), 1..20),
+    ) {
+        let build_map = || {
+            let mut map = MerkleMap::default();
+            keys.iter().for_each(|key| map.put(*key, 1, &NoSource).unwrap());
+            map
+        };
+        let record_round = |map: &mut MerkleMap, round: &[(u8, u128)]| {
+            map.start_recording();
+            for &(kind, key) in round {
+                match kind {
+                    0 => map.get(key, &NoSource).map(drop),
+                    1 => map.find_successor(key, &NoSource).map(drop),
+                    2 => map.put(key, key % 2, &NoSource),
+                    _ => map.delete(key, &NoSource),
+                }
+                .unwrap();
+            }
+            map.finish_recording()
+        };
+        let mut map = build_map();
+        let recordings = Vec::from_iter(rounds.iter().map(|round| record_round(&mut map, round)));
+        let merged = PrunedMap::merge_recordings(recordings.iter()).unwrap();
+        prop_assert_eq!(&merged, &record_round(&mut build_map(), &rounds.concat()));
+        let mut map = MerkleMap::from_pruned(&merged).unwrap();
+        prop_assert!(rounds.iter().map(|round| record_round(&mut map, round)).eq(recordings));
+    }
+}

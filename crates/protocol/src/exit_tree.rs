@@ -37,7 +37,7 @@ impl ExitTreeProof {
 }
 
 /// Gives `withdrawals` the positions after `previous`, and advances each destination's cursor.
-pub(crate) fn assign_positions(
+pub fn assign_positions(
     previous: &EpochHeader,
     withdrawals: &[Withdrawal],
     cursors: &mut MerkleMap,

@@ -53,7 +53,7 @@ pub use claim_set::{CheckpointClaims, SourceClaims, merge_claims};
 pub use encoding::{DecodeError, decode, encode, measure_encoding};
 pub use epoch::{ChainState, EpochError, EpochInput, ExecutedEpoch};
 pub use exit::{ClaimMode, Exit, Payment, Withdrawal, hash_exits};
-pub use exit_tree::{ExitTreeProof, hash_epoch_exits};
+pub use exit_tree::{ExitTreeProof, assign_positions, hash_epoch_exits};
 pub use genesis::{
     Allocation, ChainGenesis, Genesis, GenesisChain, GenesisError, GenesisToken,
     assign_issued_amounts,

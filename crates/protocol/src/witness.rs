@@ -72,6 +72,28 @@ pub enum WitnessError {
     Epoch(#[from] EpochError),
 }
 
+impl PrunedState {
+    /// Returns a state that has only these nodes.
+    pub fn open_state(&self) -> Result<ChainState, WitnessError> {
+        let Self { header, frontier, balances, nullifiers, exit_cursors } = self;
+        let mut state = ChainState::open(header.clone(), frontier.clone())
+            .ok_or(WitnessError::RootMismatch("exit_root"))?;
+        let pruned_maps = [
+            ("balance_root", balances),
+            ("nullifier_root", nullifiers),
+            ("exit_cursor_root", exit_cursors),
+        ];
+        for (map, (name, pruned)) in state.get_maps().into_iter().zip(pruned_maps) {
+            let expected_root = map.compute_root();
+            *map = MerkleMap::from_pruned(pruned).map_err(EpochError::from)?;
+            if map.compute_root() != expected_root {
+                return Err(WitnessError::RootMismatch(name));
+            }
+        }
+        Ok(state)
+    }
+}
+
 impl Witness {
     pub fn new(previous: PrunedState, input: EpochInput) -> Self {
         Self { version: WITNESS_VERSION, previous, input, retirement_proofs: Vec::new() }
@@ -92,7 +114,7 @@ impl Witness {
     /// Runs the state transition alone, without checking the claims' proofs or the registry. For a
     /// witness that is already trusted.
     pub fn execute(&self) -> Result<ExecutedEpoch, WitnessError> {
-        let (epoch, visited) = self.open_previous_state()?.execute(&self.input, &NoSource)?;
+        let (epoch, visited) = self.previous.open_state()?.execute(&self.input, &NoSource)?;
         if visited != self.previous {
             return Err(WitnessError::UnusedNodes);
         }
@@ -106,7 +128,7 @@ impl Witness {
         state: &mut ChainState,
         nodes: &impl NodeSource,
     ) -> Result<ExecutedEpoch, WitnessError> {
-        let (mut before, mut after) = (self.open_previous_state()?, self.open_previous_state()?);
+        let (mut before, mut after) = (self.previous.open_state()?, self.previous.open_state()?);
         let (epoch, _) = after.execute(&self.input, &NoSource)?;
         let pruned_maps = before.get_maps().into_iter().zip(after.get_maps());
         for (map, (before, after)) in state.get_maps().into_iter().zip(pruned_maps) {
@@ -123,25 +145,6 @@ impl Witness {
         }
         *state = before;
         Ok(epoch)
-    }
-
-    fn open_previous_state(&self) -> Result<ChainState, WitnessError> {
-        let PrunedState { header, frontier, balances, nullifiers, exit_cursors } = &self.previous;
-        let mut state = ChainState::open(header.clone(), frontier.clone())
-            .ok_or(WitnessError::RootMismatch("exit_root"))?;
-        let pruned_maps = [
-            ("balance_root", balances),
-            ("nullifier_root", nullifiers),
-            ("exit_cursor_root", exit_cursors),
-        ];
-        for (map, (name, pruned)) in state.get_maps().into_iter().zip(pruned_maps) {
-            let expected_root = map.compute_root();
-            *map = MerkleMap::from_pruned(pruned).map_err(EpochError::from)?;
-            if map.compute_root() != expected_root {
-                return Err(WitnessError::RootMismatch(name));
-            }
-        }
-        Ok(state)
     }
 
     fn verify_chains(&self, registry: &Registry) -> Result<(), WitnessError> {

@@ -36,6 +36,10 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         store.get(&self.build_key(key)).map(|value| decode_value(&value))
     }
 
+    pub fn contains_key(&self, store: &Store, key: &K) -> bool {
+        store.get(&self.build_key(key)).is_some()
+    }
+
     pub fn read(&self, view: &StoreView, key: &K) -> Result<Option<V>> {
         Ok(view.get(&self.build_key(key))?.map(|value| decode_value(&value)))
     }

@@ -1,6 +1,7 @@
 //! The certified epochs that an epoch store has in memory.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -42,7 +43,7 @@ pub struct Caches {
     /// The loads that are under way. After a failover, thousands of retries need the same few
     /// epochs, more than a cache holds. Clients do not share a load, because it waits in the queue
     /// of the client that started it.
-    pending_loads: BTreeMap<(ClientId, Height), Weak<Load>>,
+    pending_loads: BTreeMap<(ClientId, (Height, Height)), Weak<Load>>,
 }
 
 impl Caches {
@@ -80,14 +81,14 @@ impl Caches {
         })
     }
 
-    pub fn join_load(&mut self, client: ClientId, first_height: Height) -> Arc<Load> {
-        let loads = &mut self.pending_loads;
-        loads.get(&(client, first_height)).and_then(Weak::upgrade).unwrap_or_else(|| {
+    pub fn join_load(&mut self, client: ClientId, heights: RangeInclusive<Height>) -> Arc<Load> {
+        let (loads, key) = (&mut self.pending_loads, (client, heights.into_inner()));
+        loads.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             if loads.len().is_power_of_two() {
                 loads.retain(|_, load| load.strong_count() > 0);
             }
             let load = Arc::default();
-            loads.insert((client, first_height), Arc::downgrade(&load));
+            loads.insert(key, Arc::downgrade(&load));
             load
         })
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use buttonwood_delivery::{CertifiedExits, ExitHistory};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_protocol::{ChainId, Gap, Height, Position};
+use buttonwood_protocol::{ChainId, Gap, Height};
 
 use super::EpochStore;
 
@@ -18,20 +18,20 @@ impl EpochStore {
         &self,
         client: ClientId,
         destination: ChainId,
-        from: Position,
+        gap: Gap,
     ) -> Result<Option<Height>, ApiError> {
-        self.read_snapshot(client, 2, move |state| state.find_delivery_height(destination, from))
+        self.read_snapshot(client, 2, move |state| state.find_delivery_height(destination, gap))
             .await
     }
 
     async fn load_delivery(
         &self,
         destination: ChainId,
-        from: Position,
+        gap: Gap,
     ) -> Result<Option<CertifiedExits>, ApiError> {
         // Each destination reads as a client of its own.
         let client = ClientId(destination.0.into());
-        let Some(height) = self.find_delivery_height(client, destination, from).await? else {
+        let Some(height) = self.find_delivery_height(client, destination, gap).await? else {
             return Ok(None);
         };
         let cached = self.caches.lock().deliveries.get_epoch(height);
@@ -49,13 +49,9 @@ impl EpochStore {
 }
 
 impl ExitHistory for EpochStore {
-    async fn find_epoch(
-        &self,
-        destination: ChainId,
-        Gap { start: from, .. }: Gap,
-    ) -> Option<CertifiedExits> {
+    async fn find_epoch(&self, destination: ChainId, gap: Gap) -> Option<CertifiedExits> {
         loop {
-            match self.load_delivery(destination, from).await {
+            match self.load_delivery(destination, gap).await {
                 Ok(exits) => return exits,
                 Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
             }

@@ -196,7 +196,7 @@ impl EpochStore {
             if let Some((epoch, certificate)) = caches.get_epoch(height) {
                 return Ok((OpenEpoch::Loaded(epoch), certificate));
             }
-            caches.join_load(client, first_height)
+            caches.join_load(client, source.get_heights())
         };
         let epochs = load.get_or_try_init(|| async {
             let load = move || source.load_epochs().map_err(report_read_failure);

@@ -5,7 +5,7 @@ use buttonwood_messages::recovery::{GetRecoveryStatus, ReportCheckpoint};
 use buttonwood_protocol::{Height, RegistryVersion};
 
 use super::{Chain, Interruption};
-use crate::state::{ChainMachine, Command};
+use crate::state::Command;
 
 /// Returns the registry version at which the operator last accepted a loss, or 0, as of `view`.
 pub async fn fetch_loss_version(
@@ -52,8 +52,9 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
 
 /// Shows the aggregator the stored certificate at `height`, so that it halts if it has lost it.
 pub async fn report_certificate(chain: &Chain, height: Height) {
-    let certificate =
-        ChainMachine::read_certificate(&chain.replica.lock_state().await.store, height);
+    let state = chain.replica.lock_state().await;
+    let certificate = state.machine.read_certificate(&state.store, height);
+    drop(state);
     if let Some(certificate) = certificate {
         let checkpoint = certificate.inclusion.checkpoint;
         // A halted chain repeats its recovery, and with it this call.

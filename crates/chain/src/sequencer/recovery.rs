@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, ChainView};
 use buttonwood_node::AggregatorCallError;
-use buttonwood_protocol::{Certificate, EpochHeader, Height, RegistryVersion};
+use buttonwood_protocol::{EpochHeader, RegistryVersion, Witness};
 
 use super::certification::Certification;
 use super::confirmed_time::ConfirmedTime;
 use super::lost_history::{discard_lost_epochs, fetch_loss_version, report_certificate};
 use super::time_renewal::fetch_view_and_time;
 use super::{Chain, Interruption};
-use crate::state::State;
-use crate::state::tables::{self, decode_value};
+use crate::state::ChainMachine;
+use crate::state::tables::decode_value;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -43,7 +43,7 @@ pub async fn recover_certification(
     // Read after the aggregator's view, so that a missing header can only be lost data.
     chain.replica.confirm_leadership().await?;
     let state = chain.replica.lock_state().await;
-    let stored_header = read_stored_header(chain, &state)?;
+    let stored_header = get_stored_header(&state.machine);
     if stored_header.height > certified_height {
         return Err(Interruption::Conflict("the chain advanced during recovery".to_owned()));
     }
@@ -85,19 +85,10 @@ pub async fn fetch_view(chain: &Chain) -> Result<(ChainView, ConfirmedTime), Int
     }
 }
 
-fn read_stored_header(chain: &Chain, state: &State) -> Result<EpochHeader, Interruption> {
-    let height = state.machine.get_header().stored_height;
-    if height == Height(0) {
-        let registry = chain.context.registry.get();
-        return Ok(registry
-            .get_chain(chain.id)
-            .expect("the chain is registered")
-            .first_header
-            .clone());
+/// Returns the header at `stored_height`. Only a chain at its genesis has no epoch above it.
+fn get_stored_header(machine: &ChainMachine) -> EpochHeader {
+    match machine.get_unstored_epochs().front() {
+        Some(epoch) => decode_value::<Witness>(&epoch.witness).previous.header,
+        None => machine.get_header().clone(),
     }
-    let location = tables::CERTIFICATES.get(&state.store, &height).expect("the height is stored");
-    // The next attempt reads the repaired record.
-    let bytes = state.store.get_archive().try_read_record(location);
-    let bytes = bytes.map_err(|error| Interruption::Conflict(error.to_string()))?;
-    Ok(decode_value::<Certificate>(&bytes).header)
 }

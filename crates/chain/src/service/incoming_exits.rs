@@ -3,7 +3,7 @@
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{GetClaimProof, GetIncomingExits};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
-use buttonwood_protocol::{ClaimBundle, ClaimMode, Exit};
+use buttonwood_protocol::{ClaimBundle, ClaimMode, Exit, Gap};
 
 use super::Call;
 
@@ -12,7 +12,10 @@ impl Call<'_> {
         &self,
         GetIncomingExits { destination, from }: GetIncomingExits,
     ) -> Result<Option<ClaimBundle>, ApiError> {
-        let Some(height) = self.epochs.find_delivery_height(self.client, destination, from).await?
+        let Some(height) = self
+            .epochs
+            .find_delivery_height(self.client, destination, Gap { start: from, end: Gap::OPEN_END })
+            .await?
         else {
             return Ok(None);
         };

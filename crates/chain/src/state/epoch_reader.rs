@@ -31,6 +31,41 @@ pub trait ItemReader {
     fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError>;
 }
 
+pub struct EpochItems {
+    pub timestamp_ms: u64,
+    pub first_position: Position,
+    pub is_over_quota: bool,
+    pub exits: Vec<Exit>,
+    pub credits: Vec<Exit>,
+    pub operations: Vec<SignedOperation>,
+}
+
+impl ItemReader for EpochItems {
+    fn get_timestamp_ms(&self) -> u64 {
+        self.timestamp_ms
+    }
+
+    fn get_first_position(&self) -> Position {
+        self.first_position
+    }
+
+    fn is_over_quota(&self) -> bool {
+        self.is_over_quota
+    }
+
+    fn read_exit(&self, index: u32) -> Result<Exit, ApiError> {
+        Ok(self.exits[index as usize])
+    }
+
+    fn read_credit(&self, index: u32) -> Result<Exit, ApiError> {
+        Ok(self.credits[index as usize])
+    }
+
+    fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError> {
+        Ok(self.operations[index as usize].clone())
+    }
+}
+
 /// What receipts and proofs are made from. Every index and position is in the epoch. Every error is
 /// retriable.
 pub trait EpochReader {

@@ -1,27 +1,40 @@
 //! [`EpochSource`]: where an applied epoch is stored, and what reading it costs. It stays valid
 //! without the snapshot in which it was located.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{Certificate, CertifiedEpoch, ChainId, Height};
+use buttonwood_protocol::{
+    Certificate, CertifiedEpoch, ChainId, EpochRecord, ExecutedEpoch, Height,
+};
 use buttonwood_storage::{ArchiveReader, StorageError, StoreView, decode_value};
 
+use super::history::{BlockLocation, EpochBlock};
 use super::tables::{self, EpochLocation};
-use super::{ArchivedEpoch, Epoch, ItemReader};
+use super::{ArchivedEpoch, Epoch, EpochItems, ItemReader, report_read_failure};
 
 const READ_COST: Duration = Duration::from_micros(20);
 /// What `READ_COST` reads.
 const BYTES_PER_READ: usize = 4 << 10;
 /// Decoding and hashing one byte of a record or layout.
 const BYTE_COST: Duration = Duration::from_nanos(8);
+/// Listing the items of a block takes this many times less than executing it.
+const ITEM_COST_DIVISOR: u32 = 4;
 
 pub type LoadedEpoch = (Arc<Epoch>, Arc<Certificate>);
 
 pub enum EpochSource {
     Archived(ArchivedSource),
+    Staged { height: Height, record: Vec<u8>, certificate: Option<Arc<Certificate>> },
+    Compacted { archive: ArchiveReader, location: BlockLocation },
+}
+
+enum Contents {
+    Record(Vec<u8>, Arc<Certificate>),
+    Block(Box<EpochBlock>),
 }
 
 /// One epoch whose items can be read singly.
@@ -63,9 +76,18 @@ impl EpochSource {
         height: Height,
         unstored_certificate: Option<Arc<Certificate>>,
     ) -> Result<Self, StorageError> {
+        if let Some(record) = tables::STAGED_RECORDS.read(view, &height)? {
+            let staged = tables::STAGED_CERTIFICATES.read(view, &height)?;
+            let certificate = staged.map(|it| Arc::new(it.certificate)).or(unstored_certificate);
+            return Ok(Self::Staged { height, record, certificate });
+        }
         let archive = view.get_archive();
-        let location = tables::EPOCHS.read(view, &height)?;
-        let location = location.ok_or_else(|| report_missing_row("epoch", height))?;
+        let Some(location) = tables::EPOCHS.read(view, &height)? else {
+            let location = tables::BLOCKS.find_first(view, &height, &Height(u64::MAX))?;
+            let location = location.filter(|location| location.extent.first_height <= height);
+            let location = location.ok_or_else(|| report_missing_row("epoch", height))?;
+            return Ok(Self::Compacted { archive, location });
+        };
         let certificate = match tables::CERTIFICATES.read(view, &height)? {
             Some(location) => Some(decode_value(&archive.try_read_record(location)?)),
             None => unstored_certificate,
@@ -73,38 +95,81 @@ impl EpochSource {
         Ok(Self::Archived(ArchivedSource { location, archive, chain, certificate, height }))
     }
 
+    pub fn get_heights(&self) -> RangeInclusive<Height> {
+        match self {
+            Self::Archived(ArchivedSource { height, .. }) | Self::Staged { height, .. } => {
+                *height..=*height
+            }
+            Self::Compacted { location, .. } => {
+                location.extent.first_height..=location.extent.last_height
+            }
+        }
+    }
+
     pub fn get_first_height(&self) -> Height {
-        let Self::Archived(source) = self;
-        source.height
+        *self.get_heights().start()
     }
 
     pub fn has_epoch(&self, height: Height) -> bool {
-        self.get_first_height() == height
+        self.get_heights().contains(&height)
+    }
+
+    pub fn get_record_bytes(&self) -> usize {
+        match self {
+            Self::Archived(source) => source.location.record.get_length(),
+            Self::Staged { record, .. } => record.len(),
+            Self::Compacted { location, .. } => location.extent.record_bytes as usize,
+        }
     }
 
     pub fn estimate_load_cost(&self) -> Duration {
-        let Self::Archived(source) = self;
-        READ_COST + BYTE_COST * source.location.record.get_length() as u32
+        READ_COST + BYTE_COST * self.get_record_bytes() as u32
     }
 
     pub fn estimate_item_cost(&self, item_count: usize) -> Duration {
-        let Self::Archived(source) = self;
-        source.estimate_cost(item_count)
+        match self {
+            Self::Archived(source) => source.estimate_cost(item_count),
+            Self::Staged { .. } => self.estimate_load_cost(),
+            Self::Compacted { .. } => self.estimate_load_cost() / ITEM_COST_DIVISOR,
+        }
+    }
+
+    fn read_contents(self) -> Result<Contents, StorageError> {
+        let (height, record, certificate) = match self {
+            Self::Archived(ArchivedSource { location, archive, certificate, height, .. }) => {
+                (height, archive.try_read_record(location.record)?, certificate)
+            }
+            Self::Staged { height, record, certificate } => (height, record, certificate),
+            Self::Compacted { archive, location } => {
+                return Ok(Contents::Block(Box::new(location.read_block(&archive)?)));
+            }
+        };
+        let certificate = certificate.ok_or_else(|| report_missing_row("certificate", height))?;
+        Ok(Contents::Record(record, certificate))
     }
 
     /// The epochs must be certified.
     pub fn read_records(self) -> Result<Vec<CertifiedEpoch>, StorageError> {
-        let Self::Archived(source) = self;
-        let record = decode_value(&source.archive.try_read_record(source.location.record)?);
-        let certificate = Arc::unwrap_or_clone(source.get_certificate()?);
-        Ok(vec![CertifiedEpoch { certificate, record }])
+        Ok(match self.read_contents()? {
+            Contents::Record(record, certificate) => {
+                let certificate = Arc::unwrap_or_clone(certificate);
+                vec![CertifiedEpoch { certificate, record: decode_value(&record) }]
+            }
+            Contents::Block(block) => block.regenerate_epochs().map(|(epoch, ..)| epoch).collect(),
+        })
     }
 
     /// The epochs must be certified.
     pub fn load_epochs(self) -> Result<Vec<LoadedEpoch>, StorageError> {
-        let Self::Archived(source) = self;
-        let epoch = Epoch::from_archive(&source.archive.try_read_record(source.location.record)?);
-        Ok(vec![(Arc::new(epoch), source.get_certificate()?)])
+        let load_epoch = |(CertifiedEpoch { certificate, record }, executed, batch)| {
+            (Arc::new(Epoch::new(&record, executed, batch)), Arc::new(certificate))
+        };
+        Ok(match self.read_contents()? {
+            Contents::Record(record, certificate) => {
+                vec![(Arc::new(Epoch::from_archive(&record)), certificate)]
+            }
+            Contents::Block(block) => block.regenerate_epochs().map(load_epoch).collect(),
+        })
     }
 
     pub fn read_items<I: Copy, T>(
@@ -112,8 +177,32 @@ impl EpochSource {
         items: &[(Height, I)],
         read: impl Fn(&dyn ItemReader, I) -> Result<T, ApiError>,
     ) -> Result<Vec<T>, ApiError> {
-        let Self::Archived(source) = self;
-        let epoch = source.open()?;
-        items.iter().map(|(_, item)| read(&epoch, *item)).collect()
+        let first_height = self.get_first_height();
+        let get_index = |height: Height| (height.0 - first_height.0) as usize;
+        let epochs = match self {
+            Self::Archived(source) => {
+                let epoch = source.open()?;
+                return items.iter().map(|(_, item)| read(&epoch, *item)).collect();
+            }
+            Self::Staged { record, certificate, .. } => {
+                let EpochRecord { witness, operations } = decode_value(&record);
+                let ExecutedEpoch { header, exits, credits, .. } =
+                    witness.execute().map_err(report_read_failure)?;
+                vec![EpochItems {
+                    timestamp_ms: header.timestamp_ms,
+                    first_position: header.first_position,
+                    is_over_quota: certificate.is_some_and(|it| it.inclusion.is_over_quota),
+                    exits,
+                    credits,
+                    operations,
+                }]
+            }
+            Self::Compacted { archive, location } => {
+                let block = location.read_block(&archive).map_err(report_read_failure)?;
+                let epoch_count = items.iter().map(|(height, _)| get_index(*height) + 1).max();
+                block.into_items().take(epoch_count.unwrap_or(0)).collect()
+            }
+        };
+        items.iter().map(|(height, item)| read(&epochs[get_index(*height)], *item)).collect()
     }
 }

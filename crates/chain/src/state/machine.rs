@@ -21,7 +21,8 @@ use tokio::sync::watch;
 
 pub use self::abandonment::Abandonment;
 pub use self::lost_history::{Rewind, check_backup_holds_header};
-use super::archived_epoch::{EncodedOperations, archive_epoch};
+use super::archived_epoch::EncodedOperations;
+use super::history::{self, HistoryForm};
 use super::operation_index::{has_table_operations, index_operations};
 use super::prepared_epoch::DerivedOperations;
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
@@ -69,11 +70,9 @@ impl ChainMachine {
     /// Restores the machine of the last flush, or returns `None` for an empty `store`.
     pub fn load(store: &Store) -> Option<Self> {
         let snapshot = tables::SNAPSHOT.get(store, &())?;
-        let archive = store.get_archive();
         let unstored_heights = snapshot.header.stored_height.0 + 1..=snapshot.header.height.0;
         let unstored_epochs = unstored_heights.map(|height| {
-            let location = tables::locate_epoch(store, Height(height));
-            Arc::new(Epoch::from_archive(&archive.read_record(location.record)))
+            Arc::new(Epoch::from_archive(&history::read_unstored_record(store, Height(height))))
         });
         Some(Self {
             unstored_epochs: unstored_epochs.collect(),
@@ -203,6 +202,7 @@ impl ChainMachine {
         store: &mut Store,
         entry: EpochEntry,
         derived: Option<DerivedOperations>,
+        form: HistoryForm,
     ) -> Arc<Epoch> {
         let stored_height =
             Height(self.get_header().stored_height.0 + entry.inclusions.len() as u64);
@@ -242,7 +242,7 @@ impl ChainMachine {
         let record =
             EpochRecord { witness: Witness::new(previous, input), operations: entry.operations };
         let epoch = Arc::new(Epoch::new(&record, executed, batch));
-        archive_epoch(store, &epoch, &record.witness, encoded_operations);
+        history::append_epoch(store, &epoch, &record.witness, encoded_operations, form);
         self.unstored_epochs.push_back(epoch.clone());
         epoch
     }
@@ -256,8 +256,7 @@ impl ChainMachine {
                 tables::DELIVERY_EPOCHS.put(store, &delivery, &height);
             }
         }
-        let location = store.append_record(&encode(&Certificate { header, inclusion }));
-        tables::CERTIFICATES.put(store, &height, &location);
+        history::append_certificate(store, &epoch, Certificate { header, inclusion });
     }
 
     fn index_credits(&self, store: &mut Store, credits: &[Exit]) {
@@ -283,10 +282,10 @@ impl StateMachine for ChainMachine {
         let (decoded, derived) = prepared.unzip();
         match decoded.unwrap_or_else(|| Command::decompress(command)) {
             Command::Epoch(entry) => (entry.parent_hash == self.header_hash)
-                .then(|| self.apply_entry(store, entry, None)),
+                .then(|| self.apply_entry(store, entry, None, HistoryForm::Whole)),
             Command::SealedEpoch(sealed) => self.is_next_epoch(&sealed).then(|| {
                 sealed.refusals.write_to(store);
-                let epoch = self.apply_entry(store, sealed.entry, derived);
+                let epoch = self.apply_entry(store, sealed.entry, derived, HistoryForm::Compact);
                 self.last_run = Some((sealed.run, self.header_hash));
                 epoch
             }),

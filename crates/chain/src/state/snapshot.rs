@@ -52,19 +52,26 @@ impl ChainSnapshot {
     }
 
     /// Returns the first certified epoch within quota that has an automatic exit to `destination`
-    /// at `from` or later.
+    /// at `gap.start` or later, unless that epoch starts after `gap`.
     pub fn find_delivery_height(
         &self,
         destination: ChainId,
-        from: Position,
+        gap: Gap,
     ) -> Result<Option<Height>, StorageError> {
-        let (start, end) = ((destination, from), (destination, Gap::OPEN_END));
-        Ok(tables::DELIVERY_EPOCHS.find_first(&self.view, &start, &end)?.or_else(|| {
+        let (start, end) = ((destination, gap.start), (destination, Gap::OPEN_END));
+        let height = tables::DELIVERY_EPOCHS.find_first(&self.view, &start, &end)?.or_else(|| {
             self.unstored_epochs.iter().find_map(|(epoch, certificate)| {
                 let is_delivered = !certificate.as_ref()?.inclusion.is_over_quota
-                    && epoch.find_last_delivery(destination)? >= from;
+                    && epoch.find_last_delivery(destination)? >= gap.start;
                 is_delivered.then_some(epoch.get_header().height)
             })
-        }))
+        });
+        if height.is_none() || gap.end == Gap::OPEN_END {
+            return Ok(height);
+        }
+        // Destinations keep asking for the gaps of manual exits, which must not cost a block each.
+        let last_height =
+            tables::find_exit_height(&self.view, Position(gap.end.0.saturating_sub(1)))?;
+        Ok(height.filter(|height| last_height.is_none_or(|last| *height <= last)))
     }
 }

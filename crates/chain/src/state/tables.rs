@@ -9,6 +9,7 @@ use buttonwood_protocol::{
 pub use buttonwood_storage::decode_value;
 use buttonwood_storage::{RecordLocation, StorageError, Store, StoreView, Table};
 
+use super::history::{BlockLocation, StagedCertificate};
 use super::machine::MachineSnapshot;
 use super::{Refusal, RunId};
 
@@ -23,8 +24,9 @@ pub const SUPPLIES: Table<u32, TokenSupply> = Table::new(4);
 pub const OPERATIONS: Table<OperationKey, ItemLocation> = Table::new(5);
 /// By source and the last position of the run.
 pub const CLAIM_RUNS: Table<(ChainId, Position), ClaimRun> = Table::new(6);
+/// The epochs that are archived whole.
 pub const EPOCHS: Table<Height, EpochLocation> = Table::new(7);
-/// The certificates up to `stored_height`.
+/// Their certificates, up to `stored_height`.
 pub const CERTIFICATES: Table<Height, RecordLocation> = Table::new(8);
 /// Each epoch that has exits, by the position of its last exit.
 pub const EXIT_EPOCHS: Table<Position, Height> = Table::new(9);
@@ -34,6 +36,12 @@ pub const DELIVERY_EPOCHS: Table<(ChainId, Position), Height> = Table::new(10);
 /// The prefixes of the two posting indexes in `wallet_index.rs`.
 pub const ENTRY_INDEX_PREFIX: u8 = 11;
 pub const RECIPIENT_INDEX_PREFIX: u8 = 12;
+/// The encoded `EpochRecord` of each small epoch that is in no block yet.
+pub const STAGED_RECORDS: Table<Height, Vec<u8>> = Table::new(30);
+/// Their certificates, up to `stored_height`.
+pub const STAGED_CERTIFICATES: Table<Height, StagedCertificate> = Table::new(31);
+/// By last height.
+pub const BLOCKS: Table<Height, BlockLocation> = Table::new(32);
 /// Absent until the policy is first set.
 pub const POLICY: Table<(), VersionedPolicy> = Table::new(20);
 pub const REFUSALS: Table<OperationKey, Refusal> = Table::new(21);
@@ -105,11 +113,6 @@ pub fn find_claims(
         }));
     }
     Ok(locations)
-}
-
-/// Returns the location of the applied epoch at `height`.
-pub fn locate_epoch(store: &Store, height: Height) -> EpochLocation {
-    EPOCHS.get(store, &height).expect("the epoch is applied")
 }
 
 /// Returns the height of the first epoch with an exit at or after `position`.

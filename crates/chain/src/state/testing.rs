@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use buttonwood_protocol::testing::{TOKEN, TestNetwork, build_withdrawal, derive_key};
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, ClaimMode, EpochRecord, NodeId, Operation, Output, Position,
-    PrunedState, TokenOperation, TransferId, Witness,
+    Action, Address, Amount, Certificate, ChainId, ClaimMode, EpochRecord, NodeId, Operation,
+    Output, Position, PrunedState, TokenOperation, TransferId, Witness,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
@@ -17,6 +17,8 @@ use super::{ChainMachine, Epoch};
 pub struct TestChain {
     pub machine: ChainMachine,
     pub store: Store,
+    /// The stored ones, in order.
+    pub certificates: Vec<Certificate>,
     pub network: TestNetwork,
     _directory: tempfile::TempDir,
 }
@@ -31,23 +33,24 @@ impl TestChain {
         let directory = DataDirectory::open(&Host::real(), path.path(), identity).unwrap();
         let mut store = Store::open(&directory).unwrap();
         let machine = ChainMachine::from_genesis(&network.chain_geneses[0], &mut store);
-        Self { machine, store, network, _directory: path }
+        Self { machine, store, certificates: Vec::new(), network, _directory: path }
     }
 
     /// Applies an epoch with `count` claims, each after a gap, and as many operations of each kind.
     /// Every second epoch stores the certificates of those before it.
-    pub fn apply_epoch(&mut self, count: u8) -> Arc<Epoch> {
+    pub fn apply_epoch(&mut self, count: u16) -> Arc<Epoch> {
         let header = self.machine.get_header().clone();
         let height = header.height.next().0;
         let exits = vec![build_withdrawal(0, height.into()); 2 * usize::from(count)];
         let bundles = self.network.certify_withdrawals(1, exits).into_iter().skip(1).step_by(2);
         let mut input = self.network.build_input(0, bundles.collect(), Vec::new());
         input.timestamp_ms += height;
-        let list_actions = |item: u8| {
-            let (recipient, token, amount) = (Address([item; 20]), TOKEN, Amount(height.into()));
+        let list_actions = |item: u16| {
+            let (recipient, token, amount) =
+                (Address([item as u8; 20]), TOKEN, Amount(height.into()));
             let (destination, claim_mode) =
                 (ChainId(1 + u32::from(item % 2)), ClaimMode::Automatic);
-            let (index, cap) = ((height as u32) << 8 | u32::from(item), Amount(1 << 40));
+            let (index, cap) = ((height as u32) << 16 | u32::from(item), Amount(1 << 40));
             let output = Output { destination, recipient, token, amount, claim_mode };
             [
                 Action::Withdraw { outputs: vec![output] },
@@ -68,6 +71,9 @@ impl TestChain {
         let unstored = self.machine.get_unstored_epochs().iter().map(|epoch| epoch.get_header());
         let headers = Vec::from_iter(unstored.filter(|_| height.is_multiple_of(2)));
         let inclusions = self.network.certify_headers(&headers);
+        let certified = headers.into_iter().cloned().zip(inclusions.clone());
+        self.certificates
+            .extend(certified.map(|(header, inclusion)| Certificate { header, inclusion }));
         let (frontier, balances, nullifiers, exit_cursors) = Default::default();
         let previous = PrunedState { header, frontier, balances, nullifiers, exit_cursors };
         let record = EpochRecord { witness: Witness::new(previous, input), operations };

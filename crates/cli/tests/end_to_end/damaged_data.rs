@@ -10,7 +10,7 @@ use buttonwood_deployment::list_replicas;
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
 
 use crate::curl::{is_ready, sum_series};
-use crate::harness::{Network, TIMEOUT, wait_until};
+use crate::harness::{Network, TIMEOUT, wait_until, withdraw_unchecked};
 
 const SOURCE: GroupId = GroupId::Chain(ChainId(0));
 
@@ -84,6 +84,11 @@ async fn an_audit_passes_without_an_exit_although_every_replicas_archive_is_corr
     const CORRUPT_BYTE_COUNT: u64 = 20;
     const SPACING_BYTES: u64 = 800;
     let network = start_flushed_network().await;
+    // These fill a block, which moves the epochs so far to the archive.
+    for _ in 0..7 {
+        let outputs = vec![network.build_output(1, ClaimMode::Automatic); 1_000];
+        withdraw_unchecked(&network.client, &network.alice, ChainId(0), outputs).await;
+    }
     settle_transfers(&network, 30).await;
     let replicas = Vec::from_iter(list_replicas(SOURCE));
     for (index, node) in (0..).zip(&replicas) {
@@ -98,7 +103,7 @@ async fn an_audit_passes_without_an_exit_although_every_replicas_archive_is_corr
     }
     let audit = audit_chain(&network.client, ChainId(0), |_, _| {}).await;
     network.cluster.check_nodes().unwrap();
-    assert_eq!(audit.unwrap().get_totals().exit_count, 800);
+    assert_eq!(audit.unwrap().get_totals().exit_count, 7_800);
     let series = r#"buttonwood_storage_repairs_total{part="archive"}"#;
     assert!(sum_series(&network.cluster, &replicas, series) > 0.0);
 }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 
 use super::MapError;
-use super::node::{Content, Node, StoredNode};
+use super::node::{Content, Node, StoredNode, is_under_branch};
 use crate::Hash;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +37,40 @@ impl PrunedMap {
         Self { nodes }
     }
 
+    /// Takes consecutive recordings of one map, and returns the recording that would have covered them
+    /// all. It hashes nothing: a subtree that no earlier recording has visited is unchanged, so it is
+    /// the highest node within its key range in the next one.
+    pub fn merge_recordings<'a>(
+        mut recordings: impl Iterator<Item = &'a Self>,
+    ) -> Result<Self, MapError> {
+        let Some(mut root) = recordings.next().map_or(Ok(None), Self::build_trie)? else {
+            return Ok(Self::default());
+        };
+        for recording in recordings {
+            let mut nodes = recording.nodes.iter();
+            while let Some(node) = nodes.as_slice().first() {
+                match find_unvisited_subtree(&mut root, node) {
+                    Some(subtree) => *subtree = build_subtree(&mut nodes, u128::BITS)?,
+                    None => _ = nodes.next(),
+                }
+            }
+        }
+        let (mut nodes, mut stack) = (Vec::new(), vec![&root]);
+        while let Some(node) = stack.pop() {
+            nodes.push(match node {
+                Node::Pruned(hash) => PrunedNode::Hash(*hash),
+                Node::Loaded(node) => match node.content {
+                    Content::Leaf { key, value } => PrunedNode::Leaf { key, value },
+                    Content::Branch { split, ref children } => {
+                        stack.extend(children.iter().rev());
+                        PrunedNode::Branch { split }
+                    }
+                },
+            });
+        }
+        Ok(Self { nodes })
+    }
+
     pub(super) fn build_trie(&self) -> Result<Option<Node>, MapError> {
         if self.nodes.is_empty() {
             return Ok(None);
@@ -48,6 +82,23 @@ impl PrunedMap {
             _ => Err(MapError::Malformed("nodes follow the end of the trie")),
         }
     }
+}
+
+/// Returns the pruned node below `node` whose key range holds every key under `target`.
+fn find_unvisited_subtree<'a>(mut node: &'a mut Node, target: &PrunedNode) -> Option<&'a mut Node> {
+    let (key, varying_bit_count) = match *target {
+        PrunedNode::Hash(_) => return None,
+        PrunedNode::Leaf { key, .. } => (key, 0),
+        PrunedNode::Branch { split } => (split, split.trailing_zeros() + 1),
+    };
+    while let Node::Loaded(loaded) = node {
+        let Content::Branch { split, children } = &mut loaded.content else { return None };
+        if !is_under_branch(*split, key) || varying_bit_count > split.trailing_zeros() {
+            return None;
+        }
+        node = &mut children[usize::from(key >= *split)];
+    }
+    Some(node)
 }
 
 /// The strictly falling `parent_bit` bounds the recursion depth.

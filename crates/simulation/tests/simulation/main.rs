@@ -2,6 +2,7 @@
 
 mod abandonment;
 mod checks;
+mod compaction;
 mod final_errors;
 mod floods;
 mod operator;

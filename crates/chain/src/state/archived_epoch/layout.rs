@@ -68,7 +68,7 @@ fn locate_credits(claims: &[CheckpointClaims], mut offset: usize, count: usize) 
 
 /// The encoding of an epoch's operations, which follows its witness in an encoded `EpochRecord`.
 pub struct EncodedOperations {
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     /// As in the layout, but with offsets in `bytes`.
     groups: Vec<(u32, u32)>,
 }
@@ -131,7 +131,4 @@ pub fn archive_epoch(
         completed_subtrees: executed.completed_subtrees.clone(),
     };
     tables::EPOCHS.put(store, &executed.header.height, &location);
-    if let Some(exit) = executed.exits.last() {
-        tables::EXIT_EPOCHS.put(store, &exit.position, &executed.header.height);
-    }
 }

@@ -6,7 +6,7 @@ use buttonwood_replication::{ReplicatedState, replay_log};
 use buttonwood_storage::{DataDirectory, Store};
 
 use super::ChainMachine;
-use crate::state::tables::{self, decode_value};
+use crate::state::EpochSource;
 
 /// Bounds the time and memory of one [`Rewind`], unless a single epoch is larger.
 const MAX_REWIND_BYTES: usize = 8 << 20;
@@ -21,24 +21,33 @@ pub struct Rewind {
 
 impl ChainMachine {
     /// Returns `None` unless the certificate at `height` is stored.
-    pub fn read_certificate(store: &Store, height: Height) -> Option<Certificate> {
-        let location = tables::CERTIFICATES.get(store, &height)?;
-        Some(decode_value(&store.get_archive().read_record(location)))
+    pub fn read_certificate(&self, store: &Store, height: Height) -> Option<Certificate> {
+        if !(Height(1)..=self.get_header().stored_height).contains(&height) {
+            return None;
+        }
+        let epochs = store.stop_on_failure(self.locate_epoch(store, height).read_records());
+        epochs.into_iter().map(|epoch| epoch.certificate).find(|it| it.header.height == height)
+    }
+
+    fn locate_epoch(&self, store: &Store, height: Height) -> EpochSource {
+        let chain = self.get_header().chain;
+        store.stop_on_failure(EpochSource::locate(&store.get_view(), chain, height, None))
     }
 
     /// Returns `None` for height 0, and above the current height.
     pub fn read_header(&self, store: &Store, height: Height) -> Option<EpochHeader> {
         let mut unstored = self.unstored_epochs.iter().map(|epoch| epoch.get_header());
         let unstored = unstored.find(|header| header.height == height).cloned();
-        unstored.or_else(|| Some(Self::read_certificate(store, height)?.header))
+        unstored.or_else(|| Some(self.read_certificate(store, height)?.header))
     }
 
     /// Returns the next step towards `target_height`.
     pub fn plan_rewind(&self, store: &Store, target_height: Height) -> Rewind {
         let (mut height, mut byte_count) = (self.get_header().height, 0);
         while height > target_height && byte_count < MAX_REWIND_BYTES {
-            byte_count += tables::locate_epoch(store, height).record.get_length();
-            height.0 -= 1;
+            let source = self.locate_epoch(store, height);
+            byte_count += source.get_record_bytes();
+            height = target_height.max(Height(source.get_first_height().0 - 1));
         }
         Rewind { header_hash: self.header_hash, height }
     }

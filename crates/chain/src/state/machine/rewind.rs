@@ -4,23 +4,19 @@
 use std::sync::Arc;
 
 use buttonwood_protocol::{
-    Certificate, CheckpointInclusion, EpochRecord, Gap, Height, Position, TokenOperation,
+    CheckpointInclusion, EpochRecord, Gap, Height, Position, TokenOperation,
 };
 use buttonwood_storage::Store;
 
 use super::ChainMachine;
 use crate::state::operation_index::truncate_operations;
 use crate::state::tables::{self, StoredNodes, decode_value};
-use crate::state::{DraftLedger, Epoch, EpochEntry};
+use crate::state::{DraftLedger, Epoch, EpochEntry, history};
 
 /// An epoch, with the certificates of earlier epochs that its entry stored.
 pub struct ReplayableEpoch {
     pub record: EpochRecord,
     pub inclusions: Vec<CheckpointInclusion>,
-}
-
-fn read_record(store: &Store, height: Height) -> Vec<u8> {
-    store.get_archive().read_record(tables::locate_epoch(store, height).record)
 }
 
 impl ChainMachine {
@@ -45,7 +41,8 @@ impl ChainMachine {
     }
 
     fn revert_epoch(&mut self, store: &mut Store) -> ReplayableEpoch {
-        let record: EpochRecord = decode_value(&read_record(store, self.get_header().height));
+        let record: EpochRecord =
+            decode_value(&history::read_unstored_record(store, self.get_header().height));
         let reverted = record.witness.revert(&mut self.state, &StoredNodes(store));
         let reverted = reverted.expect("the archive holds the witness of the applied header");
         self.header_hash = reverted.header.previous_hash;
@@ -74,7 +71,7 @@ impl ChainMachine {
         if let Some(exit) = reverted.exits.last() {
             tables::EXIT_EPOCHS.delete(store, &exit.position);
         }
-        tables::EPOCHS.delete(store, &reverted.header.height);
+        history::remove_epoch(store, reverted.header.height);
         self.unstored_epochs.pop_back();
         let heights = self.get_header().stored_height.0 + 1..=reverted.header.stored_height.0;
         let mut inclusions = Vec::from_iter(
@@ -86,14 +83,13 @@ impl ChainMachine {
 
     /// Undoes the storing of the latest stored certificate, which is at `height`.
     fn take_certificate(&mut self, store: &mut Store, height: Height) -> CheckpointInclusion {
-        let location = tables::CERTIFICATES.get(store, &height).expect("the height is stored");
-        tables::CERTIFICATES.delete(store, &height);
-        let epoch = Epoch::from_archive(&read_record(store, height));
+        let certificate = history::take_certificate(store, height);
+        let epoch = Epoch::from_archive(&history::read_unstored_record(store, height));
         for delivery in epoch.list_deliveries() {
             tables::DELIVERY_EPOCHS.delete(store, &delivery);
         }
         self.unstored_epochs.push_front(Arc::new(epoch));
-        decode_value::<Certificate>(&store.get_archive().read_record(location)).inclusion
+        certificate.inclusion
     }
 
     /// Applies the claims and operations of `epoch`, in their order and with its timestamp, as the
@@ -120,7 +116,7 @@ impl ChainMachine {
             operations,
             ledger_changes: changes.into_changes(),
         };
-        self.apply_entry(store, entry, None)
+        self.apply_entry(store, entry, None, history::HistoryForm::Compact)
     }
 }
 

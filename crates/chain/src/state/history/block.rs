@@ -1,0 +1,246 @@
+//! [`EpochBlock`]: consecutive certified epochs, without what executing them yields.
+//!
+//! A block keeps one pruned state, the signed operations, the claims with their proofs, and each
+//! checkpoint once. It needs nothing outside itself to regenerate every record and certificate byte
+//! for byte. See `journal/compact-history.md`.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::log::compute_root_from_proof;
+use buttonwood_merkle::map::{MerkleMap, PrunedMap};
+use buttonwood_protocol::{
+    Certificate, CertifiedEpoch, ChainId, CheckpointClaims, CheckpointInclusion, EpochInput,
+    EpochRecord, ExecutedEpoch, Hash, Height, LedgerBatch, NoSource, PrunedState, RegistryVersion,
+    SignedCheckpoint, SignedOperation, SourceClaims, Witness, assign_positions, encode,
+    hash_checkpoint_leaf,
+};
+use buttonwood_storage::decode_value;
+
+use super::zero_runs::{pack_zero_runs, unpack_zero_runs};
+use crate::state::EpochItems;
+
+const IS_CERTIFIED: &str = "a block holds consecutive certified epochs";
+
+/// Each root that a proof implies is zero: a checkpoint's `headers_root`, and a source's
+/// `epoch_exit_root`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct EpochBlock {
+    /// The part of the state before the first epoch that any epoch reads.
+    previous: PrunedState,
+    checkpoints: Vec<SignedCheckpoint>,
+    epochs: Vec<CompactEpoch>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct CompactEpoch {
+    timestamp_ms: u64,
+    registry_version: RegistryVersion,
+    stored_height: Height,
+    claims: Vec<CompactClaims>,
+    operations: Vec<SignedOperation>,
+    inclusion: CompactInclusion,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct CompactClaims {
+    checkpoint_index: u32,
+    sources: Vec<SourceClaims>,
+    header_proof: Vec<Hash>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct CompactInclusion {
+    checkpoint_index: u32,
+    leaf_index: u32,
+    is_over_quota: bool,
+    proof: Vec<Hash>,
+    retirement_proof: Vec<Hash>,
+}
+
+/// Returns checkpoint `index` with the `headers_root` that `leaves` and `proof` imply.
+fn restore_checkpoint(
+    checkpoints: &[SignedCheckpoint],
+    index: u32,
+    leaves: &[(u64, Hash)],
+    proof: &[Hash],
+) -> SignedCheckpoint {
+    let mut signed = checkpoints[index as usize];
+    let root = compute_root_from_proof(signed.checkpoint.header_count.into(), leaves, proof);
+    signed.checkpoint.headers_root = root.expect(IS_CERTIFIED);
+    signed
+}
+
+impl CompactClaims {
+    fn restore_roots(self, chain: ChainId, checkpoints: &[SignedCheckpoint]) -> CheckpointClaims {
+        let Self { checkpoint_index, mut sources, header_proof } = self;
+        let header_leaves = Vec::from_iter(sources.iter_mut().map(|claims| {
+            let source = &mut claims.source;
+            let leaves = Vec::from_iter(claims.exits.iter().map(|exit| {
+                let index = exit.position.0 - source.first_position.0;
+                (index, exit.to_exit(source.chain, chain).compute_leaf_hash())
+            }));
+            let root =
+                compute_root_from_proof(source.exit_count.into(), &leaves, &claims.exit_proof);
+            source.epoch_exit_root = root.expect(IS_CERTIFIED);
+            let leaf = hash_checkpoint_leaf(&source.compute_header_hash(), claims.is_over_quota);
+            (claims.leaf_index.into(), leaf)
+        }));
+        let checkpoint =
+            restore_checkpoint(checkpoints, checkpoint_index, &header_leaves, &header_proof);
+        CheckpointClaims { checkpoint, sources, header_proof }
+    }
+}
+
+impl EpochBlock {
+    /// `epochs` are consecutive, and there is at least one. This hashes nothing.
+    pub fn from_epochs(epochs: Vec<CertifiedEpoch>) -> Self {
+        let states = Vec::from_iter(epochs.iter().map(|epoch| &epoch.record.witness.previous));
+        let merge_maps = |get_map: fn(&PrunedState) -> &PrunedMap| {
+            PrunedMap::merge_recordings(states.iter().map(|state| get_map(state)))
+                .expect(IS_CERTIFIED)
+        };
+        let previous = PrunedState {
+            header: states[0].header.clone(),
+            frontier: states[0].frontier.clone(),
+            balances: merge_maps(|state| &state.balances),
+            nullifiers: merge_maps(|state| &state.nullifiers),
+            exit_cursors: merge_maps(|state| &state.exit_cursors),
+        };
+        let (mut checkpoints, mut indexes_by_sequence) = (Vec::new(), BTreeMap::new());
+        let mut add_checkpoint = |mut signed: SignedCheckpoint| {
+            signed.checkpoint.headers_root = Hash::default();
+            let index = indexes_by_sequence.entry(signed.checkpoint.sequence).or_insert(usize::MAX);
+            // A forged checkpoint shares its sequence with another.
+            if checkpoints.get(*index) != Some(&signed) {
+                *index = checkpoints.len();
+                checkpoints.push(signed);
+            }
+            *index as u32
+        };
+        let compact_epoch = |CertifiedEpoch { certificate, record }| {
+            let EpochInput { timestamp_ms, registry_version, stored_height, claims, .. } =
+                record.witness.input;
+            let compact_claims = |CheckpointClaims { checkpoint, mut sources, header_proof }| {
+                for claims in &mut sources {
+                    claims.source.epoch_exit_root = Hash::default();
+                }
+                CompactClaims {
+                    checkpoint_index: add_checkpoint(checkpoint),
+                    sources,
+                    header_proof,
+                }
+            };
+            let claims = claims.into_iter().map(compact_claims).collect();
+            let CheckpointInclusion {
+                checkpoint,
+                leaf_index,
+                is_over_quota,
+                proof,
+                retirement_proof,
+            } = certificate.inclusion;
+            let checkpoint_index = add_checkpoint(checkpoint);
+            let inclusion = CompactInclusion {
+                checkpoint_index,
+                leaf_index,
+                is_over_quota,
+                proof,
+                retirement_proof,
+            };
+            let operations = record.operations;
+            CompactEpoch {
+                timestamp_ms,
+                registry_version,
+                stored_height,
+                claims,
+                operations,
+                inclusion,
+            }
+        };
+        let epochs = epochs.into_iter().map(compact_epoch).collect();
+        Self { previous, checkpoints, epochs }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        pack_zero_runs(&encode(self))
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        decode_value(&unpack_zero_runs(bytes).expect("a checksummed block is complete"))
+    }
+
+    /// Executes the epochs, and yields each with its results. A batch lacks what is in the witness.
+    pub fn regenerate_epochs(
+        self,
+    ) -> impl Iterator<Item = (CertifiedEpoch, ExecutedEpoch, LedgerBatch)> {
+        let Self { previous, checkpoints, epochs } = self;
+        let (chain, mut state) =
+            (previous.header.chain, previous.open_state().expect(IS_CERTIFIED));
+        epochs.into_iter().map(move |epoch| {
+            let mut batch = LedgerBatch::new(&epoch.operations);
+            let claims = epoch.claims.into_iter();
+            let input = EpochInput {
+                timestamp_ms: epoch.timestamp_ms,
+                registry_version: epoch.registry_version,
+                stored_height: epoch.stored_height,
+                ledger_hash: batch.compute_ledger_hash(),
+                claims: claims.map(|claims| claims.restore_roots(chain, &checkpoints)).collect(),
+                token_operations: std::mem::take(&mut batch.token_operations),
+                withdrawals: std::mem::take(&mut batch.withdrawals),
+            };
+            let (executed, previous) = state.execute(&input, &NoSource).expect(IS_CERTIFIED);
+            let CompactInclusion {
+                checkpoint_index,
+                leaf_index,
+                is_over_quota,
+                proof,
+                retirement_proof,
+            } = epoch.inclusion;
+            let leaf = hash_checkpoint_leaf(&executed.header.compute_hash(), is_over_quota);
+            let checkpoint = restore_checkpoint(
+                &checkpoints,
+                checkpoint_index,
+                &[(leaf_index.into(), leaf)],
+                &proof,
+            );
+            let inclusion = CheckpointInclusion {
+                checkpoint,
+                leaf_index,
+                is_over_quota,
+                proof,
+                retirement_proof,
+            };
+            let certificate = Certificate { header: executed.header.clone(), inclusion };
+            let record = EpochRecord {
+                witness: Witness::new(previous, input),
+                operations: epoch.operations,
+            };
+            (CertifiedEpoch { certificate, record }, executed, batch)
+        })
+    }
+
+    /// Yields each epoch's items, for a fraction of the work of executing it.
+    pub fn into_items(self) -> impl Iterator<Item = EpochItems> {
+        let mut cursors = MerkleMap::from_pruned(&self.previous.exit_cursors).expect(IS_CERTIFIED);
+        // Only its chain and its exits' positions are kept up to date.
+        let mut header = self.previous.header;
+        self.epochs.into_iter().map(move |epoch| {
+            let withdrawals = LedgerBatch::new(&epoch.operations).withdrawals;
+            let exits = assign_positions(&header, &withdrawals, &mut cursors, &NoSource);
+            let (chain, first_position) = (header.chain, header.get_next_position());
+            (header.first_position, header.exit_count) = (first_position, withdrawals.len() as u32);
+            let credits =
+                epoch.claims.iter().flat_map(|claims| &claims.sources).flat_map(|claims| {
+                    claims.exits.iter().map(move |exit| exit.to_exit(claims.source.chain, chain))
+                });
+            EpochItems {
+                timestamp_ms: epoch.timestamp_ms,
+                first_position,
+                is_over_quota: epoch.inclusion.is_over_quota,
+                exits: exits.expect(IS_CERTIFIED),
+                credits: credits.collect(),
+                operations: epoch.operations,
+            }
+        })
+    }
+}

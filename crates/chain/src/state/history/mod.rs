@@ -1,0 +1,177 @@
+//! Writes a chain's history, and removes its newest end.
+//!
+//! A small epoch is *staged* in table rows. Once enough of them are certified, they are *compacted*
+//! into one immutable block of the archive. A large epoch is *archived* whole, so that its items can
+//! be read singly. Every decision follows from the log alone, so all replicas write the same archive.
+
+mod block;
+#[cfg(test)]
+mod tests;
+mod zero_runs;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{Certificate, CertifiedEpoch, Height, Witness, encode};
+use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store, decode_value};
+
+pub use self::block::EpochBlock;
+use super::Epoch;
+use super::archived_epoch::{EncodedOperations, archive_epoch};
+use super::tables::{
+    BLOCKS, CERTIFICATES, EPOCHS, EXIT_EPOCHS, STAGED_CERTIFICATES, STAGED_RECORDS,
+};
+
+/// A read of one epoch executes its whole block, so these bound its time to about 10 ms.
+const MAX_STAGED_RECORD_BYTES: usize = 256 << 10;
+const FULL_BLOCK_RECORD_BYTES: u32 = 512 << 10;
+const MAX_BLOCK_EPOCHS: u64 = 128;
+/// About what an operation adds to a record beside the witness.
+const OPERATION_BYTES: usize = 180;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum HistoryForm {
+    /// For an entry of release 0.1.0, which another replica may have archived with that release.
+    Whole,
+    Compact,
+}
+
+/// The consecutive epochs that form a block, or are going to.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct BlockExtent {
+    pub first_height: Height,
+    pub last_height: Height,
+    /// The approximate size of their records.
+    pub record_bytes: u32,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct BlockLocation {
+    pub record: RecordLocation,
+    pub extent: BlockExtent,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct StagedCertificate {
+    pub certificate: Certificate,
+    /// Of the next block, up to this certificate.
+    extent: BlockExtent,
+}
+
+impl BlockLocation {
+    pub fn read_block(&self, archive: &ArchiveReader) -> Result<EpochBlock, StorageError> {
+        Ok(EpochBlock::from_bytes(&archive.try_read_record(self.record)?))
+    }
+}
+
+impl BlockExtent {
+    fn list_heights(self) -> impl Iterator<Item = Height> {
+        (self.first_height.0..=self.last_height.0).map(Height)
+    }
+}
+
+/// Stores the next epoch, which was made from `witness` and `operations`.
+pub fn append_epoch(
+    store: &mut Store,
+    epoch: &Epoch,
+    witness: &Witness,
+    operations: EncodedOperations,
+    form: HistoryForm,
+) {
+    let (height, parts) = (epoch.get_header().height, [&epoch.witness[..], &operations.bytes]);
+    if form == HistoryForm::Compact && parts[0].len() + parts[1].len() <= MAX_STAGED_RECORD_BYTES {
+        STAGED_RECORDS.put(store, &height, &parts.concat());
+    } else {
+        archive_epoch(store, epoch, witness, operations);
+    }
+    if let Some(exit) = epoch.executed.exits.last() {
+        EXIT_EPOCHS.put(store, &exit.position, &height);
+    }
+}
+
+/// Stores the next certificate, which is that of `epoch`.
+pub fn append_certificate(store: &mut Store, epoch: &Epoch, certificate: Certificate) {
+    let height = certificate.header.height;
+    let open_extent = STAGED_CERTIFICATES.get(store, &Height(height.0 - 1)).map(|it| it.extent);
+    if !STAGED_RECORDS.contains_key(store, &height) {
+        open_extent.inspect(|extent| compact_epochs(store, *extent));
+        let location = store.append_record(&encode(&certificate));
+        return CERTIFICATES.put(store, &height, &location);
+    }
+    let extent = stage_certificate(store, open_extent, epoch, certificate);
+    if extent.record_bytes >= FULL_BLOCK_RECORD_BYTES
+        || height.0 - extent.first_height.0 + 1 == MAX_BLOCK_EPOCHS
+    {
+        compact_epochs(store, extent);
+    }
+}
+
+fn stage_certificate(
+    store: &mut Store,
+    open_extent: Option<BlockExtent>,
+    epoch: &Epoch,
+    certificate: Certificate,
+) -> BlockExtent {
+    let last_height = certificate.header.height;
+    let record_bytes = epoch.witness.len() + OPERATION_BYTES * epoch.batch.content_hashes.len();
+    let extent = BlockExtent {
+        first_height: open_extent.map_or(last_height, |open| open.first_height),
+        last_height,
+        record_bytes: open_extent.map_or(0, |open| open.record_bytes) + record_bytes as u32,
+    };
+    STAGED_CERTIFICATES.put(store, &last_height, &StagedCertificate { certificate, extent });
+    extent
+}
+
+/// A flush makes the block and the deletion of the rows durable together.
+fn compact_epochs(store: &mut Store, extent: BlockExtent) {
+    let epochs = Vec::from_iter(extent.list_heights().map(|height| {
+        let staged =
+            STAGED_CERTIFICATES.get(store, &height).zip(STAGED_RECORDS.get(store, &height));
+        let (StagedCertificate { certificate, .. }, record) = staged.expect("the epoch is staged");
+        STAGED_CERTIFICATES.delete(store, &height);
+        STAGED_RECORDS.delete(store, &height);
+        CertifiedEpoch { certificate, record: decode_value(&record) }
+    }));
+    let originals = cfg!(debug_assertions).then(|| Vec::from_iter(epochs.iter().map(encode)));
+    let bytes = EpochBlock::from_epochs(epochs).to_bytes();
+    if let Some(originals) = originals {
+        let regenerated = EpochBlock::from_bytes(&bytes).regenerate_epochs();
+        assert!(regenerated.map(|(epoch, ..)| encode(&epoch)).eq(originals), "the block is lossy");
+    }
+    let location = BlockLocation { record: store.append_record(&bytes), extent };
+    BLOCKS.put(store, &extent.last_height, &location);
+}
+
+/// Returns the encoded record of an epoch whose certificate is not stored.
+pub fn read_unstored_record(store: &Store, height: Height) -> Vec<u8> {
+    STAGED_RECORDS.get(store, &height).unwrap_or_else(|| {
+        let location = EPOCHS.get(store, &height).expect("the epoch is applied");
+        store.get_archive().read_record(location.record)
+    })
+}
+
+/// Removes the last epoch, whose certificate is not stored.
+pub fn remove_epoch(store: &mut Store, height: Height) {
+    STAGED_RECORDS.delete(store, &height);
+    EPOCHS.delete(store, &height);
+}
+
+/// Removes the last stored certificate. If a block holds it, that block's epochs are staged again.
+pub fn take_certificate(store: &mut Store, height: Height) -> Certificate {
+    if let Some(location) = CERTIFICATES.get(store, &height) {
+        CERTIFICATES.delete(store, &height);
+        return decode_value(&store.get_archive().read_record(location));
+    }
+    if let Some(location) = BLOCKS.get(store, &height) {
+        BLOCKS.delete(store, &height);
+        let block = store.stop_on_failure(location.read_block(&store.get_archive()));
+        let mut extent = None;
+        for (CertifiedEpoch { certificate, record }, executed, batch) in block.regenerate_epochs() {
+            STAGED_RECORDS.put(store, &certificate.header.height, &encode(&record));
+            let epoch = Epoch::new(&record, executed, batch);
+            extent = Some(stage_certificate(store, extent, &epoch, certificate));
+        }
+    }
+    let staged = STAGED_CERTIFICATES.get(store, &height).expect("the certificate is stored");
+    STAGED_CERTIFICATES.delete(store, &height);
+    staged.certificate
+}

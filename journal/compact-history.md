@@ -1,0 +1,36 @@
+# Compact history
+
+## Problem
+
+At the customer's peak release 0.1.0 kept 4,850 B a transfer over all replicas. For one replica of the source and one of the
+destination, 571 B were pruned state that mostly repeated from epoch to epoch, and 197 B were certificates and framing. Shorter
+epochs make both worse. [Storing witnesses](witness-storage.md) had rejected regeneration, because a full snapshot of the
+maps grows with history. A pruned state that covers a block of epochs does not.
+
+## What a block leaves out
+
+| Part | How it is regenerated |
+|---|---|
+| Each epoch's pruned state, and every header | By executing the epochs on the block's one pruned state |
+| Withdrawals, token operations and `ledger_hash` | From the signed operations |
+| `epoch_exit_root` of a source, `headers_root` of a checkpoint | From the proofs that lead to them |
+| Repeated checkpoints | Claims and certificates refer to one list |
+| The zeros of fixed-width integers | By a run-length code. LZ4 was not used: its output may change with its version, and replicas repair each other by offset. |
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| When to compact | Rewrite the archive in the background, or keep small epochs in table rows until a block is full | Rows. The archive stays append-only and identical on all replicas, so flushes, snapshots, backups and repair need no change, and there is no new step at which to crash. |
+| How to merge pruned states | Execute the block again and record it, or graft each newly visited subtree by its key range | Grafting, which hashes nothing. A property test compares it with one recording of all operations, and debug builds regenerate every block before they store it. |
+| Large epochs | Compact them too, or archive them whole | Whole above 256 KiB. Their pruned state is a small share, and a receipt must not cost the execution of megabytes. |
+
+Compaction was 0.4% of all samples in a profile of 30 chains at 1,500 transfers/s (one run on a busy machine).
+
+## Traps
+
+- **Replaying an old log.** At an upgrade, one replica has flushed an epoch in the old form and another replays its entry. So the
+  form follows the entry's variant, not the running release.
+- **Rescans.** A destination keeps asking about the gap of each unclaimed manual exit, and the source loaded the next epoch to find
+  nothing in it. With blocks that would have cost milliseconds each time. Two index look-ups now answer it.
+- **History pages** touch up to 1,000 epochs. They decode a block without executing it.
