@@ -232,7 +232,10 @@ impl Aggregator {
     pub fn check_role(&self) -> Result<(), AggregatorError> {
         match *self.role.borrow() {
             Role::Leader { .. } => Ok(()),
-            Role::Follower { leader } => Err(AggregatorError::NotLeader { leader }),
+            Role::Follower { leader } => {
+                self.replica.request_leader_ping();
+                Err(AggregatorError::NotLeader { leader })
+            }
             _ => Err(AggregatorError::NotLeader { leader: None }),
         }
     }

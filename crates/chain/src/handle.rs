@@ -146,6 +146,7 @@ impl ChainHandle {
     }
 
     fn report_role(&self) -> ApiError {
+        self.chain.replica.request_leader_ping();
         let role = self.chain.replica.watch_role().borrow().clone();
         report_not_sequencer(self.chain.id, &role, get_leader(&role))
     }

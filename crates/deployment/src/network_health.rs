@@ -12,8 +12,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::{DeploymentError, Operator, list_replicas};
 
-/// A follower has caught up if it has applied what its group had applied this long before.
-const MAX_LAG: Duration = Duration::from_millis(500);
+/// A follower has caught up if it has applied what its group had applied this long before. An idle
+/// one learns of a commit with the next heartbeat.
+const MAX_LAG: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_REQUESTS: usize = 512;
 /// Exceeds the time after which a node gives up its own readiness check.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::applier::{APPLIED_ID_KEY, Applier, FlushedState, SharedApplier, decode_applied_id};
 use crate::backup::serve_backups;
 use crate::commit_batcher::CommitBatcher;
+use crate::failure_detector::LeaderContact;
 use crate::gate::{Gate, Report};
 use crate::leader_fitness::LeaderCheck;
 use crate::log::{Log, find_log_start};
@@ -68,6 +69,7 @@ pub(crate) struct ReplicaContext {
     pub partial_import: watch::Sender<Option<ArchivePrefix>>,
     /// Weak, because the check holds the replica.
     pub leader_check: OnceLock<Weak<dyn LeaderCheck>>,
+    pub leader_contact: LeaderContact,
     gate: Mutex<Gate>,
 }
 
@@ -152,6 +154,7 @@ impl ReplicaContext {
             raft: OnceLock::new(),
             partial_import: watch::Sender::new(None),
             leader_check: OnceLock::new(),
+            leader_contact: LeaderContact::new(),
             gate: Mutex::new(gate),
         });
         let mut tasks = JoinSet::new();

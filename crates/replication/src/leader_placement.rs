@@ -4,6 +4,7 @@
 //! restart gate.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use buttonwood_protocol::REPLICA_COUNT;
 use futures::future::join_all;
@@ -18,17 +19,20 @@ use crate::log::SYNC_STALL_TIME;
 use crate::messages::{ControlRequest, Refusal, Response};
 use crate::types::list_peers;
 
-/// A leader that is not the preferred one polls the better replicas every so many heartbeats. An
-/// idle follower needs one to learn what is committed.
-const HEARTBEATS_PER_POLL: u32 = 2;
 /// A successor must be caught up in this many consecutive polls, and in up to as many more, at
 /// random, so that a returning host does not take over all its groups at once.
-const STABLE_POLL_COUNT: u32 = 20;
+const STABLE_POLL_COUNT: u32 = 10;
 /// Each handover that does not last for this many polls doubles the above.
-const LASTING_POLL_COUNT: u32 = 120;
+const LASTING_POLL_COUNT: u32 = 60;
 const MAX_BACKOFF_FACTOR: u32 = 64;
 /// Before a planned stop, a preferred follower may be this many entries behind the other.
 const MAX_SUCCESSOR_LAG: u64 = 2;
+
+/// Returns how often a leader that is not the preferred one polls the better replicas. An idle
+/// follower needs a heartbeat in between to learn what is committed.
+fn get_poll_interval(context: &ReplicaContext) -> Duration {
+    context.settings.get_heartbeat_interval() * 4 / 3
+}
 
 /// Returns the replica indexes, the best leader first. It is empty without a preference.
 fn list_by_preference(context: &ReplicaContext) -> impl Iterator<Item = u8> + use<> {
@@ -57,8 +61,7 @@ pub(crate) async fn follow_leader_preference(context: &ReplicaContext) {
     if better_replicas.is_empty() {
         return;
     }
-    let lasting_time = context.settings.get_heartbeat_interval() * HEARTBEATS_PER_POLL;
-    let lasting_time = lasting_time * LASTING_POLL_COUNT;
+    let lasting_time = get_poll_interval(context) * LASTING_POLL_COUNT;
     let mut role = context.role.subscribe();
     let (mut backoff_factor, mut last_handover) = (1, None::<Instant>);
     while role.wait_for(|role| matches!(role, Role::Leader { .. })).await.is_ok() {
@@ -87,7 +90,7 @@ async fn wait_for_stable_replica(
     candidates: &[u8],
     poll_count: u32,
 ) -> u8 {
-    let poll_interval = context.settings.get_heartbeat_interval() * HEARTBEATS_PER_POLL;
+    let poll_interval = get_poll_interval(context);
     let request = &ControlRequest::GetAppliedIndex;
     let poll_replica =
         |index: &u8| timeout(poll_interval, context.peers.call_peer(*index, request));
@@ -133,7 +136,7 @@ pub(crate) async fn hand_over_before_stop(context: &ReplicaContext) {
     let keeps_up = |index: &u8| match (get_progress(index), get_progress(&most_recent)) {
         ((Some(id), Some(time)), (Some(best_id), Some(best_time))) => {
             id.index + MAX_SUCCESSOR_LAG >= best_id.index
-                && *time + context.settings.get_heartbeat_interval() >= *best_time
+                && *time + context.settings.get_heartbeat_interval() / 2 >= *best_time
         }
         _ => false,
     };

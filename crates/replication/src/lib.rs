@@ -12,6 +12,7 @@ mod commit_batcher;
 mod context;
 mod error;
 mod failover;
+mod failure_detector;
 mod flush_schedule;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;

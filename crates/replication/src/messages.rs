@@ -151,6 +151,9 @@ pub(crate) enum ControlRequest {
     /// Asks whether the receiver would be a better leader than the sender, which has this impairment.
     CompareFitness(Impairment),
     ListMissingNeeds,
+    Ping,
+    /// Asks a follower whether the leader of this vote is silent towards it too.
+    ConfirmSilence(Vote),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -220,6 +223,10 @@ pub(crate) enum Response {
     StateSent,
     IsFitter(bool),
     MissingNeeds(Vec<LeaderNeed>),
+    Pong,
+    SilenceConfirmed {
+        last_log_id: Option<LogId>,
+    },
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -167,13 +167,15 @@ impl Peers {
         Ok(reply.body?)
     }
 
+    pub fn get_control_client(&self, index: u8) -> &RpcClient<ControlService> {
+        self.control_clients[usize::from(index)].as_ref().expect("a replica does not call itself")
+    }
+
     pub async fn call_peer(
         &self,
         index: u8,
         request: &ControlRequest,
     ) -> Result<Response, PeerError> {
-        let client = self.control_clients[usize::from(index)].as_ref();
-        let client = client.expect("a replica does not call itself");
         let timeout = match request {
             ControlRequest::Vote(_) => self.call_timeout.max(VOTE_TIMEOUT),
             ControlRequest::CompareFitness(_) | ControlRequest::ListMissingNeeds => {
@@ -181,7 +183,7 @@ impl Peers {
             }
             _ => self.call_timeout,
         };
-        self.accept_reply(index, client.call(request, timeout).await?)
+        self.accept_reply(index, self.get_control_client(index).call(request, timeout).await?)
     }
 }
 

@@ -103,6 +103,12 @@ impl<M: StateMachine> Replica<M> {
         self.handle.context.role.subscribe()
     }
 
+    /// To be called when a client is redirected, which may have come because the leader is silent. A
+    /// follower then pings its leader, unless it has just heard from it.
+    pub fn request_leader_ping(&self) {
+        self.handle.context.leader_contact.request_ping();
+    }
+
     pub fn get_status(&self) -> ReplicaStatus {
         get_status(&self.handle.context)
     }

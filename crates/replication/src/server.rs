@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use crate::context::ReplicaContext;
 use crate::failover::{drop_lease_if_leader_campaigns, replace_leader_if_stopped};
+use crate::failure_detector::confirm_silence;
 use crate::leader_fitness::{compare_fitness, list_missing_needs};
 use crate::leader_placement::report_applied_index;
 use crate::messages::{
@@ -93,6 +94,9 @@ async fn handle_append(
     mut request: AppendRequest,
 ) -> Result<Response, Refusal> {
     check_append(&request, get_peer_index(peer))?;
+    if context.peers.log.get_vote().is_none_or(|vote| vote.term <= request.vote.term) {
+        context.leader_contact.record_message(!request.entries.is_empty());
+    }
     let (raft, entry_bytes) = (context.get_raft()?, request.get_size_bytes());
     request.committed_id = context.commit_batcher.lock().filter_commit(
         request.committed_id,
@@ -104,7 +108,7 @@ async fn handle_append(
 }
 
 async fn handle_control(
-    context: &ReplicaContext,
+    context: &Arc<ReplicaContext>,
     peer: &NodeRecord,
     request: ControlRequest,
 ) -> Result<Response, Refusal> {
@@ -124,6 +128,11 @@ async fn handle_control(
         }
         ControlRequest::ListMissingNeeds => {
             Ok(Response::MissingNeeds(list_missing_needs(context).await))
+        }
+        ControlRequest::Ping => Ok(Response::Pong),
+        ControlRequest::ConfirmSilence(vote) => {
+            let last_log_id = Box::pin(confirm_silence(context, vote)).await?;
+            Ok(Response::SilenceConfirmed { last_log_id })
         }
         ControlRequest::TransferLeadership { vote, successor, last_log_id } => {
             let raft = context.get_raft()?;

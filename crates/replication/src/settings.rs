@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ReplicationError;
 
+const MIN_ELECTION_TIMEOUT_MS: u64 = 3;
 const MAX_ELECTION_TIMEOUT_MS: u64 = 3_600_000;
 /// Bounds the requests and notifications that wait for openraft's core task.
 const MAX_QUEUED_MESSAGES: u64 = 4096;
@@ -15,10 +16,11 @@ const MAX_QUEUED_MESSAGES: u64 = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReplicationSettings {
-    /// The time between an idle leader's heartbeats. Appends replace them under load.
+    /// The time between an idle leader's heartbeats, of which at most half the election timeout is
+    /// used. Appends replace them under load.
     pub heartbeat_interval_ms: u64,
     /// A leader that no follower acknowledges for this long stops leading. Followers replace a
-    /// silent leader after 1.5 to 2 times this, and one whose process ended at once.
+    /// silent leader after about this long if nobody uses the group, and otherwise much sooner.
     pub election_timeout_ms: u64,
     /// The state is flushed after about this many bytes of log or of unflushed state.
     pub flush_interval_bytes: u64,
@@ -49,8 +51,8 @@ pub struct ReplicationSettings {
 impl Default for ReplicationSettings {
     fn default() -> Self {
         Self {
-            heartbeat_interval_ms: 250,
-            election_timeout_ms: 900,
+            heartbeat_interval_ms: 750,
+            election_timeout_ms: 1_500,
             flush_interval_bytes: 2 << 20,
             min_flush_interval_ms: 10_000,
             retained_log_bytes: 64 << 20,
@@ -68,13 +70,13 @@ impl ReplicationSettings {
         let Self { heartbeat_interval_ms, election_timeout_ms, .. } = *self;
         let cause = if heartbeat_interval_ms == 0 {
             "heartbeat_interval_ms is 0, expected at least 1".to_owned()
-        } else if election_timeout_ms / 3 < heartbeat_interval_ms
+        } else if election_timeout_ms < heartbeat_interval_ms.max(MIN_ELECTION_TIMEOUT_MS)
             || election_timeout_ms > MAX_ELECTION_TIMEOUT_MS
         {
             format!(
-                "election_timeout_ms is {election_timeout_ms}, expected at least 3 times \
-                 heartbeat_interval_ms ({heartbeat_interval_ms}) and at most \
-                 {MAX_ELECTION_TIMEOUT_MS}"
+                "election_timeout_ms is {election_timeout_ms}, expected at least \
+                 {MIN_ELECTION_TIMEOUT_MS} and heartbeat_interval_ms ({heartbeat_interval_ms}), and \
+                 at most {MAX_ELECTION_TIMEOUT_MS}"
             )
         } else if self.flush_interval_bytes == 0 {
             "flush_interval_bytes is 0, expected at least 1".to_owned()
@@ -89,7 +91,7 @@ impl ReplicationSettings {
     }
 
     pub(crate) fn get_heartbeat_interval(&self) -> Duration {
-        Duration::from_millis(self.heartbeat_interval_ms)
+        Duration::from_millis(self.heartbeat_interval_ms.min(self.election_timeout_ms / 2))
     }
 
     pub(crate) fn get_election_timeout(&self) -> Duration {
@@ -98,12 +100,15 @@ impl ReplicationSettings {
 
     /// Requires settings that passed `validate`.
     pub(crate) fn build_raft_config(&self) -> Config {
+        let heartbeat_interval = self.get_heartbeat_interval().as_millis() as u64;
+        // A follower that has acknowledged an append this recently is sent no heartbeat.
+        let heartbeat_min_interval = heartbeat_interval / 4;
         let config = Config {
-            heartbeat_interval: self.heartbeat_interval_ms,
-            heartbeat_min_interval: Some(self.heartbeat_interval_ms * 4 / 5),
+            heartbeat_interval,
+            heartbeat_min_interval: Some(heartbeat_min_interval),
             // The maximum is also the leader's lease, and followers wait for it plus a random
             // timeout from this range.
-            election_timeout_min: (self.heartbeat_interval_ms * 2)
+            election_timeout_min: (heartbeat_interval + heartbeat_min_interval + 1)
                 .max(self.election_timeout_ms / 2),
             election_timeout_max: self.election_timeout_ms,
             enable_pre_vote: Some(true),
@@ -132,7 +137,9 @@ mod tests {
     #[test]
     fn settings_are_refused_or_give_a_valid_configuration() {
         for heartbeat_interval_ms in [0, 1, 2, 250, u64::MAX] {
-            for election_timeout_ms in [0, 3, 6, 749, 750, MAX_ELECTION_TIMEOUT_MS, u64::MAX] {
+            for election_timeout_ms in
+                [0, 2, 3, 4, 6, 250, 749, 750, MAX_ELECTION_TIMEOUT_MS, u64::MAX]
+            {
                 let settings = ReplicationSettings {
                     heartbeat_interval_ms,
                     election_timeout_ms,

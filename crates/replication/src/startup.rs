@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use crate::Role;
 use crate::context::ReplicaContext;
 use crate::failover::campaign_if_former_leader;
+use crate::failure_detector::replace_silent_leaders;
 use crate::gate::Report;
 use crate::leader_fitness::hand_over_when_impaired;
 use crate::leader_placement::follow_leader_preference;
@@ -42,6 +43,7 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
     let mut tasks = JoinSet::new();
     tasks.spawn(scan_storage(context.clone()));
     tasks.spawn(rebuild_damaged_state(context.clone()));
+    tasks.spawn(replace_silent_leaders(context.clone()));
     let (task_context, task_raft) = (context.clone(), raft.clone());
     tasks.spawn(async move { hand_over_when_impaired(&task_context, &task_raft).await });
     tokio::join!(

@@ -14,8 +14,6 @@ use crate::{File, FileSystem, LocalTime};
 
 /// A hand-off to a blocking thread and back costs two wake-ups, so cheaper work runs inline.
 const MAX_INLINE_COMPUTATION: Duration = Duration::from_micros(500);
-/// What each unit of the congestion factor adds to the collection delay.
-const COLLECTION_DELAY_STEP: Duration = Duration::from_millis(25);
 /// Accepting fails at once for as long as the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -142,12 +140,6 @@ impl Host {
     /// a CPU.
     pub fn stretch_interval(&self, interval: Duration) -> Duration {
         interval.mul_f64(self.platform.get_congestion_factor())
-    }
-
-    /// Returns how much longer messages to sequencers wait to share a wake-up: nothing while the
-    /// machine has CPU to spare, and up to 100 ms while it has not.
-    pub fn get_collection_delay(&self) -> Duration {
-        self.stretch_interval(COLLECTION_DELAY_STEP).saturating_sub(COLLECTION_DELAY_STEP)
     }
 
     pub fn get_random_u64(&self) -> u64 {

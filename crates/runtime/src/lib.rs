@@ -17,6 +17,8 @@ mod native_file_system;
 mod native_platform;
 mod parallel;
 mod rate_limiter;
+mod resolver;
+mod retransmission;
 mod shared_fetch;
 #[cfg(feature = "simulation")]
 pub mod simulation;
@@ -34,6 +36,7 @@ pub use local_time::LocalTime;
 pub use locked_file::LockedFile;
 pub use parallel::{join_computations, map_computations};
 pub use rate_limiter::RateLimiter;
+pub use retransmission::shorten_retransmission_timeout;
 pub use shared_fetch::SharedFetch;
 pub use supervisor_memory::SupervisorMemory;
 pub use throttle::Throttle;

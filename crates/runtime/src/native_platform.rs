@@ -11,7 +11,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::batching::{BatchingController, RunQueueCounters, SAMPLE_INTERVAL};
-use crate::{Acceptor, BoxFuture, Listener, Platform, Socket};
+use crate::resolver::resolve_address;
+use crate::{Acceptor, BoxFuture, Listener, Platform, Socket, shorten_retransmission_timeout};
 
 /// Every replica of the network may connect to one aggregator replica at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -37,6 +38,7 @@ fn read_run_queue_counters() -> Option<RunQueueCounters> {
 fn configure_stream(stream: TcpStream) -> io::Result<Socket> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    shorten_retransmission_timeout(&stream);
     Ok(Box::new(stream))
 }
 
@@ -85,7 +87,7 @@ impl Platform for NativePlatform {
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Socket>> {
         Box::pin(async move {
-            let stream = TcpStream::connect(address).await?;
+            let stream = TcpStream::connect(&*resolve_address(address).await?).await?;
             // A connection to an unbound local port in the ephemeral range can connect to itself,
             // and would then keep the port's owner from binding it.
             if stream.local_addr()? == stream.peer_addr()? {

@@ -43,6 +43,14 @@ pub(crate) trait FrameHandler {
 
     /// Returns whether silence from the peer should be answered with a ping.
     fn is_monitoring(&self) -> bool;
+
+    /// Returns the current ping interval, if it differs from that of the settings.
+    fn get_ping_interval(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Called when a ping's answer becomes overdue, and when it arrives after all.
+    fn set_suspected(&self, _is_suspected: bool) {}
 }
 
 /// An authenticated connection. Dropping it closes its queue.
@@ -117,7 +125,12 @@ impl<H: FrameHandler> Driver<H> {
         let is_finished = self.connection.queue.register_task(context.waker())?;
         let observation = self.read_frames(context)?;
         let now = Instant::now();
-        match self.liveness.update(observation, now) {
+        let was_suspected = self.liveness.is_suspected;
+        let action = self.liveness.update(observation, now);
+        if self.liveness.is_suspected != was_suspected {
+            self.handler.set_suspected(!was_suspected);
+        }
+        match action {
             Some(Action::Ping) => self.control_frame = Some(FrameKind::Ping),
             Some(Action::Pong) => _ = self.control_frame.get_or_insert(FrameKind::Pong),
             Some(Action::Close) => {
@@ -173,6 +186,7 @@ impl<H: FrameHandler> Driver<H> {
             has_partial_frame: !self.received.is_empty(),
             is_backpressured,
             is_monitoring: self.handler.is_monitoring(),
+            ping_interval: self.handler.get_ping_interval(),
         })
     }
 

@@ -3,12 +3,16 @@
 //! While the leader is unknown, one call at a time probes the replicas with its own request, and
 //! the others wait for its result. A probe uses only established connections, so a dead or paused
 //! replica delays a round by `CONNECT_WAIT` at most.
+//!
+//! A call whose replica is suspected, because it has not answered a ping, stays pending there while a
+//! copy searches the other replicas. So a wrong suspicion costs only redirects.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId, REPLICA_COUNT};
+use buttonwood_runtime::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, watch};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -115,19 +119,23 @@ impl<S: LeaderService> GroupClient<S> {
             let is_probe = probe_guard.is_some();
             let replica = &self.0.replicas[usize::from(index)];
             let mut call = pin!(replica.call_without_timeout(request));
-            // A probe that is answered in time keeps the lock until its outcome is recorded.
-            let result = if is_probe {
-                let mut unanswered = UnansweredProbe { leader: &self.0.leader, index: Some(index) };
-                if let Ok(result) = timeout(PROBE_WAIT, &mut call).await {
-                    unanswered.index = None;
-                    result
-                } else {
+            let result = 'answer: {
+                // A probe that is answered in time keeps the lock until its outcome is recorded.
+                if is_probe {
+                    let mut unanswered =
+                        UnansweredProbe { leader: &self.0.leader, index: Some(index) };
+                    if let Ok(result) = timeout(PROBE_WAIT, &mut call).await {
+                        unanswered.index = None;
+                        break 'answer result;
+                    }
                     drop(unanswered);
                     probe_guard = None;
-                    call.await
                 }
-            } else {
-                call.await
+                tokio::select! {
+                    biased;
+                    result = call => result,
+                    result = self.hedge_call(index, request, last_redirect) => return result,
+                }
             };
             match result {
                 Ok(response) => match S::get_redirect(&response) {
@@ -151,6 +159,34 @@ impl<S: LeaderService> GroupClient<S> {
         }
     }
 
+    /// Calls the other replicas whenever replica `index` is suspected.
+    async fn hedge_call(
+        &self,
+        index: u8,
+        request: &S::Request,
+        last_redirect: &mut Option<S::Response>,
+    ) -> Result<S::Response, TransportError> {
+        let mut suspicion = self.0.replicas[usize::from(index)].watch_suspicion();
+        while suspicion.wait_for(|is_suspected| *is_suspected).await.is_ok() {
+            tokio::select! {
+                biased;
+                true = async { suspicion.wait_for(|is_suspected| !is_suspected).await.is_ok() } => {}
+                result = self.box_retry_call(request, last_redirect) => return result,
+            }
+        }
+        // The connection has closed, which ends the original call.
+        std::future::pending().await
+    }
+
+    /// The recursion is at most one level deep for each replica, because a suspected one is skipped.
+    fn box_retry_call<'a>(
+        &'a self,
+        request: &'a S::Request,
+        last_redirect: &'a mut Option<S::Response>,
+    ) -> BoxFuture<'a, Result<S::Response, TransportError>> {
+        Box::pin(self.retry_call(request, last_redirect))
+    }
+
     /// Returns a connected replica: the presumed leader, or a candidate with the right to probe it.
     async fn choose_replica(&self) -> (u8, Option<MutexGuard<'_, ()>>) {
         loop {
@@ -171,6 +207,10 @@ impl<S: LeaderService> GroupClient<S> {
             };
             let replica = &self.0.replicas[usize::from(index)];
             match timeout(CONNECT_WAIT, replica.connect()).await {
+                Ok(Ok(())) if *replica.watch_suspicion().borrow() => {
+                    let cause = format!("{} has not answered a ping", replica.get_node_id());
+                    self.record_failure(index, None, cause);
+                }
                 Ok(Ok(())) => return (index, probe_guard),
                 Ok(Err(error)) => self.record_failure(index, None, error.to_string()),
                 Err(_) => self.record_failure(index, None, replica.describe_disconnection()),

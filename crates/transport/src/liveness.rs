@@ -10,6 +10,8 @@ const UNSOLICITED_PONG_INTERVAL: Duration = Duration::from_millis(250);
 /// The ping timeout is counted in ticks, each scheduled when the previous one fires. A pause of
 /// this process then costs the peer one tick at most.
 const TICKS_PER_TIMEOUT: u32 = 4;
+/// A peer is suspected once a ping is unanswered for this long plus twice its last response time.
+const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What a connection's task saw when it tried to read.
 #[derive(Clone, Copy, Default)]
@@ -19,6 +21,8 @@ pub(crate) struct Observation {
     pub is_backpressured: bool,
     /// Whether this side currently depends on the peer being alive.
     pub is_monitoring: bool,
+    /// Replaces the connection's ping interval.
+    pub ping_interval: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,11 +44,24 @@ pub(crate) struct Liveness {
     pub ping_timeout: Duration,
     state: State,
     last_send_time: Instant,
+    /// Of the ping after which no bytes have arrived.
+    ping_time: Option<Instant>,
+    last_response_time: Duration,
+    /// Whether the answer to a ping is overdue. The connection stays open until `ping_timeout`.
+    pub is_suspected: bool,
 }
 
 impl Liveness {
     pub fn new(ping_interval: Duration, ping_timeout: Duration, now: Instant) -> Self {
-        Self { ping_interval, ping_timeout, state: State::Idle, last_send_time: now }
+        Self {
+            ping_interval,
+            ping_timeout,
+            state: State::Idle,
+            last_send_time: now,
+            ping_time: None,
+            last_response_time: Duration::ZERO,
+            is_suspected: false,
+        }
     }
 
     pub fn record_send(&mut self, now: Instant) {
@@ -56,11 +73,33 @@ impl Liveness {
         match self.state {
             State::Idle => None,
             State::Backpressured { pong_time } => Some(pong_time),
-            State::Silent { tick_time, .. } => Some(tick_time),
+            State::Silent { tick_time, .. } => {
+                let suspicion_time = self.get_suspicion_time().filter(|_| !self.is_suspected);
+                Some(suspicion_time.map_or(tick_time, |time| time.min(tick_time)))
+            }
         }
     }
 
+    fn get_suspicion_time(&self) -> Option<Instant> {
+        Some(self.ping_time? + MIN_SUSPICION_TIMEOUT + 2 * self.last_response_time)
+    }
+
     pub fn update(&mut self, observation: Observation, now: Instant) -> Option<Action> {
+        if (observation.has_received_bytes || observation.is_backpressured)
+            && let Some(ping_time) = self.ping_time.take()
+        {
+            self.last_response_time = now - ping_time;
+        }
+        let action = self.choose_action(observation, now);
+        if action == Some(Action::Ping) {
+            self.ping_time = Some(now);
+        }
+        self.is_suspected = self.get_suspicion_time().is_some_and(|time| now >= time);
+        action
+    }
+
+    fn choose_action(&mut self, observation: Observation, now: Instant) -> Option<Action> {
+        let ping_time = now + observation.ping_interval.unwrap_or(self.ping_interval);
         let is_pong_due = now >= self.last_send_time + UNSOLICITED_PONG_INTERVAL;
         match self.state {
             State::Backpressured { pong_time }
@@ -75,6 +114,13 @@ impl Liveness {
                     State::Backpressured { pong_time: start_time + UNSOLICITED_PONG_INTERVAL };
                 is_pong_due.then_some(Action::Pong)
             }
+            // A new call shortens the interval of a connection that had only long polls.
+            State::Silent { tick_time, tick_count: 0 }
+                if !observation.has_received_bytes && ping_time < tick_time =>
+            {
+                self.state = State::Silent { tick_time: ping_time, tick_count: 0 };
+                None
+            }
             // Only received bytes end this state, so calls that each time out sooner than the
             // ping timeout still detect a dead peer.
             State::Silent { tick_time, tick_count } if !observation.has_received_bytes => {
@@ -82,7 +128,7 @@ impl Liveness {
             }
             _ => {
                 self.state = match observation.is_monitoring {
-                    true => State::Silent { tick_time: now + self.ping_interval, tick_count: 0 },
+                    true => State::Silent { tick_time: ping_time, tick_count: 0 },
                     false => State::Idle,
                 };
                 let is_mid_transfer =
@@ -115,6 +161,7 @@ mod tests {
         has_partial_frame: false,
         is_backpressured: false,
         is_monitoring: false,
+        ping_interval: None,
     };
     const WAITING: Observation = Observation { is_monitoring: true, ..IDLE };
 
@@ -148,14 +195,36 @@ mod tests {
     #[test]
     fn silent_peer_is_pinged_then_closed_even_if_the_call_was_dropped() {
         for observation in [WAITING, IDLE] {
-            let actions = fire_timers(&mut start_liveness(WAITING), observation, 5);
+            let actions = fire_timers(&mut start_liveness(WAITING), observation, 6);
             assert_eq!(actions, [(300, Action::Ping), (1300, Action::Close)]);
         }
     }
 
     #[test]
+    fn peer_is_suspected_until_it_answers_and_then_gets_more_time() {
+        let mut state = start_liveness(WAITING);
+        fire_timers(&mut state, WAITING, 1);
+        assert!(!state.0.is_suspected);
+        fire_timers(&mut state, WAITING, 1);
+        assert!(state.0.is_suspected);
+        let answer = Observation { has_received_bytes: true, ..WAITING };
+        state.0.update(answer, state.1 + Duration::from_millis(450));
+        assert!(!state.0.is_suspected);
+        assert_eq!(fire_timers(&mut state, WAITING, 1), [(750, Action::Ping)]);
+        assert_eq!(state.0.get_suspicion_time(), Some(state.1 + Duration::from_millis(1_150)));
+    }
+
+    #[test]
+    fn new_call_shortens_the_ping_interval_of_a_long_poll() {
+        let long_poll = Observation { ping_interval: Some(Duration::from_secs(2)), ..WAITING };
+        let mut state = start_liveness(long_poll);
+        state.0.update(WAITING, state.1 + Duration::from_millis(500));
+        assert_eq!(fire_timers(&mut state, WAITING, 1), [(800, Action::Ping)]);
+    }
+
+    #[test]
     fn own_pause_at_any_tick_does_not_close_the_connection() {
-        for timer_count in 0..5 {
+        for timer_count in 0..6 {
             let mut state = start_liveness(WAITING);
             fire_timers(&mut state, WAITING, timer_count);
             let resume_time = state.1 + Duration::from_secs(60);

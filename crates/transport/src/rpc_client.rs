@@ -10,9 +10,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use buttonwood_protocol::{DecodeError, NodeId, decode};
-use buttonwood_runtime::{Backoff, add_jitter};
+use buttonwood_runtime::{Backoff, Host, add_jitter};
 use parking_lot::Mutex;
-use tokio::sync::{SetOnce, oneshot};
+use tokio::sync::{SetOnce, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::connection::{ConnectionSettings, FrameHandler};
@@ -22,6 +22,7 @@ use crate::{Endpoint, Service, TransportError};
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(400);
+const MAX_PING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Clones share one connection, which closes when the last clone is dropped.
 pub struct RpcClient<S: Service>(Arc<Shared<S>>);
@@ -34,17 +35,20 @@ struct Shared<S: Service> {
 
 /// One connection attempt and, if it succeeds, that connection.
 struct Session<S: Service> {
+    host: Host,
     queue: Arc<SendQueue>,
     connect_time: Instant,
     /// Spaces the next attempts if this one fails.
     backoff: Backoff,
     previous_error: Option<TransportError>,
     is_established: SetOnce<()>,
+    is_suspected: watch::Sender<bool>,
     calls: Mutex<Calls<S::Response>>,
 }
 
 struct Calls<T> {
     next_id: u64,
+    last_start_time: Instant,
     waiting: BTreeMap<u64, WaitingCall<T>>,
 }
 
@@ -110,6 +114,11 @@ impl<S: Service> RpcClient<S> {
         }
     }
 
+    /// Tells whether the answer to a ping on the current connection is overdue.
+    pub(crate) fn watch_suspicion(&self) -> watch::Receiver<bool> {
+        self.get_session().is_suspected.subscribe()
+    }
+
     /// Closes an established connection on which no call waits. The next call opens a new one.
     pub(crate) fn close_unused_connection(&self) {
         let unused = self.0.session.lock().take_if(|session| {
@@ -144,12 +153,14 @@ impl<S: Service> RpcClient<S> {
             None => now,
         };
         let session = Arc::new(Session {
+            host: self.0.endpoint.get_host().clone(),
             queue: Arc::new(SendQueue::new(self.0.node, S::SEND_QUEUE_BYTES)),
             connect_time,
             backoff,
             previous_error: current.as_ref().and_then(|session| session.queue.get_error()),
             is_established: SetOnce::new(),
-            calls: Mutex::new(Calls { next_id: 0, waiting: BTreeMap::new() }),
+            is_suspected: watch::Sender::new(false),
+            calls: Mutex::new(Calls { next_id: 0, last_start_time: now, waiting: BTreeMap::new() }),
         });
         *current = Some(session.clone());
         drop(current);
@@ -171,6 +182,7 @@ impl<S: Service> Session<S> {
         let mut calls = self.calls.lock();
         let id = calls.next_id;
         calls.next_id += 1;
+        calls.last_start_time = Instant::now();
         calls.waiting.insert(id, call);
         CallGuard { session: self, id }
     }
@@ -264,5 +276,15 @@ impl<S: Service> FrameHandler for SessionTask<S> {
 
     fn is_monitoring(&self) -> bool {
         !self.0.calls.lock().waiting.is_empty()
+    }
+
+    fn get_ping_interval(&self) -> Option<Duration> {
+        let call_age = self.0.calls.lock().last_start_time.elapsed();
+        let interval = call_age.max(self.0.host.stretch_interval(S::PING_INTERVAL));
+        Some(interval.min(MAX_PING_INTERVAL))
+    }
+
+    fn set_suspected(&self, is_suspected: bool) {
+        self.0.is_suspected.send_replace(is_suspected);
     }
 }

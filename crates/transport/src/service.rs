@@ -25,8 +25,9 @@ pub trait Service: 'static {
     /// 512 bytes, and its unsent responses on one connection.
     const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
 
-    /// An RPC client pings after this much silence while a call is outstanding.
-    const PING_INTERVAL: Duration = Duration::from_millis(300);
+    /// An RPC client pings after this much silence while a call is outstanding. The interval
+    /// grows with the age of the newest call, so that a long poll needs few pings.
+    const PING_INTERVAL: Duration = Duration::from_millis(150);
     /// A channel's client pings after this much silence. Without it, a channel does not detect a
     /// paused or partitioned peer.
     const KEEPALIVE_INTERVAL: Option<Duration> = None;

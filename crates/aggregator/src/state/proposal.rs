@@ -26,7 +26,7 @@ pub struct Proposal {
 }
 
 /// The entry of release 0.1.0, which had one proposal in flight.
-#[derive(BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 struct SerialProposal {
     /// The previous checkpoint's sequence and signature, or `None` for the first checkpoint.
     parent: Option<(u64, Signature)>,

@@ -14,8 +14,8 @@ use buttonwood_protocol::{
 };
 use buttonwood_transport::{RpcClient, race_staggered};
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -25,10 +25,14 @@ use crate::state::tables::decode_value;
 
 /// The transport notices a dead checker sooner. This covers the largest witness on a busy one.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
-/// A further checker is asked after twice the duration of the last check, within these limits. So a
-/// slow checker is replaced, but a pool in which all are slow gets few duplicates.
-const MIN_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// A further checker is asked after this, plus twice the duration of the last check, plus a time for
+/// each byte of the witness. So a slow checker is replaced, but a pool in which all are slow gets few
+/// duplicates.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(120);
+const HEDGE_DELAY_PER_BYTE: Duration = Duration::from_micros(1);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
+/// How often a collector that has moved away from its first checker tries to return.
+const RETURN_INTERVAL: Duration = Duration::from_secs(15);
 /// The pause after every checker has failed once.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Spaces the handovers of a group in which no replica has the key.
@@ -52,23 +56,35 @@ enum Failure {
 
 pub struct AttestationCollector<'a> {
     chain: &'a Chain,
+    /// The nearby ones first.
     checkers: Vec<RpcClient<CheckerService>>,
     /// The index of the checker to ask first, modulo their count.
     preferred_index: AtomicUsize,
-    hedge_delay: Mutex<Duration>,
+    last_check_duration: Mutex<Duration>,
+    return_time: Mutex<Instant>,
 }
 
 impl<'a> AttestationCollector<'a> {
     /// Asks the checkers that are active in the registry now.
-    pub fn new(chain: &'a Chain) -> Self {
+    pub async fn new(chain: &'a Chain) -> Self {
         let endpoint = &chain.context.endpoint;
         let registry = chain.context.registry.get();
         let checkers = registry.iterate_active_checkers().map(|(id, _)| NodeId::Checker(id.0));
+        let mut pools = <[_; 2]>::from(endpoint.partition_by_distance(checkers.collect()).await);
+        for pool in &mut pools {
+            let offset = chain.id.0 as usize % pool.len().max(1);
+            pool.rotate_left(offset);
+        }
         Self {
             chain,
-            checkers: checkers.map(|node| RpcClient::new(endpoint, node)).collect(),
-            preferred_index: AtomicUsize::new(chain.id.0 as usize),
-            hedge_delay: Mutex::new(MIN_HEDGE_DELAY),
+            checkers: pools
+                .into_iter()
+                .flatten()
+                .map(|node| RpcClient::new(endpoint, node))
+                .collect(),
+            preferred_index: AtomicUsize::new(0),
+            last_check_duration: Mutex::default(),
+            return_time: Mutex::new(Instant::now() + RETURN_INTERVAL),
         }
     }
 
@@ -132,6 +148,29 @@ impl<'a> AttestationCollector<'a> {
         Ok(encode(&witness).into())
     }
 
+    /// Returns `preferred_index`, after resetting it if the first checker is due and connected.
+    fn choose_first_index(&self) -> usize {
+        let (mut return_time, now) = (self.return_time.lock(), Instant::now());
+        let index = self.preferred_index.load(Ordering::Relaxed);
+        if index != 0 && now < *return_time {
+            return index;
+        }
+        *return_time = now + RETURN_INTERVAL;
+        // An unfinished connection attempt continues in the background, and counts the next time.
+        if index != 0 && self.checkers[0].connect().now_or_never() != Some(Ok(())) {
+            return index;
+        }
+        self.preferred_index.store(0, Ordering::Relaxed);
+        0
+    }
+
+    fn compute_hedge_delay(&self, request: &CheckWitness) -> Duration {
+        let delay = self.chain.context.get_host().stretch_interval(MIN_HEDGE_DELAY)
+            + 2 * *self.last_check_duration.lock()
+            + HEDGE_DELAY_PER_BYTE * request.witness.len() as u32;
+        delay.min(MAX_HEDGE_DELAY)
+    }
+
     /// Asks each checker at most once, until there are `threshold` attestations. A slow call stays
     /// pending beside the one that hedges it. Returns the cause of the last failure.
     async fn ask_checkers(
@@ -140,7 +179,7 @@ impl<'a> AttestationCollector<'a> {
         threshold: usize,
         attestations: &mut Vec<Attestation>,
     ) -> Result<String, Refusal> {
-        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let first_index = self.choose_first_index();
         let mut indexes = first_index..first_index + self.checkers.len();
         let mut failure = String::new();
         let get_checker = |index: usize| &self.checkers[index % self.checkers.len()];
@@ -152,7 +191,7 @@ impl<'a> AttestationCollector<'a> {
                 race_staggered(indexes.clone().map(|index| get_checker(index).connect()).collect())
                     .await
             };
-            let hedge_delay = *self.hedge_delay.lock();
+            let hedge_delay = self.compute_hedge_delay(request);
             tokio::select! {
                 biased;
                 Some((index, result)) = calls.next() => {
@@ -200,8 +239,7 @@ impl<'a> AttestationCollector<'a> {
         let started_at = Instant::now();
         let cause = match checker.call(request, CHECK_TIMEOUT).await {
             Ok(Ok(attestation)) => {
-                let hedge_delay = 2 * started_at.elapsed();
-                *self.hedge_delay.lock() = hedge_delay.clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
+                *self.last_check_duration.lock() = started_at.elapsed();
                 return Ok(attestation);
             }
             Ok(Err(error @ CheckError::InvalidWitness { registry_version, .. })) => {

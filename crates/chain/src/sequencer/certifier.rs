@@ -54,7 +54,7 @@ async fn certify_epochs(
     let chain = &*sequencer.chain;
     let mut registry = chain.context.registry.watch();
     let registry_version = registry.borrow_and_update().get_version();
-    let collector = AttestationCollector::new(chain);
+    let collector = AttestationCollector::new(chain).await;
     let mut certification = sequencer.certification.subscribe();
     let (mut attesting, mut submissions) = (FuturesOrdered::new(), FuturesOrdered::new());
     let mut attested = VecDeque::<AttestedHeader>::new();

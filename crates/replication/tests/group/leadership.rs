@@ -194,3 +194,62 @@ fn a_restarted_group_elects_its_former_leader_without_waiting_for_a_lease() {
         assert!(cluster.is_leader(0), "seed {seed}");
     }
 }
+
+/// Commits a command every 20 ms for a second.
+fn keep_busy(cluster: &mut Cluster, leader: usize) {
+    for _ in 0..50 {
+        cluster.commit_commands(leader, 1);
+        cluster.run_for_ms(20);
+    }
+}
+
+#[test]
+fn a_busy_leader_that_falls_silent_is_replaced_within_450_ms() {
+    for seed in 0..12 {
+        let mut cluster = start_cluster(seed);
+        keep_busy(&mut cluster, 0);
+        let (machine, started_at) = (cluster.machines[0], cluster.simulation.get_elapsed());
+        match seed % 3 {
+            0 => cluster.simulation.set_paused(machine, true),
+            1 => cluster.simulation.partition_machines(&[machine]),
+            _ => cluster.simulation.fail_machine(machine, Failure::PowerLoss),
+        }
+        let leader = cluster.wait_for_leader(&[1, 2]);
+        let delay = cluster.simulation.get_elapsed() - started_at;
+        println!("seed {seed}: {delay:?}");
+        assert!(delay < Duration::from_millis(450), "seed {seed}: {delay:?}");
+        cluster.commit_commands(leader, 1);
+        cluster.assert_converged(&[1, 2]);
+    }
+}
+
+#[test]
+fn a_busy_leader_survives_short_pauses_and_the_loss_of_one_link() {
+    for seed in 0..4 {
+        let mut cluster = start_cluster(seed);
+        let (role, machines) = (cluster.get_role(0), cluster.machines.clone());
+        for _ in 0..3 {
+            keep_busy(&mut cluster, 0);
+            cluster.simulation.set_paused(machines[0], true);
+            cluster.run_for_ms(200);
+            cluster.simulation.set_paused(machines[0], false);
+        }
+        cluster.simulation.block_links(&machines[..1], &[machines[1 + seed as usize % 2]]);
+        (0..5).for_each(|_| keep_busy(&mut cluster, 0));
+        assert_eq!(cluster.get_role(0), role, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_pause_of_all_replicas_of_a_busy_group_causes_no_election() {
+    for seed in 0..4 {
+        let mut cluster = start_cluster(seed);
+        let (role, machines) = (cluster.get_role(0), cluster.machines.clone());
+        keep_busy(&mut cluster, 0);
+        for is_paused in [true, false] {
+            machines.iter().for_each(|id| cluster.simulation.set_paused(*id, is_paused));
+            cluster.run_for_ms(700);
+        }
+        assert_eq!(cluster.get_role(0), role, "seed {seed}");
+    }
+}

@@ -41,6 +41,10 @@ fn an_election_takes_three_slow_syncs() {
                 duration_ms < DETECTION_MS + 3 * SYNC_MS,
                 "{duration_ms} ms with slow replicas {slow_replicas:?}, seed {seed}"
             );
+            // The first proposal makes a slow winner hand over to a fast follower.
+            let proposal = cluster.spawn_proposal(leader, 100);
+            assert!(cluster.wait_for_task(proposal).is_ok() || slow_replicas == [leader]);
+            let leader = cluster.wait_for_leader(&[1, 2]);
             cluster.commit_commands(leader, 2);
             cluster.assert_converged(&[1, 2]);
         }

@@ -13,6 +13,7 @@ mod restores;
 mod rotation;
 mod seeds;
 mod sick_leaders;
+mod silent_nodes;
 mod slow_nodes;
 mod stale_reads;
 mod support;

@@ -58,7 +58,7 @@ fn handovers_to_preferred_leaders_keep_every_invariant() {
         let chains = configuration.chains.iter_mut().map(|chain| &mut chain.replication);
         for (settings, index) in chains.chain([&mut configuration.aggregator.replication]).zip(1..)
         {
-            // A handover then follows 1.6 to 3.2 s of stability, which fits between the faults.
+            // A handover then follows 0.5 to 1 s of stability, which fits between the faults.
             (settings.preferred_leader, settings.heartbeat_interval_ms) = (Some(index % 3), 40);
         }
         let counters = run_seed(configuration).counters;

@@ -1,0 +1,240 @@
+//! Replaces a leader that is silent: paused, cut off, or on a host without power.
+//!
+//! A follower pings its leader when a message is overdue, or when a client asks it who leads. If
+//! neither follower gets an answer, the one with the longer log campaigns. This only affects
+//! liveness, and openraft's election timer remains as the fallback. See
+//! `journal/failure-detection.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::raft::TransferLeaderRequest;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::Role;
+use crate::context::ReplicaContext;
+use crate::messages::{ControlRequest, Refusal, Response};
+use crate::types::{LogId, Vote, list_peers};
+
+/// A leader whose last message is more recent than this is not pinged.
+const MIN_SILENCE: Duration = Duration::from_millis(100);
+/// An entry is overdue after this many average gaps between entries.
+const OVERDUE_GAP_COUNT: u32 = 3;
+/// A group without an entry for this long is idle, and expects only heartbeats.
+const MAX_ENTRY_GAP: Duration = Duration::from_secs(1);
+/// The weight of a new gap in the average is the inverse of this.
+const AVERAGE_SAMPLE_COUNT: u32 = 8;
+/// A ping times out after this plus twice the slowest recent response.
+const MIN_PING_TIMEOUT: Duration = Duration::from_millis(150);
+/// How long the slowest response lengthens the ping timeout.
+const SLOW_RESPONSE_LIFETIME: Duration = Duration::from_secs(20);
+/// The ping timeout is counted in ticks, each scheduled when the previous one fires. A pause of this
+/// process then costs the leader one tick at most.
+const TICKS_PER_TIMEOUT: u32 = 3;
+
+/// What a follower has heard from its leader.
+pub(crate) struct LeaderContact(watch::Sender<ContactState>);
+
+struct ContactState {
+    message_time: Instant,
+    entry_time: Instant,
+    average_entry_gap: Duration,
+    is_ping_requested: bool,
+    /// With the time at which it was measured.
+    slowest_response: (Duration, Instant),
+}
+
+impl LeaderContact {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self(watch::Sender::new(ContactState {
+            message_time: now,
+            entry_time: now,
+            average_entry_gap: MAX_ENTRY_GAP,
+            is_ping_requested: false,
+            slowest_response: (Duration::ZERO, now),
+        }))
+    }
+
+    pub fn record_message(&self, has_entries: bool) {
+        let now = Instant::now();
+        self.0.send_modify(|state| {
+            (state.message_time, state.is_ping_requested) = (now, false);
+            if has_entries {
+                let gap = MAX_ENTRY_GAP.min(now - std::mem::replace(&mut state.entry_time, now));
+                let total = state.average_entry_gap * (AVERAGE_SAMPLE_COUNT - 1) + gap;
+                state.average_entry_gap = total / AVERAGE_SAMPLE_COUNT;
+            }
+        });
+    }
+
+    /// Pings the leader after [`MIN_SILENCE`], even if no message is overdue.
+    pub fn request_ping(&self) {
+        self.0.send_if_modified(|state| !std::mem::replace(&mut state.is_ping_requested, true));
+    }
+
+    fn record_response_time(&self, response_time: Duration) {
+        self.0.send_modify(|state| {
+            let (slowest_time, measured_at) = state.slowest_response;
+            if response_time > slowest_time || measured_at.elapsed() > SLOW_RESPONSE_LIFETIME {
+                state.slowest_response = (response_time, Instant::now());
+            }
+        });
+    }
+
+    fn get_message_time(&self) -> Instant {
+        self.0.borrow().message_time
+    }
+
+    /// `max_silence` applies to an idle group.
+    async fn wait_until_overdue(&self, max_silence: Duration) {
+        let mut state = self.0.subscribe();
+        loop {
+            let deadline = state.borrow_and_update().compute_deadline(max_silence);
+            if timeout_at(deadline, state.changed()).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+impl ContactState {
+    fn compute_deadline(&self, max_silence: Duration) -> Instant {
+        let silence = if self.is_ping_requested {
+            MIN_SILENCE
+        } else if self.message_time < self.entry_time + MAX_ENTRY_GAP {
+            MIN_SILENCE.max(OVERDUE_GAP_COUNT * self.average_entry_gap)
+        } else {
+            max_silence
+        };
+        self.message_time + silence.min(max_silence)
+    }
+}
+
+/// Runs forever.
+pub(crate) async fn replace_silent_leaders(context: Arc<ReplicaContext>) {
+    let mut role = context.role.subscribe();
+    loop {
+        let current_role = role.borrow_and_update().clone();
+        let monitor = async {
+            match current_role {
+                Role::Follower { leader: Some(leader) } => monitor_leader(&context, leader).await,
+                _ => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = role.changed() => {}
+            () = monitor => {}
+        }
+    }
+}
+
+async fn monitor_leader(context: &Arc<ReplicaContext>, leader: u8) {
+    let peers = &context.peers;
+    let other = list_peers(leader).find(|index| *index != peers.own_index);
+    let other = other.expect("a group has two followers");
+    // Opens both connections, and measures the time that a ping needs.
+    spawn_ping(context, leader);
+    _ = timeout(Duration::ZERO, peers.call_peer(other, &ControlRequest::Ping)).await;
+    loop {
+        context.leader_contact.wait_until_overdue(context.settings.get_election_timeout()).await;
+        if let Some(vote) = get_leader_vote(context).filter(|vote| vote.voted_for == leader) {
+            _ = Box::pin(replace_leader_if_silent(context, vote, other)).await;
+        }
+        sleep(MIN_SILENCE / 2).await;
+    }
+}
+
+/// Returns the vote of the leader that this replica follows, if it could take part in an election.
+fn get_leader_vote(context: &ReplicaContext) -> Option<Vote> {
+    let vote = context.peers.log.get_vote().filter(|vote| vote.is_committed)?;
+    let is_following = *context.role.borrow() == Role::Follower { leader: Some(vote.voted_for) };
+    (is_following && !context.peers.pre_vote_block.is_active()).then_some(vote)
+}
+
+async fn replace_leader_if_silent(
+    context: &Arc<ReplicaContext>,
+    vote: Vote,
+    other: u8,
+) -> Result<(), Refusal> {
+    let (peers, leader) = (&context.peers, vote.voted_for);
+    let message_time = context.leader_contact.get_message_time();
+    let ask_other_follower = async {
+        // Most pings are answered by then.
+        sleep(compute_ping_timeout(context) / TICKS_PER_TIMEOUT).await;
+        match peers.call_peer(other, &ControlRequest::ConfirmSilence(vote)).await {
+            Ok(Response::SilenceConfirmed { last_log_id }) => Ok(last_log_id),
+            _ => Err(Refusal::from_error("the other follower has not confirmed the silence")),
+        }
+    };
+    let (own_id, other_id) =
+        tokio::try_join!(biased; confirm_silence(context, vote), ask_other_follower)?;
+    if context.leader_contact.get_message_time() != message_time {
+        return Ok(());
+    }
+    // Both followers may get here, and they choose the same successor.
+    let is_first = list_peers(leader).next() == Some(peers.own_index);
+    let (successor, voter) = match (own_id, is_first) > (other_id, !is_first) {
+        true => (peers.own_index, other),
+        false => (other, peers.own_index),
+    };
+    tracing::info!(leader, successor, silence = ?message_time.elapsed(), "the leader is silent");
+    // A handover on the leader's behalf. The successor is told first, so that the voter cannot campaign
+    // before it.
+    for index in [successor, voter] {
+        if index == other {
+            let request = ControlRequest::TransferLeadership { vote, successor, last_log_id: None };
+            peers.call_peer(other, &request).await.map_err(Refusal::from_error)?;
+        } else {
+            let request = TransferLeaderRequest::new(vote.into(), successor, None);
+            _ = context.get_raft()?.handle_transfer_leader(request).await;
+        }
+    }
+    Ok(())
+}
+
+/// Returns this replica's last log id if it follows the leader of `vote`, and that sends nothing until
+/// a ping has timed out.
+pub(crate) async fn confirm_silence(
+    context: &Arc<ReplicaContext>,
+    vote: Vote,
+) -> Result<Option<LogId>, Refusal> {
+    if get_leader_vote(context) != Some(vote) {
+        return Err(Refusal::from_error("it does not follow that leader"));
+    }
+    let mut state = context.leader_contact.0.subscribe();
+    let message_time = state.borrow().message_time;
+    spawn_ping(context, vote.voted_for);
+    for _ in 0..TICKS_PER_TIMEOUT {
+        let tick_interval = compute_ping_timeout(context) / TICKS_PER_TIMEOUT;
+        let next_message = state.wait_for(|state| state.message_time != message_time);
+        if timeout(tick_interval, next_message).await.is_ok() {
+            return Err(Refusal::from_error("the leader has answered"));
+        }
+    }
+    Ok(context.peers.log.get_last_id())
+}
+
+fn compute_ping_timeout(context: &ReplicaContext) -> Duration {
+    let (response_time, _) = context.leader_contact.0.borrow().slowest_response;
+    let base_timeout = context.peers.endpoint.get_host().stretch_interval(MIN_PING_TIMEOUT);
+    (base_timeout + 2 * response_time).min(context.settings.get_election_timeout())
+}
+
+/// A task of its own, so that a late response is still timed: it lengthens the next timeouts.
+fn spawn_ping(context: &Arc<ReplicaContext>, leader: u8) {
+    let (client, started_at) = (context.peers.get_control_client(leader).clone(), Instant::now());
+    let limit = context.settings.get_election_timeout();
+    let context = Arc::downgrade(context);
+    tokio::spawn(async move {
+        if let Ok(reply) = client.call(&ControlRequest::Ping, limit).await
+            && let Some(context) = context.upgrade()
+            && context.peers.accept_reply(leader, reply).is_ok()
+        {
+            context.leader_contact.record_response_time(started_at.elapsed());
+            context.leader_contact.record_message(false);
+        }
+    });
+}
