@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_deployment::Operator;
+use buttonwood_messages::ErrorCode;
 use buttonwood_protocol::{GroupId, NodeId, NodeRecord, REPLICA_COUNT, SignedNodeRecord};
 use buttonwood_replication::initialize_group;
 use buttonwood_runtime::BoxFuture;
@@ -207,7 +208,15 @@ impl Cluster {
             if self.simulation.get_elapsed() >= deadline {
                 let halts = self.list_halts();
                 let halt = halts.last().map_or(String::new(), |halt| format!("; {halt}"));
-                panic!("liveness: {description} took more than {TASK_TIMEOUT:?}{halt}");
+                let last_error = self.history.lock().calls.iter().rev().find_map(|call| {
+                    let error = call
+                        .list_errors()
+                        .into_iter()
+                        .find(|error| error.code != ErrorCode::NotSequencer)?;
+                    Some(format!("; the last error, of chain {}: {error}", call.chain))
+                });
+                let last_error = last_error.unwrap_or_default();
+                panic!("liveness: {description} took more than {TASK_TIMEOUT:?}{halt}{last_error}");
             }
             self.run_tick();
         }

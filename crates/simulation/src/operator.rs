@@ -25,6 +25,7 @@ pub enum OperatorCommand {
         chain: ChainId,
         is_active: bool,
     },
+    CloseChain(ChainId),
     SetChainQuota {
         chain: ChainId,
         quota: Quota,
@@ -67,6 +68,7 @@ impl OperatorCommand {
             Self::SetChainActive { chain, is_active } => {
                 admin.set_chain_active(chain, is_active).await
             }
+            Self::CloseChain(chain) => admin.close_chain(chain).await,
             Self::SetChainQuota { chain, quota } => {
                 admin
                     .set_chain_quota(chain, quota.exits_per_second, Some(quota.burst_seconds))

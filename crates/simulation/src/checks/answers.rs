@@ -3,7 +3,8 @@
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Action, CheckpointCache, Height, Registry, SignedOperation, TokenOperation,
+    Action, ChainId, CheckpointCache, Height, Registry, RegistryChange, SignedOperation,
+    TokenOperation,
 };
 
 use super::model::{get_operation_key, list_debits};
@@ -55,11 +56,27 @@ fn is_justified(model: &Model, call: &Call, signed: &SignedOperation, error: &Ap
                 })
             })
         }
+        ErrorCode::InvalidDestination => model
+            .list_covering_signings(signed)
+            .flat_map(|(refused, _)| refused.operation.get_outputs())
+            .any(|output| was_closed(model, output.destination)),
         ErrorCode::UnknownToken => model
             .list_covering_signings(signed)
             .any(|(refused, height)| is_mint_of_unknown_token(model, refused, height)),
         _ => false,
     }
+}
+
+/// A second pause closes a chain.
+fn was_closed(model: &Model, destination: ChainId) -> bool {
+    let states =
+        model.outcome.registry_entries.iter().filter_map(|entry| match entry.update.change {
+            RegistryChange::SetChainActive { chain, is_active } if chain == destination => {
+                Some(is_active)
+            }
+            _ => None,
+        });
+    Vec::from_iter(states).windows(2).any(|pair| pair == [false, false])
 }
 
 fn is_mint_of_unknown_token(model: &Model, signed: &SignedOperation, height: Height) -> bool {

@@ -6,6 +6,7 @@ mod forgery;
 mod operator;
 mod partitions;
 mod processes;
+mod sick_leaders;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,6 +37,9 @@ const FAULTS: &[(&str, usize, Inject)] = &[
     ("crash of every leader", 1, |injector| injector.crash_leaders()),
     ("pause", 3, |injector| injector.pause_server()),
     ("suspended leader", 3, |injector| injector.suspend_leader()),
+    ("stalled disk of a leader", 1, |injector| injector.stall_leader_disk()),
+    ("leader without the hub", 1, |injector| injector.isolate_leader_from_hub()),
+    ("crash beside a lost replica", 2, |injector| injector.crash_beside_lost_replica()),
     ("wrong clock", 1, |injector| injector.skew_clock()),
     ("isolation", 3, |injector| injector.isolate_server()),
     ("stale leader with a client", 2, |injector| injector.isolate_leader_from_peers()),
@@ -50,7 +54,7 @@ const FAULTS: &[(&str, usize, Inject)] = &[
     ("disk loss beside a stale leader", 2, |injector| injector.lose_vote()),
     ("delayed connections", 3, |injector| injector.delay_connections()),
     ("outage of minutes", 1, |injector| injector.stop_network_for_minutes()),
-    ("chain paused in the registry", 1, |injector| injector.pause_chain()),
+    ("chain paused or closed in the registry", 1, |injector| injector.pause_chain()),
     ("quota change", 1, |injector| injector.change_quota()),
     ("token listing", 1, |injector| injector.list_token()),
     ("checker change", 1, |injector| injector.change_checkers()),
@@ -118,7 +122,8 @@ impl<'a> FaultInjector<'a> {
 
     /// As [`crate::Outcome::has_accurate_time`].
     pub fn has_accurate_time(&self) -> bool {
-        self.skewed_aggregator_machines.len() <= 1
+        // After an outage, a leader that reaches only one wrong clock cannot tell the time.
+        self.skewed_aggregator_machines.len() <= usize::from(self.outage_duration.is_zero())
     }
 
     /// Undoes every fault. Replaced incarnations that are still running are left running.
@@ -191,6 +196,13 @@ impl<'a> FaultInjector<'a> {
 
     fn draw_group(&mut self) -> GroupId {
         choose(&mut self.random, &self.cluster.list_groups())
+    }
+
+    fn draw_leader(&mut self) -> Option<(GroupId, NodeId)> {
+        let group = self.draw_group();
+        let leader = self.cluster.find_leader(group)?;
+        self.cluster.log_action(format_args!("  on {leader}"));
+        Some((group, leader))
     }
 
     /// Draws a replica of `group`: its leader in about half of the draws.

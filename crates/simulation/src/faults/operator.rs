@@ -82,7 +82,8 @@ impl FaultInjector<'_> {
     pub(super) fn pause_chain(&mut self) {
         let chain = self.draw_chain();
         let build_command = move |is_active| OperatorCommand::SetChainActive { chain, is_active };
-        self.operator.queue.push_back(build_command(false));
+        let commands = [build_command(false), OperatorCommand::CloseChain(chain)];
+        self.operator.queue.push_back(choose(&mut self.random, &commands));
         self.schedule_undo(move |injector| injector.operator.queue.push_back(build_command(true)));
     }
 

@@ -62,9 +62,7 @@ impl FaultInjector<'_> {
 
     /// One client and one gateway reach only the old leader, and the others reach its successor.
     pub(super) fn isolate_leader_from_peers(&mut self) {
-        let group = self.draw_group();
-        let Some(leader) = self.cluster.find_leader(group) else { return };
-        self.cluster.log_action(format_args!("  on {leader}"));
+        let Some((group, leader)) = self.draw_leader() else { return };
         let peers = Vec::from_iter(list_replicas(group).into_iter().filter(|node| *node != leader));
         let side = self.cluster.list_machines(&[leader, CLIENTS[0], GATEWAYS[0]]);
         self.block_temporarily(list_both_directions(side, self.cluster.list_machines(&peers)));

@@ -128,9 +128,7 @@ impl FaultInjector<'_> {
     /// The leader resumes after its successor has made progress, with its lease unexpired and its
     /// peers unreachable. Only ReadIndex then keeps it from answering from its old state.
     pub(super) fn suspend_leader(&mut self) {
-        let group = self.draw_group();
-        let Some(leader) = self.cluster.find_leader(group) else { return };
-        self.cluster.log_action(format_args!("  on {leader}"));
+        let Some((group, leader)) = self.draw_leader() else { return };
         let machine = self.cluster.get_machine(leader);
         let peers = self.cluster.list_machines(&list_replicas(group));
         let partition = self.block_links(list_both_directions(vec![machine], peers));
