@@ -252,3 +252,17 @@ fn each_shape_of_load_settles() {
         run_trace(&generate_trace(scenario, 3), "adaptive");
     }
 }
+
+#[test]
+fn a_chain_with_a_sick_sequencer_meets_its_deadline() {
+    let report = run_trace(&generate_trace("sick-sequencers", 15), "adaptive");
+    assert_counts_positive(&report, "stall_disk", "role_change_count", 1);
+    // A chain that has lost its relayers still gets certificates.
+    assert!(report["latency"]["worst_chain_p99_ms"].as_f64().unwrap() < 10_000.0);
+}
+
+#[test]
+fn every_chain_meets_its_deadline_with_a_sick_aggregator() {
+    let report = run_trace(&generate_trace("sick-aggregator", 45), "adaptive");
+    assert_counts_positive(&report, "stall_disk", "role_change_count", 1);
+}

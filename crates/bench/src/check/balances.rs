@@ -18,6 +18,9 @@ use crate::trace::{Account, AccountIndex};
 
 type Sum = Wrapping<u128>;
 
+/// The accounts are checked in this many parts, so that the changes of only one are in memory.
+const PART_COUNT: AccountIndex = 4;
+
 /// One half of a transfer: its debit on the source, or its credit on the destination.
 struct Movement {
     chain: ChainId,
@@ -91,22 +94,28 @@ pub(super) fn check_balances(facts: &Facts, violations: &mut Violations) {
 }
 
 /// Returns each read's index and token for which the amounts differ, with the expected and the
-/// observed one. `changes` are one account's, with their heights.
+/// observed one. `changes` are one account's, in order of height.
 fn compare_reads<'a>(
     reads: impl Iterator<Item = (usize, &'a BalanceRead)>,
     changes: &[Change],
 ) -> Vec<(usize, TokenId, [Sum; 2])> {
-    let mut mismatches = Vec::new();
+    let mut reads = Vec::from_iter(reads);
+    reads.sort_by_key(|(_, read)| read.height);
+    let (mut changes, mut mismatches) = (changes.iter().peekable(), Vec::new());
+    let mut amounts = BTreeMap::<TokenId, [Sum; 2]>::new();
     for (read_index, read) in reads {
-        let mut amounts = BTreeMap::<TokenId, [Sum; 2]>::new();
-        for change in changes.iter().filter(|change| change.height <= read.height) {
+        while let Some(change) = changes.next_if(|change| change.height <= read.height) {
             amounts.entry(change.token).or_default()[0] += change.amount;
         }
         for (token, amount) in &read.balances {
             amounts.entry(*token).or_default()[1] += amount.0;
         }
-        let different = amounts.into_iter().filter(|(_, pair)| pair[0] != pair[1]);
-        mismatches.extend(different.map(|(token, pair)| (read_index, token, pair)));
+        for (token, pair) in &mut amounts {
+            if pair[0] != pair[1] {
+                mismatches.push((read_index, *token, *pair));
+            }
+            pair[1] = Wrapping(0);
+        }
     }
     mismatches
 }
@@ -119,8 +128,8 @@ struct Change {
     amount: Sum,
 }
 
-/// Returns them in order of account.
-fn list_changes(facts: &Facts) -> Vec<Change> {
+/// Returns them in order of account and height.
+fn list_changes(facts: &Facts, part: AccountIndex) -> Vec<Change> {
     let allocations = facts.setup.allocations.par_iter().map(|allocation| Change {
         account: allocation.account,
         height: Height(0),
@@ -131,19 +140,24 @@ fn list_changes(facts: &Facts) -> Vec<Change> {
         let Movement { account, height, token, change, .. } = movement;
         Some(Change { account: account?, height, token, amount: change })
     });
-    let mut changes = Vec::from_par_iter(allocations.chain(movements));
-    changes.par_sort_unstable_by_key(|change| change.account);
+    let mut changes = Vec::from_par_iter(
+        allocations.chain(movements).filter(|change| change.account % PART_COUNT == part),
+    );
+    changes.par_sort_unstable_by_key(|change| (change.account, change.height));
     changes
 }
 
 fn check_reads(facts: &Facts, index: &ReadIndex, violations: &mut Violations) {
-    let changes = list_changes(facts);
-    let accounts = (0..facts.setup.accounts.len() as AccountIndex).into_par_iter();
-    let mismatches = Vec::from_par_iter(accounts.flat_map_iter(|account| {
-        let first = changes.partition_point(|change| change.account < account);
-        let count = changes[first..].iter().take_while(|change| change.account == account).count();
-        compare_reads(index.iterate_reads(account), &changes[first..first + count])
-    }));
+    let mismatches = (0..PART_COUNT).flat_map(|part| {
+        let changes = list_changes(facts, part);
+        let accounts = (part..facts.setup.accounts.len() as AccountIndex).into_par_iter();
+        Vec::from_par_iter(accounts.step_by(PART_COUNT as usize).flat_map_iter(|account| {
+            let first = changes.partition_point(|change| change.account < account);
+            let count =
+                changes[first..].iter().take_while(|change| change.account == account).count();
+            compare_reads(index.iterate_reads(account), &changes[first..first + count])
+        }))
+    });
     for (read_index, token, [expected, observed]) in mismatches {
         let BalanceRead { account, height, .. } = index.reads[read_index];
         let Account { chain, wallet } = facts.setup.accounts[account as usize];

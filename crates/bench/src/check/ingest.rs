@@ -119,6 +119,11 @@ impl Ingest {
         for chain in &setup.dishonest_chains {
             self.get_chain(*chain)?.is_dishonest = true;
         }
+        // Growing by doubling would hold two copies. A manual claim is seen twice.
+        let row_count = setup.row_count as usize;
+        self.facts.transfers.try_reserve_exact(row_count)?;
+        self.facts.progress.try_reserve_exact(row_count)?;
+        self.facts.credits.try_reserve_exact(row_count + row_count / 8)?;
         self.facts.setup = setup;
         Ok(())
     }

@@ -31,7 +31,7 @@ const CREDIT_STREAMS_PER_CONNECTION: u32 = 64;
 pub struct RecordingClient {
     table: TransferTable,
     recorder: Arc<Recorder>,
-    gateway_urls: Vec<String>,
+    gateways: Gateways,
     /// Each prefers another gateway. A chain always uses the same one, so its operations batch.
     gateway_clients: Vec<Client>,
     stream_clients: Vec<Client>,
@@ -39,10 +39,18 @@ pub struct RecordingClient {
     replica_clients: Mutex<HashMap<NodeId, Client>>,
 }
 
-fn open_connection(client: &Client, gateway_urls: &[String], index: usize) -> Client {
-    let mut urls = gateway_urls.to_vec();
-    urls.rotate_left(index % gateway_urls.len());
-    client.with_urls(&urls).expect("the client has connected with these URLs")
+/// The URLs. The load is spread over the nearby gateways, and fails over to the distant ones.
+struct Gateways {
+    nearby: Vec<String>,
+    distant: Vec<String>,
+}
+
+impl Gateways {
+    fn open_connection(&self, client: &Client, index: usize) -> Client {
+        let (last, first) = self.nearby.split_at(index % self.nearby.len());
+        let urls = [first, last, &self.distant].concat();
+        client.with_urls(&urls).expect("the client has connected with these URLs")
+    }
 }
 
 impl RecordingClient {
@@ -58,17 +66,20 @@ impl RecordingClient {
             client.with_context(|| format!("cannot connect to gateways {gateway_urls:?}"))?;
         let replica_addresses = client.get_network_info().await?.nodes.into_iter().collect();
         let client = client.with_retry_policy(RetryPolicy::from_deadline(RETRY_DEADLINE));
+        let (nearby, distant) = client.partition_by_distance(gateway_urls).await?;
+        anyhow::ensure!(!nearby.is_empty(), "none of gateways {distant:?} accepts a connection");
+        let gateways = Gateways { nearby, distant };
         let open_connections = |count: usize| {
-            (0..count).map(|index| open_connection(&client, gateway_urls, index)).collect()
+            (0..count).map(|index| gateways.open_connection(&client, index)).collect()
         };
         let stream_connection_count =
             table.get_trace().chain_count.div_ceil(CREDIT_STREAMS_PER_CONNECTION) as usize;
         Ok(Self {
-            gateway_clients: open_connections(gateway_urls.len()),
+            gateway_clients: open_connections(gateways.nearby.len()),
             stream_clients: open_connections(
-                stream_connection_count.next_multiple_of(gateway_urls.len()),
+                stream_connection_count.next_multiple_of(gateways.nearby.len()),
             ),
-            gateway_urls: gateway_urls.to_vec(),
+            gateways,
             replica_addresses,
             replica_clients: Mutex::default(),
             table,
@@ -189,11 +200,11 @@ impl RecordingClient {
 
     /// Returns a client with a connection of its own, which prefers gateway `index` modulo their count.
     pub fn open_connection(&self, index: usize) -> Client {
-        open_connection(&self.gateway_clients[0], &self.gateway_urls, index)
+        self.gateways.open_connection(&self.gateway_clients[0], index)
     }
 
     pub(super) fn get_gateway_count(&self) -> usize {
-        self.gateway_urls.len()
+        self.gateways.nearby.len()
     }
 
     /// Sends a claim to `bundle.destination`. With `is_valid`, a final error is a violation.
