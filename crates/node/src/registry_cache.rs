@@ -10,6 +10,7 @@ use buttonwood_protocol::{
 use buttonwood_runtime::SharedFetch;
 use buttonwood_transport::Endpoint;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use crate::AggregatorClient;
 
@@ -84,7 +85,11 @@ impl RegistryCache {
     /// Returns a registry that was the latest at some time after this call began, or `None` if the
     /// aggregator is unreachable. Concurrent callers share a fetch.
     pub async fn fetch_latest(&self) -> Option<Arc<Registry>> {
-        self.0.fetches.run_fetch(self.fetch_entries()).await.then(|| self.get())
+        // The fetch holds a lock. It has its own task, because a caller with several futures may stop
+        // polling this one while it waits for another fetch.
+        let (cache, mut task) = (self.clone(), JoinSet::new());
+        task.spawn(async move { cache.0.fetches.run_fetch(cache.fetch_entries()).await });
+        task.join_next().await?.ok()?.then(|| self.get())
     }
 
     async fn fetch_entries(&self) -> bool {
@@ -96,5 +101,29 @@ impl RegistryCache {
                 .inspect_err(|error| tracing::error!(%error, "fetched an invalid registry entry"))
                 .is_ok()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::{Amount, NodeId, Position};
+    use buttonwood_runtime::Host;
+    use futures::future::poll_immediate;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fetch_that_is_no_longer_polled_blocks_no_other() {
+        let mut network = buttonwood_transport::testing::TestNetwork::default();
+        network.add_node(NodeId::Operator, 0, "");
+        let endpoint = network.build_endpoint(Host::real(), NodeId::Operator);
+        let registry =
+            buttonwood_protocol::testing::TestNetwork::new(1, Amount(1), Position(0)).registry;
+        let cache =
+            RegistryCache::new(registry, endpoint.clone(), AggregatorClient::new(&endpoint));
+
+        let mut suspended_fetch = std::pin::pin!(cache.fetch_latest());
+        assert!(poll_immediate(&mut suspended_fetch).await.is_none());
+        assert!(tokio::time::timeout(Duration::from_secs(60), cache.fetch_latest()).await.is_ok());
     }
 }
