@@ -216,7 +216,7 @@ mod tests {
     }
 
     #[test]
-    fn doubling_the_hosts_moves_about_half_of_the_nodes_and_nearly_halves_the_highest_load() {
+    fn doubling_the_hosts_moves_nodes_only_to_new_hosts_and_nearly_halves_the_highest_load() {
         let (nodes, hosts) = (place_on_first_hosts(6), build_topology(12, 3, 1).hosts);
         let mut replanner = Replanner::new(&hosts, &CHAIN_WEIGHTS, &nodes);
         assert_eq!(list_moved_nodes(&replanner, &nodes), []);
@@ -224,12 +224,9 @@ mod tests {
             |replanner: &Replanner| replanner.placer.loads.iter().copied().fold(0.0, f64::max);
         let load_before = get_highest_load(&replanner);
         replanner.rebalance_hosts();
-        let moved_count = list_moved_nodes(&replanner, &nodes).len();
-        assert!(
-            moved_count * 100 < nodes.len() * 70,
-            "{moved_count} of {} nodes moved",
-            nodes.len()
-        );
+        for node in list_moved_nodes(&replanner, &nodes) {
+            assert!(replanner.placer.host_indexes[&node] >= 6, "{node} moved to an old host");
+        }
         assert!(
             get_highest_load(&replanner) * 1.7 < load_before,
             "{load_before}: {:?}",
