@@ -6,7 +6,7 @@ mod site;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -69,6 +69,8 @@ pub fn run_drill(options: &DrillOptions) -> anyhow::Result<Value> {
         }
     })?;
     fs::write(output_directory.join("drill.json"), format!("{report:#}\n"))?;
+    // Checked last, so that a deadline missed on a busy machine does not hide the other steps' results.
+    ensure!(report["load_passed"] == true, "the network recovered, but the load failed its checks");
     Ok(report)
 }
 
@@ -106,7 +108,8 @@ impl Drill<'_> {
         timings.time_step("start the network", self.start_network()).await?;
         let client = self.connect_client().await?;
         let backup = self.site.run_command("deploy backup --output-directory backup");
-        let backup = self.run_under_load(timings.time_step("back up under load", backup)).await?;
+        let (backup, load_status) =
+            self.run_under_load(timings.time_step("back up under load", backup)).await?;
         let lost = self.probe.withdraw(&client, 0, LOST_AMOUNT, ClaimMode::Manual).await?;
         let last_exit_count = count_exits(&client).await?;
         self.site.lose_every_disk().await?;
@@ -151,6 +154,7 @@ impl Drill<'_> {
             fs::read_dir(self.directory.join("backup"))?.map(|entry| Ok(entry?.metadata()?.len()));
         Ok(json!({
             "steps": timings.0,
+            "load_passed": load_status.success(),
             "backup_bytes": sizes.sum::<std::io::Result<u64>>()?,
             "kept_exit_count": cut_exit_count,
             "lost_exit_count": last_exit_count - cut_exit_count,
@@ -172,11 +176,11 @@ impl Drill<'_> {
         Ok(Client::connect(&urls, ClientSettings::default()).await?)
     }
 
-    /// Runs `action` while `run` replays the trace, and requires that all of its checks pass.
+    /// Runs `action` while `run` replays the trace. Also returns how `run` ended.
     async fn run_under_load<T>(
         &self,
         action: impl Future<Output = anyhow::Result<T>>,
-    ) -> anyhow::Result<T> {
+    ) -> anyhow::Result<(T, ExitStatus)> {
         let arguments = "run --trace trace --deployment deployment --output-directory";
         let mut command = self.site.build_command(&std::env::current_exe()?, arguments);
         command
@@ -201,8 +205,7 @@ impl Drill<'_> {
         };
         let (value, _) =
             tokio::try_join!(delayed_action, async { Ok(copy_lines_until(None).await) })?;
-        ensure!(load.wait().await?.success(), "the load failed its checks");
-        Ok(value)
+        Ok((value, load.wait().await?))
     }
 
     async fn reconcile_supply(&self) -> anyhow::Result<()> {
