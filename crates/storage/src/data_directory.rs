@@ -14,6 +14,8 @@ use crate::error::{IoContext, Result, StorageError, indicates_damage};
 pub const FORMAT_VERSION: u32 = 1;
 
 const IDENTITY_FILE: &str = "identity";
+/// The checksum makes the identity files of two nodes differ in many more bytes.
+const MAX_DAMAGED_BYTES: usize = 6;
 const VERSION_FIELD: &str = "format_version";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,7 +147,18 @@ fn is_damaged_copy(contents: &str, expected: &str, error: &StorageError) -> bool
         error,
         StorageError::IdentityMismatch { field: VERSION_FIELD, found, .. } if found.parse::<u32>().is_ok()
     );
-    expected.starts_with(contents) || has_checksum && !has_other_version
+    // Without the checksum, another node's intact file may differ in one byte.
+    let is_without_checksum = contents.is_ascii()
+        && contents.ends_with('\n')
+        && contents.lines().count() == 3
+        && !contents.contains("checksum");
+    let changed_count = contents
+        .chars()
+        .zip(expected.chars())
+        .filter(|(found, expected)| found != expected)
+        .count();
+    !has_other_version
+        && (has_checksum || !is_without_checksum && changed_count <= MAX_DAMAGED_BYTES)
 }
 
 fn check_fields(path: &Path, contents: &str, fields: Fields) -> Result<()> {

@@ -118,3 +118,20 @@ fn a_start_restores_a_damaged_identity() {
         assert!(fs::read_to_string(&path).unwrap().contains("\nnode=checker-1\n"));
     });
 }
+
+#[test]
+fn an_identity_whose_checksum_is_damaged_too_is_restored_but_another_nodes_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    drop(open_native_store(root.path()));
+    let path = root.path().join("identity");
+    let original = fs::read_to_string(&path).unwrap();
+    let open_directory = |contents: &str, node| {
+        fs::write(&path, contents).unwrap();
+        DataDirectory::open(&Host::real(), root.path(), DirectoryIdentity { node, ..IDENTITY })
+    };
+    open_directory(&original.replace("ck", "c?"), IDENTITY.node).unwrap();
+    for contents in [&original, original.split_once("checksum").unwrap().0] {
+        let result = open_directory(contents, NodeId::Checker(2));
+        assert!(matches!(result, Err(StorageError::IdentityMismatch { .. })));
+    }
+}

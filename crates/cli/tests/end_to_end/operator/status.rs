@@ -45,6 +45,7 @@ fn check_dead_and_gated_replicas(network: &Network) {
     });
     network.run("status --replicas --check").expect_error(6, "UNHEALTHY", "1 of 2");
 
+    network.cluster.discard_supervisor_memory(REPLICAS[1]);
     network.cluster.restart_node(REPLICAS[1]).unwrap();
     // A stopped process accepts connections and never answers.
     network.cluster.pause_node(REPLICAS[2]).unwrap();
