@@ -522,3 +522,16 @@ async fn a_finished_payout_is_confirmed_in_few_calls_from_memory_and_from_the_ar
     assert_eq!(run_payout(), [ROW_COUNT, 0, ROW_COUNT]);
     assert!(read_results() == results);
 }
+
+#[tokio::test]
+async fn the_first_rows_of_a_large_payout_do_not_wait_for_its_last() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    let rows = String::from_iter((1..=40_000).map(|amount| format!("0,{bob},USD,{amount}base\n")));
+    write_file(&network, "a.csv", format!("{HEADER}\n{rows}"));
+    network.run(&format!("{PAYOUT} a.csv")).expect_json();
+    let heights = read_column(&network, "a.default.results.csv", "credit_height");
+    let heights = Vec::from_iter(heights.iter().map(|text| text.parse::<u64>().unwrap()));
+    let (first_rows, last_rows) = (&heights[..10_000], &heights[35_000..]);
+    assert!(first_rows.iter().max() <= last_rows.iter().min());
+}

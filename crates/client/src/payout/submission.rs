@@ -4,8 +4,10 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Action, Operation, OperationReceipt, TransferId};
 use futures::FutureExt;
 use futures::channel::mpsc::UnboundedSender;
+use futures::future::join;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
+use tokio::task::coop::unconstrained;
 
 use super::plan::{Batch, MAX_BATCH_ROWS};
 use super::{PaymentStatus, Payout};
@@ -66,10 +68,13 @@ impl Payout {
         let max_row_count = remote.iter().map(|index| batches[*index].range.len()).max();
         let batch_limit = (exit_limit / max_row_count.unwrap_or(MAX_BATCH_ROWS)).max(1);
         // Unless they are boxed, the compiler cannot prove that they are `Send`.
-        tokio::join!(
+        let submissions = join(
             stream::iter(local).for_each_concurrent(MAX_SUBMITTED_ROWS, submit_batch).boxed(),
             stream::iter(remote).for_each_concurrent(batch_limit, submit_batch).boxed(),
         );
+        // Tokio's budget lets a task advance 128 futures a poll, and wakes the rest in reverse order.
+        // Those in the middle would not advance until the payout ends, and would time out.
+        unconstrained(submissions).await;
         first_error.lock().take().map_or(Ok(()), Err)
     }
 
