@@ -27,6 +27,15 @@ maps grows with history. A pruned state that covers a block of epochs does not.
 
 Compaction was 0.4% of all samples in a profile of 30 chains at 1,500 transfers/s (one run on a busy machine).
 
+## Migration
+
+The leader reads the oldest epochs, builds their block, checks that it regenerates them byte for byte, and proposes it. Applying
+the command appends the block, replaces the epochs' rows and advances the archive's start, and one flush makes all three durable.
+Offsets never change. A segment is deleted after that flush, once no reader or snapshot refers to it.
+
+Rewriting each replica's files locally was rejected: archives would differ for days, and repair and snapshots rely on equal offsets.
+The cost is that the block passes through the log, and that the last old segment, up to 256 MiB, is never deleted.
+
 ## Traps
 
 - **Replaying an old log.** At an upgrade, one replica has flushed an epoch in the old form and another replays its entry. So the

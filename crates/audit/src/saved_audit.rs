@@ -66,7 +66,7 @@ impl SavedAudit {
         let path = state_directory.join(format!("{DIRECTORY_PREFIX}{chain}"));
         let directory =
             DataDirectory::open(&Host::real(), path, DirectoryIdentity { network, node })?;
-        let settings = StoreSettings { block_cache_bytes: cache_bytes };
+        let settings = StoreSettings { block_cache_bytes: cache_bytes, ..Default::default() };
         let store = Store::open_with_settings(&directory, settings)?;
         let saved = tables::get_summary(&store)?;
         let has_unsaved_changes = saved.is_none();

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use buttonwood_replication::Role;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use crate::sequencer::{Chain, Interruption, Sequencer};
 
@@ -43,6 +44,10 @@ async fn lead_chain(chain: &Arc<Chain>, phase: &watch::Sender<Phase>) -> Infalli
             Ok(sequencer) => {
                 tracing::info!(chain = %chain.id, height = %sequencer.inherited_height, "sequencing");
                 phase.send_replace(Phase::Sequencing(sequencer.clone()));
+                let (mut migration, migrating) = (JoinSet::new(), sequencer.clone());
+                migration.spawn(async move {
+                    migrating.epochs.migrate_history(migrating.inherited_height).await
+                });
                 sequencer.run().await
             }
             Err(interruption) => interruption,

@@ -3,22 +3,23 @@
 //! A record may span segments. The archive does not record its own durable length; the tables do.
 
 mod repair;
+mod start;
 
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use buttonwood_runtime::{File, FileSystem};
 use parking_lot::Mutex;
 
 pub use self::repair::ArchiveRepairer;
+pub(crate) use self::start::ArchiveStart;
 use crate::damage::DamageTracker;
 use crate::error::{IoContext, Result, StorageError};
 use crate::record::{BLOCK_BYTES, HEADER_BYTES, MAX_RECORD_BYTES, RecordLocation};
 
 const SEGMENT_PREFIX: &str = "archive-";
-const SEGMENT_BYTES: u64 = 256 << 20;
 /// Appends are collected up to this size before they are written to the page cache.
 const WRITE_BUFFER_BYTES: usize = 128 << 10;
 const COPY_BYTES: usize = 1 << 20;
@@ -29,6 +30,7 @@ pub(crate) struct Archive {
     directory: PathBuf,
     segment_bytes: u64,
     tail: Mutex<Tail>,
+    pinned_starts: Mutex<Vec<Weak<u64>>>,
 }
 
 #[derive(Default)]
@@ -51,33 +53,42 @@ struct Extent {
 
 impl Archive {
     /// Returns an empty archive. `directory` must exist before the first append.
-    pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path) -> Self {
+    pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path, segment_bytes: u64) -> Self {
         let tracker = DamageTracker::new(file_system.clone(), directory);
         let directory = directory.to_owned();
         Self {
             tracker,
             file_system,
             directory,
-            segment_bytes: SEGMENT_BYTES,
+            segment_bytes,
+            pinned_starts: Mutex::default(),
             tail: Mutex::default(),
         }
     }
 
-    /// Adopts the first `length` bytes of the files on disk, and removes everything after them.
-    pub fn recover(&self, length: u64) -> Result<()> {
-        let segment_count = length.div_ceil(self.segment_bytes);
+    /// Removes the segments outside `indexes`, and returns how many remain.
+    fn retain_segments(&self, indexes: Range<u64>) -> Result<u64> {
         let mut retained_count = 0;
         for name in self.file_system.list(&self.directory).with_path("list", &self.directory)? {
             let path = self.directory.join(&name);
             match name.strip_prefix(SEGMENT_PREFIX).and_then(|index| index.parse::<u64>().ok()) {
-                Some(index) if index < segment_count => retained_count += 1,
+                Some(index) if indexes.contains(&index) => retained_count += 1,
                 Some(_) => self.file_system.remove(&path).with_path("remove", &path)?,
                 None => {}
             }
         }
-        if retained_count != segment_count {
+        Ok(retained_count)
+    }
+
+    /// Adopts the files on disk from the offset `start` up to `length`, and removes everything else.
+    pub fn recover(&self, start: u64, length: u64) -> Result<()> {
+        let (first_index, segment_count) =
+            (start / self.segment_bytes, length.div_ceil(self.segment_bytes));
+        let retained_count = self.retain_segments(first_index..segment_count)?;
+        let expected_count = segment_count.saturating_sub(first_index);
+        if retained_count != expected_count {
             let cause =
-                format!("found {retained_count} archive segments, expected {segment_count}");
+                format!("found {retained_count} archive segments, expected {expected_count}");
             return Err(StorageError::corrupt(&self.directory, cause));
         }
         let mut tail = Tail { synced_length: length, written_length: length, ..Tail::default() };
@@ -94,6 +105,7 @@ impl Archive {
             tail.segment = Some((index, file));
         }
         *self.tail.lock() = tail;
+        self.tracker.ignore_blocks_before(start);
         Ok(())
     }
 
@@ -125,18 +137,24 @@ impl Archive {
         self.write_to_segments(&mut tail, bytes)
     }
 
-    /// Fills this empty archive with the first `length` bytes of `source`. A full segment never
-    /// changes, so the two share its file.
-    pub fn adopt_prefix(&self, source: &Self, length: u64) -> Result<()> {
+    /// Fills this empty archive with `source` from the offset `start` up to `length`. A full
+    /// segment never changes, so the two share its file.
+    pub fn adopt_prefix(&self, source: &Self, start: u64, length: u64) -> Result<()> {
         source.write_buffer(&mut source.tail.lock())?;
         let full_count = length / self.segment_bytes;
-        for index in 0..full_count {
+        let first_index = start / self.segment_bytes;
+        self.skip_to_offset(if first_index < full_count {
+            first_index * self.segment_bytes
+        } else {
+            start
+        })?;
+        for index in first_index..full_count {
             let path = self.get_segment_path(index);
             self.file_system
                 .link(&source.get_segment_path(index), &path)
                 .with_path("link", &path)?;
         }
-        let shared_length = full_count * self.segment_bytes;
+        let shared_length = start.max(full_count * self.segment_bytes);
         self.tail.lock().written_length = shared_length;
         for offset in (shared_length..length).step_by(COPY_BYTES) {
             let count = (length - offset).min(COPY_BYTES as u64) as usize;
@@ -300,9 +318,8 @@ mod tests {
     use super::*;
 
     fn open_archive(disk: &SimulatedDisk, length: u64) -> Result<Archive> {
-        let archive = Archive::new(Arc::new(disk.clone()), Path::new("/"));
-        let archive = Archive { segment_bytes: 100, ..archive };
-        archive.recover(length).map(|()| archive)
+        let archive = Archive::new(Arc::new(disk.clone()), Path::new("/"), 100);
+        archive.recover(0, length).map(|()| archive)
     }
 
     #[test]
@@ -340,18 +357,17 @@ mod tests {
             let later = source.append_record(&[2; 150]).unwrap();
             disk.create_directory(Path::new("/copy")).unwrap();
             disk.sync_directory(Path::new("/")).unwrap();
-            let open_copy = |disk: &SimulatedDisk| Archive {
-                segment_bytes: 100,
-                ..Archive::new(Arc::new(disk.clone()), Path::new("/copy"))
+            let open_copy = |disk: &SimulatedDisk| {
+                Archive::new(Arc::new(disk.clone()), Path::new("/copy"), 100)
             };
             let copy = open_copy(&disk);
-            copy.adopt_prefix(&source, prefix_length).unwrap();
+            copy.adopt_prefix(&source, 0, prefix_length).unwrap();
             let own = copy.append_record(&[3; 150]).unwrap();
             copy.sync().unwrap();
             assert_eq!(source.read_record(later).unwrap(), [2; 150]);
 
             let recovered = open_copy(&disk.copy_after_power_loss(length as u64));
-            recovered.recover(copy.get_length()).unwrap();
+            recovered.recover(0, copy.get_length()).unwrap();
             assert_eq!(recovered.read_record(shared).unwrap(), vec![1; length]);
             assert_eq!(recovered.read_record(own).unwrap(), [3; 150]);
         }
@@ -371,7 +387,7 @@ mod tests {
     #[test]
     fn any_range_of_a_record_is_read_from_its_own_blocks() {
         let disk = SimulatedDisk::default();
-        let archive = Archive::new(Arc::new(disk.clone()), Path::new("/"));
+        let archive = Archive::new(Arc::new(disk.clone()), Path::new("/"), 1 << 20);
         let payload = Vec::from_iter((0..3 * BLOCK_BYTES).map(|index| (index % 251) as u8));
         let location = archive.append_record(&payload).unwrap();
         archive.sync().unwrap();

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::archive::ArchiveStart;
 use crate::generation::Generation;
 
 const SUMMARIZED_BYTES: u64 = 64 << 10;
@@ -15,17 +16,24 @@ const SUMMARIZED_BYTES: u64 = 64 << 10;
 #[derive(Clone)]
 pub struct ArchivePrefix {
     pub(crate) generation: Arc<Generation>,
+    pub(crate) start: ArchiveStart,
     pub(crate) length: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PrefixSummary {
+    pub(crate) start: u64,
     pub length: u64,
-    /// Of the last `SUMMARIZED_BYTES`.
-    checksum: u64,
+    /// Of the last `SUMMARIZED_BYTES` that are in the last segment.
+    pub(crate) checksum: u64,
 }
 
 impl ArchivePrefix {
+    /// Returns the offset of the first block that has not been discarded.
+    pub fn get_start(&self) -> u64 {
+        *self.start
+    }
+
     pub fn get_length(&self) -> u64 {
         self.length
     }
@@ -37,9 +45,9 @@ impl ArchivePrefix {
 
     /// Blocks. A prefix whose end is unreadable is summarized as empty, so nothing of it is reused.
     pub fn summarize(&self) -> PrefixSummary {
-        let count = self.length.min(SUMMARIZED_BYTES);
+        let count = self.generation.archive.measure_last_segment(self.length).min(SUMMARIZED_BYTES);
         let result = self.generation.archive.read_bytes(self.length - count, count as usize);
         let (length, bytes) = result.map(|bytes| (self.length, bytes)).unwrap_or_default();
-        PrefixSummary { length, checksum: xxhash_rust::xxh3::xxh3_64(&bytes) }
+        PrefixSummary { start: *self.start, length, checksum: xxhash_rust::xxh3::xxh3_64(&bytes) }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{decode, encode};
@@ -28,12 +29,19 @@ pub struct Damage {
 pub(crate) struct DamageTracker {
     file_system: Arc<dyn FileSystem>,
     marker_path: PathBuf,
+    /// The archive's start. Nothing needs an earlier block, and the peers may not have it.
+    min_block_offset: AtomicU64,
     pub damage: watch::Sender<Damage>,
 }
 
 impl DamageTracker {
     pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path) -> Self {
-        Self { file_system, marker_path: directory.join(MARKER_FILE), damage: Default::default() }
+        Self {
+            file_system,
+            marker_path: directory.join(MARKER_FILE),
+            min_block_offset: AtomicU64::new(0),
+            damage: Default::default(),
+        }
     }
 
     /// Adopts the damage that stopped the previous process, if any did.
@@ -48,9 +56,26 @@ impl DamageTracker {
         Ok(())
     }
 
+    pub fn is_block_needed(&self, offset: u64) -> bool {
+        offset >= self.get_archive_start()
+    }
+
+    pub fn get_archive_start(&self) -> u64 {
+        self.min_block_offset.load(Ordering::Relaxed)
+    }
+
+    pub fn ignore_blocks_before(&self, offset: u64) {
+        self.damage.send_if_modified(|Damage { corrupt_blocks, .. }| {
+            self.min_block_offset.fetch_max(offset, Ordering::Relaxed);
+            corrupt_blocks.extract_if(..offset, |_| true).count() > 0
+        });
+    }
+
     pub fn report_block(&self, offset: u64) {
         self.damage.send_if_modified(|Damage { corrupt_blocks, .. }| {
-            corrupt_blocks.len() < MAX_REPORTED_BLOCKS && corrupt_blocks.insert(offset)
+            self.is_block_needed(offset)
+                && corrupt_blocks.len() < MAX_REPORTED_BLOCKS
+                && corrupt_blocks.insert(offset)
         });
     }
 

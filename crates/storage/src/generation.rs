@@ -4,6 +4,7 @@
 //! switches to it. Any other generation is removed once nothing reads it, or at the next start.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -25,6 +26,8 @@ const TABLES_NAME: &str = "tables";
 
 /// Every flush records the archive's length under this key, as a little-endian `u64`.
 pub(crate) const ARCHIVE_LENGTH_KEY: &[u8] = b"\0storage/archive_length";
+/// Likewise the offset before which the archive is discarded. Absent means 0.
+pub(crate) const ARCHIVE_START_KEY: &[u8] = b"\0storage/archive_start";
 
 /// The directory that holds all generations of one store.
 pub(crate) struct StateDirectory {
@@ -134,7 +137,7 @@ impl StateDirectory {
         let file_system = self.get_file_system();
         let path = self.path.join(format_generation_name(number));
         create_directory_durably(&**file_system, &path).with_path("create", &path)?;
-        let archive = Archive::new(file_system.clone(), &path);
+        let archive = Archive::new(file_system.clone(), &path, self.settings.archive_segment_bytes);
         let (tables, parent) = (Mutex::new(None), self.clone());
         let id_files = Mutex::new(RunFiles::new(self.data_directory.get_host(), path.clone()));
         let generation = Arc::new(Generation { archive, id_files, tables, number, path, parent });
@@ -142,7 +145,9 @@ impl StateDirectory {
         if names.iter().any(|name| name == TABLES_NAME) {
             *generation.tables.lock() = Some(generation.open_tables()?);
         }
-        generation.archive.recover(generation.read_archive_length(&*generation.get_view())?)?;
+        let [start, length] = [ARCHIVE_START_KEY, ARCHIVE_LENGTH_KEY]
+            .map(|key| generation.read_archive_offset(&*generation.get_view(), key));
+        generation.archive.recover(start?, length?)?;
         generation.id_files.lock().recover(generation.get_view().get(MANIFEST_KEY)?.as_deref())?;
         self.catalog.lock().generations.insert(number, Arc::downgrade(&generation));
         Ok(generation)
@@ -213,16 +218,23 @@ impl Generation {
         self.tables.lock().as_ref().map_or_else(build_empty_view, |tables| tables.get_view())
     }
 
-    /// Returns the last flush, which has `archive_length`. No other flush may be running.
-    pub fn get_snapshot(self: &Arc<Self>, archive_length: u64) -> StoreSnapshot {
+    /// Returns the last flush, whose archive has `offsets`. No other flush may be running.
+    pub fn get_snapshot(self: &Arc<Self>, offsets: Range<u64>) -> StoreSnapshot {
+        let (archive_start, archive_length) = (self.archive.pin_start(offsets.start), offsets.end);
         let id_runs = self.id_files.lock().runs.clone();
-        StoreSnapshot { tables: self.get_view(), id_runs, archive_length, generation: self.clone() }
+        StoreSnapshot {
+            tables: self.get_view(),
+            id_runs,
+            archive_start,
+            archive_length,
+            generation: self.clone(),
+        }
     }
 
-    pub fn read_archive_length(&self, view: &dyn TableView) -> Result<u64> {
-        let Some(value) = view.get(ARCHIVE_LENGTH_KEY)? else { return Ok(0) };
+    pub fn read_archive_offset(&self, view: &dyn TableView, key: &[u8]) -> Result<u64> {
+        let Some(value) = view.get(key)? else { return Ok(0) };
         value[..].try_into().map(u64::from_le_bytes).map_err(|_| {
-            StorageError::corrupt(&self.path, format!("invalid archive length {value:?}"))
+            StorageError::corrupt(&self.path, format!("invalid archive offset {value:?}"))
         })
     }
 

@@ -10,13 +10,15 @@ use tokio::sync::watch;
 
 pub use self::export::SnapshotExporter;
 pub use self::import::{ImportedSnapshot, SnapshotImporter};
+use crate::archive::ArchiveStart;
 use crate::error::Result;
 use crate::generation::Generation;
 use crate::id_index::RunSet;
 use crate::tables::TableView;
 use crate::{ArchivePrefix, ArchiveRepairer, Damage, Value};
 
-/// An export is at most one `ReusePrefix`, any number of `Archive`, of `IdRun` and of `Entries`, then
+/// An export is at most one `ReusePrefix` or `SkipPrefix`,
+/// any number of `Archive`, of `IdRun` and of `Entries`, then
 /// one `End`. The archive comes first because a later import can reuse it.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Chunk {
@@ -34,6 +36,11 @@ enum Chunk {
         number: u64,
         bytes: Vec<u8>,
     },
+    /// The archive has no bytes before the offset `start`, and the base's from there up to `length`.
+    SkipPrefix {
+        start: u64,
+        length: u64,
+    },
 }
 
 /// The immutable state of one flush. It keeps that state's files on disk until it is dropped.
@@ -41,6 +48,7 @@ enum Chunk {
 pub struct StoreSnapshot {
     pub(crate) tables: Arc<dyn TableView>,
     pub(crate) id_runs: Arc<RunSet>,
+    pub(crate) archive_start: ArchiveStart,
     pub(crate) archive_length: u64,
     pub(crate) generation: Arc<Generation>,
 }
@@ -78,7 +86,11 @@ impl StoreSnapshot {
 
     /// Returns this state's whole archive.
     pub fn get_archive_prefix(&self) -> ArchivePrefix {
-        ArchivePrefix { generation: self.generation.clone(), length: self.archive_length }
+        ArchivePrefix {
+            generation: self.generation.clone(),
+            start: self.archive_start.clone(),
+            length: self.archive_length,
+        }
     }
 
     /// The repairer covers the whole archive, also the records after this flush.

@@ -7,8 +7,9 @@ use buttonwood_protocol::{Address, TransferId};
 use itertools::Itertools;
 use parking_lot::RwLock;
 
+use crate::archive::ArchiveStart;
 use crate::error::{Result, StorageError};
-use crate::generation::{ARCHIVE_LENGTH_KEY, Generation, StateDirectory};
+use crate::generation::{ARCHIVE_LENGTH_KEY, ARCHIVE_START_KEY, Generation, StateDirectory};
 use crate::id_index::{FingerprintKey, MANIFEST_KEY, RecentIds};
 use crate::overlay::Overlay;
 use crate::{
@@ -24,11 +25,13 @@ pub struct StoreSettings {
     /// The limit of the cache for table data, filters and indexes. Only reads fill it, and each
     /// flush of a small store empties it.
     pub block_cache_bytes: u64,
+    /// Part of the format, so only a test may change it.
+    pub archive_segment_bytes: u64,
 }
 
 impl Default for StoreSettings {
     fn default() -> Self {
-        Self { block_cache_bytes: 4 << 20 }
+        Self { block_cache_bytes: 4 << 20, archive_segment_bytes: 256 << 20 }
     }
 }
 
@@ -55,6 +58,8 @@ pub struct Store {
     recent_ids: RecentIds,
     fingerprint_key: FingerprintKey,
     unflushed_bytes: usize,
+    /// As of the next flush.
+    archive_start: u64,
     lower_layers: Arc<RwLock<LowerLayers>>,
     /// Each `FlushJob` holds a clone.
     flush_token: Arc<()>,
@@ -97,7 +102,8 @@ impl Store {
     }
 
     pub(crate) fn from_generation(generation: Arc<Generation>) -> Self {
-        let flushed = generation.get_snapshot(generation.archive.get_length());
+        let archive_start = generation.get_tracker().get_archive_start();
+        let flushed = generation.get_snapshot(archive_start..generation.archive.get_length());
         let fingerprint_key = flushed.id_runs.key;
         let layers = LowerLayers { frozen: None, frozen_ids: RecentIds::default(), flushed };
         let (lower_layers, flush_token) = (Arc::new(RwLock::new(layers)), Arc::new(()));
@@ -106,6 +112,7 @@ impl Store {
             recent_ids: RecentIds::default(),
             fingerprint_key,
             unflushed_bytes: 0,
+            archive_start,
             lower_layers,
             flush_token,
             generation,
@@ -192,10 +199,17 @@ impl Store {
         self.generation.get_tracker().stop_on_failure(self.generation.archive.append_record(bytes))
     }
 
+    /// Gives up the records before the one at `location`. Their whole segments are removed once a flush
+    /// has made this durable, and no earlier snapshot, view or reader is left.
+    pub fn discard_archive_before(&mut self, location: RecordLocation) {
+        self.archive_start = self.archive_start.max(location.offset);
+        self.put(ARCHIVE_START_KEY, &self.archive_start.to_le_bytes());
+    }
+
     /// The reader sees every record of this store, later ones included. After a snapshot replaces
     /// the store, get a new reader: the old one sees no newer record and keeps the old files.
     pub fn get_archive(&self) -> ArchiveReader {
-        ArchiveReader { generation: self.generation.clone() }
+        self.lower_layers.read().flushed.get_archive()
     }
 
     /// Returns the overlay's approximate memory plus the bytes appended since the last `freeze`.
@@ -224,7 +238,7 @@ impl Store {
         layers.frozen_ids = std::mem::take(&mut self.recent_ids);
         FlushJob {
             frozen,
-            archive_length,
+            archive_offsets: self.archive_start..archive_length,
             lower_layers: self.lower_layers.clone(),
             generation: self.generation.clone(),
             _flush_token: self.flush_token.clone(),
@@ -257,7 +271,7 @@ impl Store {
 #[must_use = "the frozen writes become durable only when the job runs"]
 pub struct FlushJob {
     frozen: Overlay,
-    archive_length: u64,
+    archive_offsets: Range<u64>,
     lower_layers: Arc<RwLock<LowerLayers>>,
     generation: Arc<Generation>,
     _flush_token: Arc<()>,
@@ -287,9 +301,9 @@ impl FlushJob {
     }
 
     fn run_with(self, compact: impl FnOnce(&Generation) -> Result<()>) -> Result<StoreSnapshot> {
-        let Self { frozen, archive_length, lower_layers, generation, _flush_token } = self;
+        let Self { frozen, archive_offsets, lower_layers, generation, _flush_token } = self;
         let publish_tables = || {
-            let flushed = generation.get_snapshot(archive_length);
+            let flushed = generation.get_snapshot(archive_offsets.clone());
             let replacement = LowerLayers {
                 frozen: None,
                 frozen_ids: RecentIds::default(),
@@ -316,6 +330,7 @@ impl FlushJob {
         compact(&generation)?;
         let flushed = publish_tables();
         generation.id_files.lock().remove_obsolete_files()?;
+        generation.archive.remove_unpinned_segments()?;
         generation.parent.remove_unused_generations()?;
         Ok(flushed)
     }
@@ -324,7 +339,14 @@ impl FlushJob {
 /// Reads archive records, flushed or not, from any thread and without the `Store`.
 #[derive(Clone)]
 pub struct ArchiveReader {
-    pub(crate) generation: Arc<Generation>,
+    generation: Arc<Generation>,
+    _start: ArchiveStart,
+}
+
+impl StoreSnapshot {
+    pub(crate) fn get_archive(&self) -> ArchiveReader {
+        ArchiveReader { generation: self.generation.clone(), _start: self.archive_start.clone() }
+    }
 }
 
 impl ArchiveReader {

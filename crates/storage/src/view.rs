@@ -77,7 +77,7 @@ impl StoreView {
     }
 
     pub fn get_archive(&self) -> ArchiveReader {
-        ArchiveReader { generation: self.flushed.generation.clone() }
+        self.flushed.get_archive()
     }
 }
 

@@ -5,6 +5,7 @@
 mod caches;
 mod exit_history;
 mod history;
+mod migration;
 mod queue;
 
 use std::sync::Arc;

@@ -10,7 +10,7 @@ use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
 
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
-use super::{Abandonment, RefusalChanges, Rewind};
+use super::{Abandonment, MigrationStep, RefusalChanges, Rewind};
 
 const IS_COMPRESSED: &str = "a checksummed command has the format in which it was proposed";
 
@@ -23,6 +23,7 @@ pub enum Command {
     SealedEpoch(SealedEpoch),
     Abandon(Abandonment),
     Rewind(Rewind),
+    Migrate(MigrationStep),
 }
 
 impl Command {

@@ -297,6 +297,10 @@ impl StateMachine for ChainMachine {
                 self.apply_rewind(store, &rewind);
                 None
             }
+            Command::Migrate(step) => {
+                step.apply_to(store, &mut self.genesis_chunks);
+                None
+            }
             Command::SetPolicy(next) => {
                 if self.policy.borrow().version.checked_add(1) == Some(next.version) {
                     tables::POLICY.put(store, &(), &next);

@@ -9,7 +9,7 @@ use buttonwood_protocol::{
 pub use buttonwood_storage::decode_value;
 use buttonwood_storage::{RecordLocation, StorageError, Store, StoreView, Table};
 
-use super::history::{BlockLocation, StagedCertificate};
+use super::history::{BlockLocation, MigrationProgress, StagedCertificate};
 use super::machine::MachineSnapshot;
 use super::{Refusal, RunId};
 
@@ -42,6 +42,8 @@ pub const STAGED_RECORDS: Table<Height, Vec<u8>> = Table::new(30);
 pub const STAGED_CERTIFICATES: Table<Height, StagedCertificate> = Table::new(31);
 /// By last height.
 pub const BLOCKS: Table<Height, BlockLocation> = Table::new(32);
+/// Absent until the first epoch in compact form.
+pub const MIGRATION: Table<(), MigrationProgress> = Table::new(33);
 /// Absent until the policy is first set.
 pub const POLICY: Table<(), VersionedPolicy> = Table::new(20);
 pub const REFUSALS: Table<OperationKey, Refusal> = Table::new(21);

@@ -11,12 +11,14 @@ use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, Key, Store, Value};
 
+use super::history::HistoryForm;
 use super::machine::rewind::ReplayableEpoch;
 use super::{ChainMachine, Epoch};
 
 pub struct TestChain {
     pub machine: ChainMachine,
     pub store: Store,
+    pub form: HistoryForm,
     /// The stored ones, in order.
     pub certificates: Vec<Certificate>,
     pub network: TestNetwork,
@@ -33,7 +35,14 @@ impl TestChain {
         let directory = DataDirectory::open(&Host::real(), path.path(), identity).unwrap();
         let mut store = Store::open(&directory).unwrap();
         let machine = ChainMachine::from_genesis(&network.chain_geneses[0], &mut store);
-        Self { machine, store, certificates: Vec::new(), network, _directory: path }
+        Self {
+            machine,
+            store,
+            form: HistoryForm::Compact,
+            certificates: Vec::new(),
+            network,
+            _directory: path,
+        }
     }
 
     /// Applies an epoch with `count` claims, each after a gap, and as many operations of each kind.
@@ -77,7 +86,11 @@ impl TestChain {
         let (frontier, balances, nullifiers, exit_cursors) = Default::default();
         let previous = PrunedState { header, frontier, balances, nullifiers, exit_cursors };
         let record = EpochRecord { witness: Witness::new(previous, input), operations };
-        self.machine.replay_epoch(&mut self.store, ReplayableEpoch { record, inclusions })
+        self.machine.replay_epoch(
+            &mut self.store,
+            ReplayableEpoch { record, inclusions },
+            self.form,
+        )
     }
 
     pub fn list_rows(&mut self) -> Vec<(Key, Value)> {

@@ -150,6 +150,7 @@ async fn scan_archive(context: &ReplicaContext) -> io::Result<()> {
     }
     let mut offset = saved_offset;
     while offset < end_offset {
+        offset = offset.max(context.get_flushed_snapshot().get_archive_prefix().get_start());
         let repairer = get_repairer();
         let valid_end =
             context.run_blocking(move || repairer.scan_blocks(offset, STEP_BYTES)).await;

@@ -67,7 +67,9 @@ impl Archive {
 
     fn is_corrupt_at(&self, offset: u64) -> bool {
         let written_length = self.tail.lock().written_length;
-        offset < written_length && self.read_valid_block(offset).is_none()
+        offset < written_length
+            && self.tracker.is_block_needed(offset)
+            && self.read_valid_block(offset).is_none()
     }
 
     /// Creates segment `index` if it is missing, and directs later appends to the file at its path.

@@ -19,9 +19,11 @@ impl StoreSnapshot {
     pub fn resume_export(&self, base: PrefixSummary) -> SnapshotExporter {
         let own = self.get_archive_prefix();
         // The base may come from a later flush of another replica.
-        let is_shared = base.length <= own.generation.archive.get_length()
-            && ArchivePrefix { length: base.length, ..own.clone() }.summarize() == base;
-        let reused_length = if is_shared { base.length.min(own.length) } else { 0 };
+        let is_shared = (base.start..=base.length).contains(&own.start)
+            && base.length <= own.generation.archive.get_length()
+            && ArchivePrefix { length: base.length, ..own.clone() }.summarize()
+                == PrefixSummary { start: *own.start, ..base };
+        let reused_length = if is_shared { base.length.min(own.length) } else { *own.start };
         let (archive_offset, verifier) = (reused_length, RecordVerifier::new(reused_length));
         SnapshotExporter { reused_length, archive_offset, verifier, ..self.begin_export() }
     }
@@ -34,9 +36,9 @@ impl StoreSnapshot {
                     .iterate_range((Bound::Unbounded, Bound::Unbounded), Direction::Ascending),
             ),
             entry_count: 0,
-            reused_length: 0,
-            archive_offset: 0,
-            verifier: RecordVerifier::default(),
+            reused_length: *self.archive_start,
+            archive_offset: *self.archive_start,
+            verifier: RecordVerifier::new(*self.archive_start),
             id_runs: RunExport::new(&self.id_runs),
             is_finished: false,
             snapshot: self.clone(),
@@ -48,7 +50,7 @@ pub struct SnapshotExporter {
     /// `None` after the last entry.
     entries: Option<EntryIterator>,
     entry_count: u64,
-    /// 0 once it has been announced.
+    /// Includes the discarded start. 0 once it has been announced.
     reused_length: u64,
     archive_offset: u64,
     verifier: RecordVerifier,
@@ -65,7 +67,10 @@ impl SnapshotExporter {
         let target_bytes = target_bytes.max(1);
         if self.reused_length > 0 {
             let length = std::mem::take(&mut self.reused_length);
-            return Ok(Some(encode(&Chunk::ReusePrefix { length })));
+            return Ok(Some(encode(&match *self.snapshot.archive_start {
+                0 => Chunk::ReusePrefix { length },
+                start => Chunk::SkipPrefix { start, length },
+            })));
         }
         let mut parts = [Self::read_archive, Self::read_id_run, Self::read_entries].into_iter();
         let chunk = parts.find_map(|read| read(self, target_bytes).transpose()).transpose()?;
@@ -98,7 +103,7 @@ impl SnapshotExporter {
     }
 
     fn read_archive(&mut self, target_bytes: usize) -> Result<Option<Chunk>> {
-        let ArchivePrefix { generation, length: archive_length } =
+        let ArchivePrefix { generation, length: archive_length, .. } =
             self.snapshot.get_archive_prefix();
         let length = (archive_length - self.archive_offset).min(target_bytes as u64);
         let bytes = generation.archive.read_bytes(self.archive_offset, length as usize);

@@ -6,7 +6,7 @@ use buttonwood_protocol::decode;
 
 use super::{Chunk, StoreSnapshot};
 use crate::error::{Result, StorageError, panic_on_failure};
-use crate::generation::{Generation, StateDirectory};
+use crate::generation::{ARCHIVE_LENGTH_KEY, ARCHIVE_START_KEY, Generation, StateDirectory};
 use crate::id_index::{MANIFEST_KEY, RunImport};
 use crate::record::RecordVerifier;
 use crate::{ArchivePrefix, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Store, Value};
@@ -24,6 +24,7 @@ pub struct SnapshotImporter {
     batch_bytes: usize,
     last_key: Key,
     entry_count: u64,
+    archive_start: u64,
     verifier: RecordVerifier,
     id_runs: RunImport,
     progress: Progress,
@@ -50,6 +51,7 @@ impl SnapshotImporter {
             batch_bytes: 0,
             last_key: Key::new(),
             entry_count: 0,
+            archive_start: 0,
             verifier: RecordVerifier::default(),
             id_runs: RunImport::default(),
             progress: Progress::Receiving,
@@ -64,7 +66,12 @@ impl SnapshotImporter {
     /// Returns the verified part of the imported archive, as the base of a later import.
     pub fn get_archive_prefix(&self) -> Option<ArchivePrefix> {
         let length = self.verifier.get_verified_length();
-        Some(ArchivePrefix { generation: self.generation.clone()?, length })
+        let generation = self.generation.clone()?;
+        Some(ArchivePrefix {
+            start: generation.archive.pin_start(self.archive_start),
+            generation,
+            length,
+        })
     }
 
     /// Adds the export's next chunk. Blocks. After an error, the import cannot finish.
@@ -81,12 +88,9 @@ impl SnapshotImporter {
         // Only the first chunk can use the base.
         let base = self.base.take();
         match chunk {
-            Chunk::ReusePrefix { length } => {
-                let Some(base) = base.filter(|base| length <= base.length) else {
-                    return reject_snapshot(format!("there is no base of {length} bytes to reuse"));
-                };
-                generation.archive.adopt_prefix(&base.generation.archive, length)?;
-                self.verifier = RecordVerifier::new(length);
+            Chunk::ReusePrefix { length } => self.adopt_prefix(&generation, base, 0, length)?,
+            Chunk::SkipPrefix { start, length } => {
+                self.adopt_prefix(&generation, base, start, length)?
             }
             Chunk::Entries(entries) => self.add_entries(&generation, entries)?,
             Chunk::IdRun { number, bytes } => {
@@ -120,7 +124,14 @@ impl SnapshotImporter {
         self.id_runs.sync_files(&generation.id_files.lock())?;
         self.write_batch(&generation)?;
         let tables = generation.get_view();
-        let expected = generation.read_archive_length(&*tables)?;
+        let expected = generation.read_archive_offset(&*tables, ARCHIVE_LENGTH_KEY)?;
+        let start = generation.read_archive_offset(&*tables, ARCHIVE_START_KEY)?;
+        if start != self.archive_start {
+            return reject_snapshot(format!(
+                "archive start is {}, expected {start}",
+                self.archive_start
+            ));
+        }
         for found in [generation.archive.get_length(), self.verifier.get_verified_length()] {
             if found != expected {
                 return reject_snapshot(format!("archive length is {found}, expected {expected}"));
@@ -128,7 +139,29 @@ impl SnapshotImporter {
         }
         let manifest = tables.get(MANIFEST_KEY)?;
         self.id_runs.open_runs(&mut generation.id_files.lock(), manifest.as_deref())?;
-        Ok(ImportedSnapshot { snapshot: generation.get_snapshot(expected) })
+        Ok(ImportedSnapshot { snapshot: generation.get_snapshot(start..expected) })
+    }
+
+    fn adopt_prefix(
+        &mut self,
+        generation: &Generation,
+        base: Option<ArchivePrefix>,
+        start: u64,
+        length: u64,
+    ) -> Result<()> {
+        let archive = &generation.archive;
+        if start > length || archive.get_length() > 0 {
+            return reject_snapshot(format!(
+                "the prefix {start}..{length} is invalid or not the first chunk"
+            ));
+        }
+        match base.filter(|base| *base.start <= start && length <= base.length) {
+            _ if start == length => archive.skip_to_offset(start)?,
+            Some(base) => archive.adopt_prefix(&base.generation.archive, start, length)?,
+            None => return reject_snapshot(format!("there is no base of {length} bytes to reuse")),
+        }
+        (self.archive_start, self.verifier) = (start, RecordVerifier::new(length));
+        Ok(())
     }
 
     fn add_entries(

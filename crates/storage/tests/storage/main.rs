@@ -1,5 +1,6 @@
 //! Tests of the crate's public API, on the native and the simulated file system.
 
+mod archive_start;
 mod data_directory;
 mod faults;
 mod id_index;

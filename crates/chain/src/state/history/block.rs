@@ -219,6 +219,11 @@ impl EpochBlock {
         })
     }
 
+    /// Returns whether the block yields exactly these encoded epochs.
+    pub fn regenerates_exactly(self, originals: &[Vec<u8>]) -> bool {
+        Vec::from_iter(self.regenerate_epochs().map(|(epoch, ..)| encode(&epoch))) == originals
+    }
+
     /// Yields each epoch's items, for a fraction of the work of executing it.
     pub fn into_items(self) -> impl Iterator<Item = EpochItems> {
         let mut cursors = MerkleMap::from_pruned(&self.previous.exit_cursors).expect(IS_CERTIFIED);

@@ -5,6 +5,7 @@
 //! be read singly. Every decision follows from the log alone, so all replicas write the same archive.
 
 mod block;
+mod migration;
 #[cfg(test)]
 mod tests;
 mod zero_runs;
@@ -14,6 +15,7 @@ use buttonwood_protocol::{Certificate, CertifiedEpoch, Height, Witness, encode};
 use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store, decode_value};
 
 pub use self::block::EpochBlock;
+pub use self::migration::{MigrationProgress, MigrationStep};
 use super::Epoch;
 use super::archived_epoch::{EncodedOperations, archive_epoch};
 use super::tables::{
@@ -35,7 +37,7 @@ pub enum HistoryForm {
 }
 
 /// The consecutive epochs that form a block, or are going to.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct BlockExtent {
     pub first_height: Height,
     pub last_height: Height,
@@ -63,6 +65,11 @@ impl BlockLocation {
 }
 
 impl BlockExtent {
+    fn is_full(self) -> bool {
+        self.record_bytes >= FULL_BLOCK_RECORD_BYTES
+            || self.last_height.0 - self.first_height.0 + 1 >= MAX_BLOCK_EPOCHS
+    }
+
     fn list_heights(self) -> impl Iterator<Item = Height> {
         (self.first_height.0..=self.last_height.0).map(Height)
     }
@@ -77,6 +84,9 @@ pub fn append_epoch(
     form: HistoryForm,
 ) {
     let (height, parts) = (epoch.get_header().height, [&epoch.witness[..], &operations.bytes]);
+    if form == HistoryForm::Compact {
+        migration::begin_migration(store, Height(height.0 - 1));
+    }
     if form == HistoryForm::Compact && parts[0].len() + parts[1].len() <= MAX_STAGED_RECORD_BYTES {
         STAGED_RECORDS.put(store, &height, &parts.concat());
     } else {
@@ -97,9 +107,7 @@ pub fn append_certificate(store: &mut Store, epoch: &Epoch, certificate: Certifi
         return CERTIFICATES.put(store, &height, &location);
     }
     let extent = stage_certificate(store, open_extent, epoch, certificate);
-    if extent.record_bytes >= FULL_BLOCK_RECORD_BYTES
-        || height.0 - extent.first_height.0 + 1 == MAX_BLOCK_EPOCHS
-    {
+    if extent.is_full() {
         compact_epochs(store, extent);
     }
 }
@@ -133,10 +141,9 @@ fn compact_epochs(store: &mut Store, extent: BlockExtent) {
     }));
     let originals = cfg!(debug_assertions).then(|| Vec::from_iter(epochs.iter().map(encode)));
     let bytes = EpochBlock::from_epochs(epochs).to_bytes();
-    if let Some(originals) = originals {
-        let regenerated = EpochBlock::from_bytes(&bytes).regenerate_epochs();
-        assert!(regenerated.map(|(epoch, ..)| encode(&epoch)).eq(originals), "the block is lossy");
-    }
+    debug_assert!(
+        originals.is_some_and(|it| EpochBlock::from_bytes(&bytes).regenerates_exactly(&it))
+    );
     let location = BlockLocation { record: store.append_record(&bytes), extent };
     BLOCKS.put(store, &extent.last_height, &location);
 }
@@ -153,6 +160,7 @@ pub fn read_unstored_record(store: &Store, height: Height) -> Vec<u8> {
 pub fn remove_epoch(store: &mut Store, height: Height) {
     STAGED_RECORDS.delete(store, &height);
     EPOCHS.delete(store, &height);
+    migration::exclude_epoch(store, height);
 }
 
 /// Removes the last stored certificate. If a block holds it, that block's epochs are staged again.

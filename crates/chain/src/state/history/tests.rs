@@ -7,7 +7,7 @@ use buttonwood_replication::StateMachine;
 
 use super::*;
 use crate::state::testing::TestChain;
-use crate::state::{Command, EpochEntry, EpochSource, ItemReader};
+use crate::state::{ChainMachine, Command, EpochEntry, EpochSource, ItemReader};
 
 const LARGE_HEIGHT: u64 = 150;
 
@@ -101,4 +101,71 @@ fn an_entry_of_the_first_release_is_archived_whole_as_that_release_did() {
     };
     chain.machine.apply(&mut chain.store, &Command::Epoch(entry).compress());
     assert!(matches!(locate_epoch(&chain, Height(1)), EpochSource::Archived(_)));
+}
+
+/// Replaces the store with an import of its flush, which lacks the discarded part of the archive.
+/// Returns the size of the rest.
+fn reload_from_snapshot(chain: &mut TestChain) -> u64 {
+    chain.machine.prepare_flush(&mut chain.store);
+    let snapshot = chain.store.freeze().run();
+    let (mut exporter, mut importer) = (snapshot.begin_export(), snapshot.begin_import());
+    while let Some(chunk) = exporter.read_chunk(1 << 20).unwrap() {
+        importer.write_chunk(&chunk).unwrap();
+    }
+    chain.store = importer.finish().unwrap().commit();
+    chain.machine = ChainMachine::load(&chain.store).unwrap();
+    let archive = snapshot.get_archive_prefix();
+    archive.get_length() - archive.get_start()
+}
+
+/// Returns the genesis and the certified epochs up to `last_height`, encoded.
+fn export_history(chain: &TestChain, last_height: usize) -> Vec<Vec<u8>> {
+    let mut parts =
+        vec![chain.store.get_archive().read_record(chain.machine.get_genesis_chunks()[0])];
+    while parts.len() <= last_height {
+        let epochs = locate_epoch(chain, Height(parts.len() as u64)).read_records().unwrap();
+        parts.extend(epochs.iter().map(encode));
+    }
+    parts[..=last_height].to_vec()
+}
+
+/// Migrates 200 old epochs, of which those above `kept_height` have been replaced.
+fn check_migration(kept_height: u64) {
+    let mut chain = TestChain::new();
+    chain.form = HistoryForm::Whole;
+    build_history(&mut chain);
+    chain.form = HistoryForm::Compact;
+    chain.apply_epoch(1);
+    chain.machine.rewind_to(&mut chain.store, Height(kept_height), drop);
+    for count in [1, 400, 400, 1, 1, 1] {
+        chain.apply_epoch(count);
+    }
+    let last_height = kept_height as usize + 4;
+    let (old_bytes, expected) =
+        (reload_from_snapshot(&mut chain), export_history(&chain, last_height));
+    let mut archive_bytes = old_bytes;
+    let prepare_step = |chain: &TestChain| {
+        MigrationStep::prepare(&chain.store.get_view(), chain.machine.get_genesis_chunks()).unwrap()
+    };
+    while let Some(step) = prepare_step(&chain) {
+        // Two sequencers may each propose it.
+        for command in vec![Command::Migrate(step).compress(); 2] {
+            chain.machine.apply(&mut chain.store, &command);
+        }
+        chain.apply_epoch(1);
+        archive_bytes = reload_from_snapshot(&mut chain);
+        assert!(export_history(&chain, last_height) == expected);
+    }
+    assert!(archive_bytes < old_bytes * 9 / 10, "{archive_bytes} of {old_bytes} bytes are left");
+    assert!(matches!(locate_epoch(&chain, Height(kept_height)), EpochSource::Compacted { .. }));
+}
+
+#[test]
+fn old_history_reads_the_same_after_each_step_of_its_migration() {
+    check_migration(200);
+}
+
+#[test]
+fn a_migration_discards_no_epoch_that_has_replaced_an_old_one() {
+    check_migration(180);
 }

@@ -5,6 +5,7 @@ use buttonwood_protocol::{Hash, Height, SignedCheckpoint};
 use buttonwood_storage::Store;
 
 use super::ChainMachine;
+use crate::state::history::HistoryForm;
 
 /// The sequencer has confirmed that the aggregator can never certify the header.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -28,7 +29,7 @@ impl ChainMachine {
         while let Some(mut epoch) = epochs.pop() {
             let claims = &mut epoch.record.witness.input.claims;
             claims.retain(|claims| !abandonment.forged_checkpoints.contains(&claims.checkpoint));
-            self.replay_epoch(store, epoch);
+            self.replay_epoch(store, epoch, HistoryForm::Compact);
         }
     }
 }

@@ -94,7 +94,12 @@ impl ChainMachine {
 
     /// Applies the claims and operations of `epoch`, in their order and with its timestamp, as the
     /// next epoch. It leaves out each operation that the ledger now refuses.
-    pub fn replay_epoch(&mut self, store: &mut Store, epoch: ReplayableEpoch) -> Arc<Epoch> {
+    pub fn replay_epoch(
+        &mut self,
+        store: &mut Store,
+        epoch: ReplayableEpoch,
+        form: history::HistoryForm,
+    ) -> Arc<Epoch> {
         let EpochRecord { witness, mut operations } = epoch.record;
         let (input, mut changes) = (witness.input, DraftLedger::default());
         let mut ledger = self.open_ledger(changes.overlay_store(store.get_view()));
@@ -116,7 +121,7 @@ impl ChainMachine {
             operations,
             ledger_changes: changes.into_changes(),
         };
-        self.apply_entry(store, entry, None, history::HistoryForm::Compact)
+        self.apply_entry(store, entry, None, form)
     }
 }
 
@@ -140,7 +145,7 @@ mod tests {
             assert!(state == states[height as usize], "height {height}");
         }
         for (_, header_hash) in &states[1..] {
-            chain.machine.replay_epoch(&mut chain.store, epochs.pop().unwrap());
+            chain.machine.replay_epoch(&mut chain.store, epochs.pop().unwrap(), chain.form);
             assert_eq!(chain.machine.header_hash, *header_hash);
         }
     }

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use super::list_releases;
 use super::recording::{ARCHIVE_FILE, EXPECTED_FILE, OPERATOR, run_tar};
-use crate::harness::{EXECUTABLE, Network, TOKEN, run};
+use crate::harness::{EXECUTABLE, Network, TOKEN, run, wait_until};
 
 /// Unpacks the network, and moves each node to free ports as an operator would: with a new record.
 pub fn unpack_network(release: &Path) -> (TempDir, Deployment, LoopbackPorts) {
@@ -104,6 +104,15 @@ fn check_audits(network: &Network) {
     assert_eq!([&reports[1], &reports[2]], [&reports[0]; 2]);
 }
 
+fn wait_until_migrated(deployment: &Deployment, chain: ChainId) {
+    wait_until("the chain's history is in compact form", || {
+        list_replicas(GroupId::Chain(chain)).any(|node| {
+            let log = fs::read_to_string(deployment.get_log_path(node)).unwrap();
+            log.contains("the old history is migrated")
+        })
+    });
+}
+
 /// Replaces the data of `restored_nodes` with their groups' backups before the start.
 async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
     let (directory, deployment, ports) = unpack_network(release);
@@ -114,6 +123,10 @@ async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
         run(root, &format!("restore {group}.backup --config nodes/{node}/node.toml")).expect_text();
     }
     let (urls, nodes) = (deployment.list_gateway_urls(), deployment.list_nodes());
+    for &node in &nodes {
+        let filter = Some("warn,buttonwood_chain=info,openraft=off".to_owned());
+        deployment.edit_config(node, |config| config.log_filter = filter).unwrap();
+    }
     let cluster = LocalCluster::new(deployment, ports, ClusterOptions::new(EXECUTABLE)).unwrap();
     nodes.into_iter().for_each(|node| cluster.start_node(node).unwrap());
     let resumed = run(root, &format!("{OPERATOR} resume-chain 1"));
@@ -131,6 +144,12 @@ async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
 
     check_recorded_answers(&network, &expected).await;
     network.check_balances(debited, credited).await;
+    if release.ends_with("0.1.0") {
+        for chain in [0, 1].map(ChainId) {
+            wait_until_migrated(network.cluster.get_deployment(), chain);
+        }
+        check_recorded_answers(&network, &expected).await;
+    }
     claim_old_exits(&network);
     settle_new_transfers(&network);
     network.check_balances(debited + 3, credited + unclaimed + 3).await;
