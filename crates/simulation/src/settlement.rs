@@ -9,7 +9,8 @@ use buttonwood_messages::chain::{
     GetBalances, GetCertificate, GetClaimProof, GetReplicaStatus, ReadEpochs,
 };
 use buttonwood_protocol::{
-    CertifiedEpoch, ChainId, ClaimMode, Exit, GroupId, Height, REPLICA_COUNT, RegistryVersion,
+    CertifiedEpoch, ChainId, ClaimMode, Exit, GroupId, Height, REPLICA_COUNT, Registry,
+    RegistryVersion,
 };
 use buttonwood_replication::get_replica_status;
 use buttonwood_transport::testing::list_replicas;
@@ -109,13 +110,29 @@ async fn claim_exit(client: &Client, Exit { source, position, .. }: Exit) {
 
 /// Appends each chain's epochs up to its latest certified one.
 async fn extend_epochs(client: &Client, epochs: &mut Epochs) {
+    let mut registry =
+        Registry::from_genesis(&client.network.genesis).expect("the genesis is valid");
+    for entry in client.call_aggregator(GetRegistry { after: RegistryVersion(0) }).await {
+        registry.apply_entry(entry).expect("the aggregator's registry is valid");
+    }
     for (chain, epochs) in (0..).map(ChainId).zip(epochs) {
         let latest = client.retry_call(chain, GetCertificate { height: None }).await;
         let height = latest.expect("the latest certificate can be read").header.height;
         while (epochs.len() as u64) < height.0 {
             let from_height = Height(epochs.len() as u64 + 1);
             let page = client.retry_call(chain, ReadEpochs { from_height, max_count: u32::MAX });
-            epochs.extend(page.await.expect("certified epochs can be read"));
+            let page = page.await.expect("certified epochs can be read");
+            // An idle chain learns of a key rotation with its next epoch. The SDKs also retry until then.
+            let lacks_proof = |CertifiedEpoch { certificate, .. }: &CertifiedEpoch| {
+                certificate.inclusion.retirement_proof.is_empty()
+                    && registry
+                        .is_checkpoint_key_retired(certificate.inclusion.get_checkpoint().sequence)
+                    && certificate.verify(&registry, &Default::default()).is_err()
+            };
+            match page.iter().any(lacks_proof) {
+                true => sleep(POLL_INTERVAL).await,
+                false => epochs.extend(page),
+            }
         }
     }
 }
