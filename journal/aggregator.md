@@ -5,6 +5,8 @@ the prototypes' figures: 44 Âµs for a single Ed25519 verification and about 20 Â
 
 ## One proposal in flight
 
+This was the choice in 0.1.0. Since 0.2.0, [proposals are pipelined](hub-latency.md#checkpoints).
+
 `NotNextHeader`, `Equivocation` and `AlreadyStored` can make an honest chain halt, so they must be
 linearizable, also while a proposal that changes the answer is in flight.
 
@@ -14,9 +16,8 @@ linearizable, also while a proposal that changes the answer is in flight.
 | **One proposal at a time** | A round plans, commits, and only then answers, from the applied state. Certificates, resubmissions and refusals share one code path. The checkpoint interval is the longer of 20 ms and one commit. |
 
 A round without anything to commit runs ReadIndex instead, so a flood of refusals writes nothing.
-Revisit this if commits take longer than the interval under load.
 
-## A checkpoint's signature travels in the next entry
+## A checkpoint's signature travels in a later entry
 
 A checkpoint is signed only after its commit, so its own entry cannot hold the signature.
 
@@ -24,7 +25,7 @@ A checkpoint is signed only after its commit, so its own entry cannot hold the s
 |---|---|
 | Each replica signs while applying | A follower without a rotated key cannot apply the log, or its archive diverges. |
 | Sign on each read | Every replica must keep every retired key forever. |
-| **The next proposal carries the signature** | Applying needs no key, archives are identical, and a retired key can be destroyed. Only the latest checkpoint is signed on demand, once. |
+| **A later proposal carries the signature** | Applying needs no key, archives are identical, and a retired key can be destroyed. Only the latest checkpoint is signed on demand, once. |
 
 A leader that lacks the current key logs an error and hands over leadership.
 

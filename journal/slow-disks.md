@@ -62,7 +62,7 @@ longer election timeout was not tried: it would slow every failover, and openraf
 ## Checkers
 
 The transport notices a dead checker in 1.3 s, but not one that answers pings and delays its checks. A sequencer now
-keeps the call and asks the next checker too. The delay is twice the last check's duration, from 2 to 5 s, so that a pool
+keeps the call and asks the next checker too. The delay is 120 ms plus twice the last check's duration, at most 5 s, so that a pool
 in which every checker is slow gets few duplicates. The figures are for consecutive withdrawals, in one seed.
 
 | Preferred checkers | Before | After |

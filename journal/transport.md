@@ -13,7 +13,7 @@ every idle connection.
 |---|---|---|
 | Authentication | TLS 1.3 with raw Ed25519 keys, then one frame each way with the operator-signed record | No X.509, no expiry that a wrong clock could break, and a refusal can state its cause |
 | Tasks | One task a connection reads, writes and keeps its only timer | Senders append to one buffer and wake it, so one scheduler turn is one write |
-| Failure detection | Ping after 300 ms of silence while a call is outstanding; close after 1 s more | An idle connection has no timer |
+| Failure detection | Ping after 150 ms of silence while a call is outstanding; [suspect](failure-detection.md) after 100 ms more, and close after 1 s | An idle connection has no timer |
 | Own pause | The 1 s is four ticks, each scheduled when the previous one fires | A single deadline would expire during `SIGSTOP` and close every healthy connection |
 | Backpressure | A receiver that has stopped reading, or is in the middle of a frame, sends a pong every 250 ms | It cannot see pings. A successful write proves nothing, because the kernel accepts bytes for a dead peer |
 | Slow reader | Above 32 MiB of unsent responses, a response is replaced by a retriable `Overloaded` | Waiting would keep every finished response in memory |

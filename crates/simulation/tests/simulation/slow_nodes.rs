@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use buttonwood_protocol::{ClaimMode, GroupId, NodeId};
+use buttonwood_protocol::{GroupId, NodeId};
 use buttonwood_runtime::simulation::SimulationSettings;
 use buttonwood_simulation::{Cluster, Configuration, Workload};
 use buttonwood_transport::testing::list_replicas;
@@ -28,16 +28,6 @@ fn force_election(cluster: &mut Cluster, group: GroupId) {
     cluster.simulation.set_paused(machine, false);
 }
 
-/// Returns the time from the submission of a large withdrawal to its receipt.
-fn measure_withdrawal_ms(cluster: &mut Cluster) -> u64 {
-    let started_at = cluster.simulation.get_elapsed();
-    cluster.run_as_operator("withdrawing", |client| async move {
-        let withdrawal = sign_withdrawal(&client, LARGE_OUTPUT_COUNT, ClaimMode::Automatic);
-        client.submit_operations(vec![withdrawal]).await;
-    });
-    (cluster.simulation.get_elapsed() - started_at).as_millis() as u64
-}
-
 fn run_with_slow_disks(slow_groups: &[GroupId]) {
     let mut cluster = Cluster::start(Configuration::new(1));
     let workload = Workload::start(&cluster);
@@ -45,11 +35,11 @@ fn run_with_slow_disks(slow_groups: &[GroupId]) {
     workload.stop();
     set_sync_ms(&mut cluster, slow_groups, SLOW_SYNC_MS);
     slow_groups.iter().for_each(|group| force_election(&mut cluster, *group));
-    let slow_ms = measure_withdrawal_ms(&mut cluster);
+    let slow_ms = measure_withdrawal_ms(&mut cluster, LARGE_OUTPUT_COUNT);
     assert!(slow_ms < 60_000, "a withdrawal on slow disks took {slow_ms} ms");
 
     set_sync_ms(&mut cluster, slow_groups, SimulationSettings::default().sync_ms);
-    let recovery_ms = measure_withdrawal_ms(&mut cluster);
+    let recovery_ms = measure_withdrawal_ms(&mut cluster, LARGE_OUTPUT_COUNT);
     // The syncs that have begun are still slow.
     assert!(recovery_ms < SLOW_SYNC_MS.end() + 2_000, "recovery took {recovery_ms} ms");
     workload.finish(&mut cluster);
@@ -97,7 +87,8 @@ fn a_slow_or_hung_checker_delays_one_epoch_briefly() {
             let configuration =
                 Configuration { checker_count, attestation_threshold, ..Configuration::new(1) };
             let mut cluster = start_with_slow_checkers(configuration, slow_count, delay_ms);
-            let durations_ms = [(); 2].map(|()| measure_withdrawal_ms(&mut cluster));
+            let durations_ms =
+                [(); 2].map(|()| measure_withdrawal_ms(&mut cluster, LARGE_OUTPUT_COUNT));
             assert!(
                 durations_ms[0] < 2_500 * u64::from(slow_count) && durations_ms[1] < 500,
                 "{durations_ms:?} ms with {slow_count} of {checker_count} delayed by {delay_ms} ms"
@@ -109,6 +100,6 @@ fn a_slow_or_hung_checker_delays_one_epoch_briefly() {
 #[test]
 fn the_first_answer_counts_when_every_checker_is_slow() {
     let mut cluster = start_with_slow_checkers(Configuration::new(1), 2, 3_000);
-    let duration_ms = measure_withdrawal_ms(&mut cluster);
+    let duration_ms = measure_withdrawal_ms(&mut cluster, LARGE_OUTPUT_COUNT);
     assert!((3_000..3_500).contains(&duration_ms), "{duration_ms} ms");
 }

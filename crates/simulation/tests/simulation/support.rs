@@ -32,6 +32,16 @@ pub fn sign_withdrawal(
     )
 }
 
+/// Returns the time from the submission of a withdrawal to its receipt.
+pub fn measure_withdrawal_ms(cluster: &mut Cluster, output_count: usize) -> u64 {
+    let started_at = cluster.simulation.get_elapsed();
+    cluster.run_as_operator("withdrawing", move |client| async move {
+        let withdrawal = sign_withdrawal(&client, output_count, ClaimMode::Automatic);
+        client.submit_operations(vec![withdrawal]).await;
+    });
+    (cluster.simulation.get_elapsed() - started_at).as_millis() as u64
+}
+
 pub fn read_status(cluster: &mut Cluster, node: NodeId) -> ReplicaStatus {
     let NodeId::Replica { group: GroupId::Chain(chain), index } = node else {
         panic!("{node} is not a chain replica");
