@@ -57,3 +57,9 @@ So a leader asks its peers, and needs two intact disks. That adds one round trip
 - `devnet up` waited for certificates, which a halted network cannot give before the command that needs it running.
 - The release build aborts on a panic, and replaying a lying member's log can panic. Members' chains are therefore copied
   only on request.
+
+## Open question
+
+Of two drills at 300 chains and 3,000 transfers/s, one passed. In the other, at a load average near 88 on 32 cores, the backup took 39 s
+instead of 11 s, and most chains had no certificate for about 12 s around its end, when it runs its trial restores. CPU starvation is
+the likely cause, but was not isolated.

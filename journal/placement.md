@@ -46,6 +46,12 @@ because a host kept its share of sequencers beside a gateway and a relayer.
 
 The first drain under test failed for lack of ports: the target already reserved some for the same nodes' standbys. A move now frees them.
 
+## Measured
+
+One run, on 32 cores that other work shared: `deploy apply` grew 30 chains from 6 to 12 loopback hosts during 90 s of
+`peak --scale 0.1` (1,500 transfers/s). It moved 66 nodes in 46 s. The load passed every check, with a p99 of 633 ms and a maximum of
+968 ms. There was no run without the change to compare with.
+
 ## Not built
 
 - Moves by measured load. A weight in the topology is the only input.
