@@ -1,11 +1,11 @@
 //! Binds each service to the transport: its id, its size limits and the nodes that may call it.
 
 use buttonwood_protocol::limits::MAX_WITNESS_BYTES;
-use buttonwood_protocol::{Attestation, GroupId, HubAuthorization, NodeId};
+use buttonwood_protocol::{Attestation, GroupId, Height, HubAuthorization, NodeId};
 use buttonwood_transport::{LeaderService, Redirect, Service};
 
 use crate::aggregator::{AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService};
-use crate::chain::{ChainReply, ChainService, ClientRequest};
+use crate::chain::{ChainReply, ChainRequest, ChainService, ClientRequest, ReadTransfers};
 use crate::checker::{CheckError, CheckWitness, CheckerService, ForwardedCheckerService};
 use crate::health::{HealthService, NodeReport};
 use crate::reply_limits::MAX_REPLY_BYTES;
@@ -74,6 +74,22 @@ impl Service for ChainService {
 
     fn compute_max_response_bytes(call: &ClientRequest) -> usize {
         call.request.compute_max_reply_bytes()
+    }
+
+    fn get_series_key(call: &ClientRequest) -> Option<u128> {
+        let ChainRequest::ReadTransfers(poll) = &call.request else { return None };
+        Some((poll.kind as u128) << 64 | u128::from(poll.from_height.0))
+    }
+
+    fn build_next_request(call: &ClientRequest, reply: &Self::Response) -> Option<ClientRequest> {
+        let (ChainRequest::ReadTransfers(poll), Ok(ChainReply::ReadTransfers(epochs))) =
+            (&call.request, reply)
+        else {
+            return None;
+        };
+        let from_height = Height(poll.from_height.0.checked_add(epochs.len() as u64)?);
+        let request = ReadTransfers { kind: poll.kind, from_height }.into();
+        (!epochs.is_empty()).then_some(ClientRequest { client: call.client, request })
     }
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {

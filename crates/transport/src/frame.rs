@@ -27,6 +27,10 @@ pub(crate) enum FrameKind {
     ResponseDiscarded,
     /// Replaces a response above the size limit. The payload is its size (`u64`).
     ResponseTooLarge,
+    /// A request whose successors the server may answer unasked.
+    SeriesRequest,
+    /// A response after which the server answers the next request, under the next call id.
+    SeriesResponse,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

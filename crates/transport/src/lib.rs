@@ -21,6 +21,7 @@ mod read_ahead;
 mod rpc_client;
 mod rpc_server;
 mod send_queue;
+mod series;
 mod service;
 mod stagger;
 #[cfg(feature = "testing")]

@@ -3,8 +3,8 @@
 //! Call ids belong to one connection, so a response never reaches a call that was sent on another
 //! connection or by an earlier start of the process.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::connection::{ConnectionSettings, FrameHandler};
 use crate::frame::{Frame, FrameKind, MAX_CONTROL_PAYLOAD_BYTES, encode_frame};
 use crate::send_queue::SendQueue;
+use crate::series::{ExpectedCall, MAX_SERIES_CALLS, ResponseReceiver, SeriesCursor, is_abandoned};
 use crate::{Endpoint, Service, TransportError};
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -43,13 +44,68 @@ struct Session<S: Service> {
     previous_error: Option<TransportError>,
     is_established: SetOnce<()>,
     is_suspected: watch::Sender<bool>,
-    calls: Mutex<Calls<S::Response>>,
+    calls: Mutex<Calls<S>>,
 }
 
-struct Calls<T> {
+struct Calls<S: Service> {
     next_id: u64,
     last_start_time: Instant,
-    waiting: BTreeMap<u64, WaitingCall<T>>,
+    waiting: BTreeMap<u64, WaitingCall<S::Response>>,
+    series: Option<SeriesCursor<S>>,
+    expected: VecDeque<ExpectedCall<S>>,
+}
+
+impl<S: Service> Calls<S> {
+    /// Returns the call's id and response, and the kind of frame to send unless it was expected.
+    fn start_call(
+        &mut self,
+        request: &S::Request,
+    ) -> (u64, ResponseReceiver<S>, Option<FrameKind>) {
+        if is_abandoned(&self.expected) {
+            self.expected.drain(..).for_each(|call| drop(self.waiting.remove(&call.call_id)));
+        }
+        let (call_id, key) = (self.next_id, S::get_series_key(request));
+        if let Some(call) = self.expected.pop_front_if(|call| key.is_some() && call.key == key) {
+            return (call.call_id, call.response, None);
+        }
+        let has_series = !self.expected.is_empty()
+            || self
+                .series
+                .as_ref()
+                .is_some_and(|cursor| self.waiting.contains_key(&cursor.call_id));
+        let (kind, id_count) = if key.is_some() && !has_series {
+            self.series = Some(SeriesCursor::new(call_id, request));
+            (FrameKind::SeriesRequest, MAX_SERIES_CALLS)
+        } else {
+            (FrameKind::Request, 1)
+        };
+        self.next_id += id_count;
+        (call_id, self.register_call(call_id, request), Some(kind))
+    }
+
+    fn register_call(&mut self, call_id: u64, request: &S::Request) -> ResponseReceiver<S> {
+        let (sender, response) = oneshot::channel();
+        let max_response_bytes = S::compute_max_response_bytes(request);
+        self.waiting.insert(call_id, WaitingCall { max_response_bytes, sender });
+        self.last_start_time = Instant::now();
+        response
+    }
+
+    fn expect_next_call(&mut self, frame: &Frame, response: &S::Response) {
+        if let Some(cursor) = self.series.take_if(|cursor| cursor.call_id == frame.call_id)
+            && let Some(next) = cursor.advance(response, frame.payload.len())
+        {
+            let (call_id, key) = (next.call_id, S::get_series_key(&next.request));
+            let response = self.register_call(call_id, &next.request);
+            self.expected.push_back(ExpectedCall {
+                call_id,
+                key,
+                registered_at: Instant::now(),
+                response,
+            });
+            self.series = Some(next);
+        }
+    }
 }
 
 struct WaitingCall<T> {
@@ -103,11 +159,11 @@ impl<S: Service> RpcClient<S> {
         let session = self.get_session();
         // Queueing earlier would send the requests of calls that have timed out meanwhile.
         session.wait_until_established().await?;
-        let (sender, response) = oneshot::channel();
-        let max_response_bytes = S::compute_max_response_bytes(request);
-        let call = session.register_call(WaitingCall { max_response_bytes, sender });
-        let frame = encode_frame(FrameKind::Request, call.id, request, S::MAX_REQUEST_BYTES)?;
-        session.queue.push(frame).await?;
+        let (id, response, kind) = session.calls.lock().start_call(request);
+        let _call = CallGuard { session: &session, id };
+        if let Some(kind) = kind {
+            session.queue.push(encode_frame(kind, id, request, S::MAX_REQUEST_BYTES)?).await?;
+        }
         match response.await {
             Ok(result) => result,
             Err(_) => Err(session.queue.wait_until_closed().await),
@@ -160,7 +216,13 @@ impl<S: Service> RpcClient<S> {
             previous_error: current.as_ref().and_then(|session| session.queue.get_error()),
             is_established: SetOnce::new(),
             is_suspected: watch::Sender::new(false),
-            calls: Mutex::new(Calls { next_id: 0, last_start_time: now, waiting: BTreeMap::new() }),
+            calls: Mutex::new(Calls {
+                next_id: 0,
+                last_start_time: now,
+                waiting: BTreeMap::new(),
+                series: None,
+                expected: VecDeque::new(),
+            }),
         });
         *current = Some(session.clone());
         drop(current);
@@ -176,15 +238,6 @@ impl<S: Service> Session<S> {
             _ = self.is_established.wait() => Ok(()),
             error = self.queue.wait_until_closed() => Err(error),
         }
-    }
-
-    fn register_call(&self, call: WaitingCall<S::Response>) -> CallGuard<'_, S> {
-        let mut calls = self.calls.lock();
-        let id = calls.next_id;
-        calls.next_id += 1;
-        calls.last_start_time = Instant::now();
-        calls.waiting.insert(id, call);
-        CallGuard { session: self, id }
     }
 }
 
@@ -233,7 +286,9 @@ impl<S: Service> SessionTask<S> {
     fn decode_outcome(&self, frame: &Frame) -> Result<Result<S::Response, TransportError>, String> {
         let describe = |error: DecodeError| error.to_string();
         Ok(match frame.kind {
-            FrameKind::Response => Ok(decode(frame.payload).map_err(describe)?),
+            FrameKind::Response | FrameKind::SeriesResponse => {
+                Ok(decode(frame.payload).map_err(describe)?)
+            }
             FrameKind::ResponseDiscarded => {
                 Err(TransportError::Overloaded { node: self.0.queue.peer })
             }
@@ -252,7 +307,12 @@ impl<S: Service> FrameHandler for SessionTask<S> {
             return Poll::Ready(Ok(()));
         }
         let outcome = self.decode_outcome(frame)?;
-        let caller = self.0.calls.lock().waiting.remove(&frame.call_id);
+        let mut calls = self.0.calls.lock();
+        if let (FrameKind::SeriesResponse, Ok(response)) = (frame.kind, &outcome) {
+            calls.expect_next_call(frame, response);
+        }
+        let caller = calls.waiting.remove(&frame.call_id);
+        drop(calls);
         if let Some(caller) = caller {
             // It fails only if the call was dropped.
             let _ = caller.sender.send(outcome);

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use buttonwood_protocol::{NodeRecord, decode};
+use buttonwood_protocol::{NodeRecord, decode, measure_encoding};
 use buttonwood_runtime::BoxFuture;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -14,6 +14,7 @@ use tokio_util::sync::PollSemaphore;
 use crate::connection::{ConnectionSettings, FrameHandler, compute_message_cost};
 use crate::frame::{Frame, FrameKind, encode_control_frame, encode_frame};
 use crate::send_queue::SendQueue;
+use crate::series::{SeriesCursor, copy_request};
 use crate::{Endpoint, Service, TransportError};
 
 /// A closure `|peer, request| async move { response }`.
@@ -78,7 +79,7 @@ struct Dispatcher<S, H> {
 
 impl<S: Service, H: RpcHandler<S>> FrameHandler for Dispatcher<S, H> {
     fn poll_frame(&mut self, context: &mut Context, frame: &Frame) -> Poll<Result<(), String>> {
-        if frame.kind != FrameKind::Request {
+        if !matches!(frame.kind, FrameKind::Request | FrameKind::SeriesRequest) {
             return Poll::Ready(Err(format!("its kind is {:?}, expected Request", frame.kind)));
         }
         if self.queue.is_full() {
@@ -89,10 +90,23 @@ impl<S: Service, H: RpcHandler<S>> FrameHandler for Dispatcher<S, H> {
         let cost = compute_message_cost(frame, S::MAX_IN_FLIGHT_BYTES);
         let permit = ready!(self.budget.poll_acquire_many(context, cost));
         let request = decode(frame.payload).map_err(|error| error.to_string())?;
-        let response = (self.handler)(self.peer.clone(), request);
-        let (queue, call_id) = (self.queue.clone(), frame.call_id);
+        let mut series = (frame.kind == FrameKind::SeriesRequest)
+            .then(|| SeriesCursor::<S>::new(frame.call_id, &request));
+        let mut answer = (self.handler)(self.peer.clone(), request);
+        let (handler, peer) = (self.handler.clone(), self.peer.clone());
+        let (queue, mut call_id) = (self.queue.clone(), frame.call_id);
         tokio::spawn(async move {
-            send_response::<S>(&queue, call_id, &response.await);
+            loop {
+                let response = answer.await;
+                series = series
+                    .and_then(|cursor| cursor.advance(&response, measure_encoding(&response)));
+                let kind =
+                    if series.is_some() { FrameKind::SeriesResponse } else { FrameKind::Response };
+                let is_sent = send_response::<S>(&queue, kind, call_id, &response);
+                let Some(next) = series.as_ref().filter(|_| is_sent) else { break };
+                (call_id, answer) =
+                    (next.call_id, handler(peer.clone(), copy_request(&next.request)));
+            }
             drop(permit);
         });
         Poll::Ready(Ok(()))
@@ -105,8 +119,14 @@ impl<S: Service, H: RpcHandler<S>> FrameHandler for Dispatcher<S, H> {
 
 /// Never waits, so that responses cannot accumulate behind a slow reader. Control frames are
 /// bounded by the running requests, because none is started while the queue is full.
-fn send_response<S: Service>(queue: &SendQueue, call_id: u64, response: &S::Response) {
-    let result = encode_frame(FrameKind::Response, call_id, response, S::MAX_RESPONSE_BYTES)
+/// Returns whether the response itself was queued.
+fn send_response<S: Service>(
+    queue: &SendQueue,
+    kind: FrameKind,
+    call_id: u64,
+    response: &S::Response,
+) -> bool {
+    let result = encode_frame(kind, call_id, response, S::MAX_RESPONSE_BYTES)
         .and_then(|mut frame| queue.try_push(&mut frame));
     let replacement = match result {
         Err(TransportError::QueueFull { .. }) => {
@@ -116,7 +136,8 @@ fn send_response<S: Service>(queue: &SendQueue, call_id: u64, response: &S::Resp
             tracing::warn!(service = S::NAME, size_bytes, "a response exceeds the size limit");
             encode_control_frame(FrameKind::ResponseTooLarge, call_id, &size_bytes)
         }
-        _ => return,
+        result => return result.is_ok(),
     };
     queue.push_control_frame(replacement);
+    false
 }

@@ -41,6 +41,19 @@ pub trait Service: 'static {
     fn compute_max_response_bytes(_request: &Self::Request) -> usize {
         Self::MAX_RESPONSE_BYTES
     }
+
+    /// Identifies a long poll that may be part of a series. Equal keys ask for the same data.
+    fn get_series_key(_request: &Self::Request) -> Option<u128> {
+        None
+    }
+
+    /// Returns the long poll that the caller is expected to make next.
+    fn build_next_request(
+        _request: &Self::Request,
+        _response: &Self::Response,
+    ) -> Option<Self::Request> {
+        None
+    }
 }
 
 /// A replica's answer that it does not lead.

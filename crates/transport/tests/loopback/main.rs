@@ -4,6 +4,7 @@ mod channel;
 mod credentials;
 mod group;
 mod rpc;
+mod series;
 
 use std::time::Duration;
 
