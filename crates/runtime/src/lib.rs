@@ -6,6 +6,7 @@
 
 mod backoff;
 mod batching;
+mod deferred_input;
 mod distance;
 mod fair_queue;
 mod fair_semaphore;
@@ -28,6 +29,7 @@ mod throttle;
 mod write_ring;
 
 pub use backoff::{Backoff, add_jitter};
+pub use deferred_input::{defer_input, sleep_while_input_is_deferred};
 pub use fair_queue::{FairQueue, FairQueueLimits};
 pub use fair_semaphore::{FairLockGuard, FairSemaphore, FairSemaphoreLimits};
 pub use file_system::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileStatus, FileSystem};

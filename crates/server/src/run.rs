@@ -99,6 +99,7 @@ pub fn prepare_node_process(
         .worker_threads(core_count.min(MAX_WORKER_THREADS))
         .max_blocking_threads(core_count.max(MIN_BLOCKING_THREAD_LIMIT))
         .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
+        .on_thread_park(buttonwood_runtime::sleep_while_input_is_deferred)
         .enable_all()
         .build()
         .with_action("build the async runtime")?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::chain::ClientId;
+use buttonwood_runtime::defer_input;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{FuturesOrdered, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ use crate::state::{
 
 /// The time to load a large table of refusals.
 const REFUSAL_LOAD_COST: Duration = Duration::from_millis(100);
+/// The runtime rounds a timer up to this. A thread that wakes that much later finds it expired.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
 pub struct Shell {
     run: SequencerRun,
@@ -77,6 +80,7 @@ impl Shell {
                 action => self.queue_work(Work::Action(action)),
             }
         }
+        defer_input(core.get_idle_end().map(|end| end + TIMER_RESOLUTION));
         drop(core);
         replies.into_iter().for_each(|reply| reply.send());
     }
@@ -119,6 +123,8 @@ pub async fn run_shell(sequencer: &Arc<Sequencer>) -> Result<Infallible, Interru
             }
             () = &mut timer, if is_timer_set => {
                 is_timer_set = false;
+                // Deferred input is read in the same wake-up, and has to reach the batch first.
+                tokio::task::yield_now().await;
                 shell.handle_event(Event::TimerExpired);
             }
         }

@@ -129,15 +129,28 @@ impl Core {
         self.pipeline.get_depth().uncertified_count >= MAX_UNCERTIFIED_EPOCHS
     }
 
+    /// Returns the deadline of a quiet chain's open batch while nothing else is under way. Until then,
+    /// further jobs would only be queued.
+    pub fn get_idle_end(&self) -> Option<Instant> {
+        let is_idle = self.schedule.is_quiet()
+            && !self.intake.is_empty()
+            && self.chunks.is_empty()
+            && self.executor.is_some()
+            && self.pipeline.get_depth().uncertified_count == 0;
+        self.get_close_time().filter(|_| is_idle)
+    }
+
     /// A job that neither opens a batch nor fills a chunk causes no action.
     pub fn step(&mut self, event: Event, now: Instant) -> Vec<Action> {
+        // A job never closes a batch: after a sleep, others that arrived in time follow it.
+        let is_job = matches!(event, Event::Requested(..) | Event::Delivered(_));
         let mut actions =
             Vec::from_iter(self.apply_event(event, now).into_iter().map(Action::Reply));
         actions.extend(self.seal_draft(now).map(Action::Propose));
         if self.closed_batch.is_none() && self.has_waiting_jobs() {
             self.schedule.open_batch(now);
         }
-        let is_closing = self.get_close_time().is_some_and(|time| time <= now);
+        let is_closing = !is_job && self.get_close_time().is_some_and(|time| time <= now);
         while let Some(chunk) = self.take_chunk(is_closing) {
             actions.push(Action::Verify(self.get_next_chunk(), chunk));
             self.chunks.push_back(None);
@@ -159,11 +172,11 @@ impl Core {
     fn apply_event(&mut self, event: Event, now: Instant) -> Vec<PendingReply> {
         match event {
             Event::Requested(client, job) => {
-                self.schedule.open_batch(now);
+                self.schedule.record_arrival(job.get_cost(), now);
                 Vec::from_iter(self.intake.push_request(client, job))
             }
             Event::Delivered(job) => {
-                self.schedule.open_batch(now);
+                self.schedule.record_arrival(job.bundle.exits.len() as u64, now);
                 Vec::from_iter(self.intake.push_delivery(job))
             }
             Event::TimerExpired => {

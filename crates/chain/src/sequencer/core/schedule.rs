@@ -32,6 +32,8 @@ const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(300);
 const LATENCY_WINDOW: Duration = Duration::from_secs(30);
 /// From this size on, an epoch's fixed cost is too small a share for a longer delay to save work.
 const MIN_LARGE_EPOCH_BYTES: usize = 256 << 10;
+/// A chain is quiet while its batches have at most this many operations and exits.
+const MAX_QUIET_BATCH_ITEMS: u64 = 48;
 
 pub struct Schedule {
     cadence: EpochCadence,
@@ -43,6 +45,8 @@ pub struct Schedule {
     sealed_at: Option<Instant>,
     batch_opened_at: Option<Instant>,
     batch_closed_at: Instant,
+    /// Of the open batch and of the one before it.
+    batch_item_counts: [u64; 2],
     /// As the last closed batch left it.
     draft_status: DraftStatus,
     queueing: QueueingEstimate,
@@ -75,6 +79,7 @@ impl Schedule {
             sealed_at: None,
             batch_opened_at: None,
             batch_closed_at: now,
+            batch_item_counts: [0; 2],
             draft_status: DraftStatus::default(),
             run_queue_delay: Duration::ZERO,
             queueing: QueueingEstimate {
@@ -91,7 +96,17 @@ impl Schedule {
         self.batch_opened_at.get_or_insert(now);
     }
 
+    pub fn record_arrival(&mut self, item_count: u64, now: Instant) {
+        self.open_batch(now);
+        self.batch_item_counts[0] += item_count;
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.batch_item_counts.iter().all(|count| *count <= MAX_QUIET_BATCH_ITEMS)
+    }
+
     pub fn close_batch(&mut self, now: Instant) {
+        self.batch_item_counts = [0, self.batch_item_counts[0]];
         (self.batch_opened_at, self.batch_closed_at) = (None, now);
     }
 

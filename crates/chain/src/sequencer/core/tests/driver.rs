@@ -6,6 +6,7 @@
 //! | `create ID AMOUNT`, `mint ID AMOUNT` | A call that issues a token whose cap is 100 |
 //! | `claim EXIT`, `deliver EXIT` | A client's or a relayer's claim of that exit of chain 1 |
 //! | `at MS` | The clock advances, and the timer expires if it is due |
+//! | `sleep MS` | The clock advances to that time, and no timer expires |
 //! | `verify CHUNK`, `execute` | That computation ends |
 //! | `close` | The timer expires, and the computations that it starts end |
 //! | `apply`, `commit` | The oldest proposal is applied; and then the core is told |
@@ -192,6 +193,10 @@ impl Driver {
         follower_header.is_some()
     }
 
+    pub fn get_idle_end_ms(&self) -> Option<u128> {
+        self.run.core.get_idle_end().map(|end| (end - self.started_at).as_millis())
+    }
+
     pub fn is_run_current(&self) -> bool {
         self.chain.machine.is_tip_of_run(self.run.identity)
     }
@@ -215,6 +220,10 @@ impl Driver {
                     return Vec::new();
                 }
                 Event::TimerExpired
+            }
+            ("sleep", &[time_ms]) => {
+                self.now = self.started_at + Duration::from_millis(time_ms as u64);
+                return Vec::new();
             }
             ("verify", &[number]) => self.verify_chunk(ChunkNumber(number as u64)),
             ("execute", []) => self.execute_task(),

@@ -189,7 +189,8 @@ fn pipeline_of_a_silent_hub_fills_slowly_and_is_bounded() {
 fn min_epoch_interval_spaces_the_seals() {
     let transcript = "
         at 500
-        pay 1 5    -> verify 0
+        pay 1 5    -> timer 500
+        at 500     -> verify 0
         verify 0   -> execute 1 jobs
         execute    -> propose 2 with 1 items, storing 1; timer 3500
         pay 2 5    -> timer 504
@@ -213,4 +214,20 @@ fn fixed_cadence_seals_in_its_slot_or_to_refill_the_quota() {
         close      -> propose 3 with 0 items, storing 2; timer 20000";
     let settings = ChainSettings { epoch_cadence: EpochCadence::Fixed, ..build_settings() };
     Driver::start(settings, &[]).check_transcript(true, transcript);
+}
+
+#[test]
+fn only_a_quiet_chain_with_an_empty_pipeline_defers_input_and_late_jobs_join_its_batch() {
+    let mut driver = start_driver();
+    for (transcript, expected_end_ms) in [
+        ("", None),
+        ("pay 1 5", Some(30)),
+        ("sleep 31 \n pay 2 5 \n pay 3 5 \n close -> propose 2 with 3 items, storing 1", None),
+        ("pay 4 5 \n commit", None),
+        ("certify -> pay 1: 2.0; pay 2: 2.1; pay 3: 2.2", Some(61)),
+        ("pay 100 5 100", None),
+    ] {
+        driver.check_transcript(false, transcript);
+        assert_eq!(driver.get_idle_end_ms(), expected_end_ms, "{transcript}");
+    }
 }
