@@ -163,11 +163,11 @@ impl Injection<'_> {
             PipelineStep::AfterCertification => (Peers::Aggregator, Direction::Inbound),
         };
         let claim_count = bundles.len() as u32;
-        let deadline = Instant::now() + STEP_TIMEOUT;
         for _ in 0..MAX_ATTEMPTS {
             if bundles.is_empty() {
                 bundles = self.create_filler_exits(chain, claim_count).await?;
             }
+            let deadline = Instant::now() + STEP_TIMEOUT;
             let leader = self.select_replica(GroupId::Chain(chain), ReplicaRole::Sequencer).await;
             let get_role = || async { self.cluster.get_operator().get_role(leader).await.ok() };
             let initial_role = get_role().await;

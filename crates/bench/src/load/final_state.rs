@@ -9,6 +9,7 @@ use buttonwood_audit::audit_chain;
 use buttonwood_client::messages::chain::{MAX_BATCH_WALLETS, MAX_REPLY_BALANCES};
 use buttonwood_protocol::{ChainId, Height};
 use futures::{StreamExt, stream};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::Load;
@@ -66,12 +67,18 @@ pub async fn read_final_state(
     let audit_timeout = AUDIT_TIMEOUT + AUDIT_TIMEOUT_PER_TRANSFER * trace.transfers.len() as u32;
     stream::iter(&chains)
         .for_each_concurrent(MAX_CONCURRENT_CHAINS, |&chain| async move {
-            let sdk_client = client.get_unrecorded_client(chain).clone();
+            let (errors, last_error) = watch::channel(None);
+            let sdk_client = client.get_unrecorded_client(chain).with_observer(move |attempt| {
+                errors.send_replace(Some(attempt.error.to_string()));
+            });
             let audit = async move { audit_chain(&sdk_client, chain, |_, _| {}).await.map(drop) };
             let result = tokio::spawn(timeout(audit_timeout, audit)).await;
             let error = match result.expect("the audit does not panic") {
                 Ok(result) => result.err().map(|error| error.to_string()),
-                Err(_) => Some(format!("the audit did not complete within {audit_timeout:?}")),
+                Err(_) => Some(format!(
+                    "the audit did not complete within {audit_timeout:?}; last error: {:?}",
+                    *last_error.borrow()
+                )),
             };
             client.get_recorder().record_event(&Event::Audit { chain, error });
         })

@@ -15,6 +15,9 @@ use crate::trace::TransferIndex;
 
 /// Enough that no single core has to send and verify all rows.
 const MIN_LANE_COUNT: usize = 8;
+const MAX_LANE_COUNT: usize = 32;
+/// A lane handles five times this average, which leaves room for bursts.
+const LANE_ROWS_PER_SECOND: usize = 20_000;
 
 /// Spreads the shard's rows evenly over lanes. A chain's rows stay in one lane, where they batch,
 /// unless they would fill more than half of it.
@@ -23,8 +26,12 @@ pub(super) fn assign_rows(client: &RecordingClient) -> Vec<Vec<TransferIndex>> {
     let rows = (0..).zip(&trace.transfers).filter(|(_, row)| shard.has_row(row));
     let mut row_counts = vec![0; trace.chain_count as usize];
     rows.clone().for_each(|(_, row)| row_counts[row.source.0 as usize] += 1);
-    let mut lanes = vec![Vec::new(); MIN_LANE_COUNT.next_multiple_of(client.get_gateway_count())];
-    let max_row_count = row_counts.iter().sum::<usize>() / lanes.len() / 2;
+    let row_count = row_counts.iter().sum::<usize>();
+    let duration_s = trace.transfers.last().map_or(0, |row| row.time_ms as usize / 1000) + 1;
+    let lane_count =
+        (row_count / duration_s / LANE_ROWS_PER_SECOND).clamp(MIN_LANE_COUNT, MAX_LANE_COUNT);
+    let mut lanes = vec![Vec::new(); lane_count.next_multiple_of(client.get_gateway_count())];
+    let max_row_count = row_count / lanes.len() / 2;
     for (index, row) in rows {
         let source = row.source.0 as usize;
         let key = if row_counts[source] > max_row_count { index as usize } else { source };

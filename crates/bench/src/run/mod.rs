@@ -74,8 +74,12 @@ pub struct RunOptions {
 #[derive(Clone, Debug, clap::Args)]
 pub struct LoadOptions {
     /// The threads that send the load and verify the replies.
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = compute_default_thread_count(), value_parser = clap::value_parser!(u16).range(1..))]
     pub load_threads: u16,
+}
+
+fn compute_default_thread_count() -> u16 {
+    (std::thread::available_parallelism().map_or(0, usize::from) / 2).clamp(8, 32) as u16
 }
 
 impl LoadOptions {

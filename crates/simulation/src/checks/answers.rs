@@ -39,10 +39,13 @@ fn is_justified(model: &Model, call: &Call, signed: &SignedOperation, error: &Ap
                 .is_some_and(|(_, executed)| executed.operation.action != signed.operation.action)
         }
         ErrorCode::Expired => {
-            let last = model.outcome.epochs[call.chain.0 as usize].last();
-            last.is_some_and(|last| {
-                last.certificate.header.timestamp_ms > signed.operation.valid_until_ms
-            })
+            let certificates =
+                model.outcome.epochs.iter().filter_map(|epochs| Some(&epochs.last()?.certificate));
+            let certified = certificates.map(|certificate| certificate.inclusion.get_checkpoint());
+            let read = model.outcome.checkpoints.iter().map(|read| &read.checkpoint);
+            certified
+                .chain(read)
+                .any(|checkpoint| checkpoint.time_ms > signed.operation.valid_until_ms)
         }
         // The refusal may be the recorded one of an earlier call, even of an unanswered one.
         ErrorCode::InsufficientBalance => {
