@@ -37,6 +37,10 @@ Simulated time, with the simulation's default delays. "Before" is one seed.
 | A withdrawal on an idle network whose sequencer is paused (`silent_nodes.rs`, 4 seeds) | 1,932 ms | 724 to 752 ms |
 | The same, with the aggregator's leader paused | 1,568 ms | 576 to 668 ms |
 | The same, with its checker paused | 1,424 ms | 236 to 256 ms |
+| The same, with four of five checkers paused | Not measured | 376 ms |
+
+A lost zone silences several nodes of each kind, and the first version waited for them in turn. A sequencer spent 300 ms on each
+checker, so the last row took 1,144 ms. The SDK's submitter moved to the next silent gateway, and waited for the connect timeout.
 
 The price: a leader that is cut off keeps its role for 1.5 s instead of 0.9 s, and an election that fails is repeated after up to 1.5 s
 instead of 0.9 s.

@@ -30,7 +30,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A host that acknowledges no retransmission for this long, plus this many times the duration of the
 /// TCP handshake, is given up.
-const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(200);
+const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(130);
 const ACKNOWLEDGEMENT_ROUND_TRIPS: u32 = 10;
 /// One HTTP/2 frame.
 #[cfg(target_os = "linux")]

@@ -13,7 +13,7 @@ const MAX_PROBED_SERVERS: usize = 64;
 /// If no server accepts within this time, nothing is concluded.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a server may take beyond twice the time of the fastest server, or twice its own last.
-const GRACE_PERIOD: Duration = Duration::from_millis(100);
+const GRACE_PERIOD: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub(crate) struct Prober {
@@ -81,13 +81,13 @@ mod tests {
     async fn server_is_silent_only_if_another_accepts() {
         let prober = Prober::default();
         assert_eq!(probe_servers(&prober, &[SILENT, REFUSING, SILENT]).await, (vec![], 1_000));
-        assert_eq!(probe_servers(&prober, &[SILENT, REFUSING, (5, true)]).await, (vec![0], 110));
+        assert_eq!(probe_servers(&prober, &[SILENT, REFUSING, (5, true)]).await, (vec![0], 50));
     }
 
     #[tokio::test(start_paused = true)]
     async fn distant_server_is_found_silent_only_once() {
         let (prober, servers) = (Prober::default(), [(1, true), SILENT, (200, true)]);
-        assert_eq!(probe_servers(&prober, &servers).await, (vec![1, 2], 102));
+        assert_eq!(probe_servers(&prober, &servers).await, (vec![1, 2], 42));
         sleep(PROBE_TIMEOUT).await;
         assert_eq!(probe_servers(&prober, &servers).await, (vec![1], 200));
     }

@@ -119,13 +119,23 @@ impl Routes {
             || is_server_specific(code) && !self.state.lock().silent_indexes.is_empty()
     }
 
+    /// Runs [`Self::leave_silent_servers`] in the background, unless it is running or has just run.
+    pub fn spawn_probe(self: &Arc<Self>) {
+        if self.probed_at.try_lock().is_ok_and(|probed_at| self.is_probe_due(*probed_at)) {
+            let routes = self.clone();
+            tokio::spawn(async move { routes.leave_silent_servers().await });
+        }
+    }
+
+    fn is_probe_due(&self, probed_at: Option<Instant>) -> bool {
+        self.servers.len() >= 3 && probed_at.is_none_or(|time| time.elapsed() >= MIN_PROBE_INTERVAL)
+    }
+
     /// Moves every route off the servers whose hosts are silent. Hosts often fail together, and a
     /// call would wait for each one's connect timeout.
     pub async fn leave_silent_servers(&self) {
         let mut probed_at = self.probed_at.lock().await;
-        if self.servers.len() < 3
-            || probed_at.is_some_and(|time| time.elapsed() < MIN_PROBE_INTERVAL)
-        {
+        if !self.is_probe_due(*probed_at) {
             return;
         }
         // Also before the probe, which its caller may cancel.
@@ -134,6 +144,7 @@ impl Routes {
         let silent_indexes = self.prober.list_silent_servers(Vec::from_iter(attempts)).await;
         self.state.lock().silent_indexes.clone_from(&silent_indexes);
         for index in silent_indexes {
+            self.servers[index].mark_silent(MIN_PROBE_INTERVAL);
             self.record_failure(
                 None,
                 &self.servers[index],

@@ -6,7 +6,12 @@ use buttonwood_messages::ApiError;
 use connectrpc::client::SharedHttp2Connection;
 use connectrpc::http::Uri;
 use connectrpc::http::uri::{Authority, Scheme};
+use futures::FutureExt;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tower::{BoxError, Service, ServiceExt};
 
 use crate::TrustRoots;
 use crate::connector::{build_plain_connector, build_stub, connect_with_tls, get_host_and_port};
@@ -21,6 +26,7 @@ pub(crate) struct Server {
     pub is_tls: bool,
     pub stub: Stub,
     pub submit_stream: SubmitStream,
+    silent_until: watch::Sender<Instant>,
 }
 
 /// An address without a scheme means `http`. Only `https` has a default port.
@@ -43,23 +49,49 @@ pub(crate) fn parse_url(url: &str) -> Result<Uri, ApiError> {
     })
 }
 
+/// Returns a stub whose connection attempts fail while `silent_until` is in the future.
+fn build_abortable_stub<C>(uri: &Uri, connector: C, silent_until: watch::Receiver<Instant>) -> Stub
+where
+    C: Service<Uri, Error = BoxError, Future: Send> + Clone + Send + Sync + 'static,
+    C::Response: hyper::rt::Read + hyper::rt::Write + Send + Unpin + 'static,
+{
+    let abort_if_silent = move |attempt: C::Future| {
+        let mut silent_until = silent_until.clone();
+        async move {
+            tokio::select! {
+                result = attempt => result,
+                Ok(_) = silent_until.wait_for(|time| *time > Instant::now()) => {
+                    Err(BoxError::from("its host is silent"))
+                }
+            }
+        }
+        .boxed()
+    };
+    build_stub(uri, connector.map_future(abort_if_silent))
+}
+
 impl Server {
     pub fn new(url: &str, trust_roots: &TrustRoots) -> Result<Arc<Self>, ApiError> {
         let uri = parse_url(url)?;
         let (host, port) = get_host_and_port(&uri);
         let address = format!("{host}:{port}");
         let is_tls = uri.scheme() == Some(&Scheme::HTTPS);
+        let silent_until = watch::Sender::new(Instant::now());
         let stub = if is_tls {
             let trust_roots = trust_roots.clone();
-            build_stub(
-                &uri,
-                tower::service_fn(move |uri| connect_with_tls(uri, trust_roots.clone())),
-            )
+            let connector =
+                tower::service_fn(move |uri| connect_with_tls(uri, trust_roots.clone()));
+            build_abortable_stub(&uri, connector, silent_until.subscribe())
         } else {
-            build_stub(&uri, build_plain_connector())
+            build_abortable_stub(&uri, build_plain_connector(), silent_until.subscribe())
         };
         let submit_stream = SubmitStream::new(stub.clone());
-        Ok(Arc::new(Self { url: url.into(), address, is_tls, stub, submit_stream }))
+        Ok(Arc::new(Self { url: url.into(), address, is_tls, stub, submit_stream, silent_until }))
+    }
+
+    /// Fails the calls that wait for a connection, now and for `duration`.
+    pub fn mark_silent(&self, duration: Duration) {
+        self.silent_until.send_replace(Instant::now() + duration);
     }
 }
 

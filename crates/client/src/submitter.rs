@@ -157,6 +157,9 @@ impl<T> Submitter<T> {
             let (caller, chain) = (&self.client.caller, Some(operation.operation.chain));
             caller.observe_failure(chain, server, *started_at, failure);
             caller.routes.record_failure(chain, server, failure);
+            if failure.is_server_down {
+                caller.routes.spawn_probe();
+            }
         }
         (attempt, result)
     }

@@ -6,18 +6,16 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-/// Longer than a handshake between distant zones, so that a live node is rarely passed over.
-const STAGGER_INTERVAL: Duration = Duration::from_millis(300);
-
-/// Starts each of `attempts` once an earlier one has failed or [`STAGGER_INTERVAL`] has passed.
+/// Starts each of `attempts` once an earlier one has failed or `interval` has passed.
 /// Returns the first success with its index, or else the last error, or `None` for no attempts.
 pub async fn race_staggered<T, E>(
     attempts: Vec<impl Future<Output = Result<T, E>>>,
+    interval: Duration,
 ) -> Option<Result<(usize, T), E>> {
     let (mut running, mut last_error) = (FuturesUnordered::new(), None);
     for (index, attempt) in attempts.into_iter().enumerate() {
         running.push(async move { attempt.await.map(|value| (index, value)) });
-        match timeout(STAGGER_INTERVAL, running.next()).await {
+        match timeout(interval, running.next()).await {
             Ok(Some(Err(error))) => last_error = Some(error),
             Ok(success) => return success,
             Err(_) => {}
@@ -45,7 +43,9 @@ mod tests {
             sleep(Duration::from_millis(duration_ms)).await;
             succeeds.then_some(()).ok_or(())
         });
-        let winner = race_staggered(attempts.collect()).await.and_then(Result::ok);
+        let winner = race_staggered(attempts.collect(), Duration::from_millis(300))
+            .await
+            .and_then(Result::ok);
         (winner.map(|(index, ())| index), started_at.elapsed().as_millis())
     }
 

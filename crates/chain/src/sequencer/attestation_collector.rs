@@ -31,6 +31,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(120);
 const HEDGE_DELAY_PER_BYTE: Duration = Duration::from_micros(1);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
+/// Spaces connection attempts. It is short, because a lost zone silences many checkers at once.
+const STAGGER_INTERVAL: Duration = Duration::from_millis(40);
 /// How often a collector that has moved away from its first checker tries to return.
 const RETURN_INTERVAL: Duration = Duration::from_secs(15);
 /// The pause after every checker has failed once.
@@ -188,8 +190,9 @@ impl<'a> AttestationCollector<'a> {
         while attestations.len() < threshold && !(calls.is_empty() && indexes.is_empty()) {
             let needs_call = attestations.len() + calls.len() < threshold + hedge_count;
             let connect = async {
-                race_staggered(indexes.clone().map(|index| get_checker(index).connect()).collect())
-                    .await
+                let attempts = indexes.clone().map(|index| get_checker(index).connect());
+                let interval = self.chain.context.get_host().stretch_interval(STAGGER_INTERVAL);
+                race_staggered(attempts.collect(), interval).await
             };
             let hedge_delay = self.compute_hedge_delay(request);
             tokio::select! {

@@ -96,6 +96,23 @@ async fn one_failure_skips_every_silent_host() {
 }
 
 #[tokio::test]
+async fn submitter_does_not_wait_for_the_connect_timeout_of_a_second_lost_host() {
+    let (server, silent) = (MockServer::start().await, SilentHost::start().await);
+    let (_socket, refusing_address) = reserve_port();
+    let client = server.connect().await;
+    let operation = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
+    let client = client.with_urls(&[&refusing_address, &silent.address, &server.address]).unwrap();
+    let (mut submitter, mut messages) = (client.open_submitter(), Vec::new());
+    loop {
+        submitter.send_operation((), operation.clone()).await;
+        let answer = submitter.receive_answer().await;
+        let (.., Err(error)) = submitter.verify_answer(answer).await else { break };
+        messages.push(error.message);
+    }
+    assert!(messages[1..].iter().all(|text| text.contains("its host is silent")), "{messages:?}");
+}
+
+#[tokio::test]
 async fn host_that_was_silent_is_used_again_when_the_others_refuse() {
     let gateway = MockServer::start().await;
     let first = gateway.start_peer(GatewaySettings::default()).await;

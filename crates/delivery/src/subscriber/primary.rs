@@ -17,12 +17,14 @@ use crate::{ClaimSink, DeliveryPath, list_relayers};
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const STABLE_DURATION: Duration = Duration::from_secs(5);
+/// Longer than a handshake between distant zones, so that a live relayer is rarely passed over.
+const STAGGER_INTERVAL: Duration = Duration::from_millis(300);
 
 /// For this long after a bundle, a silence of [`PROBE_INTERVAL`] is answered with a probe.
 const ACTIVE_DURATION: Duration = Duration::from_secs(3);
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// Then the probe's answer races a connection to another relayer.
-const HEDGE_DELAY: Duration = Duration::from_millis(150);
+const HEDGE_DELAY: Duration = Duration::from_millis(70);
 
 /// How long other relayers are preferred to one that has failed, or has lied.
 const FAILURE_PENALTY: Duration = Duration::from_secs(60);
@@ -102,7 +104,7 @@ impl<S: ClaimSink> Subscriber<'_, S> {
 
     async fn connect_to_first(&self, relayers: Vec<NodeId>) -> Option<Connection> {
         let attempts = relayers.iter().map(|node| self.open_channel::<SubscriptionService>(*node));
-        let (index, channel) = race_staggered(attempts.collect()).await?.ok()?;
+        let (index, channel) = race_staggered(attempts.collect(), STAGGER_INTERVAL).await?.ok()?;
         Some((relayers[index], channel))
     }
 
@@ -154,7 +156,7 @@ impl<S: ClaimSink> Subscriber<'_, S> {
     }
 
     async fn hedge_connection(&self, primary: NodeId, penalties: &Penalties) -> Connection {
-        sleep(HEDGE_DELAY).await;
+        sleep(self.context.get_host().stretch_interval(HEDGE_DELAY)).await;
         loop {
             let mut relayers = self.rank_relayers(penalties).await;
             relayers.retain(|relayer| *relayer != primary);

@@ -47,3 +47,15 @@ fn a_sequencer_returns_to_its_first_checker() {
     });
     assert!(delays_ms[0] > 200 && delays_ms[1] < 200, "{delays_ms:?} ms");
 }
+
+#[test]
+fn four_consecutive_paused_checkers_delay_a_withdrawal_by_less_than_450_ms() {
+    let mut cluster = Cluster::start(Configuration { checker_count: 5, ..Configuration::new(1) });
+    measure_withdrawal_ms(&mut cluster, 1);
+    for index in 0..4 {
+        cluster.simulation.set_paused(cluster.get_machine(NodeId::Checker(index)), true);
+    }
+    let delay_ms = measure_withdrawal_ms(&mut cluster, 1);
+    println!("{delay_ms} ms with four checkers paused");
+    assert!(delay_ms < 450);
+}
