@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use super::list_releases;
 use super::recording::{ARCHIVE_FILE, EXPECTED_FILE, OPERATOR, run_tar};
-use crate::harness::{EXECUTABLE, Network, TOKEN, run, wait_until};
+use crate::harness::{EXECUTABLE, Network, TIMEOUT, TOKEN, run, wait_until};
 
 /// Unpacks the network, and moves each node to free ports as an operator would: with a new record.
 pub fn unpack_network(release: &Path) -> (TempDir, Deployment, LoopbackPorts) {
@@ -113,6 +113,23 @@ fn wait_until_migrated(deployment: &Deployment, chain: ChainId) {
     });
 }
 
+/// Leaves no replica of chain 1 with a record that its migration has discarded.
+async fn restore_from_new_backup(network: &Network) {
+    let (cluster, group) = (&network.cluster, GroupId::Chain(ChainId(1)));
+    network.run(&format!("{OPERATOR} pause-chain 1")).expect_json();
+    let leader = cluster.find_leader(group, TIMEOUT).await.unwrap();
+    network.run_on_node("backup --output-file new.backup", leader).expect_json();
+    let nodes = Vec::from_iter(list_replicas(group));
+    cluster.kill_nodes(&nodes).unwrap();
+    for node in nodes {
+        fs::remove_dir_all(cluster.get_deployment().get_data_directory(node)).unwrap();
+        network.run_on_node("restore new.backup", node).expect_json();
+        cluster.start_node(node).unwrap();
+    }
+    network.run(&format!("{OPERATOR} resume-chain 1")).expect_json();
+    cluster.wait_until_ready().await.unwrap();
+}
+
 /// Replaces the data of `restored_nodes` with their groups' backups before the start.
 async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
     let (directory, deployment, ports) = unpack_network(release);
@@ -148,6 +165,7 @@ async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
         for chain in [0, 1].map(ChainId) {
             wait_until_migrated(network.cluster.get_deployment(), chain);
         }
+        restore_from_new_backup(&network).await;
         check_recorded_answers(&network, &expected).await;
     }
     claim_old_exits(&network);
