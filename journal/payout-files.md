@@ -97,3 +97,23 @@ average of 35 to 65 from other work.
 The default exit quota of 20,000/s, with its burst of 400,000, allows a million rows in 30 s at best. A
 local row is an operation of its own, with a signature and, on a repeat, a look-up. A withdrawal carries
 100 rows.
+
+## Confirming a million rows
+
+A look-up used `GetTransferStatus`, which asks the destination about each output. So one destination that was down stopped a resumed
+payout, and a rerun of a million rows made a million calls, took 142 s and slowed other clients.
+
+| Option | Why not |
+|---|---|
+| A marker for a finished payout | The results file needs each row's position and height, and older payouts have no marker |
+| The sender's history | No proof covers it, and it holds everything else that the wallet has sent |
+| A batch of single receipts | About 500 bytes and one archive read for each row |
+| The source's receipt for a withdrawal, and one multiproof an epoch for local rows and credits | Chosen |
+
+A rerun of 6,000 rows made 3,035 requests, and now makes under 300. With a release build on a devnet, on a 32-core machine with a load
+average of 40 to 65, a million cross-chain rows take 12 and 13 s, and a million local ones 13 and 15 s. About 5 s of that are reading the file
+and writing the results. Another `transfer` command took a median of 243 to 247 ms meanwhile, and 245 ms alone.
+
+Paying a million local rows then left 4,820 of the first 10,000 with a timeout, although the gateway answered everything else. The first
+guess was a stalled stream. In fact the futures were never advanced: Tokio lets a task complete 128 channel operations a poll, and wakes the
+deferred futures in reverse order, so those in the middle of 10,000 never came first. The submissions now run without that budget.

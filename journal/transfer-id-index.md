@@ -1,0 +1,53 @@
+# The transfer id index
+
+## Problem
+
+Every new operation's id is looked up among all that its chain has executed. Release 0.1.0 kept one row of the LSM tree for each.
+Among 100 million random ids, a look-up took 24 µs, because the filters do not fit the block cache, and an insert 9.5 µs and 828
+written bytes, because leveled compaction rewrites each row many times. The benchmark's sequential ids hid both.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Only make the SDKs issue time-prefixed ids | It helps those (see below), but UUIDs and payouts stay random |
+| Runs as rows of the LSM tree | Flushes and snapshots would need no change, but compaction would rewrite the runs, and merges would hold the state's lock |
+| Exact keys in the runs | 44 bytes an entry instead of 24 |
+| The prototype's 16-byte entry | Two of a sender's billion ids share its 56-bit hash, so the executor would have to wait for an archive read |
+| One filter for each run, keyed by the id | An id that every wallet uses, such as 1, always passes it. A merge would hold the whole filter in memory. |
+| Runs in files of their own, with 24-byte entries and a filter for each segment | Chosen |
+
+A fingerprint is 48 bits of a keyed hash of the id, 32 bits of the sender, and 48 bits of a keyed hash of both. One index thus also
+serves `FindTransfers`, which reads each sender from the stored operation. A false match has a probability of 2^-96 for two ids, and
+2^-80 for two senders of one id. The executor therefore takes a match as final. The reply compares the stored operation's content hash,
+so a false match would be a `TRANSFER_ID_CONFLICT` and never a second execution. `GetTransferStatus` does not make that comparison.
+
+Merges advance within flushes, by three times the flush's entries. Their progress is not stored: a restart only repeats work. Undoing
+epochs stores a bound on each run's locations, and the next merge drops what lies above it.
+
+One random id would widen a run's range to every id, so ids whose prefix is near their epoch's time have runs of their own. Filters are
+read when a look-up first needs them. Followers, and a sequencer that gets only time-prefixed ids, hold almost none.
+
+The rows of release 0.1.0 are not migrated. On an upgraded chain a random id still pays for their look-up, but they no longer grow.
+
+## Measurements
+
+CPU time of one thread, including flushes and merges, from single runs of the `storage` crate's example `measure_id_index`. Five ran at
+once on a 32-core AMD EPYC with a load average of 80.
+
+| Index | Ids | Insert | Written | Stored | A new id | An old id | Resident |
+|---|---|---|---|---|---|---|---|
+| Rows | 10 million, random | 2.1 µs | 140 B | 54 B | 16 µs | 27 µs | 34 MiB |
+| Rows | 10 million, time-prefixed | 1.4 µs | 119 B | 50 B | 0.22 µs | 7.1 µs | 36 MiB |
+| Runs | 10 million, random | 0.78 µs | 52 B | 26 B | 0.71 µs | 4.9 µs | 32 MiB |
+| Runs | 100 million, random | 0.80 µs | 76 B | 26 B | 3.1 µs | 7.2 µs | 211 MiB |
+| Runs | 100 million, time-prefixed | 0.80 µs | 76 B | 26 B | 0.12 µs | 5.9 µs | 35 MiB |
+
+The prototype looked up a new random id among 100 million in 0.43 µs, on a quiet machine. It indexed each filter directly, where this
+searches for a segment and follows a pointer. The guess that the filters' cache misses did not overlap was wrong: testing all filters in a
+loop of their own gave 2.75 µs against 2.80 in the same run, and was dropped.
+
+## What limits the next tenfold
+
+The index keeps 26 bytes for each id on the local disk. Past about 120 million random ids, the filters exceed their 256 MiB, and each
+of the largest runs costs a 4 KiB read for every look-up. That was not measured.
