@@ -29,8 +29,15 @@ time is an upper bound: it can report a miss that was a slow stream, and cannot 
 minus jitter, so a bound of 10 s on each gap would fail about every second epoch. The check passes if some
 phase, tried every 20 ms, gives every slot a certificate. It needs nothing from the sequencer's schedule.
 
-**One task a row, through the SDK's `submit`.** The SDK batches concurrent calls onto one stream and
-retries each by itself, so the benchmark measures what a user of the SDK gets.
+**Lanes, not a task for each row.** A lane sends, verifies and retries its rows through one `Submitter`. There is one
+for each 20,000 rows/s, from 8 to 32. A lane has at most 4,096 retries in flight to a chain, so a backlog costs a few
+bytes a row.
+
+**A transfer id is a Feistel permutation of its row index.** It is as random to a store as a real client's id, and the
+generator inverts it without a table.
+
+**A generator has fallen behind if a lane never ran out of work for 5 s.** The delay of a send cannot tell that, because a
+server's flow control delays sends too. Late rows then make the run inconclusive. Safety checks still apply.
 
 ## Measurements
 
@@ -59,9 +66,20 @@ load with `OVERLOADED`, and the retries are in the CPU figure:
 The load differed and the node binary was rebuilt between these runs, so the dispatchers' share of that
 gain is not known.
 
+With lanes and hashed ids, at a load average of 50 to 90, one run each:
+
+| Load | Generator CPU a row |
+|---|---|
+| 15 chains, 15,000/s | 26 µs |
+| 2 chains, 60,000/s with bursts | 14 µs |
+| 15 chains, 100,000/s with bursts | 12 µs: page zeroing 14%, SHA-256 11%, `memmove` 8% |
+
+A longer purge delay for mimalloc gained nothing at 15,000/s. Checking 2 million rows takes 4 to 5 CPU-seconds. Checking
+the accounts in four parts and reserving the vectors cut its peak from 1,040 to 750 MB.
+
 ## Open
 
-- 60 s at 200,000/s has not been run. At 24 to 44 µs a row it needs 5 to 9 cores. The next step would be
-  a batch call in the SDK, with one task and one history event for each millisecond's rows.
-- A row in flight holds a 2 KB task, and the peak was about 4 KB a row. If the cluster settles far less
-  than is offered, the generator's memory grows with the backlog.
+- The check holds about 200 bytes a row in memory, and reads the histories on one thread.
+- The audit replays one chain at about 170,000 operations/s, and holds its transfer ids in memory.
+- Once in five runs of `one-source`, the steps after the load had not ended after 270 s, with the generator idle. The cause is
+  not known. An audit's timeout now names its last error.

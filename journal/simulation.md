@@ -149,6 +149,16 @@ A seed now costs 1.8 CPU-seconds in the test profile, for 44 simulated seconds. 
 The check that final errors are justified had to widen: a recorded refusal is repeated after its cause has gone, and the call that
 caused it may never have been answered. So unanswered calls are recorded too.
 
+In two runs of 2,400 seeds, 17 and 27 failed:
+
+| Failure | Cause |
+|---|---|
+| A chain stopped for good, and reported no problem | A deadlock. The certifier waited for a registry fetch without polling its attestations, one of which held the fetch's lock. A fetch now has its own task. |
+| A replica did not start | Its identity file was damaged in a field and in the checksum. It is now restored. |
+| Over quota | The check: the quota changed between an exit's admission and its epoch's seal |
+| An unjustified `EXPIRED` | The check: it compared with the last header's time, which lags checkpoint time |
+| Time lagged after an outage | A limit of the design: one replica's clock was wrong and another replica was down, so no two clocks agreed. Time is no longer checked in runs with both an outage and a wrong clock. |
+
 ## Not covered
 
 - The SDKs, streams, and TLS on the public port.
