@@ -23,6 +23,9 @@ alternate.
 The disk is judged by the running sync, not by the last one, because a paused process measures a long sync too. The peer's side uses
 the longer of both, so that a stall of a shared disk which has just ended there moves nothing.
 
+On a devnet whose two leaders had their data on a loop-mounted ext4 image, `fsfreeze` made both hand over after 401 ms. Their `/readyz`
+named the disk, and `status --check` stayed healthy.
+
 ## The slow follower
 
 openraft purges no entry that a replication stream may still send. A follower that answered within the timeout but more slowly than
@@ -31,6 +34,8 @@ is 16 times `retained_log_bytes` behind, and it gets a snapshot.
 
 ## Limits
 
+- Small reads of the state by a leader's role, such as the aggregator's, still run on a runtime thread. One that misses the page cache of a
+  stalled disk silences that thread, and the followers then replace the leader as they would a paused one.
 - A ping from the leader stands for the connections that gateways, relayers and chains open to it. A firewall that refuses only new
   inbound connections is not detected.
 - An aggregator leader that reaches some chain replica keeps leading, even if all three replicas of another chain cannot reach it.

@@ -27,7 +27,7 @@ neither may have a flush that reaches the start of its log. So it runs on an emp
 
 A rate for each replica suits either 9 replicas on a machine or 900, not both. The rate is therefore a host's, divided by the
 number of replicas whose records have the same host address, which needs no communication. A pass is charged 256 KiB for its
-wake-ups. Tables and archive have separate passes: a corrupt table can stop the process, and an archive can take a week.
+wake-ups, so by calculation each of 900 replicas on one machine pauses 76 s between passes. Tables and archive have separate passes: a corrupt table can stop the process, and an archive can take a week.
 
 ## A deleted directory
 

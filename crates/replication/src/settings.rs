@@ -35,10 +35,9 @@ pub struct ReplicationSettings {
     /// The leader sends small entries to the slower follower at most this often, unless a commit is
     /// late. 0 sends each to both at once. See `journal/replication-cost.md`.
     pub lazy_follower_interval_ms: u16,
-    /// Writes the log through io_uring instead of a thread, where the kernel allows it. That saves two
-    /// thread wake-ups a sync. It is off because a file system can block the submission, and with it
-    /// the replica's heartbeats, while its disk stalls. Turn it on where CPU is scarcer than such stalls.
-    /// See `journal/replication-cost.md`.
+    /// Writes the log through io_uring instead of a thread, where the kernel allows it. That saved 9% of
+    /// the replicas' CPU. It is off because it nearly doubled the p99 in two of three runs on a busy
+    /// machine. Turn it on where CPU matters more, after measuring. See `journal/replication-cost.md`.
     pub use_io_uring: bool,
     /// The rate at which all replicas with one host address together verify their stored data. A
     /// replica exceeds its share to verify its archive once a week.

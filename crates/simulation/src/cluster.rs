@@ -204,6 +204,9 @@ impl Cluster {
     /// Runs the simulation until `condition` holds, and fails it after a timeout.
     pub fn wait_until(&mut self, description: &str, mut condition: impl FnMut(&Self) -> bool) {
         let deadline = self.simulation.get_elapsed() + TASK_TIMEOUT;
+        /// One for a corrupt table, and one for a corrupt archive block that the rebuild has reused.
+        const MAX_EXIT_COUNT: u32 = 2;
+        let mut exit_counts = BTreeMap::new();
         while !condition(self) {
             if self.simulation.get_elapsed() >= deadline {
                 let halts = self.list_halts();
@@ -219,6 +222,18 @@ impl Cluster {
                 panic!("liveness: {description} took more than {TASK_TIMEOUT:?}{halt}{last_error}");
             }
             self.run_tick();
+            // A corruption from an earlier fault can stop a process, which a supervisor restarts.
+            for machine in self.list_machines(&self.list_servers()) {
+                if self.simulation.get_status(machine) == ProcessStatus::Panicked {
+                    let exit_count = exit_counts.entry(machine).or_insert(0);
+                    *exit_count += 1;
+                    assert!(
+                        *exit_count <= MAX_EXIT_COUNT,
+                        "{machine:?} keeps exiting while {description}"
+                    );
+                    self.restart_machine(machine);
+                }
+            }
         }
     }
 
