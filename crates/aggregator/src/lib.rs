@@ -92,7 +92,7 @@ pub async fn start(
     };
     let replica =
         Replica::start(endpoint, directory.clone(), settings.replication.clone(), load).await?;
-    let guard = RestoreGuard::start(endpoint, replica.clone(), directory, halt);
+    let guard = RestoreGuard::start(endpoint, replica.clone(), directory, halt)?;
 
     let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_BATCHES);
     let aggregator =

@@ -7,7 +7,7 @@ use buttonwood_protocol::REPLICA_COUNT;
 pub enum DiskOrigin {
     /// Built from a backup.
     Restored,
-    /// Empty when the process started.
+    /// Empty when this process or an earlier one started.
     Empty,
     /// Neither, or found since to be in a group that has lost nothing unrecorded.
     Intact,
@@ -30,7 +30,7 @@ pub fn judge_origins(origins: &[DiskOrigin]) -> Option<LogVerdict> {
         return Some(LogVerdict::Complete);
     }
     match count(DiskOrigin::Restored) {
-        // A new group, whose disks are all empty.
+        // A new group. One of its replicas may have reached this verdict, and become intact, already.
         0 => (origins.len() == usize::from(REPLICA_COUNT)).then_some(LogVerdict::Complete),
         restored_count => (restored_count + count(DiskOrigin::Empty) >= majority)
             .then_some(LogVerdict::PossiblyRolledBack),

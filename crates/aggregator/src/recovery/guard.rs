@@ -7,8 +7,8 @@ use std::time::Duration;
 use buttonwood_messages::aggregator::AggregatorError;
 use buttonwood_messages::recovery::Halt;
 use buttonwood_protocol::{GroupId, NodeId, list_replicas};
-use buttonwood_replication::{NotLeader, RESTORE_MARKER_FILE, Replica, Role};
-use buttonwood_storage::DataDirectory;
+use buttonwood_replication::{NotLeader, RESTORE_MARKER_FILE, Replica, ReplicationError, Role};
+use buttonwood_storage::{DataDirectory, StorageError};
 use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -23,6 +23,8 @@ use crate::state::RecoveryCommand;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const NOT_SIGNING: Role = Role::Follower { leader: None };
+/// Marks a data directory that was empty, until its group is known to have lost nothing.
+const EMPTY_MARKER_FILE: &str = "started-empty";
 
 struct DiskOriginService;
 
@@ -36,6 +38,30 @@ impl Service for DiskOriginService {
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         [client, server].iter().all(|node| node.get_group() == Some(GroupId::Aggregator))
+    }
+}
+
+/// Marks an empty disk before it receives an entry. After a restart, a log that was copied from a
+/// restored peer would otherwise count as intact.
+fn determine_origin(
+    directory: &DataDirectory,
+    is_log_empty: bool,
+) -> Result<DiskOrigin, StorageError> {
+    let file_system = directory.get_host().get_file_system();
+    let [restore_path, empty_path] =
+        [RESTORE_MARKER_FILE, EMPTY_MARKER_FILE].map(|name| directory.get_path().join(name));
+    let may_exist = |path| !matches!(file_system.read_file(path), Ok(None));
+    if may_exist(&restore_path) {
+        Ok(DiskOrigin::Restored)
+    } else if may_exist(&empty_path) {
+        Ok(DiskOrigin::Empty)
+    } else if is_log_empty {
+        match file_system.write_file_atomically(&empty_path, &[]) {
+            Ok(()) => Ok(DiskOrigin::Empty),
+            Err(cause) => Err(StorageError::Io { operation: "write", path: empty_path, cause }),
+        }
+    } else {
+        Ok(DiskOrigin::Intact)
     }
 }
 
@@ -57,13 +83,8 @@ impl RestoreGuard {
         replica: Replica<Machine>,
         directory: DataDirectory,
         halt: watch::Receiver<Option<Halt>>,
-    ) -> Arc<Self> {
-        let marker_path = directory.get_path().join(RESTORE_MARKER_FILE);
-        let origin = match directory.get_host().get_file_system().read_file(&marker_path) {
-            Ok(None) if replica.get_status().last_log_index.is_none() => DiskOrigin::Empty,
-            Ok(None) => DiskOrigin::Intact,
-            Ok(Some(_)) | Err(_) => DiskOrigin::Restored,
-        };
+    ) -> Result<Arc<Self>, ReplicationError> {
+        let origin = determine_origin(&directory, replica.get_status().last_log_index.is_none())?;
         let peers =
             list_replicas(GroupId::Aggregator).filter(|peer| *peer != endpoint.get_node_id());
         let guard = Arc::new(Self {
@@ -81,7 +102,7 @@ impl RestoreGuard {
         }));
         tokio::spawn(guard.clone().resolve_own_origin());
         tokio::spawn(guard.clone().follow_leadership());
-        guard
+        Ok(guard)
     }
 
     /// The role is that of a leader only while this replica may make checkpoints.
@@ -144,19 +165,19 @@ impl RestoreGuard {
     }
 
     async fn mark_intact(&self) {
-        let previous = std::mem::replace(&mut *self.origin.lock(), DiskOrigin::Intact);
-        if previous != DiskOrigin::Restored {
-            return;
-        }
-        let (host, path) =
-            (self.directory.get_host(), self.directory.get_path().join(RESTORE_MARKER_FILE));
+        let marker_name = match std::mem::replace(&mut *self.origin.lock(), DiskOrigin::Intact) {
+            DiskOrigin::Restored => RESTORE_MARKER_FILE,
+            DiskOrigin::Empty => EMPTY_MARKER_FILE,
+            DiskOrigin::Intact | DiskOrigin::CheckedLeader => return,
+        };
+        let (host, path) = (self.directory.get_host(), self.directory.get_path().join(marker_name));
         let file_system = host.get_file_system().clone();
         let remove = move || {
             file_system.remove(&path).and_then(|()| file_system.sync_parent_directory(&path))
         };
         // A marker that stays can only cause a needless halt.
         if let Err(error) = host.run_blocking(remove).await {
-            tracing::warn!(%error, "cannot remove the data directory's file {RESTORE_MARKER_FILE}");
+            tracing::warn!(%error, "cannot remove the data directory's file {marker_name}");
         }
     }
 

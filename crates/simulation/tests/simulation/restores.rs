@@ -1,9 +1,13 @@
 //! Beyond the fault model: all three replicas of a group are restored from an old backup.
 
+use std::path::Path;
+
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::SubmitOperations;
+use buttonwood_messages::recovery::{GetRecoveryStatus, Halt};
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId};
-use buttonwood_replication::initialize_group;
+use buttonwood_replication::{RESTORE_MARKER_FILE, get_replica_status, initialize_group};
+use buttonwood_runtime::FileSystem;
 use buttonwood_runtime::simulation::SimulatedDisk;
 use buttonwood_simulation::checks::list_violations;
 use buttonwood_simulation::{Cluster, Configuration, Target, Workload, settle_transfers};
@@ -114,4 +118,33 @@ fn a_certified_chain_cannot_be_initialized_again_on_empty_disks() {
         initialize_group(&client.endpoint, group, 0).await.unwrap_err().to_string()
     });
     assert!(error.contains("the aggregator has certified chain 0 up to height"), "{error}");
+}
+
+#[test]
+fn a_restored_aggregator_halts_although_its_empty_replicas_restart_while_they_catch_up() {
+    let (mut cluster, group) = (Cluster::start(Configuration::new(4)), GroupId::Aggregator);
+    cluster.simulation.run_for(SECOND);
+    let backup = copy_disks(&cluster, group).remove(0);
+    let files = backup.list_files(Path::new("/")).unwrap();
+    let (identity_path, _) = files.iter().find(|(path, _)| path.ends_with("identity")).unwrap();
+    backup.write_file_atomically(&identity_path.with_file_name(RESTORE_MARKER_FILE), &[]).unwrap();
+    swap_disks(&mut cluster, group, &[backup, Default::default(), Default::default()]);
+    // The restored replica applies slowly, so the others hold its log before it can commit a halt.
+    let machine = cluster.get_machine(list_replicas(group)[0]);
+    cluster.simulation.set_blocking_delay_ms(machine, 500..=500);
+    cluster.run_as_operator("waiting for the first entries", move |client| async move {
+        for replica in list_replicas(group) {
+            let get_status = || get_replica_status(&client.endpoint, replica);
+            while !get_status().await.is_ok_and(|status| status.last_log_index.is_some()) {
+                tokio::time::sleep(SECOND / 100).await;
+            }
+        }
+    });
+    cluster.simulation.run_for(SECOND / 10);
+    let disks = copy_disks(&cluster, group);
+    swap_disks(&mut cluster, group, &disks);
+    let status = cluster.run_as_operator("reading the halt", |client| async move {
+        client.call_aggregator(GetRecoveryStatus).await
+    });
+    assert_eq!(status.halt, Some(Halt::Restored));
 }
