@@ -5,6 +5,7 @@ use std::sync::Arc;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
+use buttonwood_messages::health::NetworkProblemKind;
 use buttonwood_protocol::{
     Certificate, CertifiedEpoch, ChainGenesis, ChainId, Checkpoint, ClaimReceipt, Genesis, Height,
     NodeId, OperationReceipt, RegistryEntry, SignedOperation,
@@ -38,6 +39,7 @@ pub struct CheckpointRead {
     pub checkpoint: Checkpoint,
     /// By chain id: the certified height.
     pub heights: Vec<Height>,
+    pub reports_time_lag: bool,
 }
 
 #[derive(Default)]
@@ -73,6 +75,10 @@ impl History {
             answered_at_ms: get_elapsed_ms(),
             checkpoint: status.checkpoint.checkpoint,
             heights: status.chains.iter().map(|chain| chain.header.height).collect(),
+            reports_time_lag: status
+                .problems
+                .iter()
+                .any(|problem| problem.kind == NetworkProblemKind::TimeLag),
         });
     }
 }
@@ -94,6 +100,9 @@ pub struct Outcome {
     /// Whether checkpoint time must follow the true time: at most one of the aggregator's clocks was
     /// wrong, and no process was suspended for long.
     pub has_accurate_time: bool,
+    /// Whether one of those clocks was wrong in a run with an outage. A leader that then has only that
+    /// clock and one other cannot tell the time, and has to report its lag.
+    pub may_time_lag: bool,
 }
 
 impl Call {

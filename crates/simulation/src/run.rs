@@ -28,10 +28,10 @@ pub fn run_seed(configuration: Configuration) -> Report {
     let mut injector = FaultInjector::new(&mut cluster);
     injector.inject_faults(FAULT_DURATION);
     workload.stop();
-    let has_accurate_time = injector.has_accurate_time();
+    let (has_accurate_time, may_time_lag) = (injector.has_accurate_time(), injector.may_time_lag());
     injector.heal_cluster();
     workload.finish(&mut cluster);
-    let outcome = Outcome { has_accurate_time, ..settle_transfers(&mut cluster) };
+    let outcome = Outcome { has_accurate_time, may_time_lag, ..settle_transfers(&mut cluster) };
     let violations = Vec::from_iter(list_violations(&outcome).iter().map(ToString::to_string));
     assert!(violations.is_empty(), "{}", violations.join("; "));
 

@@ -74,6 +74,7 @@ fn export_outcome(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
         elections: elections.collect(),
         halts: cluster.list_halts(),
         has_accurate_time: false,
+        may_time_lag: false,
     }
 }
 

@@ -10,8 +10,9 @@ pub(super) fn check_checkpoint_times(model: &Model) -> Verdict {
     for read in outcome.checkpoints.iter().filter(|_| outcome.has_accurate_time) {
         let time_ms = read.checkpoint.time_ms - outcome.genesis.time_ms;
         let (sent_at_ms, answered_at_ms) = (read.start.elapsed_ms, read.answered_at_ms);
+        let is_lag_allowed = outcome.may_time_lag && read.reports_time_lag;
         ensure!(
-            sent_at_ms <= time_ms + MAX_TIME_ERROR_MS
+            (is_lag_allowed || sent_at_ms <= time_ms + MAX_TIME_ERROR_MS)
                 && time_ms <= answered_at_ms + MAX_TIME_ERROR_MS,
             "a read from {sent_at_ms} to {answered_at_ms} ms returned the time {time_ms} ms"
         );
@@ -22,7 +23,8 @@ pub(super) fn check_checkpoint_times(model: &Model) -> Verdict {
 /// No signing executes that had long expired, by the true time, when it was first sent.
 pub(super) fn check_late_submissions(model: &Model) -> Verdict {
     let outcome = model.outcome;
-    for (key, &(height, signed)) in model.operations.iter().filter(|_| outcome.has_accurate_time) {
+    let is_checked = outcome.has_accurate_time && !outcome.may_time_lag;
+    for (key, &(height, signed)) in model.operations.iter().filter(|_| is_checked) {
         let valid_until_ms = signed.operation.valid_until_ms;
         let calls =
             model.submissions.get(key).into_iter().flatten().filter(|(other, _)| *other == signed);

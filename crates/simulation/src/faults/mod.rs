@@ -122,8 +122,12 @@ impl<'a> FaultInjector<'a> {
 
     /// As [`crate::Outcome::has_accurate_time`].
     pub fn has_accurate_time(&self) -> bool {
-        // After an outage, a leader that reaches only one wrong clock cannot tell the time.
-        self.skewed_aggregator_machines.len() <= usize::from(self.outage_duration.is_zero())
+        self.skewed_aggregator_machines.len() <= 1
+    }
+
+    /// As [`crate::Outcome::may_time_lag`].
+    pub fn may_time_lag(&self) -> bool {
+        !self.skewed_aggregator_machines.is_empty() && !self.outage_duration.is_zero()
     }
 
     /// Undoes every fault. Replaced incarnations that are still running are left running.
