@@ -1,0 +1,54 @@
+# Review of 0.2.0
+
+A model that wrote none of the code reviewed c15b583..c3c9e0b, mostly by reading. It compared every changed test with its
+earlier form, and looked for wrong answers where the new parts meet.
+
+## Defects
+
+| Finding | Evidence | Status |
+|---|---|---|
+| One aggregator replica is restored beside two empty ones. Both restart after they have received entries, and before the leader has committed its halt. They then count as intact, and the group signs on the old log under the old key. | `a_restored_aggregator_halts_although_its_empty_replicas_restart_while_they_catch_up` failed | Fixed: the file `started-empty` marks such a disk until its group is checked |
+| Two aggregator disks are lost, and their replicas start empty beside the third. Nothing halts, although the third may lack committed checkpoints. Only a chain's report of a lost checkpoint stops the group. | A temporary simulation test found no halt. Creating money that way was not reproduced. | Open, beyond the fault model, and documented |
+| The handshake's version was still 1 after the messages between nodes had changed. The changelog lacked the step that stops every node. | Read | Passed on for the release |
+| A rewind to a cut does not bring back a refusal record that expired in the lost history. If checkpoint time then stays below its `valid_until_ms`, because no two clocks agree, the refused operation can execute. | Read | Open. It needs a recovery and a time lag together. |
+
+Halting on one intact and two empty disks looks like a one-line change. But a new group passes through that state, and so does one
+that loses a second disk just after the first has caught up. A needless halt costs a key rotation. A fix needs a durable
+origin for a group's founders, and a replica that reports `catching up` until its origin is resolved.
+
+A release build deletes staged epochs without checking that their block regenerates them; debug builds and the migration check.
+The review found no input for which a block differs.
+
+## Changed tests
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| Simulation: checkpoint time | Switched off for a whole run with an outage and one wrong aggregator clock | Weakened. Restored: time may then lag only in a status that reports `time_lag`, and never leads. No violation in seeds 0 to 1,299, of which 16 have both faults. |
+| Simulation: late executions | The same | Stays off in those runs. With one wrong clock and one replica down, an operation does execute after its true expiry. `docs/operations.md` now says so. |
+| Simulation: quota | Excuses an epoch during which the quota changed | As strict as 0.1.0 on its workloads, which changed no quota. It no longer catches a sequencer that ignores a known quota for one epoch; `a_sequencer_stays_within_a_lowered_quota_before_its_next_certificate` tests that. |
+| Simulation: justified errors | `INSUFFICIENT_BALANCE` may follow from another signing, and `EXPIRED` from a checkpoint's time | Both follow the design, and a new check covers finality. The first also accepts a signing that was sent after the answer. |
+| Simulation: final export | Retries until a chain knows of a key rotation | Accepted: the timeout and the audit are the same |
+| SDKs: a refusal after an unanswered attempt | Is final | Follows P7 |
+| Benchmark: late rows behind a slow generator | Exit code 2 instead of 1 | Still no pass |
+| Rebalancing: under 70% of the nodes move | Nodes move only to new hosts | It no longer bounds the number of moves |
+| All others | Moved, renamed, adapted to an intended change, or tightened | As strict |
+
+`fixtures/0.1.0` lost only lines of messages between nodes. Its other edits rename a crate or a type, or refuse duplicate topology
+keys. `network.tar.xz` is unchanged.
+
+Seeds 713 and 808 failed because a sequencer stopped on a corrupt run of the id index after the last fault, and the simulation did not
+restart it. Both pass since 0968ef5.
+
+## Read without a finding
+
+- The sequencer's core, execution and shell: ids, claims, refusals, balances and quota over unapplied epochs.
+- The id index: flushes, merges, truncation, snapshots, rebuilds and the rows of 0.1.0.
+- Abandonment and rewinding, with the id index, blocks, the migration and batched applying.
+- The order of a network backup, accepting a loss, and pipelined checkpoints.
+- Block encoding, merged recordings, archive repair and discarded segments.
+- Steps of checkpoint time, and a payout's ids, guards, parts and look-ups.
+
+## Not read
+
+The IFMA signature verifier, delivery and relayers, TLS, placement and the controller, failure detection, the Raft log's writer, the
+layout of whole archived epochs, listings, the input readers, a payout's settlement, and the TypeScript and Python code.
