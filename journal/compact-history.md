@@ -27,6 +27,21 @@ maps grows with history. A pruned state that covers a block of epochs does not.
 
 Compaction was 0.4% of all samples in a profile of 30 chains at 1,500 transfers/s (one run on a busy machine).
 
+## Results
+
+The targets were 2,000 B a transfer over all replicas, and 3 GB a day for 300 idle chains. Neither is met.
+
+| `peak` | Runs | Bytes stored a transfer |
+|---|---|---|
+| 300 chains on 12 hosts, 170 s | 1 | 3,009 |
+| 30 chains at 1,500 transfers/s on a busy machine, 140 s | 2 | 2,598 and 2,914 |
+
+After the last run the files, including the genesis, held 1,829 B a transfer in the chains' archives, 1,430 B in their LSM
+trees and 93 B at the aggregator. The trees hold the indexes, and also staged epochs that no compaction has dropped yet. Their
+shares were not measured, so a longer run may show less.
+
+An idle epoch takes about 170 B in each replica. At one every 3 s, that computes to 4.4 GB a day, without the aggregator's log.
+
 ## Migration
 
 The leader reads the oldest epochs, builds their block, checks that it regenerates them byte for byte, and proposes it. Applying
