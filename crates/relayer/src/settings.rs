@@ -11,7 +11,9 @@ const MIN_SOURCE_BYTES_PER_SECOND: u64 = 1 << 20;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RelayerSettings {
-    /// The pause after a message to a destination, in which bundles collect for the next one.
+    /// The pause after a message to a destination, in which bundles collect for the next one. Off by
+    /// default, because it saved no measurable CPU time (`journal/delivery.md`). Try it if one
+    /// destination gets many thousands of messages a second.
     pub delivery_linger_ms: u64,
     /// How long rescans wait to share a message to their source.
     pub rescan_linger_ms: u64,

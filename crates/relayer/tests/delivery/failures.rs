@@ -61,7 +61,7 @@ fn destination_leaves_a_paused_relayer() {
     let mut cluster = start_with_one_credit();
     cluster.simulation.set_paused(cluster.machines[&PRIMARY_RELAYER], true);
     cluster.publish_exits(SOURCE, 1);
-    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(450));
+    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(330));
 }
 
 #[test]
