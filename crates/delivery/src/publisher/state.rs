@@ -1,6 +1,6 @@
 //! Decides what a source sends to each relayer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use buttonwood_protocol::{ChainId, Gap, NodeId};
 use tokio::time::Instant;
@@ -82,22 +82,23 @@ impl PublisherState {
         for destination in request.cancellations {
             table.entries.remove(&destination);
         }
+        let mut credited = BTreeSet::new();
         for grant in request.grants {
             if let Some((_, subscription)) = table.entries.get_mut(&grant.chain)
                 && subscription.id == grant.subscription_id
             {
                 subscription.add_credit(grant.credit);
                 table.behind.insert(grant.chain);
+                credited.insert(grant.chain);
             }
         }
-        let mut starts = BTreeMap::new();
         for forwarded in request.subscriptions {
             if let Some(Some(filter)) = filters.get(forwarded.filter_index as usize)
                 && forwarded.subscription.is_well_formed()
                 && forwarded.destination < destination_limit
             {
                 if forwarded.path == DeliveryPath::Subscription {
-                    starts.insert(forwarded.destination, forwarded.subscription.get_position());
+                    credited.insert(forwarded.destination);
                 }
                 let table = &mut tables[forwarded.path as usize];
                 let entry = (filter.clone(), forwarded.subscription);
@@ -105,15 +106,29 @@ impl PublisherState {
                 table.behind.insert(forwarded.destination);
             }
         }
-        // What was certified just before a subscription with a backlog overtakes that too.
-        starts.retain(|chain, start| {
-            Some(*start) < self.index.get_exit_end(*chain, DeliveryPath::Rescan, now)
-        });
+        self.send_recent_epochs(relayer, credited, now);
+    }
+
+    /// Lets the epochs that were certified just before `destinations` got credit overtake their backlogs.
+    fn send_recent_epochs(
+        &mut self,
+        relayer: NodeId,
+        mut destinations: BTreeSet<ChainId>,
+        now: Instant,
+    ) {
         self.expire_recent_epochs(now);
         let connection = self.connections.get_mut(&relayer).expect("the connection was added");
-        for (_, certified) in self.recent_epochs.iter().take_while(|_| !starts.is_empty()) {
+        let entries = &connection.tables[DeliveryPath::Subscription as usize].entries;
+        destinations.retain(|destination| {
+            let get_end = |path| self.index.get_exit_end(*destination, path, now);
+            entries.get(destination).is_some_and(|(_, subscription)| {
+                Some(subscription.get_position()) < get_end(DeliveryPath::Rescan)
+                    && Some(subscription.fresh_position) < get_end(DeliveryPath::Subscription)
+            })
+        });
+        for (_, certified) in self.recent_epochs.iter().take_while(|_| !destinations.is_empty()) {
             let mut runs = list_exit_runs(&certified.log);
-            runs.retain(|run| starts.contains_key(&run.destination));
+            runs.retain(|run| destinations.contains(&run.destination));
             connection.send_runs(relayer, certified, &runs, EpochOrigin::New(now), &mut self.index);
         }
     }

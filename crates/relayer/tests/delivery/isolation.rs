@@ -31,6 +31,23 @@ fn fresh_exits_overtake_a_backlog_which_still_arrives_in_order() {
     assert!(arrivals.into_iter().eq(0..150_003));
 }
 
+#[test]
+fn exit_that_found_the_window_full_overtakes_the_backlog_once_credit_returns() {
+    let mut cluster = Cluster::start();
+    cluster.get_chain(DESTINATION).lock_state().is_stalled = true;
+    for _ in 0..100 {
+        cluster.publish_exits(SOURCE, 1_000);
+        cluster.run_for_ms(200);
+    }
+    cluster.publish_exits(SOURCE, 1);
+    let mut state = cluster.get_chain(DESTINATION).lock_state();
+    (state.is_stalled, state.is_slow) = (false, true);
+    drop(state);
+    cluster.run_for_ms(900);
+    let credits = &cluster.get_chain(DESTINATION).lock_state().credits;
+    assert!(credits.contains_key(&(ChainId(SOURCE), Position(100_000))) && credits.len() < 100_000);
+}
+
 /// Asks [`SOURCE`] again and again for all of its exits to [`OTHER_CHAIN`].
 async fn run_greedy_relayer(context: NodeContext) {
     let forwarded = ForwardedSubscription {
