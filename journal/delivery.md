@@ -65,9 +65,67 @@ load and one process for each chain, where a wake-up costs more.
 With no traffic, keepalives and rescans together took 0.26 cores in the relayers and 0.22 in the chains
 (one run). How that divides between the two was not measured.
 
+## Release 0.2: isolation and failover
+
+Simulated times are those of the tests in `crates/relayer/tests/delivery`.
+
+| Problem | Change | Before | After |
+|---|---|---|---|
+| A relayer names the busiest destination and takes a source's look-ups | Each relayer has its own look-up loop and budget | 1 of 300 epochs in 450 ms | All 300 |
+| A destination's look-ups take 100 ms each | Turns are by time, not by count | 4 of 300 in 2 s | All 300 |
+| A source's sequencer is silent | Its successor announces itself | Pings of 1.5 s | Under 100 ms after the election |
+| A relayer is silent | A probe races a connection to the next relayer | Pings of 1.75 s | Under 330 ms |
+
+A fair share of one look-up loop was rejected: against one honest relayer a liar would still get half.
+
+**Backlogs.** Moving the cursor to the newest exit would leave the backlog to rescans after a failover. So the subscription
+stays in order, and one bundle of each new epoch is also sent ahead of it, on the same credit. Those exits arrive twice, and
+the second copy is skipped. The destination's budget for the source lets recent exits pass too.
+
+Measured on a 3-chain devnet of release builds, on a machine at load 60: chain 1 was paused, sent 722,000 transfers and resumed,
+and `buttonwood transfer` was repeated for 15 s. Without a backlog the command took 250 ms. Every final balance was exact.
+
+| Build | First transfer | Median |
+|---|---|---|
+| 0.1.0 | 16.6 s | Only one finished |
+| Ahead of the backlog at an epoch's publication and at a new subscription | 14.9 s | Only three finished |
+| Also when credit returns (two runs) | 1,112 and 664 ms, which include the chain's resumption | 254 and 254 ms |
+
+Sending ahead only at publication was a wrong guess twice, and its first simulated test passed each time: the first transfer is
+certified before the subscription exists, or while the window is still full. The source now keeps its last 2.5 s of epochs for both cases.
+
+## Release 0.2: cost
+
+One release build of `b99894e` with temporary switches, on a shared machine at load 60 to 80. Idle figures are 30 s of a 100-chain
+devnet, one run each, from `/proc/PID/schedstat`. Chains count their main threads.
+
+| Idle | Relayers: millicores, context switches a second | Chains |
+|---|---|---|
+| All changes | 33; 404 | 426; 4,036 |
+| With pings every 750 ms, not 3 s to sources and 1.5 s to relayers | 65; 1,063 | 462; 4,716 |
+| With idle rescans every 5 s, not 15 s | 63; 636 | 475; 4,484 |
+
+Under load the gains were below the noise. These are `peak` at scale 0.1 for 18 s, and every run passed its checks:
+
+| Change | With it | Without it |
+|---|---|---|
+| No pause of 5 ms after a message: relayers' µs a transfer | 94, 75 | 110, 95 |
+| The same: chains' µs a transfer | 1,471, 1,312 | 1,409, 1,389 |
+| Waking only the loop that has work: chains' µs a transfer | The same two runs | 1,456 |
+| Pushed subscription pages: chains' context switches a second | 10,317, 7,030, 10,821 | 8,552, 10,146, 10,985 |
+
+The number of epochs followed the machine's load, which hides the last row. By count, pushing removes up to 31 of 32 polls. It is part
+of RPC (`transport/src/series.rs`), because a channel of its own would have needed its own leader search and failure detection.
+A page above 512 KiB ends a series, so a very busy chain still sends one page a round trip.
+
+**One destination's sources are not split over relayers.** During the catch-up above the relayers used 0.6 µs an exit, which
+extrapolates to 0.2 cores and 40 MB/s at 350,000 exits a second. Splitting would make a busy chain depend on every relayer's host. The limits that did
+apply were raised instead: the window follows the quota, the relayer's queue follows the window, and a destination accepts
+20,000 messages a second, not 4,000. That rate itself was not run.
+
 ## Limits
 
-- A destination does not return to its first relayer after that relayer recovers.
+- The first exit that a relayer withholds from an idle destination waits up to 19 s for a rescan.
 - Filtered exits do not move a destination's cursor, so a source's new sequencer reads a trailing run of
   filtered epochs once more before it delivers to that destination.
 - Recent gaps are listed at 64 for each source in three rounds. If manual or filtered exits create lasting
