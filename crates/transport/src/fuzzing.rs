@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::encode;
 
 use crate::frame::{FrameBuffer, FrameKind, encode_control_frame};
-use crate::handshake::{ClientHello, Identity, ServerHello, decode_hello};
+use crate::handshake::{ClientHello, FORMAT_VERSION, Identity, ServerHello, decode_hello};
+
+/// The bytes between the length and the body of a handshake frame.
+pub const HELLO_VERSION: [u8; 2] = FORMAT_VERSION.to_le_bytes();
 
 /// The body of a client's handshake frame.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -12,7 +12,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::Refusal;
 use crate::tls::TlsStream;
 
-const FORMAT_VERSION: u16 = 1;
+/// The version of every message between nodes. Release 0.1.0 sends 1.
+pub(crate) const FORMAT_VERSION: u16 = 2;
 const MAX_HANDSHAKE_BYTES: u16 = 2048;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -90,13 +91,16 @@ mod tests {
 
     #[test]
     fn other_version_is_refused_whatever_its_body() {
-        let expected = Refusal::WrongVersion { expected: FORMAT_VERSION, actual: 2 };
-        assert_eq!(decode_hello::<ClientHello>(&[2, 0, 0xff]).err(), Some(expected));
+        for actual in [1, FORMAT_VERSION + 1] {
+            let expected = Refusal::WrongVersion { expected: FORMAT_VERSION, actual };
+            let bytes = encode(&(actual, 0xff_u8));
+            assert_eq!(decode_hello::<ClientHello>(&bytes).err(), Some(expected));
+        }
     }
 
     #[test]
     fn truncated_hello_is_refused() {
-        for bytes in [&[][..], &[1], &[1, 0, 5]] {
+        for bytes in [&[][..], &[1], &encode(&(FORMAT_VERSION, 5_u8))] {
             assert_eq!(decode_hello::<ClientHello>(bytes).err(), Some(Refusal::MalformedHandshake));
         }
     }

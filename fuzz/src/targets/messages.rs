@@ -8,13 +8,12 @@ use buttonwood_protocol::testing::build_withdrawal;
 use buttonwood_protocol::{ChainId, ClaimedExit, LedgerBatch, decode};
 use buttonwood_replication::fuzzing::ReplicaMessage;
 use buttonwood_transport::fuzzing::{
-    ClientHelloBody, ServerHelloBody, check_hello, encode_frames, reassemble_frames,
+    ClientHelloBody, HELLO_VERSION, ServerHelloBody, check_hello, encode_frames, reassemble_frames,
 };
 use buttonwood_transport::{Message, Service};
 
 use crate::encodings::{decode_canonical, generate_encodings, prefix_inputs, select_choice};
 
-const HELLO_VERSION: [u8; 2] = [1, 0];
 const MAX_FRAME_BYTES: usize = 48 << 20;
 
 struct Decoder {
