@@ -16,8 +16,8 @@ Halting on one intact and two empty disks looks like a one-line change. But a ne
 that loses a second disk just after the first has caught up. A needless halt costs a key rotation. A fix needs a durable
 origin for a group's founders, and a replica that reports `catching up` until its origin is resolved.
 
-A release build deletes staged epochs without checking that their block regenerates them; debug builds and the migration check.
-The review found no input for which a block differs.
+A release build deleted staged epochs without checking that their block regenerates them. Fixed: [every block is verified](compact-history.md#verification).
+The review found no valid input for which a block differs.
 
 ## Changed tests
 

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 pub use self::abandonment::Abandonment;
 pub use self::lost_history::{Rewind, check_backup_holds_header};
 use super::archived_epoch::EncodedOperations;
-use super::history::{self, HistoryForm};
+use super::history::{self, Compactor, HistoryForm};
 use super::operation_index::{has_table_operations, index_operations};
 use super::prepared_epoch::DerivedOperations;
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
@@ -50,6 +50,7 @@ pub struct ChainMachine {
     delivery_cursors: BTreeMap<ChainId, Position>,
     /// The epochs above `stored_height`, in order.
     unstored_epochs: VecDeque<Arc<Epoch>>,
+    compactor: Compactor,
     wallet_index: Arc<WalletIndex>,
     /// Saves each new operation a look-up, on a chain that release 0.1.0 never ran.
     pub has_table_operations: bool,
@@ -88,6 +89,7 @@ impl ChainMachine {
                 tables::POLICY.get(store, &()).unwrap_or_default(),
             )),
             wallet_index: Arc::new(WalletIndex::load(store)),
+            compactor: Compactor::default(),
             has_table_operations: has_table_operations(store),
         })
     }
@@ -113,6 +115,7 @@ impl ChainMachine {
             unstored_epochs: VecDeque::new(),
             policy: watch::Sender::default(),
             wallet_index: Arc::new(WalletIndex::load(store)),
+            compactor: Compactor::default(),
             has_table_operations: false,
         };
         machine.prepare_flush(store);
@@ -256,7 +259,12 @@ impl ChainMachine {
                 tables::DELIVERY_EPOCHS.put(store, &delivery, &height);
             }
         }
-        history::append_certificate(store, &epoch, Certificate { header, inclusion });
+        history::append_certificate(
+            store,
+            &mut self.compactor,
+            &epoch,
+            Certificate { header, inclusion },
+        );
     }
 
     fn index_credits(&self, store: &mut Store, credits: &[Exit]) {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use buttonwood_protocol::testing::{TOKEN, TestNetwork, build_withdrawal, derive_key};
 use buttonwood_protocol::{
-    Action, Address, Amount, Certificate, ChainId, ClaimMode, EpochRecord, NodeId, Operation,
-    Output, Position, PrunedState, TokenOperation, TransferId, Witness,
+    Action, Address, Amount, Certificate, ChainId, CheckpointInclusion, ClaimMode, EpochRecord,
+    Height, NodeId, Operation, Output, Position, PrunedState, TokenOperation, TransferId, Witness,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
@@ -22,6 +22,8 @@ pub struct TestChain {
     /// The stored ones, in order.
     pub certificates: Vec<Certificate>,
     pub network: TestNetwork,
+    /// Changes the inclusion of a height before it is stored.
+    pub modify_inclusion: fn(Height, &mut CheckpointInclusion),
     _directory: tempfile::TempDir,
 }
 
@@ -41,6 +43,7 @@ impl TestChain {
             form: HistoryForm::Compact,
             certificates: Vec::new(),
             network,
+            modify_inclusion: |_, _| {},
             _directory: path,
         }
     }
@@ -79,7 +82,10 @@ impl TestChain {
         let operations = operations.collect();
         let unstored = self.machine.get_unstored_epochs().iter().map(|epoch| epoch.get_header());
         let headers = Vec::from_iter(unstored.filter(|_| height.is_multiple_of(2)));
-        let inclusions = self.network.certify_headers(&headers);
+        let mut inclusions = self.network.certify_headers(&headers);
+        for (header, inclusion) in headers.iter().zip(&mut inclusions) {
+            (self.modify_inclusion)(header.height, inclusion);
+        }
         let certified = headers.into_iter().cloned().zip(inclusions.clone());
         self.certificates
             .extend(certified.map(|(header, inclusion)| Certificate { header, inclusion }));

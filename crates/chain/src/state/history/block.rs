@@ -15,12 +15,14 @@ use buttonwood_protocol::{
     SignedCheckpoint, SignedOperation, SourceClaims, Witness, assign_positions, encode,
     hash_checkpoint_leaf,
 };
-use buttonwood_storage::decode_value;
 
 use super::zero_runs::{pack_zero_runs, unpack_zero_runs};
 use crate::state::EpochItems;
 
-const IS_CERTIFIED: &str = "a block holds consecutive certified epochs";
+const IS_VERIFIED: &str = "a block is verified before it is stored";
+
+/// An epoch with the results of executing it. The batch lacks what is in the witness.
+type RegeneratedEpoch = (CertifiedEpoch, ExecutedEpoch, LedgerBatch);
 
 /// Each root that a proof implies is zero: a checkpoint's `headers_root`, and a source's
 /// `epoch_exit_root`.
@@ -64,17 +66,21 @@ fn restore_checkpoint(
     index: u32,
     leaves: &[(u64, Hash)],
     proof: &[Hash],
-) -> SignedCheckpoint {
+) -> Option<SignedCheckpoint> {
     let mut signed = checkpoints[index as usize];
     let root = compute_root_from_proof(signed.checkpoint.header_count.into(), leaves, proof);
-    signed.checkpoint.headers_root = root.expect(IS_CERTIFIED);
-    signed
+    signed.checkpoint.headers_root = root.ok()?;
+    Some(signed)
 }
 
 impl CompactClaims {
-    fn restore_roots(self, chain: ChainId, checkpoints: &[SignedCheckpoint]) -> CheckpointClaims {
+    fn restore_roots(
+        self,
+        chain: ChainId,
+        checkpoints: &[SignedCheckpoint],
+    ) -> Option<CheckpointClaims> {
         let Self { checkpoint_index, mut sources, header_proof } = self;
-        let header_leaves = Vec::from_iter(sources.iter_mut().map(|claims| {
+        let header_leaves = Option::<Vec<_>>::from_iter(sources.iter_mut().map(|claims| {
             let source = &mut claims.source;
             let leaves = Vec::from_iter(claims.exits.iter().map(|exit| {
                 let index = exit.position.0 - source.first_position.0;
@@ -82,30 +88,46 @@ impl CompactClaims {
             }));
             let root =
                 compute_root_from_proof(source.exit_count.into(), &leaves, &claims.exit_proof);
-            source.epoch_exit_root = root.expect(IS_CERTIFIED);
+            source.epoch_exit_root = root.ok()?;
             let leaf = hash_checkpoint_leaf(&source.compute_header_hash(), claims.is_over_quota);
-            (claims.leaf_index.into(), leaf)
-        }));
+            Some((claims.leaf_index.into(), leaf))
+        }))?;
         let checkpoint =
-            restore_checkpoint(checkpoints, checkpoint_index, &header_leaves, &header_proof);
-        CheckpointClaims { checkpoint, sources, header_proof }
+            restore_checkpoint(checkpoints, checkpoint_index, &header_leaves, &header_proof)?;
+        Some(CheckpointClaims { checkpoint, sources, header_proof })
     }
 }
 
 impl EpochBlock {
-    /// `epochs` are consecutive, and there is at least one. This hashes nothing.
-    pub fn from_epochs(epochs: Vec<CertifiedEpoch>) -> Self {
+    /// Returns the bytes of the block of `epochs`, or `None` unless they regenerate every epoch byte for
+    /// byte. `epochs` are consecutive, and there is at least one.
+    pub fn encode_verified(epochs: Vec<CertifiedEpoch>) -> Option<Vec<u8>> {
+        let header = &epochs[0].certificate.header;
+        let (chain, first_height) = (header.chain, header.height);
+        let originals = Vec::from_iter(epochs.iter().map(|epoch| Some(encode(epoch))));
+        let bytes = Self::from_epochs(epochs).map(|block| pack_zero_runs(&encode(&block)));
+        let verified = bytes.filter(|bytes| {
+            let epochs = Self::try_from_bytes(bytes).and_then(Self::try_regenerate_epochs);
+            epochs.is_some_and(|epochs| epochs.map(|epoch| Some(encode(&epoch?.0))).eq(originals))
+        });
+        if verified.is_none() {
+            tracing::warn!(%chain, %first_height, "a block does not regenerate its epochs; archiving them whole");
+        }
+        verified
+    }
+
+    /// This hashes nothing.
+    fn from_epochs(epochs: Vec<CertifiedEpoch>) -> Option<Self> {
         let states = Vec::from_iter(epochs.iter().map(|epoch| &epoch.record.witness.previous));
         let merge_maps = |get_map: fn(&PrunedState) -> &PrunedMap| {
-            PrunedMap::merge_recordings(states.iter().map(|state| get_map(state)))
-                .expect(IS_CERTIFIED)
+            PrunedMap::merge_recordings(states.iter().map(|state| get_map(state))).ok()
         };
         let previous = PrunedState {
             header: states[0].header.clone(),
             frontier: states[0].frontier.clone(),
-            balances: merge_maps(|state| &state.balances),
-            nullifiers: merge_maps(|state| &state.nullifiers),
-            exit_cursors: merge_maps(|state| &state.exit_cursors),
+            balances: merge_maps(|state| &state.balances)?,
+            nullifiers: merge_maps(|state| &state.nullifiers)?,
+            exit_cursors: merge_maps(|state| &state.exit_cursors)?,
         };
         let (mut checkpoints, mut indexes_by_sequence) = (Vec::new(), BTreeMap::new());
         let mut add_checkpoint = |mut signed: SignedCheckpoint| {
@@ -158,25 +180,26 @@ impl EpochBlock {
             }
         };
         let epochs = epochs.into_iter().map(compact_epoch).collect();
-        Self { previous, checkpoints, epochs }
-    }
-
-    pub fn to_bytes(&self) -> Vec<u8> {
-        pack_zero_runs(&encode(self))
+        Some(Self { previous, checkpoints, epochs })
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        decode_value(&unpack_zero_runs(bytes).expect("a checksummed block is complete"))
+        Self::try_from_bytes(bytes).expect(IS_VERIFIED)
     }
 
-    /// Executes the epochs, and yields each with its results. A batch lacks what is in the witness.
-    pub fn regenerate_epochs(
-        self,
-    ) -> impl Iterator<Item = (CertifiedEpoch, ExecutedEpoch, LedgerBatch)> {
+    fn try_from_bytes(bytes: &[u8]) -> Option<Self> {
+        borsh::from_slice(&unpack_zero_runs(bytes)?).ok()
+    }
+
+    /// Executes the epochs of a stored block.
+    pub fn regenerate_epochs(self) -> impl Iterator<Item = RegeneratedEpoch> {
+        self.try_regenerate_epochs().expect(IS_VERIFIED).map(|epoch| epoch.expect(IS_VERIFIED))
+    }
+
+    fn try_regenerate_epochs(self) -> Option<impl Iterator<Item = Option<RegeneratedEpoch>>> {
         let Self { previous, checkpoints, epochs } = self;
-        let (chain, mut state) =
-            (previous.header.chain, previous.open_state().expect(IS_CERTIFIED));
-        epochs.into_iter().map(move |epoch| {
+        let (chain, mut state) = (previous.header.chain, previous.open_state().ok()?);
+        Some(epochs.into_iter().map(move |epoch| {
             let mut batch = LedgerBatch::new(&epoch.operations);
             let claims = epoch.claims.into_iter();
             let input = EpochInput {
@@ -184,11 +207,13 @@ impl EpochBlock {
                 registry_version: epoch.registry_version,
                 stored_height: epoch.stored_height,
                 ledger_hash: batch.compute_ledger_hash(),
-                claims: claims.map(|claims| claims.restore_roots(chain, &checkpoints)).collect(),
+                claims: claims
+                    .map(|claims| claims.restore_roots(chain, &checkpoints))
+                    .collect::<Option<_>>()?,
                 token_operations: std::mem::take(&mut batch.token_operations),
                 withdrawals: std::mem::take(&mut batch.withdrawals),
             };
-            let (executed, previous) = state.execute(&input, &NoSource).expect(IS_CERTIFIED);
+            let (executed, previous) = state.execute(&input, &NoSource).ok()?;
             let CompactInclusion {
                 checkpoint_index,
                 leaf_index,
@@ -202,7 +227,7 @@ impl EpochBlock {
                 checkpoint_index,
                 &[(leaf_index.into(), leaf)],
                 &proof,
-            );
+            )?;
             let inclusion = CheckpointInclusion {
                 checkpoint,
                 leaf_index,
@@ -215,18 +240,13 @@ impl EpochBlock {
                 witness: Witness::new(previous, input),
                 operations: epoch.operations,
             };
-            (CertifiedEpoch { certificate, record }, executed, batch)
-        })
-    }
-
-    /// Returns whether the block yields exactly these encoded epochs.
-    pub fn regenerates_exactly(self, originals: &[Vec<u8>]) -> bool {
-        Vec::from_iter(self.regenerate_epochs().map(|(epoch, ..)| encode(&epoch))) == originals
+            Some((CertifiedEpoch { certificate, record }, executed, batch))
+        }))
     }
 
     /// Yields each epoch's items, for a fraction of the work of executing it.
     pub fn into_items(self) -> impl Iterator<Item = EpochItems> {
-        let mut cursors = MerkleMap::from_pruned(&self.previous.exit_cursors).expect(IS_CERTIFIED);
+        let mut cursors = MerkleMap::from_pruned(&self.previous.exit_cursors).expect(IS_VERIFIED);
         // Only its chain and its exits' positions are kept up to date.
         let mut header = self.previous.header;
         self.epochs.into_iter().map(move |epoch| {
@@ -242,7 +262,7 @@ impl EpochBlock {
                 timestamp_ms: epoch.timestamp_ms,
                 first_position,
                 is_over_quota: epoch.inclusion.is_over_quota,
-                exits: exits.expect(IS_CERTIFIED),
+                exits: exits.expect(IS_VERIFIED),
                 credits: credits.collect(),
                 operations: epoch.operations,
             }

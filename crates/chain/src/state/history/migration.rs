@@ -5,7 +5,7 @@
 //! replica reads no old record to apply it, and a flush makes a step durable whole or not at all.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{CertifiedEpoch, Height, encode};
+use buttonwood_protocol::{CertifiedEpoch, Height};
 use buttonwood_storage::{RecordLocation, StorageError, Store, StoreView, decode_value};
 
 use super::{BlockExtent, BlockLocation, EpochBlock, MAX_STAGED_RECORD_BYTES};
@@ -30,7 +30,7 @@ pub struct MigrationStep {
 enum MovedRecords {
     GenesisChunk(Vec<u8>),
     Block(BlockExtent, Vec<u8>),
-    /// Its record, layout and certificate.
+    /// The record, layout and certificate of an epoch that is large, or whose block fails verification.
     LargeEpoch([Vec<u8>; 3]),
 }
 
@@ -40,8 +40,6 @@ pub enum MigrationError {
     Storage(#[from] StorageError),
     #[error("the certificate of epoch {0} is not stored yet")]
     Uncertified(Height),
-    #[error("the block from epoch {0} does not regenerate its records")]
-    LossyBlock(Height),
 }
 
 /// Notes, before the first epoch in compact form, that all earlier ones have to be migrated.
@@ -146,22 +144,26 @@ fn read_next_epochs(
     let (archive, first_height) = (view.get_archive(), progress.next_height);
     let mut extent = BlockExtent { first_height, last_height: first_height, record_bytes: 0 };
     let mut epochs = Vec::new();
-    for height in (first_height.0..=progress.last_height.0).map(Height) {
+    let locate_parts = |height| -> Result<_, MigrationError> {
         let rows = EPOCHS.read(view, &height)?.zip(CERTIFICATES.read(view, &height)?);
         let (location, certificate) = rows.ok_or(MigrationError::Uncertified(height))?;
-        let is_large = location.record.get_length() > MAX_STAGED_RECORD_BYTES;
-        if is_large && !epochs.is_empty() {
+        Ok([location.record, location.layout, certificate])
+    };
+    let read_whole_epoch = |height| {
+        let [record, layout, certificate] =
+            locate_parts(height)?.map(|part| archive.try_read_record(part));
+        Ok(MovedRecords::LargeEpoch([record?, layout?, certificate?]))
+    };
+    for height in (first_height.0..=progress.last_height.0).map(Height) {
+        let [record, _, certificate] = locate_parts(height)?;
+        if record.get_length() > MAX_STAGED_RECORD_BYTES {
+            if epochs.is_empty() {
+                return read_whole_epoch(height);
+            }
             break;
         }
         let (record, certificate) =
-            (archive.try_read_record(location.record)?, archive.try_read_record(certificate)?);
-        if is_large {
-            return Ok(MovedRecords::LargeEpoch([
-                record,
-                archive.try_read_record(location.layout)?,
-                certificate,
-            ]));
-        }
+            (archive.try_read_record(record)?, archive.try_read_record(certificate)?);
         epochs.push(CertifiedEpoch {
             certificate: decode_value(&certificate),
             record: decode_value(&record),
@@ -172,10 +174,8 @@ fn read_next_epochs(
             break;
         }
     }
-    let originals = Vec::from_iter(epochs.iter().map(encode));
-    let bytes = EpochBlock::from_epochs(epochs).to_bytes();
-    match EpochBlock::from_bytes(&bytes).regenerates_exactly(&originals) {
-        true => Ok(MovedRecords::Block(extent, bytes)),
-        false => Err(MigrationError::LossyBlock(first_height)),
+    match EpochBlock::encode_verified(epochs) {
+        Some(bytes) => Ok(MovedRecords::Block(extent, bytes)),
+        None => read_whole_epoch(first_height),
     }
 }

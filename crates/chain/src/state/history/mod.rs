@@ -5,6 +5,7 @@
 //! be read singly. Every decision follows from the log alone, so all replicas write the same archive.
 
 mod block;
+mod compaction;
 mod migration;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use buttonwood_protocol::{Certificate, CertifiedEpoch, Height, Witness, encode};
 use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store, decode_value};
 
 pub use self::block::EpochBlock;
+pub use self::compaction::Compactor;
 pub use self::migration::{MigrationProgress, MigrationStep};
 use super::Epoch;
 use super::archived_epoch::{EncodedOperations, archive_epoch};
@@ -98,18 +100,26 @@ pub fn append_epoch(
 }
 
 /// Stores the next certificate, which is that of `epoch`.
-pub fn append_certificate(store: &mut Store, epoch: &Epoch, certificate: Certificate) {
+pub fn append_certificate(
+    store: &mut Store,
+    compactor: &mut Compactor,
+    epoch: &Epoch,
+    certificate: Certificate,
+) {
     let height = certificate.header.height;
-    let open_extent = STAGED_CERTIFICATES.get(store, &Height(height.0 - 1)).map(|it| it.extent);
-    if !STAGED_RECORDS.contains_key(store, &height) {
-        open_extent.inspect(|extent| compact_epochs(store, *extent));
+    let previous_extent = STAGED_CERTIFICATES.get(store, &Height(height.0 - 1)).map(|it| it.extent);
+    let open_extent = previous_extent.filter(|extent| !extent.is_full());
+    let closed_extent = if STAGED_RECORDS.contains_key(store, &height) {
+        Some(stage_certificate(store, open_extent, epoch, certificate)).filter(|it| it.is_full())
+    } else {
         let location = store.append_record(&encode(&certificate));
-        return CERTIFICATES.put(store, &height, &location);
+        CERTIFICATES.put(store, &height, &location);
+        open_extent
+    };
+    if let Some(extent) = closed_extent {
+        compactor.start_block(store, extent);
     }
-    let extent = stage_certificate(store, open_extent, epoch, certificate);
-    if extent.is_full() {
-        compact_epochs(store, extent);
-    }
+    compactor.compact_due_epochs(store, height);
 }
 
 fn stage_certificate(
@@ -127,25 +137,6 @@ fn stage_certificate(
     };
     STAGED_CERTIFICATES.put(store, &last_height, &StagedCertificate { certificate, extent });
     extent
-}
-
-/// A flush makes the block and the deletion of the rows durable together.
-fn compact_epochs(store: &mut Store, extent: BlockExtent) {
-    let epochs = Vec::from_iter(extent.list_heights().map(|height| {
-        let staged =
-            STAGED_CERTIFICATES.get(store, &height).zip(STAGED_RECORDS.get(store, &height));
-        let (StagedCertificate { certificate, .. }, record) = staged.expect("the epoch is staged");
-        STAGED_CERTIFICATES.delete(store, &height);
-        STAGED_RECORDS.delete(store, &height);
-        CertifiedEpoch { certificate, record: decode_value(&record) }
-    }));
-    let originals = cfg!(debug_assertions).then(|| Vec::from_iter(epochs.iter().map(encode)));
-    let bytes = EpochBlock::from_epochs(epochs).to_bytes();
-    debug_assert!(
-        originals.is_some_and(|it| EpochBlock::from_bytes(&bytes).regenerates_exactly(&it))
-    );
-    let location = BlockLocation { record: store.append_record(&bytes), extent };
-    BLOCKS.put(store, &extent.last_height, &location);
 }
 
 /// Returns the encoded record of an epoch whose certificate is not stored.

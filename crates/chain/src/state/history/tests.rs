@@ -169,3 +169,63 @@ fn old_history_reads_the_same_after_each_step_of_its_migration() {
 fn a_migration_discards_no_epoch_that_has_replaced_an_old_one() {
     check_migration(180);
 }
+
+/// Builds and migrates a history in which one block regenerates another certificate, and one fails to
+/// regenerate. Requires that only their epochs stay whole, and that every epoch reads as it was stored.
+fn check_lossy_blocks(form: HistoryForm) {
+    let mut chain = TestChain::new();
+    chain.form = form;
+    chain.modify_inclusion = |height, inclusion| match height.0 {
+        3 => inclusion.checkpoint.checkpoint.headers_root = Default::default(),
+        140 => inclusion.proof.push(Default::default()),
+        _ => {}
+    };
+    let mut records = build_history(&mut chain);
+    chain.form = HistoryForm::Compact;
+    chain.apply_epoch(1);
+    chain.apply_epoch(1);
+    while let Some(step) =
+        MigrationStep::prepare(&chain.store.get_view(), chain.machine.get_genesis_chunks()).unwrap()
+    {
+        chain.machine.apply(&mut chain.store, &Command::Migrate(step).compress());
+    }
+    let expected = records.values().zip(&chain.certificates).map(|(record, certificate)| {
+        encode(&CertifiedEpoch { certificate: certificate.clone(), record: decode_value(record) })
+    });
+    assert!(export_history(&chain, 200)[1..] == Vec::from_iter(expected));
+    for height in [3, 140] {
+        assert!(matches!(locate_epoch(&chain, Height(height)), EpochSource::Archived(_)));
+    }
+    assert!(matches!(locate_epoch(&chain, Height(160)), EpochSource::Compacted { .. }));
+    chain.machine.rewind_to(&mut chain.store, Height(200), drop);
+    chain.machine.rewind_to(&mut chain.store, Height(2), |epoch| {
+        assert!(encode(&epoch.record) == records.pop_last().unwrap().1);
+    });
+}
+
+#[test]
+fn compaction_keeps_epochs_whole_if_their_block_does_not_regenerate_them() {
+    check_lossy_blocks(HistoryForm::Compact);
+}
+
+#[test]
+fn migration_keeps_epochs_whole_if_their_block_does_not_regenerate_them() {
+    check_lossy_blocks(HistoryForm::Whole);
+}
+
+#[test]
+fn a_restart_before_a_block_is_stored_does_not_change_its_location() {
+    let list_blocks = |is_restarted: bool| {
+        let mut chain = TestChain::new();
+        for height in 1..=MAX_BLOCK_EPOCHS + 10 {
+            chain.apply_epoch(0);
+            if is_restarted && height == MAX_BLOCK_EPOCHS + 2 {
+                assert!(matches!(locate_epoch(&chain, Height(1)), EpochSource::Staged { .. }));
+                reload_from_snapshot(&mut chain);
+            }
+        }
+        let location = BLOCKS.get(&chain.store, &Height(MAX_BLOCK_EPOCHS)).unwrap();
+        (encode(&location), chain.store.get_archive().read_record(location.record))
+    };
+    assert!(list_blocks(true) == list_blocks(false));
+}
