@@ -295,7 +295,7 @@ loads, so these times are no benchmark.
 
 ### Evidence for each promise
 
-P1 to P5 are the brief's promises, and P6 is its requirement on cost; see [Promises](../docs/promises.md).
+P1 to P5 are the original promises, and P6 is the requirement on cost; see [Promises](../docs/promises.md).
 
 | Promise | Evidence, from all six runs |
 |---|---|
