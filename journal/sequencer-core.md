@@ -62,3 +62,23 @@ That suggests that 900 processes find every cache cold at each wake-up; the mach
 | Applying a lone entry on Raft's thread | -6% | Dropped: a stalled disk would stop heartbeats |
 | Pinning each replica to four cores | -7%. With the previous row, on the whole network: chains' cores -8%, p99 155 ms. | Not built: it needs a way out for a chain that becomes busy |
 | Pinning to one core | -8% and -14%. Likewise on the whole network: -19%, but p99 rose past 340 ms and stayed there. | Dropped |
+
+## The default delay
+
+The target was a p99 of 120 ms on 10 cores, and it is missed. A delay of 35 ms gives 112 to 125 ms in the steady seconds of the best run, but
+keeps the machine 70% busy, so a second with twice the rate saturates it. Whole runs had a p99 of 154 to 494 ms. With 75 ms, at commit `0968ef5` and
+beside other work, there were 57,114 epochs, the chains used 9.5 cores, and p99 was 335 ms.
+
+The default of 48 ms is **interpolated, not measured on a quiet machine**: about a fifth fewer epochs than with 35, for 26 ms more in steady seconds. It is also the longest delay that
+a quiet sequencer sleeps through in one piece. Hosts with CPU to spare can use 35 or less.
+
+## Sleeping through input
+
+Tokio's poller is edge-triggered, so a packet wakes the thread even if no task waits for it. `SO_RCVLOWAT` would cost two system calls for each socket
+and epoch. A quiet sequencer with an empty pipeline instead sleeps in the runtime's park hook until its deadline. Two traps:
+
+- The input of that time is read in the same wake-up as the timer. The shell yields once before it closes the batch, and a job never closes one.
+  Otherwise those jobs would wait for a second deadline.
+- Reads, snapshots and backlogs would get a third of the thread. A thread that wakes more than 32 times in 50 ms therefore does not sleep for 250 ms.
+
+A prototype saved 8 to 10% of all CPU this way. The product's version has no measurement of its own yet.
