@@ -12,7 +12,7 @@ use connectrpc::{CodecFormat, ConnectError, Encodable};
 use crate::clients::{ByteAccount, Reservation};
 
 /// Formatting more addresses and hashes than this would delay the thread's other calls.
-const MAX_INLINE_READABLE_ITEMS: usize = 256;
+const MAX_INLINE_TEXT_ITEMS: usize = 256;
 
 /// A `SubscribeResponse` in the format of its call.
 pub(crate) struct EncodedPage(Bytes);
@@ -50,11 +50,54 @@ impl PageEncoder {
                 Encodable::encode(&response, format).expect("a bounded page has an encoding");
             EncodedPage(Reservation::track_bytes(&account, bytes))
         };
-        if detail != Detail::Readable || item_count <= MAX_INLINE_READABLE_ITEMS {
+        if detail != Detail::Readable && format != CodecFormat::Json {
             return Ok(encode());
         }
         let _guard = self.account.encoder_lock.lock().await;
         self.account.check_limit()?;
+        if item_count <= MAX_INLINE_TEXT_ITEMS {
+            // One epoch wakes all of a client's streams. They now queue for `encoder_lock`, instead of
+            // each encoding its page ahead of other clients' tasks.
+            tokio::task::yield_now().await;
+            return Ok(encode());
+        }
         Ok(Host::real().run_blocking(encode).await)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn text_pages_of_one_client_delay_another_task_by_at_most_one_page() {
+        let cases = [
+            (Detail::Readable, CodecFormat::Json),
+            (Detail::Readable, CodecFormat::Proto),
+            (Detail::EncodedOnly, CodecFormat::Json),
+        ];
+        for (detail, format) in cases {
+            let encoder =
+                PageEncoder { account: ByteAccount::new(&Arc::default()), detail, format };
+            let (page_count, mut streams) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
+            for _ in 0..300 {
+                let (encoder, page_count) = (encoder.clone(), page_count.clone());
+                streams.spawn(async move {
+                    encoder.encode_page(Arc::default(), Height(1)).await.unwrap();
+                    page_count.fetch_add(1, Ordering::Relaxed);
+                });
+            }
+            let other_task = tokio::spawn(async move { page_count.load(Ordering::Relaxed) });
+            let preceding_count = other_task.await.unwrap();
+            assert!(
+                preceding_count <= 1,
+                "{preceding_count} {detail:?} {format:?} pages ran first"
+            );
+            streams.join_all().await;
+        }
     }
 }

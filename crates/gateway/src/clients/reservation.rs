@@ -17,7 +17,7 @@ pub(crate) struct ByteAccount {
     held_bytes: AtomicUsize,
     /// Over all accounts.
     total_bytes: Arc<AtomicUsize>,
-    /// Held while a large message is encoded, whose size is known only afterwards.
+    /// Held while a message is formatted as text, which is slow and whose size is known only afterwards.
     pub encoder_lock: tokio::sync::Mutex<()>,
 }
 
