@@ -7,20 +7,20 @@ use buttonwood_api::field::{parse_chain, parse_height};
 use buttonwood_api::{Detail, proto};
 use buttonwood_messages::chain::{ClientId, ReadTransfers};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{ChainId, EpochTransfers, Height, TransferKind};
+use buttonwood_protocol::{ChainId, Height, TransferKind};
 use connectrpc::CodecFormat;
 use futures::Stream;
 use tokio::sync::watch;
 
 use crate::clients::Client;
 use crate::gateway::{CallResult, Gateway};
-use crate::transfer_page::{EncodedPage, PageEncoder};
+use crate::transfer_page::{EncodedPage, PageEncoder, SharedPage};
 
 /// The items that a subscription, and each poll that it starts, counts as.
 const SUBSCRIPTION_ITEMS: usize = 64;
 
 type PollKey = (ChainId, TransferKind, Height);
-type PollResult = CallResult<Arc<Vec<EpochTransfers>>>;
+type PollResult = CallResult<Arc<SharedPage>>;
 /// The polls in flight. Each holds a permit.
 pub(crate) type Polls = BTreeMap<PollKey, watch::Receiver<Option<PollResult>>>;
 
@@ -42,9 +42,9 @@ impl Gateway {
         Ok(futures::stream::try_unfold(
             state,
             move |(gateway, permit, encoder, height)| async move {
-                let epochs = gateway.poll_transfers(client, (chain, kind, height)).await?;
-                let height = Height(height.0.saturating_add(epochs.len() as u64));
-                let page = encoder.encode_page(epochs, height).await;
+                let page = gateway.poll_transfers(client, (chain, kind, height)).await?;
+                let height = Height(height.0.saturating_add(page.epochs.len() as u64));
+                let page = encoder.encode_page(page, height).await;
                 let refusals = gateway.admission.get_refusals();
                 let page = page.inspect_err(|_| refusals.add_count("buffered_bytes", 1))?;
                 Ok(Some((page, (gateway, permit, encoder, height))))
@@ -77,7 +77,7 @@ impl Gateway {
             let call = ReadTransfers { kind, from_height };
             let result = gateway.call_admitted(&permit, None, call).await;
             gateway.polls.lock().remove(&key);
-            sender.send_replace(Some(result.map(Arc::new)));
+            sender.send_replace(Some(result.map(SharedPage::new)));
         });
         Ok(receiver)
     }

@@ -1,6 +1,6 @@
 //! Encodes one message of a subscription, within its client's share of memory and CPU.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use buttonwood_api::{Detail, proto};
 use buttonwood_messages::ApiError;
@@ -13,6 +13,24 @@ use crate::clients::{ByteAccount, Reservation};
 
 /// Formatting more addresses and hashes than this would delay the thread's other calls.
 const MAX_INLINE_TEXT_ITEMS: usize = 256;
+
+/// The result of one poll. Its subscribers share each encoding.
+pub(crate) struct SharedPage {
+    pub epochs: Vec<EpochTransfers>,
+    /// By whether it is readable, and whether it is JSON.
+    encodings: [[OnceLock<Bytes>; 2]; 2],
+}
+
+impl SharedPage {
+    pub fn new(epochs: Vec<EpochTransfers>) -> Arc<Self> {
+        Arc::new(Self { epochs, encodings: Default::default() })
+    }
+
+    fn get_encoding(&self, detail: Detail, format: CodecFormat) -> &OnceLock<Bytes> {
+        &self.encodings[usize::from(detail == Detail::Readable)]
+            [usize::from(format == CodecFormat::Json)]
+    }
+}
 
 /// A `SubscribeResponse` in the format of its call.
 pub(crate) struct EncodedPage(Bytes);
@@ -33,21 +51,26 @@ pub(crate) struct PageEncoder {
 impl PageEncoder {
     pub async fn encode_page(
         &self,
-        epochs: Arc<Vec<EpochTransfers>>,
+        page: Arc<SharedPage>,
         next_height: Height,
     ) -> Result<EncodedPage, ApiError> {
-        let item_count: usize = epochs.iter().map(|epoch| 1 + epoch.transfers.len()).sum();
+        let item_count: usize = page.epochs.iter().map(|epoch| 1 + epoch.transfers.len()).sum();
         let mut reservation = Reservation::new(&self.account);
         reservation.try_add_bytes(item_count * size_of::<Exit>())?;
         let Self { account, detail, format } = self.clone();
+        let shared_page = page.clone();
         let encode = move || {
-            let epochs = epochs.iter().map(|epoch| proto::EpochTransfers::new(epoch, detail));
-            let response = proto::SubscribeResponse {
-                epochs: epochs.collect(),
-                next_height: Some(next_height.0),
-            };
-            let bytes =
-                Encodable::encode(&response, format).expect("a bounded page has an encoding");
+            let bytes = page.get_encoding(detail, format).get().cloned().unwrap_or_else(|| {
+                let epochs =
+                    page.epochs.iter().map(|epoch| proto::EpochTransfers::new(epoch, detail));
+                let response = proto::SubscribeResponse {
+                    epochs: epochs.collect(),
+                    next_height: Some(next_height.0),
+                };
+                Encodable::encode(&response, format).expect("a bounded page has an encoding")
+            });
+            // `get_or_init` would block this thread while another client encodes the page.
+            let _ = page.get_encoding(detail, format).set(bytes.clone());
             EncodedPage(Reservation::track_bytes(&account, bytes))
         };
         if detail != Detail::Readable && format != CodecFormat::Json {
@@ -55,7 +78,9 @@ impl PageEncoder {
         }
         let _guard = self.account.encoder_lock.lock().await;
         self.account.check_limit()?;
-        if item_count <= MAX_INLINE_TEXT_ITEMS {
+        if item_count <= MAX_INLINE_TEXT_ITEMS
+            || shared_page.get_encoding(detail, format).get().is_some()
+        {
             // One epoch wakes all of a client's streams. They now queue for `encoder_lock`, instead of
             // each encoding its page ahead of other clients' tasks.
             tokio::task::yield_now().await;
@@ -67,11 +92,31 @@ impl PageEncoder {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::sync::atomic::{AtomicUsize, Ordering};
 
     use tokio::task::JoinSet;
 
     use super::*;
+
+    #[tokio::test]
+    async fn subscribers_of_a_page_share_one_encoding_for_each_detail_and_format() {
+        let (page, mut pointers) = (SharedPage::new(Vec::new()), BTreeSet::new());
+        for detail in [Detail::Readable, Detail::EncodedOnly] {
+            for format in [CodecFormat::Json, CodecFormat::Proto] {
+                let encode_for_new_client = async || {
+                    let encoder =
+                        PageEncoder { account: ByteAccount::new(&Arc::default()), detail, format };
+                    encoder.encode_page(page.clone(), Height(1)).await.unwrap().0
+                };
+                let (first, second) =
+                    (encode_for_new_client().await, encode_for_new_client().await);
+                assert_eq!(first.as_ptr(), second.as_ptr());
+                pointers.insert(first.as_ptr());
+            }
+        }
+        assert_eq!(pointers.len(), 4);
+    }
 
     #[tokio::test]
     async fn text_pages_of_one_client_delay_another_task_by_at_most_one_page() {
@@ -87,7 +132,7 @@ mod tests {
             for _ in 0..300 {
                 let (encoder, page_count) = (encoder.clone(), page_count.clone());
                 streams.spawn(async move {
-                    encoder.encode_page(Arc::default(), Height(1)).await.unwrap();
+                    encoder.encode_page(SharedPage::new(Vec::new()), Height(1)).await.unwrap();
                     page_count.fetch_add(1, Ordering::Relaxed);
                 });
             }
