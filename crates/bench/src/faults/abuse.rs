@@ -4,6 +4,7 @@
 //! thread of its own, so that it delays no task of the load generator.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -22,7 +23,9 @@ use super::partition::resolve_node;
 use super::rogue::{compute_duration, get_target_chain, record_violation};
 use crate::trace::AbuseMode;
 
-const IDLE_CONNECTIONS_PER_REPLICA: usize = 3_000;
+/// Each has one idle connection to each replica. With port 0, the kernel's search for a free ephemeral
+/// port takes a whole core, under locks that the nodes on this machine share.
+const IDLE_CONNECTION_PORTS: Range<u16> = 2_000..5_000;
 const UNREAD_STREAM_COUNT: usize = 300;
 const READER_COUNT: usize = 32;
 const CLAIMS_IN_FLIGHT: usize = 240;
@@ -32,11 +35,11 @@ const OPERATIONS_IN_FLIGHT: usize = 20_000;
 /// After a refusal or a closed connection. Without it the client itself would use a whole core.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-async fn connect_from(source: Ipv4Addr, server: SocketAddr) -> std::io::Result<TcpStream> {
+async fn connect_from(source: (Ipv4Addr, u16), server: SocketAddr) -> std::io::Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     socket.set_nodelay(true)?;
     socket.set_reuseaddr(true)?;
-    socket.bind((source, 0).into())?;
+    socket.bind(source.into())?;
     socket.connect(server).await
 }
 
@@ -48,7 +51,7 @@ async fn start_forwarder(source: Ipv4Addr, server: SocketAddr) -> std::io::Resul
         while let Ok((mut client, _)) = listener.accept().await {
             tokio::spawn(async move {
                 client.set_nodelay(true)?;
-                copy_bidirectional(&mut client, &mut connect_from(source, server).await?).await
+                copy_bidirectional(&mut client, &mut connect_from((source, 0), server).await?).await
             });
         }
     });
@@ -92,10 +95,10 @@ impl AbusiveClient<'_> {
     }
 
     async fn hold_idle_connections(&self) -> anyhow::Result<()> {
-        let hold_connection = async |server| {
+        let hold_connection = async |(port, server)| {
             sleep(RETRY_INTERVAL.mul_f64(rand::random())).await;
             loop {
-                if let Ok(mut stream) = connect_from(self.address, server).await {
+                if let Ok(mut stream) = connect_from((self.address, port), server).await {
                     self.injection.add_count("request_count", 1);
                     let _ = copy(&mut stream, &mut sink()).await;
                 }
@@ -103,12 +106,13 @@ impl AbusiveClient<'_> {
             }
         };
         buttonwood_deployment::raise_open_file_limit();
-        let mut servers: Vec<SocketAddr> = Vec::new();
+        let mut connections = Vec::new();
         for replica in self.injection.list_replicas() {
-            servers.push(resolve_node(self.injection.cluster.get_deployment(), replica).1.parse()?);
+            let server: SocketAddr =
+                resolve_node(self.injection.cluster.get_deployment(), replica).1.parse()?;
+            connections.extend(IDLE_CONNECTION_PORTS.map(|port| (port, server)));
         }
-        join_all(servers.repeat(IDLE_CONNECTIONS_PER_REPLICA).into_iter().map(hold_connection))
-            .await;
+        join_all(connections.into_iter().map(hold_connection)).await;
         Ok(())
     }
 
@@ -124,7 +128,7 @@ impl AbusiveClient<'_> {
         );
         let request = [head.as_bytes(), &body].concat();
         let open_stream = async |_| {
-            let mut stream = connect_from(self.address, self.gateway_address).await?;
+            let mut stream = connect_from((self.address, 0), self.gateway_address).await?;
             stream.write_all(&request).await?;
             self.injection.add_count("request_count", 1);
             anyhow::Ok(stream)
