@@ -73,19 +73,19 @@ pub struct LyingRelayer {
 
 impl LyingRelayer {
     /// Replaces relayer `index` with `command`, which runs [`crate::run_rogue_node`]. Then restarts
-    /// the other relayers, because a destination changes its relayer only when that one fails.
+    /// the other relayers, because a destination changes its relayer only when that one fails. It
+    /// forwards bundles unchanged until [`Self::set_distortion`].
     pub async fn start(
         cluster: &LocalCluster,
         index: u16,
         command: NodeCommand,
-        distortion: Distortion,
     ) -> Result<Self, RogueError> {
         let node = NodeId::Relayer(index);
         cluster.set_node_command(node, Some(command));
         cluster.restart_node(node)?;
         let control = RpcClient::new(cluster.get_operator().get_endpoint(), node);
         let deadline = Instant::now() + CALL_TIMEOUT;
-        while let Err(error) = control.call(&Some(distortion), CALL_TIMEOUT).await {
+        while let Err(error) = control.call(&None, CALL_TIMEOUT).await {
             if Instant::now() > deadline {
                 return Err(error.into());
             }
@@ -97,6 +97,10 @@ impl LyingRelayer {
         sleep(RECONNECT_INTERVAL).await;
         others.into_iter().try_for_each(|other| cluster.start_node(other))?;
         Ok(Self { node, control })
+    }
+
+    pub async fn set_distortion(&self, distortion: Distortion) -> Result<(), RogueError> {
+        Ok(self.control.call(&Some(distortion), CALL_TIMEOUT).await.map(drop)?)
     }
 
     /// Restores the real relayer, and returns the number of bundles that were distorted.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use buttonwood_deployment::LocalCluster;
 use buttonwood_protocol::{ChainId, ClaimBundle};
+use buttonwood_rogue::LyingRelayer;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -27,6 +28,8 @@ pub(super) struct FaultState {
     /// By destination: the proofs for `claims_in_flight`.
     pub claims: Mutex<BTreeMap<ChainId, Vec<ClaimBundle>>>,
     pub proofs: KeptProofs,
+    /// Set if it was started before the clock.
+    pub lying_relayer: Mutex<Option<LyingRelayer>>,
     /// Cancelled once the fault has ended.
     pub ended: CancellationToken,
 }

@@ -111,6 +111,9 @@ impl Injection<'_> {
                 self.prepare_claim_duplicates(percent, maximum_delay_ms)
             }
             ReplayAcknowledgedClaims { claim_count } => self.prepare_claim_replay(claim_count),
+            StartLyingRelayer { .. } if self.fault.time_ms == 0 => {
+                rogue::prepare_lying_relayer(self).await?
+            }
             _ => {}
         }
         Ok(())
@@ -193,7 +196,7 @@ impl Injection<'_> {
                 rogue::start_spam(self, exits_per_minute, destination).await
             }
             StartLying { mode } => rogue::start_lying(context, fault, mode).await,
-            StartLyingRelayer { mode } => rogue::start_lying_relayer(context, fault, mode).await,
+            StartLyingRelayer { mode } => rogue::start_lying_relayer(self, mode).await,
             FloodClaims { source_chain, claim_type, claims_per_second } => {
                 claim_flood::flood_claims(self, source_chain, claim_type, claims_per_second).await
             }

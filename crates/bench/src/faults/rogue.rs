@@ -35,6 +35,8 @@ const SPAM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SPAM_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// Covers a destination's backlog of spam that was within quota, and an epoch at a fixed cadence.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time that restarted relayers get to connect to every source.
+const RELAYER_RESTART_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct Takeover {
@@ -270,13 +272,30 @@ fn send_filler_transfer(context: &FaultContext, destination: ChainId, time_ms: u
         .spawn_task(async move { drop(load.get_client().withdraw(Route::Gateways, index).await) });
 }
 
+async fn replace_relayer(context: &FaultContext) -> anyhow::Result<LyingRelayer> {
+    Ok(LyingRelayer::start(&context.cluster, 0, build_rogue_command()?).await?)
+}
+
+/// Moving the chains to the lying relayer takes an outage of every relayer. For a fault at time 0 that
+/// precedes the clock, so that the rows' latency measures only the distortion.
+pub(super) async fn prepare_lying_relayer(injection: &Injection<'_>) -> anyhow::Result<()> {
+    let relayer = replace_relayer(injection.context).await?;
+    *injection.state.lying_relayer.lock() = Some(relayer);
+    sleep(RELAYER_RESTART_DURATION).await;
+    Ok(())
+}
+
 pub(super) async fn start_lying_relayer(
-    context: &FaultContext,
-    fault: &Fault,
+    Injection { context, fault, state, .. }: &Injection<'_>,
     mode: Distortion,
 ) -> anyhow::Result<()> {
     let duration = compute_duration(context.load.get_trace(), fault);
-    let relayer = LyingRelayer::start(&context.cluster, 0, build_rogue_command()?, mode).await?;
+    let prepared_relayer = state.lying_relayer.lock().take();
+    let relayer = match prepared_relayer {
+        Some(relayer) => relayer,
+        None => replace_relayer(context).await?,
+    };
+    relayer.set_distortion(mode).await?;
     sleep(duration).await;
     let distorted_count = relayer.stop(&context.cluster).await?;
     ensure!(distorted_count > 0, "no exit reached the lying relayer in {duration:?}");
