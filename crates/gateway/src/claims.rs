@@ -1,5 +1,8 @@
 //! The calls that get a claim proof, submit claims and look one up.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use buttonwood_api::field::{
     check_length, decode_field, encode_field, parse_chain, parse_max_count, parse_optional_height,
     refuse_field, require_field,
@@ -11,11 +14,19 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{ClaimBundle, Position};
 
+use crate::admission::Permit;
 use crate::gateway::{CallResult, Gateway, refuse_reply};
 
 /// Beyond this size, a proof counts by its bytes if that is more than by its exits.
 const SMALL_PROOF_BYTES: usize = 4 << 10;
 const PROOF_BYTES_PER_ITEM: usize = 128;
+/// A proof that counts by its bytes holds its items this long unless the chain accepts it. A chain
+/// rejects one within milliseconds, so the limit in flight alone would not bound their rate.
+const FAILED_PROOF_HOLD_DURATION: Duration = Duration::from_secs(1);
+
+async fn hold_permit(_permit: Arc<Permit>) {
+    tokio::time::sleep(FAILED_PROOF_HOLD_DURATION).await;
+}
 
 fn parse_bundle(request: &proto::ClaimRequest) -> Result<ClaimBundle, ApiError> {
     check_length("proof", request.proof.len(), MAX_CLAIM_PROOF_BYTES)?;
@@ -63,8 +74,14 @@ impl Gateway {
         let (chain, exit_count) = (bundle.destination, bundle.exits.len());
         let extra_bytes = request.proof.len().saturating_sub(SMALL_PROOF_BYTES);
         let item_count = exit_count.max(extra_bytes / PROOF_BYTES_PER_ITEM);
-        let permit = self.admission.try_acquire(client, chain, item_count)?;
+        let permit = Arc::new(self.admission.try_acquire(client, chain, item_count)?);
+        // A task of its own, so that cancelling the call does not release the permit.
+        let hold_task =
+            (item_count > exit_count).then(|| tokio::spawn(hold_permit(permit.clone())));
         let results = self.call_admitted(&permit, None, SubmitClaim { bundle }).await?;
+        if let Some(task) = hold_task {
+            task.abort();
+        }
         if results.len() != exit_count {
             return Err(refuse_reply(chain));
         }

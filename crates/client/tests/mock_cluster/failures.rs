@@ -374,3 +374,20 @@ async fn large_claims_are_charged_by_their_bytes_before_they_reach_the_chain() {
     let codes: Vec<_> = codes.take(CLAIM_COUNT - MAX_FORWARDED_COUNT).collect().await;
     assert_eq!(codes, [ErrorCode::Overloaded; CLAIM_COUNT - MAX_FORWARDED_COUNT]);
 }
+
+#[tokio::test]
+async fn at_most_16_rejected_large_claims_of_a_client_reach_a_chain_in_a_second() {
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    let mut bundle = withdraw_once(&client, 0).await.unwrap().build_claim_bundle(0).unwrap();
+    bundle.exit_proof = vec![[0; 32]; 32_000];
+    server.rewrite_replies(|_, _| Err(ApiError::new(InvalidProof, "injected")));
+    let (started_at, mut forwarded_count) = (tokio::time::Instant::now(), 0);
+    while forwarded_count <= 16 {
+        match client.claim(&bundle).await.unwrap_err().code {
+            InvalidProof => forwarded_count += 1,
+            code => assert_eq!(code, Overloaded),
+        }
+    }
+    assert!(started_at.elapsed() >= Duration::from_secs(1));
+}
