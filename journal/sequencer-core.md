@@ -81,4 +81,5 @@ and epoch. A quiet sequencer with an empty pipeline instead sleeps in the runtim
   Otherwise those jobs would wait for a second deadline.
 - Reads, snapshots and backlogs would get a third of the thread. A thread that wakes more than 32 times in 50 ms therefore does not sleep for 250 ms.
 
-A prototype saved 8 to 10% of all CPU this way. The product's version has no measurement of its own yet.
+A prototype saved 8 to 10% of all CPU this way. In one run of `0968ef5` with 48 ms, it was off for three of seven groups of chains. Their leaders
+took 3.05 to 3.15 ms an epoch, and the others' 2.65 to 2.87: **10% less**. Other work saturated the machine during that run, so its p99 of 1,555 ms does not judge the default.
