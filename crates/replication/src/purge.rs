@@ -30,6 +30,10 @@ impl LogPins {
         pin
     }
 
+    fn get_pinned_index(&self, replica: u8) -> Option<u64> {
+        self.0.lock()[usize::from(replica)].upgrade().map(|index| *index)
+    }
+
     fn get_lowest_index(&self) -> Option<u64> {
         self.0.lock().iter().filter_map(|pin| pin.upgrade().map(|index| *index)).min()
     }
@@ -52,7 +56,11 @@ pub(crate) async fn purge_after_flushes(context: &ReplicaContext, raft: &Raft) {
             recent_flushes.pop_front();
             purge_index = purge_index.max(Some(index));
         }
-        let limit = find_purge_index(retained_bytes.saturating_mul(PINNED_RETENTION_FACTOR));
+        let mut limit = find_purge_index(retained_bytes.saturating_mul(PINNED_RETENTION_FACTOR));
+        // A rebuild's pin has no byte limit: a flush of a corrupt state cannot replace the entries.
+        if let Some(index) = context.peers.log_pins.get_pinned_index(context.peers.own_index) {
+            limit = limit.min(Some(index));
+        }
         *context.peers.overdue_purge_index.lock() = limit;
         if let Some(pinned_index) = context.peers.log_pins.get_lowest_index() {
             purge_index = purge_index.min(limit.max(Some(pinned_index)));

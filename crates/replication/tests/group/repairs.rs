@@ -110,6 +110,35 @@ fn a_rebuild_under_load_applies_every_command_once() {
 }
 
 #[test]
+fn a_replica_purges_no_entry_until_its_state_is_rebuilt() {
+    let mut cluster = start_purged_cluster();
+    // The rebuild waits for a connection to this peer, which it asks first.
+    cluster.simulation.partition_machines(&[cluster.machines[1]]);
+    FLIP_BYTE(&cluster.get_disk(0), TABLES.as_ref());
+    cluster.wait_until(|cluster| {
+        cluster.run_for_ms(50);
+        cluster.get_status(0).damage.is_some()
+    });
+    let damaged_index = cluster.get_status(0).flushed_index;
+    // Each command exceeds what the log retains for a follower.
+    let command_bytes = 20 * build_small_settings().retained_log_bytes as usize;
+    for _ in 0..4 {
+        let task = cluster.spawn_proposal(0, command_bytes);
+        cluster.wait_for_task(task).unwrap();
+        // openraft delays a purge until its append to replica 1 has timed out.
+        cluster.run_for_ms(1100);
+    }
+    let status = cluster.get_status(0);
+    assert!(status.damage.is_some() && status.flushed_index > damaged_index, "{status:?}");
+    assert!(status.purged_index <= damaged_index, "{status:?}");
+
+    cluster.simulation.heal_network();
+    cluster.wait_for_repair(0, StoragePart::Tables);
+    cluster.wait_until(|cluster| cluster.get_status(0).purged_index > damaged_index);
+    cluster.assert_durable(0);
+}
+
+#[test]
 fn two_replicas_that_start_with_corrupt_tables_keep_their_logs_and_wait_for_the_third() {
     let mut cluster = start_purged_cluster();
     cluster.simulation.fail_machine(cluster.machines[2], Failure::PowerLoss);
