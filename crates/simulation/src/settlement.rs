@@ -32,7 +32,8 @@ pub fn settle_transfers(cluster: &mut Cluster) -> Outcome {
     for group in cluster.list_groups() {
         let description = format!("making the replicas of {group} identical");
         cluster.run_as_operator(&description, move |client| async move {
-            while !are_replicas_identical(&client, group).await {
+            let mut target_index = None;
+            while !are_replicas_identical(&client, group, &mut target_index).await {
                 sleep(POLL_INTERVAL).await;
             }
         });
@@ -138,8 +139,14 @@ async fn extend_epochs(client: &Client, epochs: &mut Epochs) {
     }
 }
 
-/// Compares a chain's header hashes, or the aggregator's terms and applied indexes.
-async fn are_replicas_identical(client: &Client, group: GroupId) -> bool {
+/// Compares a chain's header hashes. The aggregator's log grows even when idle, and its followers
+/// apply late, so its replicas must be in one term and have applied `target_index`. The first call
+/// that they all answer sets that to the highest applied index.
+async fn are_replicas_identical(
+    client: &Client,
+    group: GroupId,
+    target_index: &mut Option<u64>,
+) -> bool {
     fn are_equal<T: PartialEq>(values: Vec<Option<T>>) -> bool {
         values.iter().all(|value| value.is_some() && *value == values[0])
     }
@@ -148,7 +155,12 @@ async fn are_replicas_identical(client: &Client, group: GroupId) -> bool {
             let status = get_replica_status(&client.endpoint, node).await.ok()?;
             Some((status.term, status.applied_index))
         });
-        return are_equal(join_all(positions).await);
+        let positions: Option<Vec<_>> = join_all(positions).await.into_iter().collect();
+        let Some(positions) = positions else { return false };
+        *target_index = target_index.or(positions.iter().filter_map(|(_, index)| *index).max());
+        return positions
+            .iter()
+            .all(|(term, index)| *term == positions[0].0 && *index >= *target_index);
     };
     let hashes = (0..REPLICA_COUNT).map(async |index| {
         let status = client.call_chain(chain, Target::Replica(index), GetReplicaStatus).await;

@@ -62,7 +62,9 @@ impl FaultInjector<'_> {
 
     /// Inverts bytes outside the Raft log. Each group has one disk that does so during a run.
     pub(super) fn corrupt_stored_data(&mut self) {
-        let replicas = list_replicas(self.draw_group());
+        // Until a lost disk is recovered, this disk may have the only copy of a committed entry.
+        let Some(group) = self.draw_intact_group() else { return };
+        let replicas = list_replicas(group);
         let node = replicas[self.cluster.network.configuration.seed as usize % replicas.len()];
         let machine = self.cluster.get_machine(node);
         let (disk, root) =
