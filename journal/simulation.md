@@ -159,6 +159,19 @@ In two runs of 2,400 seeds, 17 and 27 failed:
 | An unjustified `EXPIRED` | The check: it compared with the last header's time, which lags checkpoint time |
 | Time lagged after an outage | A limit of the design: one replica's clock was wrong and another replica was down, so no two clocks agreed. Time is no longer checked in runs with both an outage and a wrong clock. |
 
+## Three liveness failures in 10,010 seeds
+
+At `5b9ac30`. Each fails with the same message in the `dev` and `simulation` profiles.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 6174 | A leader that was rebuilding its corrupt state kept flushing into it and purging its log, because the rebuild's pin ended at 16 times `retained_log_bytes`, here 0. The one follower with those entries was then rolled back, and no intact copy remained. | The rebuild's pin has no limit. With the same faults, the leader now replays its log onto the third replica's state. |
+| 9300 | Beyond the fault model. One follower lagged and the other was rolled back. Before either had caught up, the leader's state was corrupted, and it held the only copy of the purged entries. | The simulation corrupts no disk of a group that is recovering one. |
+| 1745 | The check. It required equal applied indexes in one poll, but an idle aggregator keeps appending, and its followers learn of a commit late. All three were advancing. | Every replica must reach the highest index of the first poll. |
+
+The opposite order of 9300 is still drawn, because it found 6174: corruption first, then a disk loss beside a lagging
+peer. If the entries were purged before the corruption is detected, such a seed also exceeds the fault model and fails.
+
 ## Not covered
 
 - The SDKs, streams, and TLS on the public port.
