@@ -24,7 +24,7 @@ The review found no valid input for which a block differs.
 | Test or check | Change | Verdict |
 |---|---|---|
 | Simulation: checkpoint time | Switched off for a whole run with an outage and one wrong aggregator clock | Weakened. Restored: time may then lag only in a status that reports `time_lag`, and never leads. No violation in seeds 0 to 1,299, of which 16 have both faults. |
-| Simulation: late executions | The same | Stays off in those runs. With one wrong clock and one replica down, an operation does execute after its true expiry. `docs/operations.md` now says so. |
+| Simulation: late executions | The same | Weakened: with one wrong clock and one replica down, an operation did execute after its true expiry. [Fixed](time.md#while-a-step-is-undecided), and the check is restored. |
 | Simulation: quota | Excuses an epoch during which the quota changed | As strict as 0.1.0 on its workloads, which changed no quota. It no longer catches a sequencer that ignores a known quota for one epoch; `a_sequencer_stays_within_a_lowered_quota_before_its_next_certificate` tests that. |
 | Simulation: justified errors | `INSUFFICIENT_BALANCE` may follow from another signing, and `EXPIRED` from a checkpoint's time | Both follow the design, and a new check covers finality. The first also accepts a signing that was sent after the answer. |
 | Simulation: final export | Retries until a chain knows of a key rotation | Accepted: the timeout and the audit are the same |

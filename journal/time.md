@@ -48,5 +48,18 @@ Only the confirmed time gives `EXPIRED`, so no local clock causes a final answer
 and the wall clock's duration, because the first stands still on a suspended machine. Certificates keep the time recent
 at the adaptive cadence. Otherwise a submission asks for it after 3.5 s.
 
+### While a step is undecided
+
+With one wrong clock and one replica down, no two clocks agree, and checkpoint time stays behind. An expired operation then
+executed. Now each reply to a sequencer carries `max_time_ms`, the latest clock that the two others do not contradict, and the
+estimate starts from it. It equals checkpoint time once two clocks or the operator have confirmed the leader's time.
+
+Every new leader starts unconfirmed, not only one that follows an outage, because a failover inherits the lag. It normally still
+has a sample of its predecessor's clock, so one wrong clock delays nothing. With only two clocks, one that is ahead cannot be told
+from a right one after an outage, and operations wait. `QuotaLevel` could not carry the value: its encoding is public.
+
+A clock that jumped back during a suspension hid it, and old samples then confirmed the old time. A jump in either direction now
+discards the samples.
+
 An operation that was committed in time still executes, however late its epoch is certified. Its header has the
 timestamp of its admission.

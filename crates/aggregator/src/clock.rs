@@ -57,6 +57,9 @@ pub struct CheckpointClock {
     step_budget_ms: u64,
     /// Whether three agreeing clocks may step without a limit. False once the clock has caught up.
     follows_outage: bool,
+    /// Whether two wall clocks or the operator have confirmed this leader's time. A failover without an
+    /// outage starts with `false` too, because it inherits the previous leader's lag.
+    has_caught_up: bool,
 }
 
 impl CheckpointClock {
@@ -72,12 +75,13 @@ impl CheckpointClock {
                 false => MAX_FAILOVER_DURATION.as_millis() as u64,
             },
             follows_outage,
+            has_caught_up: false,
         }
     }
 
-    /// Whether time may have been lost in an outage, as of the last [`Self::advance_time`].
-    pub fn follows_outage(&self) -> bool {
-        self.follows_outage
+    /// Whether no step is undecided, as of the last [`Self::advance_time`].
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
     }
 
     /// Returns the time at `now`, in milliseconds since 1970.
@@ -88,7 +92,7 @@ impl CheckpointClock {
         let median = compute_median(wall_clocks, unslewed);
         self.time = median.clamp(unslewed - max_slew, unslewed + max_slew);
         self.updated_at += elapsed;
-        if self.follows_outage || self.step_budget_ms > 0 {
+        if !self.has_caught_up {
             self.step_to_agreeing_clocks(wall_clocks);
         }
         self.get_time_ms()
@@ -111,8 +115,12 @@ impl CheckpointClock {
         self.step_budget_ms = self.step_budget_ms.saturating_sub(step_ms);
         // The clock has caught up once two wall clocks are not ahead of it.
         if known_ms[1] <= self.get_time_ms() + AGREEMENT_MS {
-            (self.step_budget_ms, self.follows_outage) = (0, false);
+            self.mark_caught_up();
         }
+    }
+
+    fn mark_caught_up(&mut self) {
+        (self.step_budget_ms, self.follows_outage, self.has_caught_up) = (0, false, true);
     }
 
     /// Steps to the wall clock that is nearest to the operator's `time_ms`, or says why not.
@@ -136,18 +144,33 @@ impl CheckpointClock {
             ));
         }
         self.time = self.time.max(Duration::from_millis(nearest_ms));
+        self.mark_caught_up();
         Ok(())
     }
 
-    /// Returns how far the wall clocks are ahead. After an outage, one that no two others contradict
-    /// counts, although it moves nothing.
-    pub fn compute_lag_ms(&self, wall_clocks: WallClocks) -> i64 {
-        let unknown_vote = match wall_clocks.into_iter().flatten().max() {
-            Some(latest_ms) if self.follows_outage => Duration::from_millis(latest_ms),
-            _ => self.time,
+    /// Returns the latest that the true time may be. Until the clock has caught up, that is the latest
+    /// wall clock, unless the two others agree. One clock alone gives no bound, so `u64::MAX`.
+    pub fn compute_max_time_ms(&self, mut wall_clocks: WallClocks) -> u64 {
+        wall_clocks.sort_unstable();
+        let latest_ms = match wall_clocks {
+            _ if self.has_caught_up => None,
+            [Some(first_ms), Some(second_ms), _] if second_ms - first_ms <= AGREEMENT_MS => {
+                Some(second_ms)
+            }
+            [None, None, _] => Some(u64::MAX),
+            [.., last_ms] => last_ms,
         };
-        let median_ms = compute_median(wall_clocks, unknown_vote).as_millis() as u64;
-        median_ms.wrapping_sub(self.get_time_ms()) as i64
+        self.get_time_ms().max(latest_ms.unwrap_or(0))
+    }
+
+    /// Returns how far the wall clocks are ahead: by [`Self::compute_max_time_ms`] if that delays
+    /// operations, and otherwise by their median.
+    pub fn compute_lag_ms(&self, wall_clocks: WallClocks) -> i64 {
+        let (time_ms, max_time_ms) = (self.get_time_ms(), self.compute_max_time_ms(wall_clocks));
+        let median_ms = compute_median(wall_clocks, self.time).as_millis() as u64;
+        let clock_ms =
+            if max_time_ms > time_ms && max_time_ms < u64::MAX { max_time_ms } else { median_ms };
+        clock_ms.wrapping_sub(time_ms) as i64
     }
 
     fn get_time_ms(&self) -> u64 {

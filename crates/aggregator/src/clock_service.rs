@@ -119,8 +119,9 @@ impl ReplicaClocks {
             let Some(peer) = peer else { return Some(now.unix_time_ms) };
             let sample = (*peer.sample.lock())?;
             let age = now.instant.saturating_duration_since(sample.taken_at.instant);
-            let suspended_ms = (now.duration_since(sample.taken_at) - age).as_millis() as u64;
-            (age <= MAX_SAMPLE_AGE && suspended_ms <= AGREEMENT_MS)
+            // A jump of this wall clock, in either direction, may hide a suspension.
+            let jump_ms = (sample.taken_at + age).unix_time_ms.abs_diff(now.unix_time_ms);
+            (age <= MAX_SAMPLE_AGE && jump_ms <= AGREEMENT_MS)
                 .then(|| sample.time_ms.saturating_add(age.as_millis() as u64))
         })
     }

@@ -143,7 +143,7 @@ impl Proposer {
         drop(replicated);
         let now = Instant::now();
         clock.advance_time(now, self.clocks.estimate_wall_clocks(now));
-        if clock.follows_outage() {
+        if !clock.has_caught_up() {
             self.clocks.renew_samples().await;
         }
         let mut term = Term { clock, pipeline, pending: Vec::new(), idle_deadline: now };
@@ -225,10 +225,11 @@ impl Proposer {
         let wall_clocks = self.clocks.estimate_wall_clocks(now);
         proposal.time_ms = term.clock.advance_time(now, wall_clocks);
         term.idle_deadline = now + Duration::from_millis(settings.idle_checkpoint_interval_ms);
+        let max_time_ms = term.clock.compute_max_time_ms(wall_clocks);
         let lag_ms = term.clock.compute_lag_ms(wall_clocks);
         let proposal = term.pipeline.push_proposal(state, signer, proposal);
         let proposal = proposal.ok_or(NotLeader { leader: None })?;
-        Ok(Some((proposal, TimeReport { proposed_at: now, lag_ms })))
+        Ok(Some((proposal, TimeReport { proposed_at: now, lag_ms, max_time_ms })))
     }
 
     /// Adds to `pending` the requests that need another round.

@@ -60,7 +60,10 @@ pub fn build_redirect(NotLeader { leader }: NotLeader) -> AggregatorError {
 
 fn is_refused_during_halt(request: &AggregatorRequest) -> bool {
     use AggregatorRequest::*;
-    matches!(request, SubmitHeaders(_) | ForwardHeaders(_) | GetChain(_) | SetTime(_))
+    matches!(
+        request,
+        SubmitHeaders(_) | ForwardHeaders(_) | GetChain(_) | GetChainAndTime(_) | SetTime(_)
+    )
 }
 
 fn is_only_for_operator(request: &AggregatorRequest) -> bool {
@@ -72,6 +75,7 @@ fn is_only_for_operator(request: &AggregatorRequest) -> bool {
 fn count_reply_units(reply: &AggregatorReply) -> usize {
     match reply {
         AggregatorReply::GetChain(view) => view.inclusions.len(),
+        AggregatorReply::GetChainAndTime(reply) => reply.value.inclusions.len(),
         AggregatorReply::GetRegistry(entries) => entries.len() / 4,
         AggregatorReply::GetNetworkStatus(status) => status.chains.len() / 2,
         AggregatorReply::GetRecoveryStatus(status) => status.certified_heights.len() / 64,
@@ -155,7 +159,8 @@ impl Aggregator {
                 let chain = caller.get_chain().ok_or_else(|| {
                     AggregatorError::PermissionDenied(format!("{caller} is not a chain replica"))
                 });
-                self.submit_headers(chain, call.headers).await.map(AggregatorReply::SubmitHeaders)
+                let certifications = self.submit_headers(chain, call.headers).await?;
+                self.build_timed_reply(certifications).map(AggregatorReply::SubmitHeaders)
             }
             AggregatorRequest::ForwardHeaders(call) => {
                 let chain = self.authenticate_forwarded(caller, &call);
@@ -199,6 +204,12 @@ impl Aggregator {
                     _ => caller,
                 };
                 self.read_state(payer, read, AggregatorReply::GetChain).await
+            }
+            AggregatorRequest::GetChainAndTime(call) => {
+                self.wait_for_recent_checkpoint().await?;
+                let read =
+                    |view: &StateView| self.build_timed_reply(view.build_chain_view(call.chain)?);
+                self.read_state(caller, read, AggregatorReply::GetChainAndTime).await
             }
             AggregatorRequest::GetRegistry(call) => {
                 let read = |view: &StateView| {

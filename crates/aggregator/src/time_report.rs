@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::AggregatorError;
+use buttonwood_messages::aggregator::{AggregatorError, TimedReply};
 use buttonwood_messages::health::NetworkProblem;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -21,6 +21,8 @@ pub struct TimeReport {
     pub proposed_at: Instant,
     /// How far the replicas' clocks were ahead of its time.
     pub lag_ms: i64,
+    /// As [`TimedReply::max_time_ms`].
+    pub max_time_ms: u64,
 }
 
 impl Aggregator {
@@ -52,6 +54,13 @@ impl Aggregator {
                 return Ok(());
             }
         }
+    }
+
+    /// `value` must have been read before this call, so that the report is not an earlier term's.
+    pub fn build_timed_reply<T>(&self, value: T) -> Result<TimedReply<T>, AggregatorError> {
+        let report =
+            self.time_report.borrow().ok_or(AggregatorError::NotLeader { leader: None })?;
+        Ok(TimedReply { value, max_time_ms: report.max_time_ms })
     }
 
     /// Returns `None` unless this replica leads.

@@ -16,7 +16,7 @@ pub struct AggregatorService;
 
 define_calls! {
     AggregatorRequest, AggregatorReply:
-    SubmitHeaders -> Certifications,
+    SubmitHeaders -> TimedReply<Certifications>,
     GetChain -> ChainView,
     GetRegistry -> Vec<RegistryEntry>,
     UpdateRegistry -> RegistryVersion,
@@ -28,6 +28,22 @@ define_calls! {
     ReportCheckpoint -> (),
     DeclareLoss -> (),
     AcceptLoss -> RegistryVersion,
+    GetChainAndTime -> TimedReply<ChainView>,
+}
+
+/// A reply against whose time a sequencer admits operations. The encoding of `T` is public.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct TimedReply<T> {
+    pub value: T,
+    /// The latest that the true time may have been at the latest checkpoint. It exceeds checkpoint
+    /// time only while a step is undecided.
+    pub max_time_ms: u64,
+}
+
+/// [`GetChain`] for a sequencer.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetChainAndTime {
+    pub chain: ChainId,
 }
 
 /// Consecutive headers of the calling chain, at most `MAX_UNSTORED_EPOCHS`. Answered once a prefix of

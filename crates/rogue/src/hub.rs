@@ -115,7 +115,7 @@ impl Hub {
         &self,
         headers: Vec<AttestedHeader>,
     ) -> Result<Certifications, AggregatorError> {
-        self.call_aggregator(SubmitHeaders { headers }).await
+        self.call_aggregator(SubmitHeaders { headers }).await.map(|reply| reply.value)
     }
 
     pub async fn get_chain_view(&self, chain: ChainId) -> ChainView {

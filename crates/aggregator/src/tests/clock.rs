@@ -76,7 +76,7 @@ fn step_after_an_outage_depends_on_how_many_clocks_agree() {
         (&[[minute, minute, None]], (MINUTE_MS, 0)),
         (&[[minute, day, minute]], (MINUTE_MS, 0)),
         (&[[Some(-HOUR_MS), minute, Some(MINUTE_MS + 1_000)]], (MINUTE_MS, 0)),
-        (&[[Some(-HOUR_MS), minute, Some(MINUTE_MS + 1_001)]], (0, MINUTE_MS)),
+        (&[[Some(-HOUR_MS), minute, Some(MINUTE_MS + 1_001)]], (0, MINUTE_MS + 1_001)),
         (&[[day, day, None]; 3], (HOUR_MS, 23 * HOUR_MS)),
         (&[[day, day, None], [day; 3]], (24 * HOUR_MS, 0)),
         (&[[Some(-HOUR_MS), minute, None]], (0, MINUTE_MS)),
@@ -120,4 +120,32 @@ fn operator_steps_only_forward_and_only_to_a_replicas_clock() {
     assert!(clock.set_time(START_MS, wall_clocks).unwrap_err().contains("never decreases"));
     assert_eq!(clock.advance_time(start.instant, wall_clocks), right_ms);
     assert_eq!(clock.compute_lag_ms(wall_clocks), 0);
+}
+
+#[test]
+fn max_time_follows_an_uncontradicted_clock_until_a_new_leader_has_caught_up() {
+    let (right, minute, hour) = (Some(0), Some(MINUTE_MS), Some(HOUR_MS));
+    for (comparisons, expected_ms) in [
+        (&[[Some(-HOUR_MS), minute, None]][..], MINUTE_MS),
+        (&[[hour, minute, None]], HOUR_MS),
+        (&[[hour, minute, right]], HOUR_MS),
+        (&[[hour, minute, minute]; 2], MINUTE_MS),
+        (&[[hour, minute, minute], [hour, right, right], [hour, right, None]], 10_000),
+        (&[[hour, right, right]], 0),
+        (&[[hour, right, right], [hour, right, None]], 0),
+    ] {
+        let start = get_start();
+        let streak = (0..=60).fold(None, |streak, second| {
+            Some(CheckpointStreak::extend(streak, start + Duration::from_secs(second)))
+        });
+        let now = start + Duration::from_secs(60);
+        let (mut clock, mut max_time_ms) = (CheckpointClock::new(now.unix_time_ms, streak, now), 0);
+        for wall_clocks in
+            comparisons.iter().map(|offsets_ms| build_wall_clocks(*offsets_ms, 60_000))
+        {
+            clock.advance_time(now.instant, wall_clocks);
+            max_time_ms = clock.compute_max_time_ms(wall_clocks);
+        }
+        assert_eq!((max_time_ms - now.unix_time_ms) as i64, expected_ms, "{comparisons:?}");
+    }
 }

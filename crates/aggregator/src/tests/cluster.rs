@@ -151,10 +151,13 @@ fn certificate_whose_reply_was_lost_survives_the_leaders_death() {
     let mut resubmission = build_call(&headers);
     resubmission.headers[0].attestations.clear();
     let reply = cluster.run_client(cluster.call_leader(new_sequencer, resubmission)).unwrap();
-    assert_eq!(reply.inclusions[0], original);
+    assert_eq!(reply.value.inclusions[0], original);
     let (registry, cache) = (Registry::from_genesis(&build_genesis()).unwrap(), Default::default());
-    assert_eq!(reply.inclusions[1].verify(&headers[1].compute_hash(), &registry, &cache), Ok(()));
-    assert!(reply.inclusions[1].get_checkpoint().time_ms > original.get_checkpoint().time_ms);
+    assert_eq!(
+        reply.value.inclusions[1].verify(&headers[1].compute_hash(), &registry, &cache),
+        Ok(())
+    );
+    assert!(reply.value.inclusions[1].get_checkpoint().time_ms > original.get_checkpoint().time_ms);
 }
 
 #[test]
@@ -169,7 +172,7 @@ fn both_sequencers_get_the_certificate_beside_a_chain_with_invalid_signatures() 
             cluster.call_leader(get_chain_replica(0, 1), valid),
             cluster.call_leader(quarantined, invalid),
         );
-        assert_eq!(old.unwrap().inclusions, new.unwrap().inclusions);
+        assert_eq!(old.unwrap().value.inclusions, new.unwrap().value.inclusions);
         assert_eq!(refused.unwrap_err(), AggregatorError::InvalidSignature(RegistryVersion(0)));
         let has_refusal = async || {
             let status = cluster.call_leader(NodeId::Operator, GetNetworkStatus).await.unwrap();
@@ -190,7 +193,7 @@ fn only_the_operator_rotates_the_key_and_old_certificates_stay_valid() {
         UpdateRegistry { update: sign_update(1, RegistryChange::RotateAggregatorKey { key }) };
     cluster.run_client(async {
         let reply = cluster.call_leader(chain, build_call(&headers[..1])).await;
-        let mut old = reply.unwrap().inclusions.remove(0);
+        let mut old = reply.unwrap().value.inclusions.remove(0);
         let refusal = cluster.call_leader(chain, rotation.clone()).await;
         assert!(matches!(refusal, Err(AggregatorError::PermissionDenied(_))));
         assert_eq!(cluster.call_leader(NodeId::Operator, rotation).await, Ok(RegistryVersion(1)));
@@ -202,7 +205,7 @@ fn only_the_operator_rotates_the_key_and_old_certificates_stay_valid() {
         old.retirement_proof =
             cluster.call_leader(chain, GetRetirementProof { sequence }).await.unwrap();
         let call = SubmitHeaders { headers: vec![attest_with(&headers[1], &[0, 1], 1)] };
-        let new = cluster.call_leader(chain, call).await.unwrap().inclusions.remove(0);
+        let new = cluster.call_leader(chain, call).await.unwrap().value.inclusions.remove(0);
         for (header, inclusion) in headers.iter().zip([old, new]) {
             let result = inclusion.verify(&header.compute_hash(), &registry, &Default::default());
             assert_eq!(result, Ok(()));
@@ -220,7 +223,7 @@ fn header_rate_limit_certifies_a_prefix_and_spares_other_chains() {
         for chain in [0, 1] {
             let call = build_call(&build_headers(chain, 10));
             let reply = cluster.call_leader(get_chain_replica(chain, 0), call).await;
-            assert_eq!(reply.unwrap().inclusions.len(), 3);
+            assert_eq!(reply.unwrap().value.inclusions.len(), 3);
         }
     });
 }
@@ -237,7 +240,7 @@ fn chain_that_submits_without_pause_causes_one_checkpoint_an_interval() {
         let (headers, started_at) = (build_headers(0, 64), Instant::now());
         for (call_count, headers) in (1..).zip(headers.chunks(CALL_HEADER_COUNT)) {
             let reply = cluster.call_leader(get_chain_replica(0, 0), build_call(headers)).await;
-            let inclusions = reply.unwrap().inclusions;
+            let inclusions = reply.unwrap().value.inclusions;
             assert_eq!(inclusions.len(), CALL_HEADER_COUNT);
             assert!(inclusions.iter().all(|other| other.checkpoint == inclusions[0].checkpoint));
             let interval_count = started_at.elapsed().as_millis() as u64 / INTERVAL_MS;

@@ -107,7 +107,7 @@ async fn run_calls(
             () = sleep_until(get_due_time(due_count)), if due_count < max_due_count => {}
             Some((first_index, result)) = calls.next() => match result {
                 Ok(reply) => {
-                    let inclusions = (first_index..due_count).zip(reply.inclusions);
+                    let inclusions = (first_index..due_count).zip(reply.value.inclusions);
                     for (index, inclusion) in inclusions.skip(certified_count - first_index) {
                         let header = headers[index].signed.header.clone();
                         outcome.certificates.push(Certificate { header, inclusion });

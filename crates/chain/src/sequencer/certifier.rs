@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use buttonwood_delivery::CertifiedExits;
 use buttonwood_messages::aggregator::{
-    AggregatorError, AttestedHeader, Certifications, SubmitHeaders,
+    AggregatorError, AttestedHeader, Certifications, SubmitHeaders, TimedReply,
 };
 use buttonwood_node::AggregatorCallError;
 use buttonwood_protocol::{Height, RegistryVersion};
@@ -119,9 +119,15 @@ async fn submit_headers(
 ) -> Result<Certifications, AggregatorCallError> {
     let context = &sequencer.chain.context;
     let requested_at = context.get_host().get_local_time();
-    let reply = context.aggregator.call(SubmitHeaders { headers }).await?;
+    let TimedReply { value: reply, max_time_ms } =
+        context.aggregator.call(SubmitHeaders { headers }).await?;
     let (time_ms, received_at) = (reply.quota.time_ms, context.get_host().get_local_time());
-    sequencer.time.lock().merge_reply(ConfirmedTime { time_ms, requested_at, received_at });
+    sequencer.time.lock().merge_reply(ConfirmedTime {
+        time_ms,
+        max_time_ms,
+        requested_at,
+        received_at,
+    });
     Ok(reply)
 }
 

@@ -14,6 +14,8 @@ const RENEWAL_AGE: Duration = Duration::from_millis(3_500);
 pub struct ConfirmedTime {
     /// The time of a committed checkpoint. No later sequencer starts from an earlier one.
     pub time_ms: u64,
+    /// The latest that the true time may have been at that checkpoint. One clock can raise it.
+    pub max_time_ms: u64,
     /// At or before the start of the call that returned `time_ms`.
     pub requested_at: LocalTime,
     pub received_at: LocalTime,
@@ -35,7 +37,8 @@ impl ConfirmedTime {
     pub fn get_admission_time(&self, now: LocalTime) -> AdmissionTime {
         let elapsed_ms = now.duration_since(self.requested_at).as_millis() as u64;
         let is_recent = now.duration_since(self.received_at) <= MAX_AGE;
-        let estimated_ms = is_recent.then(|| self.time_ms.saturating_add(elapsed_ms));
+        let estimated_ms =
+            is_recent.then(|| self.time_ms.max(self.max_time_ms).saturating_add(elapsed_ms));
         AdmissionTime { confirmed_ms: self.time_ms, estimated_ms }
     }
 }
@@ -44,19 +47,19 @@ impl ConfirmedTime {
 pub struct AdmissionTime {
     /// An operation with an earlier `valid_until_ms` has expired for good.
     pub confirmed_ms: u64,
-    /// The current checkpoint time by the local clocks, or `None` without a recent confirmation.
+    /// The latest that the current time may be, or `None` without a recent confirmation.
     estimated_ms: Option<u64>,
 }
 
 impl AdmissionTime {
-    /// Fails with a retriable error if it is unknown whether `valid_until_ms` has passed. So a local
+    /// Fails with a retriable error if it is unknown whether `valid_until_ms` has passed. So a single
     /// clock can delay an operation, but never causes a final answer.
     pub fn check_expiry_is_known(&self, valid_until_ms: u64) -> Result<(), ApiError> {
         let message = match self.estimated_ms {
             _ if valid_until_ms < self.confirmed_ms => return Ok(()),
             Some(estimated_ms) if estimated_ms <= valid_until_ms => return Ok(()),
             Some(_) => format!(
-                "valid_until_ms {valid_until_ms} has probably passed, which the aggregator has yet \
+                "valid_until_ms {valid_until_ms} may have passed, which the aggregator has yet \
                  to confirm"
             ),
             None => format!("the aggregator has not confirmed the time for {MAX_AGE:?}"),
@@ -84,7 +87,12 @@ mod tests {
             // The process was paused while the reply was in its socket.
             (get_time(60), get_time(60), [true, false, false, true]),
         ] {
-            let confirmed = ConfirmedTime { time_ms: 1_000, requested_at: start, received_at };
+            let confirmed = ConfirmedTime {
+                time_ms: 1_000,
+                max_time_ms: 1_000,
+                requested_at: start,
+                received_at,
+            };
             let time = confirmed.get_admission_time(now);
             let is_known = |valid_until_ms| time.check_expiry_is_known(valid_until_ms).is_ok();
             assert_eq!([999, 1_000, 3_000, u64::MAX].map(is_known), expected, "{time:?}");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::{ChainView, GetChain};
+use buttonwood_messages::aggregator::{ChainView, GetChainAndTime, TimedReply};
 use buttonwood_node::AggregatorCallError;
 
 use super::confirmed_time::ConfirmedTime;
@@ -18,9 +18,10 @@ pub async fn fetch_view_and_time(
 ) -> Result<(ChainView, ConfirmedTime), AggregatorCallError> {
     let host = chain.context.get_host();
     let requested_at = host.get_local_time();
-    let view = chain.context.aggregator.call(GetChain { chain: chain.id }).await?;
+    let TimedReply { value: view, max_time_ms } =
+        chain.context.aggregator.call(GetChainAndTime { chain: chain.id }).await?;
     let (time_ms, received_at) = (view.quota.time_ms, host.get_local_time());
-    Ok((view, ConfirmedTime { time_ms, requested_at, received_at }))
+    Ok((view, ConfirmedTime { time_ms, max_time_ms, requested_at, received_at }))
 }
 
 impl Sequencer {

@@ -23,8 +23,7 @@ pub(super) fn check_checkpoint_times(model: &Model) -> Verdict {
 /// No signing executes that had long expired, by the true time, when it was first sent.
 pub(super) fn check_late_submissions(model: &Model) -> Verdict {
     let outcome = model.outcome;
-    let is_checked = outcome.has_accurate_time && !outcome.may_time_lag;
-    for (key, &(height, signed)) in model.operations.iter().filter(|_| is_checked) {
+    for (key, &(height, signed)) in model.operations.iter().filter(|_| outcome.has_accurate_time) {
         let valid_until_ms = signed.operation.valid_until_ms;
         let calls =
             model.submissions.get(key).into_iter().flatten().filter(|(other, _)| *other == signed);

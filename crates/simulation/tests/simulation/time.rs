@@ -11,6 +11,7 @@ use buttonwood_runtime::simulation::{Failure, MachineId, SimulationSettings};
 use buttonwood_simulation::{Cluster, Configuration, Task, get_token};
 use buttonwood_transport::testing::list_replicas;
 
+use crate::rotation::create_bundle;
 use crate::support::*;
 
 const MINUTE_MS: i64 = 60_000;
@@ -23,7 +24,7 @@ fn get_true_time_ms(cluster: &Cluster) -> u64 {
     SimulationSettings::default().start_unix_time_ms + elapsed_ms
 }
 
-fn list_aggregator_machines(cluster: &Cluster) -> Vec<MachineId> {
+pub fn list_aggregator_machines(cluster: &Cluster) -> Vec<MachineId> {
     cluster.list_machines(&list_replicas(GroupId::Aggregator))
 }
 
@@ -83,7 +84,7 @@ fn start_cluster(seed: u64) -> Cluster {
     cluster
 }
 
-fn set_clock_offsets(cluster: &mut Cluster, offsets_ms: [i64; 3]) {
+pub fn set_clock_offsets(cluster: &mut Cluster, offsets_ms: [i64; 3]) {
     for (machine, offset_ms) in list_aggregator_machines(cluster).into_iter().zip(offsets_ms) {
         cluster.simulation.set_clock_offset_ms(machine, offset_ms);
     }
@@ -178,4 +179,80 @@ fn two_clocks_step_by_an_hour_and_the_operator_by_the_rest() {
     });
     check_time_offset(&mut cluster, 5 * HOUR_MS);
     settle_and_check(&mut cluster);
+}
+
+/// Stops one aggregator replica, and suspends the others for 2 minutes. One resumes with a clock offset of `offset_ms`.
+/// Returns a transfer that expires during the outage, and is submitted after it.
+fn run_outage_with_wrong_clock(
+    cluster: &mut Cluster,
+    offset_ms: i64,
+) -> Task<Result<OperationReceipt, ErrorCode>> {
+    let machines = list_aggregator_machines(cluster);
+    let leader = cluster.wait_for_leader(GroupId::Aggregator);
+    let leader = cluster.get_machine(leader);
+    cluster.simulation.fail_machine(machines[2], Failure::PowerLoss);
+    machines[..2].iter().for_each(|&machine| cluster.simulation.set_paused(machine, true));
+    let expired = spawn_transfer(cluster, 100 * SECOND, 121 * SECOND);
+    cluster.simulation.run_for(120 * SECOND);
+    set_clock_offsets(cluster, [offset_ms, 0, 0]);
+    // The leader resumes alone, so that it loses its quorum.
+    let resume_order = if leader == machines[1] { [1, 0] } else { [0, 1] };
+    for index in resume_order {
+        cluster.simulation.resume_from_suspension(machines[index]);
+        cluster.simulation.run_for(5 * SECOND);
+    }
+    cluster.simulation.run_for(10 * SECOND);
+    expired
+}
+
+#[test]
+fn expired_operation_waits_and_claims_settle_while_the_step_is_undecided() {
+    for offset_ms in [-HOUR_MS, HOUR_MS] {
+        let mut cluster = start_cluster(8);
+        let bundle = create_bundle(&mut cluster);
+        let expired = run_outage_with_wrong_clock(&mut cluster, offset_ms);
+        cluster.run_as_operator("claiming", |client| async move {
+            client.submit_claim(bundle).await;
+        });
+        assert!(!expired.is_finished(), "offset_ms is {offset_ms}");
+
+        // The next leader has applied checkpoints for over 30 s, so it assumes no outage.
+        cluster.simulation.run_for(35 * SECOND);
+        let machines = list_aggregator_machines(&cluster);
+        cluster.simulation.partition_machines(&machines[..1]);
+        cluster.simulation.run_for(4 * SECOND);
+        cluster.simulation.heal_network();
+        cluster.simulation.run_for(10 * SECOND);
+        assert!(!expired.is_finished(), "offset_ms is {offset_ms}");
+
+        cluster.restart_machine(machines[2]);
+        assert_eq!(cluster.wait_for_task("expiring", expired).err(), Some(ErrorCode::Expired));
+        assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 1);
+    }
+}
+
+#[test]
+fn operator_decides_the_step_between_two_clocks() {
+    let mut cluster = start_cluster(9);
+    let expired = run_outage_with_wrong_clock(&mut cluster, HOUR_MS);
+    let valid = spawn_transfer(&cluster, 60 * SECOND, Duration::ZERO);
+    let time_ms = get_true_time_ms(&cluster);
+    cluster.run_as_operator("setting the time", move |client| async move {
+        client.call_aggregator(SetTime { time_ms }).await
+    });
+    assert_eq!(cluster.wait_for_task("expiring", expired).err(), Some(ErrorCode::Expired));
+    assert_eq!(cluster.wait_for_task("transferring", valid).err(), None);
+}
+
+#[test]
+fn one_wrong_clock_of_three_delays_no_operation() {
+    let mut cluster = start_cluster(10);
+    for wrong_index in 0..3 {
+        let mut offsets_ms = [0; 3];
+        offsets_ms[wrong_index] = HOUR_MS;
+        restart_aggregator(&mut cluster, offsets_ms);
+        check_time_offset(&mut cluster, 0);
+        let valid = spawn_transfer(&cluster, 4 * SECOND, Duration::ZERO);
+        assert_eq!(cluster.wait_for_task("transferring", valid).err(), None);
+    }
 }

@@ -381,8 +381,12 @@ impl Driver {
         let (task, TestChain { machine, store, network, .. }) =
             (self.run.task.take().unwrap(), &mut self.chain);
         let now = LocalTime { instant: self.now, unix_time_ms: 0 };
-        let time =
-            ConfirmedTime { time_ms: network.genesis.time_ms, requested_at: now, received_at: now };
+        let time = ConfirmedTime {
+            time_ms: network.genesis.time_ms,
+            max_time_ms: network.genesis.time_ms,
+            requested_at: now,
+            received_at: now,
+        };
         let rules = Rules {
             registry: Arc::new(network.registry.clone()),
             policy: Arc::default(),
