@@ -45,6 +45,32 @@ command. The window remains for a node that the push misses. Closing it needs a 
 each epoch with claims, on the main path, and even that leaves claims forged just before the rotation. The real
 fix is a way to abandon a committed epoch that can never be certified.
 
+## A deposed sequencer and a retired key
+
+Seeds 1567 and 9065, of 10,010 at commit 5b9ac30, got a certificate of a retired key without its retirement proof,
+after the same chain had shown an epoch under the new registry. The first suspicion was a pipelined checkpoint
+outside the pin. That was wrong: checkpoints 68 and 6 were among the 115 and 29 pinned ones, both answers verified
+under the registry before the rotation, and every exported certificate verified under the final one.
+
+In both runs a chain's leader was suspended across the rotation, was replaced, and answered within about 100 ms of
+resuming. Reads of certified history did not confirm leadership, because history never changes. But the retirement
+proof depends on the replica's registry. An SDK that knows of the rotation rejects such an answer.
+
+| Option | Outcome |
+|---|---|
+| Let the check accept any earlier registry | Rejected. Reads are documented as linearizable. |
+| Fetch the registry for each read | Rejected. History would be unreadable while the aggregator is down. |
+| Confirm leadership | Sufficient, because a sequencer's registry is at least that of its chain's latest header. But a sequencer without a quorum could no longer return the receipt of a certified operation, which a partition test requires. |
+| Confirm leadership, and after 100 ms also fetch the registry | Chosen. Either one suffices. |
+
+`GetCertificate` by height, `GetClaimProof`, `ReadEpochs` and `ReadTransfers` now do so, and so does a submission
+that only repeats earlier operations or claims. That costs one heartbeat round, which concurrent calls share; its
+effect on throughput was not measured. A submission with a new item needs none, because its commit confirms leadership.
+
+Both seeds pass, but the added messages change their schedules, and 1567 no longer rotates the aggregator's key. The
+evidence is the `rotation::a_deposed_sequencer_*` tests. A current sequencer that the push misses still learns of a
+rotation only with its next epoch.
+
 ## Downloads
 
 An export fetched the registry first. After a rotation, later pages carried retirement proofs that this registry

@@ -1,4 +1,5 @@
 //! Reads of certified history, which never changes: claim proofs, epochs and the genesis.
+//! A certificate's retirement proof depends on the registry, so its reads confirm that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,7 @@ impl Call<'_> {
     ) -> Result<ClaimProof, ApiError> {
         let GetClaimProof { position, max_exit_count, exit_root_height } = request;
         check_length("exits", max_exit_count as usize, MAX_BUNDLE_EXITS)?;
+        self.confirm_registry().await?;
         let height = match self.find_exit_height(position).await? {
             Some(height) => height,
             None => {
@@ -101,6 +103,7 @@ impl Call<'_> {
         &self,
         request: ReadEpochs,
     ) -> Result<Vec<CertifiedEpoch>, ApiError> {
+        self.confirm_registry().await?;
         self.check_height(request.from_height).await?;
         self.epochs.wait_until_certified(request.from_height).await;
         let (mut epochs, mut byte_count) = (Vec::new(), 0);
@@ -141,6 +144,7 @@ impl Call<'_> {
         request: ReadTransfers,
     ) -> Result<Vec<EpochTransfers>, ApiError> {
         check_nonzero_height(request.from_height)?;
+        self.confirm_registry().await?;
         let certified = self.epochs.wait_until_certified(request.from_height);
         let _ = tokio::time::timeout(LONG_POLL_TIMEOUT, certified).await;
         let (mut epochs, mut byte_count) = (Vec::new(), 0);

@@ -120,7 +120,7 @@ impl Call<'_> {
         GetCertificate { height }: GetCertificate,
     ) -> Result<Arc<Certificate>, ApiError> {
         let height = match height {
-            Some(height) => height,
+            Some(height) => self.confirm_registry().await.map(|()| height)?,
             // A new chain's first epoch is sealed as soon as it has a sequencer.
             None => self.read_committed_height().await?.max(Height(1)),
         };

@@ -14,6 +14,8 @@ use crate::handle::report_not_sequencer;
 /// A submitted header's certificate usually arrives within this time. Only then does a read ask the
 /// aggregator, and at most once in this time.
 const HEIGHT_FETCH_DELAY: Duration = Duration::from_millis(100);
+/// A quorum usually confirms leadership within this time. Only then does a call fetch the registry.
+const REGISTRY_FETCH_DELAY: Duration = Duration::from_millis(100);
 
 /// Reads of the height at which the aggregator has the chain.
 pub struct HeightFetches(SharedFetch<Result<Height, ApiError>>);
@@ -39,6 +41,22 @@ impl Call<'_> {
         let confirmed = Box::pin(chain.replica.confirm_leadership()).await;
         confirmed
             .map_err(|error| report_not_sequencer(chain.id, "it has lost its quorum", error.leader))
+    }
+
+    /// After this, the registry is at least that of every epoch committed before the call. Without it,
+    /// a deposed sequencer that has missed a key rotation would omit retirement proofs.
+    /// [`Self::confirm_leadership`] implies it.
+    pub(super) async fn confirm_registry(&self) -> Result<(), ApiError> {
+        let fetch = async {
+            tokio::time::sleep(REGISTRY_FETCH_DELAY).await;
+            // Boxed, because this rare path would otherwise enlarge every call's future.
+            Box::pin(self.sequencer.chain.context.registry.fetch_latest()).await
+        };
+        tokio::select! {
+            biased;
+            result = self.confirm_leadership() => result,
+            Some(_) = fetch => Ok(()),
+        }
     }
 
     /// Returns a certified height that is at least the aggregator's at the start of the call. It

@@ -54,6 +54,7 @@ impl Call<'_> {
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let decisions = decisions.await.map_err(report_dropped_job)??;
         self.charge_invalid_items(decisions.results.len(), decisions.executed_count);
+        self.confirm_resubmission(&decisions.results, decisions.executed_count).await?;
 
         self.sequencer.wait_until_certified(decisions.required_height).await;
         self.sequencer.call_gate.wait_for_turn().await;
@@ -105,6 +106,7 @@ impl Call<'_> {
         self.charge_invalid_items(exits.len().max(1), credited_count);
 
         let decisions = decisions?.results;
+        self.confirm_resubmission(&decisions, credited_count).await?;
         self.sequencer.call_gate.wait_for_turn().await;
         let locations = self.epochs.read_snapshot(self.client, exits.len(), move |state| {
             let mut locations = Vec::with_capacity(exits.len());
@@ -126,6 +128,19 @@ impl Call<'_> {
             if receipt.exit == exit { Ok(receipt) } else { Err(report_spent_range(&exit)) }
         })
         .await
+    }
+
+    /// Confirms the registry if `results` yield only receipts of earlier submissions. If
+    /// `new_item_count` is above 0, the commit of those items confirms leadership.
+    async fn confirm_resubmission<T>(
+        &self,
+        results: &[Result<T, ApiError>],
+        new_item_count: usize,
+    ) -> Result<(), ApiError> {
+        if new_item_count == 0 && results.iter().any(Result::is_ok) {
+            self.confirm_registry().await?;
+        }
+        Ok(())
     }
 
     /// Calls `build_receipt` for each located item, with its certified epoch and its index there.

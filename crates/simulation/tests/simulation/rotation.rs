@@ -2,14 +2,18 @@
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::aggregator::{GetRegistry, GetRetirementProof};
-use buttonwood_messages::chain::{GetClaimProof, GetOperation, OperationStatus, SubmitClaim};
+use buttonwood_messages::chain::{
+    GetCertificate, GetClaimProof, GetOperation, OperationStatus, ReadEpochs, ReadTransfers,
+    SubmitClaim, SubmitOperations,
+};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     CheckpointCache, ClaimBundle, ClaimMode, GroupId, NodeId, OperationReceipt, Registry,
-    RegistryChange, RegistryVersion, SignedOperation,
+    RegistryChange, RegistryVersion, SignedOperation, TransferKind,
 };
 use buttonwood_simulation::{Cluster, Configuration, Outcome, Target, Workload};
 use buttonwood_transport::testing::list_replicas;
+use futures::TryFutureExt;
 
 use crate::support::*;
 
@@ -201,4 +205,72 @@ fn a_forged_checkpoint_is_a_final_error_and_an_unreachable_aggregator_a_retriabl
     let receipts = cluster
         .run_as_operator("claiming", |client| async move { client.submit_claim(bundle).await });
     assert_eq!(receipts.len(), 1);
+}
+
+/// Suspends both sequencers across a key rotation, and then sends them each call that returns an old
+/// certificate. They cannot reach `list_blocked_peers`. Every proof that they return must verify.
+fn call_deposed_sequencers(
+    list_blocked_peers: fn(&Cluster) -> Vec<NodeId>,
+) -> [Result<(), ErrorCode>; 6] {
+    let mut cluster = Cluster::start(Configuration::new(6));
+    let (signed, receipt) = withdraw(&mut cluster, ClaimMode::Manual);
+    let bundle = receipt.build_claim_bundle(0).unwrap();
+    assert_eq!(claim_once(&mut cluster, &bundle), Ok(1));
+
+    let [source, destination] = [SOURCE, DESTINATION].map(|chain| {
+        let leader = cluster.wait_for_leader(GroupId::Chain(chain));
+        let NodeId::Replica { index, .. } = leader else { unreachable!("only replicas lead") };
+        let machine = cluster.get_machine(leader);
+        let mut peers = cluster.list_machines(&list_blocked_peers(&cluster));
+        peers.retain(|peer| *peer != machine);
+        cluster.simulation.block_links(&[machine], &peers);
+        cluster.simulation.block_links(&peers, &[machine]);
+        cluster.simulation.set_paused(machine, true);
+        (machine, Target::Replica(index))
+    });
+    rotate_key(&mut cluster);
+    let (_, new_receipt) = withdraw(&mut cluster, ClaimMode::Manual);
+    assert_eq!(new_receipt.certificate.header.registry_version, RegistryVersion(1));
+    let new_bundle = new_receipt.build_claim_bundle(0).unwrap();
+    let credits = cluster
+        .run_as_operator("claiming", |client| async move { client.submit_claim(new_bundle).await });
+    assert_eq!(credits[0].certificate.header.registry_version, RegistryVersion(1));
+    let [source, destination] = [source, destination].map(|(machine, target)| {
+        cluster.simulation.resume_from_suspension(machine);
+        target
+    });
+
+    let results =
+        cluster.run_as_operator("calling the deposed sequencers", move |client| async move {
+            let (from_height, position) = (bundle.source.height, bundle.exits[0].position);
+            let certificate = GetCertificate { height: Some(from_height) };
+            let proof = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+            let epochs = ReadEpochs { from_height, max_count: 1 };
+            let transfers = ReadTransfers { kind: TransferKind::Exits, from_height };
+            let resubmission = SubmitOperations { operations: vec![signed] };
+            tokio::join!(
+                client.call_chain(SOURCE, source, certificate).map_ok(drop),
+                client.call_chain(SOURCE, source, proof).map_ok(drop),
+                client.call_chain(SOURCE, source, epochs).map_ok(drop),
+                client.call_chain(SOURCE, source, transfers).map_ok(drop),
+                client.call_chain(SOURCE, source, resubmission).map_ok(drop),
+                client.call_chain(DESTINATION, destination, SubmitClaim { bundle }).map_ok(drop),
+            )
+        });
+    cluster.simulation.heal_network();
+    settle_and_check(&mut cluster);
+    <[_; 6]>::from(results).map(|result| result.map_err(|error| error.code))
+}
+
+#[test]
+fn a_deposed_sequencer_that_cannot_learn_of_a_key_rotation_returns_no_certificate() {
+    assert_eq!(call_deposed_sequencers(Cluster::list_servers), [Err(ErrorCode::NotSequencer); 6]);
+}
+
+#[test]
+fn a_deposed_sequencer_that_reaches_the_aggregator_returns_retirement_proofs() {
+    let results = call_deposed_sequencers(|_| {
+        [SOURCE, DESTINATION].map(|chain| list_replicas(GroupId::Chain(chain))).concat()
+    });
+    assert_eq!(results, [Ok(()); 6]);
 }
