@@ -10,7 +10,7 @@ earlier form, and looked for wrong answers where the new parts meet.
 | One aggregator replica is restored beside two empty ones. Both restart after they have received entries, and before the leader has committed its halt. They then count as intact, and the group signs on the old log under the old key. | `a_restored_aggregator_halts_although_its_empty_replicas_restart_while_they_catch_up` failed | Fixed: the file `started-empty` marks such a disk until its group is checked |
 | Two aggregator disks are lost, and their replicas start empty beside the third. Nothing halts, although the third may lack committed checkpoints. Only a chain's report of a lost checkpoint stops the group. | A temporary simulation test found no halt. Creating money that way was not reproduced. | Open, beyond the fault model, and documented |
 | The handshake's version was still 1 after the messages between nodes had changed. The changelog lacked the step that stops every node. | Read | Passed on for the release |
-| A rewind to a cut does not bring back a refusal record that expired in the lost history. If checkpoint time then stays below its `valid_until_ms`, because no two clocks agree, the refused operation can execute. | Read | Open. It needs a recovery and a time lag together. |
+| A rewind to a cut does not bring back a refusal record that expired in the lost history. If checkpoint time then stays below its `valid_until_ms`, because no two clocks agree, the refused operation can execute. | `a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_history` failed | Fixed: the operation [is not admitted](time.md#while-a-step-is-undecided) during the lag. That holds with one wrong clock, if the lost history's checkpoint time was not ahead of the true time. |
 
 Halting on one intact and two empty disks looks like a one-line change. But a new group passes through that state, and so does one
 that loses a second disk just after the first has caught up. A needless halt costs a key rotation. A fix needs a durable

@@ -17,7 +17,7 @@ const GROUP: GroupId = GroupId::Chain(SOURCE);
 const TOKEN: TokenId = TokenId { issuer: SOURCE, index: 7 };
 
 /// Returns the final error of `signed`, or `None` for a receipt.
-fn submit_operation(cluster: &mut Cluster, signed: &SignedOperation) -> Option<ErrorCode> {
+pub fn submit_operation(cluster: &mut Cluster, signed: &SignedOperation) -> Option<ErrorCode> {
     let call = SubmitOperations { operations: vec![signed.clone()] };
     cluster.run_as_operator("submitting", |client| async move {
         loop {
@@ -30,7 +30,11 @@ fn submit_operation(cluster: &mut Cluster, signed: &SignedOperation) -> Option<E
 }
 
 /// Signs an operation of wallet 0 again, with `offset_ms` added to its `valid_until_ms`.
-fn sign_again(cluster: &mut Cluster, signed: &SignedOperation, offset_ms: i64) -> SignedOperation {
+pub fn sign_again(
+    cluster: &mut Cluster,
+    signed: &SignedOperation,
+    offset_ms: i64,
+) -> SignedOperation {
     let valid_until_ms = signed.operation.valid_until_ms.checked_add_signed(offset_ms).unwrap();
     let operation = Operation { valid_until_ms, ..signed.operation.clone() };
     cluster.run_as_operator("signing", |client| async move {
@@ -39,7 +43,7 @@ fn sign_again(cluster: &mut Cluster, signed: &SignedOperation, offset_ms: i64) -
 }
 
 /// Returns a payment and a mint of `TOKEN`, and the creation of that token, which both need.
-fn sign_token_operations(cluster: &mut Cluster, lifetime_ms: u64) -> [SignedOperation; 3] {
+pub fn sign_token_operations(cluster: &mut Cluster, lifetime_ms: u64) -> [SignedOperation; 3] {
     cluster.run_as_operator("signing", move |client| async move {
         let valid_until_ms = client.endpoint.get_host().get_unix_time_ms() + lifetime_ms;
         let (index, amount, recipient) = (TOKEN.index, Amount(50), client.get_wallet(0));

@@ -4,20 +4,31 @@ use std::path::Path;
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::SubmitOperations;
-use buttonwood_messages::recovery::{GetRecoveryStatus, Halt};
-use buttonwood_protocol::{ChainId, ClaimMode, GroupId};
+use buttonwood_messages::recovery::{AcceptLoss, GetRecoveryStatus, Halt};
+use buttonwood_protocol::testing::derive_key;
+use buttonwood_protocol::{
+    ChainId, ClaimMode, GroupId, RegistryChange, RegistryUpdate, RegistryVersion,
+};
 use buttonwood_replication::{RESTORE_MARKER_FILE, get_replica_status, initialize_group};
 use buttonwood_runtime::FileSystem;
-use buttonwood_runtime::simulation::SimulatedDisk;
+use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
 use buttonwood_simulation::checks::list_violations;
 use buttonwood_simulation::{Cluster, Configuration, Target, Workload, settle_transfers};
 use buttonwood_transport::testing::list_replicas;
 
+use crate::final_errors::{sign_again, sign_token_operations, submit_operation};
 use crate::support::*;
+use crate::time::{list_aggregator_machines, set_clock_offsets};
 
 fn copy_disks(cluster: &Cluster, group: GroupId) -> Vec<SimulatedDisk> {
     let machines = cluster.list_machines(&list_replicas(group));
     machines.into_iter().map(|machine| cluster.simulation.get_disk(machine).copy()).collect()
+}
+
+fn write_restore_marker(backup: &SimulatedDisk) {
+    let files = backup.list_files(Path::new("/")).unwrap();
+    let (identity_path, _) = files.iter().find(|(path, _)| path.ends_with("identity")).unwrap();
+    backup.write_file_atomically(&identity_path.with_file_name(RESTORE_MARKER_FILE), &[]).unwrap();
 }
 
 /// Restarts `group` on `disks`, and returns the disks that it had.
@@ -125,9 +136,7 @@ fn a_restored_aggregator_halts_although_its_empty_replicas_restart_while_they_ca
     let (mut cluster, group) = (Cluster::start(Configuration::new(4)), GroupId::Aggregator);
     cluster.simulation.run_for(SECOND);
     let backup = copy_disks(&cluster, group).remove(0);
-    let files = backup.list_files(Path::new("/")).unwrap();
-    let (identity_path, _) = files.iter().find(|(path, _)| path.ends_with("identity")).unwrap();
-    backup.write_file_atomically(&identity_path.with_file_name(RESTORE_MARKER_FILE), &[]).unwrap();
+    write_restore_marker(&backup);
     swap_disks(&mut cluster, group, &[backup, Default::default(), Default::default()]);
     // The restored replica applies slowly, so the others hold its log before it can commit a halt.
     let machine = cluster.get_machine(list_replicas(group)[0]);
@@ -147,4 +156,44 @@ fn a_restored_aggregator_halts_although_its_empty_replicas_restart_while_they_ca
         client.call_aggregator(GetRecoveryStatus).await
     });
     assert_eq!(status.halt, Some(Halt::Restored));
+}
+
+#[test]
+fn a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_history() {
+    let (cluster, group) = (&mut Cluster::start(Configuration::new(5)), GroupId::Aggregator);
+    let [payment, _, creation] = &sign_token_operations(cluster, 100_000);
+    assert_eq!(submit_operation(cluster, payment), Some(ErrorCode::InsufficientBalance));
+    let backups = copy_disks(cluster, group);
+    cluster.simulation.run_for(120 * SECOND);
+
+    backups.iter().for_each(write_restore_marker);
+    set_clock_offsets(cluster, [-3_600_000, 0, 0]);
+    swap_disks(cluster, group, &backups);
+    cluster.run_as_operator("waiting for the halt", |client| async move {
+        assert_eq!(client.call_aggregator(GetRecoveryStatus).await.halt, Some(Halt::Restored));
+    });
+    cluster.simulation.run_for(2 * SECOND);
+    let stopped_machine = list_aggregator_machines(cluster)[2];
+    cluster.simulation.fail_machine(stopped_machine, Failure::PowerLoss);
+    // The others' samples of its clock expire.
+    cluster.simulation.run_for(35 * SECOND);
+    cluster.run_as_operator("accepting the loss", |client| async move {
+        let key = derive_key("aggregator", 1).get_public_key();
+        let (change, network) =
+            (RegistryChange::RotateAggregatorKey { key }, client.endpoint.get_network_id());
+        let update =
+            RegistryUpdate::sign(RegistryVersion(1), change, network, &derive_key("operator", 0));
+        client.call_aggregator(AcceptLoss { update }).await;
+    });
+    cluster.simulation.run_for(10 * SECOND);
+    let creation = sign_again(cluster, creation, 600_000);
+    assert_eq!(submit_operation(cluster, &creation), None);
+    let call = SubmitOperations { operations: vec![payment.clone()] };
+    let result = cluster.run_as_operator("submitting", |client| async move {
+        client.retry_call(SOURCE, call).await.unwrap().remove(0)
+    });
+    assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::Unavailable));
+
+    cluster.restart_machine(stopped_machine);
+    assert_eq!(submit_operation(cluster, payment), Some(ErrorCode::Expired));
 }
