@@ -66,6 +66,7 @@ proof depends on the replica's registry. An SDK that knows of the rotation rejec
 `GetCertificate` by height, `GetClaimProof`, `ReadEpochs` and `ReadTransfers` now do so, and so does a submission
 that only repeats earlier operations or claims. That costs one heartbeat round, which concurrent calls share; its
 effect on throughput was not measured. A submission with a new item needs none, because its commit confirms leadership.
+Nor does a subscription that waits for an uncommitted epoch: otherwise every epoch would cost a heartbeat round.
 
 Both seeds pass, but the added messages change their schedules, and 1567 no longer rotates the aggregator's key. The
 evidence is the `rotation::a_deposed_sequencer_*` tests. A current sequencer that the push misses still learns of a

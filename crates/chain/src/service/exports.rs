@@ -144,7 +144,10 @@ impl Call<'_> {
         request: ReadTransfers,
     ) -> Result<Vec<EpochTransfers>, ApiError> {
         check_nonzero_height(request.from_height)?;
-        self.confirm_registry().await?;
+        // A subscriber that keeps up waits for a new epoch, whose certificate is requested after this call.
+        if request.from_height <= self.sequencer.certification.borrow().get_committed_height() {
+            self.confirm_registry().await?;
+        }
         let certified = self.epochs.wait_until_certified(request.from_height);
         let _ = tokio::time::timeout(LONG_POLL_TIMEOUT, certified).await;
         let (mut epochs, mut byte_count) = (Vec::new(), 0);
