@@ -36,7 +36,7 @@ lacked unrelated commits of about 25 minutes.
 
 ## Full size, after the changes
 
-Each run is 30 s and weighted. They are listed in order, and all checks passed.
+Each run is weighted, and 30 s unless stated. They are listed in order, and all checks passed.
 
 | Run | p50 | p99 | Epochs | Busy cores of the machine |
 |---|---|---|---|---|
@@ -44,14 +44,18 @@ Each run is 30 s and weighted. They are listed in order, and all checks passed.
 | Baseline | 90 ms | 300 ms | 144,000 | 29.5 |
 | Baseline and 3 spinning processes | 94 ms | 188 ms | 144,000 | 27.4 |
 | `abuse` | 132 ms | 324 ms | 125,000 | 25.8 |
+| `abuse` without finished operations, 12 s | 103 ms | 256 ms | | 20.7 |
+| Baseline | 85 ms | 154 ms | 146,000 | 21.5 |
 
-The target is not shown to be met. In a typical second, p99 is about 240 ms with abuse and 130 ms without.
+**The target is not met: the last pair's p99 is 324 ms against 154 ms.** In a typical second, p99 is about 240 ms with abuse and 125 ms without.
+The first second, in which every destination leaves the altering relayer, has 462 ms.
 
 ## What is left
 
 - Spinning processes do not reproduce the delay, so the abuse's CPU time alone does not explain it. With abuse, chains seal fewer epochs. That
   suggests that they [lengthen their intervals](hub-latency.md#batching-under-load), but the factor was not recorded.
 - Chain 0, which gets the streams and finished operations and sends 30% of the rows, has a p99 of 358 ms. Chains 1 to 5 have 250 to 300 ms.
+  Without the finished operations (30,000 a second), chain 0 is like the others, so those are the first suspect. That run also had the quietest machine.
 - A gateway skips an oversized reply without buffering it, but decrypts it, at any rate. Suspending calls to such a chain was
   rejected: one honest reply above its bound would then let a client block the chain.
 - Destinations do not return to the altering relayer, as was first suspected: its penalty lasts an hour.
