@@ -58,6 +58,28 @@ So a leader asks its peers, and needs two intact disks. That adds one round trip
 - The release build aborts on a panic, and replaying a lying member's log can panic. Members' chains are therefore copied
   only on request.
 
+## The drill at peak load
+
+Each row is one run of `buttonwood-bench recovery-drill --scenario peak` on 32 cores. The last two are release builds with
+`--duration-s 60` on an otherwise idle virtual machine.
+
+| Build | Transfers/s | Load's p99 | Export and reconcile | Result |
+|---|---|---|---|---|
+| Not recorded | 3,000 | Not recorded | 120 s | Passed |
+| Not recorded | 15,000 | Not seen | Not seen | Timed out at 420 s, with no output seen |
+| `5b9ac30`, which exports 8 chains at a time | 15,000 | 868 ms | Unfinished after 565 s | Timed out at 720 s; every earlier step passed |
+| `afd5a91`, changed to 48 at a time | 15,000 | 296 ms | 172 s, of which the export took about 165 s | Passed in 368 s |
+
+The export runs after the load, so it does not explain the p99. The commits differ in other ways, and the virtual CPUs waited 643 s
+for their host in the third run and 54 s in the fourth.
+
+A recovery retires the aggregator's key, so each checkpoint that an exported epoch names needs a retirement proof. A chain fetches
+these singly, 10 ms apart (`MIN_FETCH_INTERVAL`). That cause was found in the code, not with a profile. The limit is per chain, so
+the export now runs 48 chains at a time. 64 would exceed the 61 pages that a gateway's default `max_items_per_client` admits.
+
+The wait still grows with the history, after every rotation. A call that returns an aligned range of leaves with their shared path
+would remove most of it, and is not built.
+
 ## Open question
 
 Of two drills at 300 chains and 3,000 transfers/s, one passed. In the other, at a load average near 88 on 32 cores, the backup took 39 s

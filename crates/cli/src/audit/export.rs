@@ -20,7 +20,9 @@ use crate::failure::{Failure, IoContext};
 use crate::output::{ProtectedKind, check_overwrite, print_notice, show_progress};
 use crate::signals::StopSignals;
 
-const MAX_CONCURRENT_CHAINS: usize = 8;
+/// After a rotation of the aggregator's key, a download mostly waits: each chain fetches at most 100
+/// retirement proofs a second. The default `max_items_per_client` of a gateway admits 61 pages.
+const MAX_CONCURRENT_CHAINS: usize = 48;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("scope").required(true).args(["chain", "all_chains"])))]
