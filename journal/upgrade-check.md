@@ -17,7 +17,7 @@ Four chains ran on four loopback hosts in four zones, 27 nodes in all.
 ## The upgrade
 
 The old SDK kept sending while every host stopped and started. None of its 6,556 operations failed, and the slowest took 3.7 s.
-Each chain had about 1,000 old epochs, and migrated them within 53 s.
+Each chain had about 1,000 old epochs, and migrated them within a minute.
 
 | Check | Result |
 |---|---|
@@ -33,6 +33,9 @@ Each chain had about 1,000 old epochs, and migrated them within 53 s.
 | Old backups restored to one replica of a chain and one of the aggregator | Both catch up |
 | `self_signed_tls = true` on an old gateway | The old command and SDK connect with the CA file from `tls-certificates` |
 | `deploy status` against nodes of the other release | Fails, and names both versions |
+
+The migration's code changed afterwards, so a shorter run upgraded a new 0.1.0 network with 6,264 operations to `54f33b8`. After its
+migration the snapshot and the receipts were the same, the payout paid nothing, `deploy backup` verified, and the supply reconciled.
 
 ## Placement and recovery on the upgraded network
 
