@@ -58,6 +58,9 @@ Every new leader starts unconfirmed, not only one that follows an outage, becaus
 has a sample of its predecessor's clock, so one wrong clock delays nothing. With only two clocks, one that is ahead cannot be told
 from a right one after an outage, and operations wait. `QuotaLevel` could not carry the value: its encoding is public.
 
+The first version also waited when all three clocks disagreed. Two wrong clocks then stopped operations for good, in 11 of 10,010
+seeds. Three clocks that disagree now give no bound: expiry by the true time holds with at most one wrong clock.
+
 A clock that jumped back during a suspension hid it, and old samples then confirmed the old time. A jump in either direction now
 discards the samples.
 

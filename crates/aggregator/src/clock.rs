@@ -157,6 +157,10 @@ impl CheckpointClock {
             [Some(first_ms), Some(second_ms), _] if second_ms - first_ms <= AGREEMENT_MS => {
                 Some(second_ms)
             }
+            // At least two clocks are wrong, and no wait would tell which.
+            [Some(_), Some(second_ms), Some(third_ms)] if third_ms - second_ms > AGREEMENT_MS => {
+                None
+            }
             [None, None, _] => Some(u64::MAX),
             [.., last_ms] => last_ms,
         };

@@ -76,7 +76,7 @@ fn step_after_an_outage_depends_on_how_many_clocks_agree() {
         (&[[minute, minute, None]], (MINUTE_MS, 0)),
         (&[[minute, day, minute]], (MINUTE_MS, 0)),
         (&[[Some(-HOUR_MS), minute, Some(MINUTE_MS + 1_000)]], (MINUTE_MS, 0)),
-        (&[[Some(-HOUR_MS), minute, Some(MINUTE_MS + 1_001)]], (0, MINUTE_MS + 1_001)),
+        (&[[Some(-HOUR_MS), minute, Some(MINUTE_MS + 1_001)]], (0, MINUTE_MS)),
         (&[[day, day, None]; 3], (HOUR_MS, 23 * HOUR_MS)),
         (&[[day, day, None], [day; 3]], (24 * HOUR_MS, 0)),
         (&[[Some(-HOUR_MS), minute, None]], (0, MINUTE_MS)),
@@ -128,7 +128,7 @@ fn max_time_follows_an_uncontradicted_clock_until_a_new_leader_has_caught_up() {
     for (comparisons, expected_ms) in [
         (&[[Some(-HOUR_MS), minute, None]][..], MINUTE_MS),
         (&[[hour, minute, None]], HOUR_MS),
-        (&[[hour, minute, right]], HOUR_MS),
+        (&[[hour, minute, right]], 0),
         (&[[hour, minute, minute]; 2], MINUTE_MS),
         (&[[hour, minute, minute], [hour, right, right], [hour, right, None]], 10_000),
         (&[[hour, right, right]], 0),
