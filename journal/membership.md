@@ -72,6 +72,9 @@ Both seeds pass, but the added messages change their schedules, and 1567 no long
 evidence is the `rotation::a_deposed_sequencer_*` tests. A current sequencer that the push misses still learns of a
 rotation only with its next epoch.
 
+Seed 3164 at eb6b376 had the same symptom and another cause: a new subscription adopted a page that the sequencer had
+pushed for an earlier one, before the rotation. Now only a subscription's later polls take pushed pages.
+
 ## Downloads
 
 An export fetched the registry first. After a rotation, later pages carried retirement proofs that this registry

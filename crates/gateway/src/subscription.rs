@@ -42,7 +42,9 @@ impl Gateway {
         Ok(futures::stream::try_unfold(
             state,
             move |(gateway, permit, encoder, height)| async move {
-                let page = gateway.poll_transfers(client, (chain, kind, height)).await?;
+                let page = gateway
+                    .poll_transfers(client, (chain, kind, height), height > from_height)
+                    .await?;
                 let height = Height(height.0.saturating_add(page.epochs.len() as u64));
                 let page = encoder.encode_page(page, height).await;
                 let refusals = gateway.admission.get_refusals();
@@ -52,8 +54,13 @@ impl Gateway {
         ))
     }
 
-    async fn poll_transfers(self: &Arc<Self>, client: ClientId, key: PollKey) -> PollResult {
-        let mut receiver = self.join_poll(client, key)?;
+    async fn poll_transfers(
+        self: &Arc<Self>,
+        client: ClientId,
+        key: PollKey,
+        is_continuation: bool,
+    ) -> PollResult {
+        let mut receiver = self.join_poll(client, key, is_continuation)?;
         let result = receiver.wait_for(Option::is_some).await.ok().and_then(|value| value.clone());
         result.ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the server is stopping"))?
     }
@@ -62,6 +69,7 @@ impl Gateway {
         self: &Arc<Self>,
         client: ClientId,
         key: PollKey,
+        is_continuation: bool,
     ) -> Result<watch::Receiver<Option<PollResult>>, ApiError> {
         let mut polls = self.polls.lock();
         if let Some(receiver) = polls.get(&key) {
@@ -74,7 +82,7 @@ impl Gateway {
         // A task of its own, so that the poll does not depend on its first subscriber.
         let gateway = self.clone();
         tokio::spawn(async move {
-            let call = ReadTransfers { kind, from_height };
+            let call = ReadTransfers { kind, from_height, is_continuation };
             let result = gateway.call_admitted(&permit, None, call).await;
             gateway.polls.lock().remove(&key);
             sender.send_replace(Some(result.map(SharedPage::new)));

@@ -252,6 +252,10 @@ pub struct ReadEpochs {
 pub struct ReadTransfers {
     pub kind: TransferKind,
     pub from_height: Height,
+    /// Whether the caller has just received the previous page. Only then may it get a page that
+    /// was pushed before this call, and so may predate a key rotation that it knows of.
+    #[borsh(skip)]
+    pub is_continuation: bool,
 }
 
 /// Asks for one part of the encoded `ChainGenesis`.

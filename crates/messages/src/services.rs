@@ -78,7 +78,7 @@ impl Service for ChainService {
 
     fn get_series_key(call: &ClientRequest) -> Option<u128> {
         let ChainRequest::ReadTransfers(poll) = &call.request else { return None };
-        Some((poll.kind as u128) << 64 | u128::from(poll.from_height.0))
+        poll.is_continuation.then_some((poll.kind as u128) << 64 | u128::from(poll.from_height.0))
     }
 
     fn build_next_request(call: &ClientRequest, reply: &Self::Response) -> Option<ClientRequest> {
@@ -88,7 +88,7 @@ impl Service for ChainService {
             return None;
         };
         let from_height = Height(poll.from_height.0.checked_add(epochs.len() as u64)?);
-        let request = ReadTransfers { kind: poll.kind, from_height }.into();
+        let request = ReadTransfers { kind: poll.kind, from_height, is_continuation: true }.into();
         (!epochs.is_empty()).then_some(ClientRequest { client: call.client, request })
     }
 

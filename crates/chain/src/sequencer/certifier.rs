@@ -82,34 +82,34 @@ async fn certify_epochs(
             sent_count = attested.len();
         }
         tokio::select! {
-                    biased;
-                    Some((result, header_count, is_pipelined)) = submissions.next() => match result {
-                        Ok(reply) => {
-                            let first_height = attested[0].signed.header.height;
-                            sent_count -= attested.drain(..reply.inclusions.len()).len();
-        if reply.inclusions.len() < header_count {
-        (submissions, sent_count) = (FuturesOrdered::new(), 0);
-        }
-                            record_certifications(sequencer, certified, first_height, reply).await;
-                        }
-                        Err(error) => {
-                            (submissions, sent_count) = (FuturesOrdered::new(), 0);
-                            // A pipelined call may have overtaken the one before it, so its error proves nothing.
-                            if !is_pipelined {
-                                if let Some(refusal) = classify_error(chain, error, registry_version)? {
-                                    return Ok(Some(refusal));
-                                }
-                                tokio::time::sleep(RETRY_INTERVAL).await;
-                            }
-                        }
-                    },
-                    Some(result) = attesting.next() => match result {
-                        Ok(header) => attested.push_back(header),
-                        Err(refusal) => return Ok(Some(refusal)),
-                    },
-                    _ = certification.changed() => {}
-                    _ = registry.changed() => return Ok(None),
+            biased;
+            Some((result, header_count, is_pipelined)) = submissions.next() => match result {
+                Ok(reply) => {
+                    let first_height = attested[0].signed.header.height;
+                    sent_count -= attested.drain(..reply.inclusions.len()).len();
+                    if reply.inclusions.len() < header_count {
+                        (submissions, sent_count) = (FuturesOrdered::new(), 0);
+                    }
+                    record_certifications(sequencer, certified, first_height, reply).await;
                 }
+                Err(error) => {
+                    (submissions, sent_count) = (FuturesOrdered::new(), 0);
+                    // A pipelined call may have overtaken the one before it, so its error proves nothing.
+                    if !is_pipelined {
+                        if let Some(refusal) = classify_error(chain, error, registry_version)? {
+                            return Ok(Some(refusal));
+                        }
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                    }
+                }
+            },
+            Some(result) = attesting.next() => match result {
+                Ok(header) => attested.push_back(header),
+                Err(refusal) => return Ok(Some(refusal)),
+            },
+            _ = certification.changed() => {}
+            _ = registry.changed() => return Ok(None),
+        }
     }
 }
 

@@ -195,7 +195,7 @@ impl Chain {
 
     async fn read_transfers(
         &self,
-        ReadTransfers { kind, from_height }: ReadTransfers,
+        ReadTransfers { kind, from_height, .. }: ReadTransfers,
     ) -> Result<Vec<EpochTransfers>, ApiError> {
         drop(
             timeout(LONG_POLL_TIMEOUT, self.wait_until_certified(from_height.max(Height(1)))).await,

@@ -246,7 +246,8 @@ fn call_deposed_sequencers(
             let certificate = GetCertificate { height: Some(from_height) };
             let proof = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
             let epochs = ReadEpochs { from_height, max_count: 1 };
-            let transfers = ReadTransfers { kind: TransferKind::Exits, from_height };
+            let transfers =
+                ReadTransfers { kind: TransferKind::Exits, is_continuation: false, from_height };
             let resubmission = SubmitOperations { operations: vec![signed] };
             tokio::join!(
                 client.call_chain(SOURCE, source, certificate).map_ok(drop),
