@@ -275,3 +275,26 @@ fn a_deposed_sequencer_that_reaches_the_aggregator_returns_retirement_proofs() {
     });
     assert_eq!(results, [Ok(()); 6]);
 }
+
+#[test]
+fn a_new_subscription_gets_no_page_that_was_pushed_before_a_key_rotation() {
+    let mut cluster = Cluster::start(Configuration::new(6));
+    let read_page = |cluster: &mut Cluster, from_height, is_continuation| {
+        cluster.run_as_operator("reading a page", move |client| async move {
+            let call = ReadTransfers { kind: TransferKind::Exits, from_height, is_continuation };
+            client.call_chain(SOURCE, Target::Leader, call).await.unwrap()
+        })
+    };
+    let height = withdraw(&mut cluster, ClaimMode::Manual).1.certificate.header.height;
+    let page = read_page(&mut cluster, height, true);
+    let pushed_height = page.last().unwrap().certificate.header.height.next();
+    withdraw(&mut cluster, ClaimMode::Manual);
+    rotate_key(&mut cluster);
+    withdraw(&mut cluster, ClaimMode::Manual);
+
+    let has_retirement_proof = [false, true].map(|is_continuation| {
+        let page = read_page(&mut cluster, pushed_height, is_continuation);
+        !page[0].certificate.inclusion.retirement_proof.is_empty()
+    });
+    assert_eq!(has_retirement_proof, [true, false]);
+}
