@@ -172,6 +172,9 @@ At `5b9ac30`. Each fails with the same message in the `dev` and `simulation` pro
 The opposite order of 9300 is still drawn, because it found 6174: corruption first, then a disk loss beside a lagging
 peer. If the entries were purged before the corruption is detected, such a seed also exceeds the fault model and fails.
 
+Seed 2914 at `eb6b376` had that order, but was a product bug: the lagging peer's missing entries were purged after the detection.
+A rebuild now defers even a purge that openraft had already queued, and accepts any peer's state that connects to its log.
+
 ## Not covered
 
 - The SDKs, streams, and TLS on the public port.

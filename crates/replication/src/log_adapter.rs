@@ -114,7 +114,7 @@ impl RaftLogStorage<Types> for LogStorage {
     }
 
     async fn purge(&mut self, log_id: RaftLogId) -> io::Result<()> {
-        self.0.log.purge(log_id.into());
+        self.0.purge_or_defer(log_id.into());
         Ok(())
     }
 }

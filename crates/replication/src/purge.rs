@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::context::ReplicaContext;
+use crate::peers::Peers;
 use crate::raft_types::Raft;
-use crate::types::PerReplica;
+use crate::types::{LogId, PerReplica};
 
 /// A follower that is absent for less than this catches up from the log, if `retained_log_bytes`
 /// allows. The alternative, a snapshot, carries all of the tables.
@@ -20,22 +21,48 @@ const PINNED_RETENTION_FACTOR: u64 = 16;
 /// The last index of the snapshot that is being sent to each follower. openraft would purge the
 /// entries after it, and a follower of a busy leader would need one snapshot after another.
 #[derive(Default)]
-pub(crate) struct LogPins(Mutex<PerReplica<Weak<u64>>>);
+pub(crate) struct LogPins {
+    indexes: Mutex<PerReplica<Weak<u64>>>,
+    /// The last purge that openraft ordered while this replica was rebuilding its state.
+    deferred_purge_id: Mutex<Option<LogId>>,
+}
 
 impl LogPins {
     /// Keeps the entries after `index` for `follower` until the result is dropped.
     pub fn pin_entries_after(&self, follower: u8, index: u64) -> Arc<u64> {
         let pin = Arc::new(index);
-        self.0.lock()[usize::from(follower)] = Arc::downgrade(&pin);
+        self.indexes.lock()[usize::from(follower)] = Arc::downgrade(&pin);
         pin
     }
 
     fn get_pinned_index(&self, replica: u8) -> Option<u64> {
-        self.0.lock()[usize::from(replica)].upgrade().map(|index| *index)
+        self.indexes.lock()[usize::from(replica)].upgrade().map(|index| *index)
     }
 
     fn get_lowest_index(&self) -> Option<u64> {
-        self.0.lock().iter().filter_map(|pin| pin.upgrade().map(|index| *index)).min()
+        self.indexes.lock().iter().filter_map(|pin| pin.upgrade().map(|index| *index)).min()
+    }
+}
+
+impl Peers {
+    /// Purges the log up to `id`, unless a rebuild needs the entries. openraft delays a purge while
+    /// an append is in flight, so it can order one that was requested before the rebuild's pin.
+    pub fn purge_or_defer(&self, id: LogId) {
+        let mut deferred_id = self.log_pins.deferred_purge_id.lock();
+        let is_rebuilding = self.log_pins.get_pinned_index(self.own_index).is_some();
+        // An `id` outside the log belongs to an installed snapshot, after which the log restarts.
+        if is_rebuilding && self.log.contains_entry(id) {
+            *deferred_id = Some(id);
+        } else {
+            self.log.purge(id);
+        }
+    }
+
+    /// Runs the purge that a finished rebuild deferred. openraft does not order it again.
+    pub fn run_deferred_purge(&self) {
+        if let Some(id) = self.log_pins.deferred_purge_id.lock().take() {
+            self.log.purge(id);
+        }
     }
 }
 

@@ -109,6 +109,12 @@ impl Index {
         }
     }
 
+    pub fn contains_entry(&self, id: LogId) -> bool {
+        let position = id.index.checked_sub(get_next_index(self.purged_id));
+        let slot = position.and_then(|position| self.slots.get(position as usize));
+        slot.is_some_and(|slot| slot.id == id)
+    }
+
     /// Removes the entries up to and including `id`, which may lie beyond the last one.
     pub fn purge(&mut self, id: LogId) {
         if id.index < get_next_index(self.purged_id) {

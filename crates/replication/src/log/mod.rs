@@ -259,6 +259,10 @@ impl Log {
         self.lock_state().index.truncate(get_next_index(id));
     }
 
+    pub fn contains_entry(&self, id: LogId) -> bool {
+        self.lock_state().index.contains_entry(id)
+    }
+
     /// Removes the entries up to and including `id`, which the flushed state must contain.
     pub fn purge(&self, id: LogId) {
         self.lock_state().index.purge(id);

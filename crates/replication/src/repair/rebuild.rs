@@ -48,6 +48,7 @@ pub(crate) async fn rebuild_damaged_state(context: Arc<ReplicaContext>) {
             tracing::warn!(%error, "the rebuild of the state starts again");
             sleep(RETRY_INTERVAL).await;
         }
+        context.peers.run_deferred_purge();
         context.storage_health.count_repairs(StoragePart::Tables, 1);
         context.storage_health.clear_damage(StoragePart::Tables);
     }
@@ -85,7 +86,8 @@ async fn copy_from_any_peer(
 /// exchanges the two. Raft notices only a flush.
 async fn replace_running_state(context: &ReplicaContext, base: ArchivePrefix) -> io::Result<()> {
     let peers = &context.peers;
-    let next_index = get_next_index(context.flushed.borrow().id);
+    // The flushed state is corrupt, so the log may hold the only intact copy of flushed entries too.
+    let next_index = get_next_index(peers.log.get_purged_id());
     let _pin = peers.log_pins.pin_entries_after(peers.own_index, next_index.saturating_sub(1));
     let imported = copy_from_any_peer(context, next_index, base).await;
     let state = context.state.clone();

@@ -139,6 +139,46 @@ fn a_replica_purges_no_entry_until_its_state_is_rebuilt() {
 }
 
 #[test]
+fn a_rebuild_defers_a_pending_purge_and_replays_the_log_onto_a_lagging_peers_state() {
+    let corrupt_tables = |cluster: &mut Cluster| {
+        FLIP_BYTE(&cluster.get_disk(0), TABLES.as_ref());
+        cluster.wait_until(|cluster| {
+            cluster.run_for_ms(20);
+            cluster.get_status(0).damage.is_some()
+        });
+    };
+    // A run with the same seed gives the time of the next scan.
+    let scan_time = {
+        let mut cluster = start_purged_cluster();
+        corrupt_tables(&mut cluster);
+        cluster.simulation.get_elapsed()
+    };
+    let mut cluster = start_purged_cluster();
+    let scan_delay = scan_time.saturating_sub(cluster.simulation.get_elapsed());
+    cluster.run_for_ms((scan_delay.as_millis() as u64).saturating_sub(400));
+    let lagging_index = cluster.get_status(2).last_log_index;
+    // openraft delays the purge of these commands until its append to replica 2 has timed out.
+    cluster.simulation.partition_machines(&[cluster.machines[2]]);
+    for _ in 0..3 {
+        let task = cluster.spawn_proposal(0, 20_000);
+        cluster.wait_for_task(task).unwrap();
+        cluster.run_for_ms(50);
+    }
+    cluster.simulation.fail_machine(cluster.machines[1], Failure::PowerLoss);
+    corrupt_tables(&mut cluster);
+    let status = cluster.get_status(0);
+    assert!((status.purged_index..status.flushed_index).contains(&lagging_index), "{status:?}");
+    cluster.run_for_ms(3000);
+    assert_eq!(cluster.get_status(0).purged_index, status.purged_index);
+
+    cluster.simulation.heal_network();
+    cluster.wait_for_repair(0, StoragePart::Tables);
+    assert!(cluster.get_status(0).purged_index > lagging_index);
+    cluster.simulation.restart_process(cluster.machines[1]);
+    cluster.assert_durable(0);
+}
+
+#[test]
 fn two_replicas_that_start_with_corrupt_tables_keep_their_logs_and_wait_for_the_third() {
     let mut cluster = start_purged_cluster();
     cluster.simulation.fail_machine(cluster.machines[2], Failure::PowerLoss);
