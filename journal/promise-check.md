@@ -326,3 +326,85 @@ P1 to P5 are the original promises, and P6 is the requirement on cost; see [Prom
   transfers, token issuance, other lies, and lying relayers.
 - The history has no signatures or proofs. Apart from the exports, only the Rust SDK and the audit verified them.
 - P6 beyond witness sizes, and later commits.
+
+## Fifth check
+
+Commit checked: `eb6b376`, both the nodes and `buttonwood-bench`. The check's author wrote none of that code.
+**All four runs passed, and no client saw a broken promise.** Chains went over 10 s without a certificate only when the
+aggregator or all nodes were down.
+
+### Method
+
+Four traces ran once each, on one 32-core machine, at 300 chains and 15,000 transfers/s. Each is a scenario with additions:
+
+- 900 payments from empty wallets of chains 0 to 7 (800 in `final-errors`). Another row funds each wallet 1 s later. During
+  a fault the funding can arrive first, so not all were refused.
+- `final-errors` has nine more faults on those chains and the hub: killed sequencers, a killed chain, partitions, an empty
+  and an old disk, a killed gateway, and a power loss before the last resends.
+- `partitions` lasts 120 s, so its three chains stall for 100 s.
+
+Besides the check of `buttonwood-bench`, two new scripts ran, which are not in the repository. One recomputes balances,
+positions and heights from the trace and the CSV outputs. The other decodes `history.bin`, and checks credits, receipts,
+reads and refusals. In a small rehearsal, they reported each of seven alterations of the record.
+
+### Runs
+
+| | `spam-and-random-faults` | `sequencer-failover` | `final-errors` | `partitions` |
+|---|---|---|---|---|
+| Seed | 781301 | 781302 | 781303 | 781305 |
+| Faults, none skipped | 119 | 8 | 14 | 13 |
+| Rows, none unfinished | 1,802,736 | 899,343 | 602,291 | 1,801,896 |
+| Epochs | 206,378 | 195,771 | 66,542 | 416,557 |
+| Credits | 2,260,843 | 929,541 | 595,514 | 1,783,572 |
+| Claim receipts found in their epochs | 176,976 | 77,549 | 24,861 | 75,508 |
+| Reads of a claim after its epoch was seen certified | 1,080 | 876 | 299 | 1,653 |
+| Final balances recomputed | 2,880,786 | 2,503,239 | 2,360,257 | 2,898,211 |
+| Refused payments | 839 | 899 | 881 | 592 |
+| Their resends after the funding was seen | 1,513 | 1,289 | 1,101 | 1,341 |
+| Untargeted chains: longest time without a certificate | 23.8 s | 3.0 s | 23.8 s | 3.0 s |
+| The same, outside faults on the aggregator and power losses | 2.1 s | 3.0 s | 1.6 s | 3.0 s |
+| Violations, in all three checks | 0 | 0 | 0 | 0 |
+
+The first run certified 104 million spam exits. All six power losses dropped unsynced writes. The scripts ran beside the
+loads, so these times are no benchmark.
+
+### Evidence for each promise
+
+| Promise | Evidence, from all four runs |
+|---|---|
+| P1 | No position repeats among 5.6 million credits, and every claim receipt is in its epoch. Each of 8 failovers had 5,000 unanswered claims. |
+| P2 | All 1,198 audits passed, and all 10.6 million recomputed balances are exact. |
+| P3 | No valid request to an honest chain got a final error, among 8.3 million errors. None of 1,001 forged claims was credited. |
+| P4, linearizable reads | All 3,908 reads of a certified claim found it, 980 of them directly from a replica. None of 11,570 heights and 11,809 statuses was stale, and no header forked. |
+| P5, the 10 s deadline | While three chains stalled for 100 s, every untargeted chain had a certificate within 3.1 s. An overdrawing chain's lie was not certified. |
+| P6 | Every honest witness is at most 2 kB, plus 3 kB for each claim and exit, also under spam. |
+| P7 | Each of 3,211 refused payments was resent after its funding, and refused again. None executed. |
+| Expiry | Around a 22 s outage of the aggregator, 46 of 50 transfers got `EXPIRED`, twice each. All 46 had that status, and none executed. |
+
+### Findings
+
+- **The 10 s epoch is missed when all nodes lose power.** In the first run, 86 of 290 untargeted chains had a longer gap,
+  each across a power loss. Restarting all 912 processes on one machine took another 4 to 6 s after each. The gap in
+  `final-errors` is its 22 s outage. Such faults suspend `deadline`.
+- `percent_at_step` was 37 and 34 at `after_certification`, and 100 at `after_commit` and `after_attestation`.
+
+Reading `crates/bench/src/check` showed these limits:
+
+| Promise | Limit of the check |
+|---|---|
+| P2, P3 | Only the audit shows that an exit's checkpoint precedes its credit. The history holds its verdict, and no proofs. |
+| P5 | A fault's target is exempt from `deadline` for the whole run. A fault on one aggregator replica suspends it for all chains. |
+| P6 | There is no check. The bound above is the script's. |
+| P7 | The history holds only withdrawals, and a resend repeats the same signing. |
+| Linearizable reads | Reads are a sample. Listings are not read. |
+| Expiry | No epoch's timestamp is compared with `valid_until_ms`, apart from the audit. A late first attempt has a tolerance of 5 s. |
+
+### Not checked
+
+- Later commits. Of those, `a5a1af9` changes subscriptions, and `a8ae98a` the log during a rebuild.
+- Final errors other than `INSUFFICIENT_BALANCE` and `EXPIRED`, re-signed transfer ids, and the limits and expiry of refusal records.
+- Clusters on several hosts, and rates above 15,000 transfers/s. The power losses were those of a loop device.
+- The fixed cadence, an attestation threshold above 1, registry changes, key rotation, claim policies, backups, upgrades,
+  payouts, local transfers, token issuance, other lies, lying relayers, abusive clients, stalled disks, and clocks wrong by over 5 s.
+- There was no second client, and `python-checker` did not run. The CSV script leaves out the reserved wallets.
+- P6 beyond witness sizes.
