@@ -1,6 +1,6 @@
 # Measuring the spam, history, overload and memory targets
 
-The figures are in [performance.md](../docs/performance.md). This is how the scenarios came about, and what they found.
+The figures are in [performance-0.1.md](performance-0.1.md). This is how the scenarios came about, and what they found.
 
 ## Comparing cost under spam
 
@@ -67,7 +67,7 @@ fills every buffer sooner. With 12 chains, a follower of a quiet chain levels of
 | The last 16 epochs and log entries | 16 MiB of witnesses, and 32 MiB | Epochs, so in 160 s at the fixed cadence |
 
 The third would have added up to 8 GB over a day, so its bound is now 16,384 nodes. A replica that drops its nodes
-reads them again, which also fills a follower's block cache. The runs in performance.md preceded that change,
+reads them again, which also fills a follower's block cache. The runs in performance-0.1.md preceded that change,
 and none of the memory runs was long enough to reach either bound.
 
 `malloc_trim` in running replicas freed 12 to 30% of their anonymous memory, so part of the slow growth is probably

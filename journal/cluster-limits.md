@@ -1,6 +1,6 @@
 # Measuring on separate machines, and what limits the next 10x
 
-docs/performance.md has the hardware and the final figures. Every figure here is one run.
+[performance-0.1.md](performance-0.1.md#several-hosts) has the hardware and the final figures. Every figure here is one run.
 
 ## Splitting the load
 

@@ -39,7 +39,7 @@ Two rehearsals with 9 chains on 3 hosts and an earlier build passed too.
 | p99 of the whole run | 11.4 s | 3.54 s | 300 ms | 329 ms |
 | Violations, in any check | 0 | 0 | 0 | 0 |
 
-The 12.4 s span a loss of every host for 8 s. [Performance](../docs/performance.md#three-zones) has the timed figures.
+The 12.4 s span a loss of every host for 8 s. [Performance](performance-0.1.md#three-zones) has the timed figures.
 
 ### The random faults
 
