@@ -85,3 +85,9 @@ would remove most of it, and is not built.
 Of two drills at 300 chains and 3,000 transfers/s, one passed. In the other, at a load average near 88 on 32 cores, the backup took 39 s
 instead of 11 s, and most chains had no certificate for about 12 s around its end, when it runs its trial restores. CPU starvation is
 the likely cause, but was not isolated.
+
+## A second halt after an accepted loss
+
+`a_proof_of_the_lost_history_is_never_credited` failed once at its last restart: the aggregator halted again. By reading, each
+restored follower took the first sufficient answer, the other follower's `Restored`, before the leader's slower `CheckedLeader`.
+Both kept their markers, and the next leader declared another loss. Only `Complete` now ends a round early. The test is unchanged.

@@ -147,9 +147,14 @@ impl RestoreGuard {
                 (FuturesUnordered::from_iter(calls), vec![*self.origin.lock()]);
             while let Some(result) = calls.next().await {
                 origins.extend(result);
-                if let Some(verdict) = judge_origins(&origins) {
-                    return verdict;
+                if judge_origins(&origins) == Some(LogVerdict::Complete) {
+                    break;
                 }
+            }
+            // A checked leader answers last, because it confirms its leadership first. Two restored
+            // followers that judged by each other alone would keep their markers, and halt again.
+            if let Some(verdict) = judge_origins(&origins) {
+                return verdict;
             }
             sleep(RETRY_INTERVAL).await;
         }
