@@ -57,3 +57,10 @@ One run each, with a seal delay of 35 ms. The hosts were not ranked by speed.
 | `5b9ac30` | `peak`, 45 s, zones 60 ms apart | 476 | 554 | Worst chain 572 ms; no election |
 | `5b9ac30` | `highest-rate --rate 130000`, 30 s | 201 | 477 | Worst chain 761 ms; 38 cores; PSS 11.6 GiB; 5,230 B written and 2,234 B stored; no election |
 | `5b9ac30` | `one-source --rate 200000`, 20 s | 601 | 3,992 | 204,000 exits/s in the two best 5 s windows; the sequencer used 3.2 cores over 25 s; audit 74 s |
+
+## The host faults again
+
+`peak` for 150 s on the same 12 hosts, with seed 7014, commit `9f83977` and default settings. All 2,250,739 rows passed every check,
+through a power loss of every host. Against `0ae4d25`, the p99 of the next 5 s fell from 850 to 518 ms for the busiest sequencer's
+host, 629 to 543 for the aggregator's, 2,127 to 750 for a zone, and 658 to 514 for a power loss. `a4e6ce8` is the likely cause, but
+the commits differ in more. Which aggregator replica led was not recorded.
