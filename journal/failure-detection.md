@@ -44,3 +44,10 @@ checker, so the last row took 1,144 ms. The SDK's submitter moved to the next si
 
 The price: a leader that is cut off keeps its role for 1.5 s instead of 0.9 s, and an election that fails is repeated after up to 1.5 s
 instead of 0.9 s.
+
+## Open: a leader is replaced under a read flood
+
+`read_floods::a_wallet_with_many_tokens_is_listed_and_its_readers_stop_no_transfer` failed once at `05fcfe1` on 8 cores; that log
+was not kept. With 14 copies at once on 32 cores, 14 of 28 runs fail because the chain's leader has changed. Every transfer still
+settles, and no warning was found in the replicas' logs. The suspect, unconfirmed, is the fast detection of a silent leader
+whose thread waits for a CPU or a lock. The test is unchanged.
