@@ -64,3 +64,8 @@ One run each, with a seal delay of 35 ms. The hosts were not ranked by speed.
 through a power loss of every host. Against `0ae4d25`, the p99 of the next 5 s fell from 850 to 518 ms for the busiest sequencer's
 host, 629 to 543 for the aggregator's, 2,127 to 750 for a zone, and 658 to 514 for a power loss. `a4e6ce8` is the likely cause, but
 the commits differ in more. Which aggregator replica led was not recorded.
+
+## The peak on a busier host
+
+`peak` for 30 s, seeds 8201 to 8203, alternately. The virtual CPUs waited 363 to 544 s in each run, and every run passed.
+The p99 was 2,264, 1,385 and 1,384 ms for `c15b583`, and 1,144, 1,056 and 608 ms for `d62593c`.
