@@ -91,3 +91,13 @@ the likely cause, but was not isolated.
 `a_proof_of_the_lost_history_is_never_credited` failed once at its last restart: the aggregator halted again. By reading, each
 restored follower took the first sufficient answer, the other follower's `Restored`, before the leader's slower `CheckedLeader`.
 Both kept their markers, and the next leader declared another loss. Only `Complete` now ends a round early. The test is unchanged.
+
+## A survivor that served the lost history
+
+`a_running_chain_returns_to_the_cut_and_supplies_the_lost_registry_entries` failed once: after `accept-loss` had returned, the
+surviving chain still reported a balance with the lost 900,000. Only a new sequencer compares its chain with the aggregator, and a
+running one restarted only when its next header was refused. That took up to one idle epoch, and for a paused chain, which submits
+nothing, it never happened. `a_paused_chain_shows_no_lost_credit_once_the_loss_is_accepted` failed for that reason.
+
+A sequencer now asks for the last loss whenever the aggregator's key changes, and `accept-loss` waits for a sequencer of each chain
+that started after it. Restarting at every rotation would be simpler, but would interrupt the calls of all chains at once.

@@ -157,7 +157,7 @@ pub async fn run_command(
     }
     if let OperatorCommand::AcceptLoss { public_key, force } = arguments.command {
         let accepted = RegistryAdmin::accept_loss(&deployment, timeout, public_key, force).await;
-        let (admin, loss) = accepted.map_err(Failure::from_admin_error)?;
+        let (loss, publication) = accepted.map_err(Failure::from_admin_error)?;
         print_notice(BACKUP_NOTICE);
         let report = json!({
             "cut_sequence": loss.cut_sequence,
@@ -165,7 +165,7 @@ pub async fn run_command(
             "lost_until": format_time(loss.accepted_at_ms.next_multiple_of(1000)),
             "registry_version": loss.registry_version.0,
         });
-        return Ok(add_publication(report, admin.publish().await));
+        return Ok(add_publication(report, publication));
     }
     let admin =
         &mut RegistryAdmin::open(&deployment, timeout).await.map_err(Failure::from_admin_error)?;

@@ -10,7 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     Action, Address, Amount, Certificate, CertifiedEpoch, ChainId, ClaimBundle, ClaimReceipt,
     EpochTransfers, Exit, ExitTreeProof, Height, MAX_POLICY_ENTRIES, NodeId, OperationReceipt,
-    PolicyUpdate, Position, SignedOperation, TokenId, TransferId, TransferKind, VersionedPolicy,
+    PolicyUpdate, Position, RegistryVersion, SignedOperation, TokenId, TransferId, TransferKind,
+    VersionedPolicy,
 };
 use bytes::Bytes;
 
@@ -22,6 +23,7 @@ use crate::listing::{
     GetAction, GetBalanceTree, GetPolicyHolds, HistoryPage, ListBalances, ListCertificates,
     ListExitDestinations, ListExitPositions, ListHistory, ListSenders, ReadExits,
 };
+use crate::recovery::GetStartVersion;
 use crate::{ApiError, ErrorCode};
 
 /// The most operations in one [`SubmitOperations`].
@@ -87,6 +89,7 @@ define_calls! {
     ListBalances -> BalancePage,
     ProveOperations -> ProvenItems,
     ProveCredits -> ProvenItems,
+    GetStartVersion -> RegistryVersion,
 }
 
 /// Answered with one result for each operation, when all have one.

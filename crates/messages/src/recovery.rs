@@ -1,4 +1,4 @@
-//! The aggregator's calls by which a network halts after a loss of data, and resumes at a cut.
+//! The calls by which a network halts after a loss of data, and resumes at a cut.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Height, RegistryUpdate, RegistryVersion, SignedCheckpoint};
@@ -41,6 +41,11 @@ pub struct RecoveryStatus {
     /// By chain id.
     pub certified_heights: Vec<Height>,
 }
+
+/// Asks a sequencer for the registry version at which it compared the chain with the aggregator's
+/// view. It serves nothing of a history whose loss was accepted up to that version.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetStartVersion;
 
 /// Halts the aggregator if its current key has signed `checkpoint` and its log lacks it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -54,6 +54,7 @@ impl ChainRequest {
             | Self::GetClaim(_)
             | Self::GetExitStatus(_)
             | Self::GetPendingClaim(_)
+            | Self::GetStartVersion(_)
             | Self::GetReplicaStatus(_) => 0,
             _ => MAX_LIST_BYTES,
         };

@@ -1,4 +1,6 @@
-//! What a new sequencer does when the aggregator lacks epochs that the chain holds.
+//! What a sequencer does when the aggregator lacks epochs that the chain holds.
+
+use std::time::Duration;
 
 use buttonwood_messages::aggregator::ChainView;
 use buttonwood_messages::recovery::{GetRecoveryStatus, ReportCheckpoint};
@@ -6,6 +8,29 @@ use buttonwood_protocol::{Height, RegistryVersion};
 
 use super::{Chain, Interruption};
 use crate::state::Command;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Returns once the operator has accepted a loss after `start_version`. Until its next submission,
+/// which a paused chain never makes, a sequencer would otherwise go on serving the lost history.
+pub async fn wait_for_loss(chain: &Chain, start_version: RegistryVersion) -> Interruption {
+    let (mut registry, mut checked_version) = (chain.context.registry.watch(), start_version);
+    loop {
+        // Accepting a loss rotates the aggregator's key.
+        let key_version = registry.borrow_and_update().get_aggregator_key().1;
+        if key_version <= checked_version {
+            registry.changed().await.expect("the chain holds the registry");
+            continue;
+        }
+        match chain.context.aggregator.call(GetRecoveryStatus).await.map(|it| it.last_loss) {
+            Ok(Some(loss)) if loss.registry_version > start_version => {
+                return Interruption::Conflict("the operator has accepted a loss".to_owned());
+            }
+            Ok(_) => checked_version = key_version,
+            Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+        }
+    }
+}
 
 /// Returns the registry version at which the operator last accepted a loss, or 0, as of `view`.
 pub async fn fetch_loss_version(

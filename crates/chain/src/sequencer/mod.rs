@@ -30,7 +30,7 @@ use std::sync::Arc;
 use buttonwood_delivery::run_subscriber;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Height, VersionedPolicy};
+use buttonwood_protocol::{Height, RegistryVersion, VersionedPolicy};
 use buttonwood_replication::NotLeader;
 pub use certification::Certification;
 pub use chain::{Chain, Progress};
@@ -72,6 +72,8 @@ pub struct Sequencer {
     /// The height that was committed before this term. An earlier sequencer may have acknowledged
     /// any epoch up to it.
     pub inherited_height: Height,
+    /// The registry version of the aggregator's view from which this sequencer started.
+    pub start_version: RegistryVersion,
     pub certification: watch::Sender<Certification>,
     pub epochs: Arc<EpochStore>,
     pub call_gate: CallGate,
@@ -92,12 +94,14 @@ impl Sequencer {
         let policy = chain.replica.lock_state().await.machine.watch_policy();
         let shell = Shell::new(&chain, &certification).await;
         let inherited_height = certification.get_committed_height();
+        let start_version = certification.quota.registry_version;
         let (certification, refusal) =
             (watch::Sender::new(certification), watch::Sender::default());
         Ok(Arc::new(Self {
             shell,
             policy,
             inherited_height,
+            start_version,
             epochs: EpochStore::start(
                 chain.clone(),
                 certification.subscribe(),
@@ -121,6 +125,7 @@ impl Sequencer {
         let mut parts = FuturesUnordered::from_iter([
             certifier::run_certifier(self, certified_sender).boxed(),
             shell::run_shell(self).boxed(),
+            lost_history::wait_for_loss(&self.chain, self.start_version).map(Err).boxed(),
             self.chain
                 .publisher
                 .serve(self.epochs.clone(), certified)

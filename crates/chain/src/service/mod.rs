@@ -95,6 +95,7 @@ impl Call<'_> {
             Request::GetDeliveryReport(_) => {
                 Ok(Reply::GetDeliveryReport(build_delivery_report(self.sequencer).await))
             }
+            Request::GetStartVersion(_) => Ok(Reply::GetStartVersion(self.sequencer.start_version)),
             Request::GetReplicaStatus(_) => unreachable!("the replica answers this in any role"),
         }
     }

@@ -8,21 +8,23 @@ use buttonwood_messages::aggregator::{
     AggregatorError, AggregatorReply, AggregatorRequest, UpdateRegistry,
 };
 use buttonwood_messages::chain::{
-    ChainReply, ChainService, ClientId, ClientRequest, GetReplicaStatus,
+    ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, GetReplicaStatus,
+    ReplicaStatus,
 };
 use buttonwood_messages::recovery::{
-    AcceptLoss, AcceptedLoss, DeclareLoss, GetRecoveryStatus, Halt, RecoveryStatus,
+    AcceptLoss, AcceptedLoss, DeclareLoss, GetRecoveryStatus, GetStartVersion, Halt, RecoveryStatus,
 };
 use buttonwood_node::{AggregatorCallError, AggregatorClient, pull_registry_entries};
 use buttonwood_protocol::{
-    ChainId, GroupId, Height, KeyHolder, NodeId, PublicKey, RegistryChange, list_replicas,
+    ChainId, GroupId, Height, KeyHolder, NodeId, PublicKey, RegistryChange, RegistryVersion,
+    list_replicas,
 };
 use buttonwood_transport::RpcClient;
 use futures::future::select_ok;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use super::RegistryAdmin;
+use super::{Publication, RegistryAdmin};
 use crate::error::refuse_change;
 use crate::retry::retry_until;
 use crate::{Deployment, DeploymentError};
@@ -33,14 +35,14 @@ const MAX_CONCURRENT_CHAINS: usize = 64;
 
 impl RegistryAdmin {
     /// Applies the registry entries that the aggregator has lost, and then retires its key for `key`,
-    /// which voids every later checkpoint. With `is_forced` it neither waits for the operator's
-    /// chains to reach the cut, nor for the third aggregator replica.
+    /// which voids every later checkpoint, and waits until the operator's chains are at the cut. With
+    /// `is_forced` it neither waits for chains that lack the cut, nor for the third aggregator replica.
     pub async fn accept_loss(
         deployment: &Deployment,
         timeout: Duration,
         key: PublicKey,
         is_forced: bool,
-    ) -> Result<(Self, AcceptedLoss), DeploymentError> {
+    ) -> Result<(AcceptedLoss, Publication), DeploymentError> {
         let mut admin = Self::open_offline(deployment, timeout)?;
         admin.fetch_registry().await?;
         if admin.aggregator_version < admin.registry.get_version() {
@@ -61,12 +63,13 @@ impl RegistryAdmin {
             status = admin.fetch_recovery_status().await?;
         }
         let current_key = admin.registry.get_aggregator_key();
-        match status.last_loss.filter(|loss| (key, loss.registry_version) == current_key) {
-            Some(loss) => Ok((admin, loss)),
-            None => {
-                Err(refuse_change("the aggregator is not halted, so there is no loss to accept"))
-            }
-        }
+        let loss = status.last_loss.filter(|loss| (key, loss.registry_version) == current_key);
+        let loss = loss.ok_or_else(|| {
+            refuse_change("the aggregator is not halted, so there is no loss to accept")
+        })?;
+        let publication = admin.publish().await;
+        admin.wait_until_chains_discard(&loss, is_forced).await?;
+        Ok((loss, publication))
     }
 
     /// A command that finds its goal in the operator's registry does nothing, so that registry must
@@ -115,14 +118,52 @@ impl RegistryAdmin {
     /// No earlier cut can be restored after an acceptance, so a chain that lacks this one would stay
     /// halted for good.
     async fn wait_until_chains_reach(&self, heights: &[Height]) -> Result<(), DeploymentError> {
+        let has_reached = async |chain: ChainId| {
+            let Some(&height) = heights.get(chain.0 as usize) else { return true };
+            let holds_cut = |status: &ReplicaStatus| status.committed_height >= height;
+            self.any_replica(chain, GetReplicaStatus, holds_cut).await
+        };
+        self.wait_for_chains(has_reached).await.map_err(|chains| DeploymentError::Timeout {
+            condition: "every chain to reach the aggregator's cut".to_owned(),
+            last_error: format!(
+                "no running replica of chains {chains} holds it; restore them, or restore all three \
+                 aggregator replicas from the backup that they came from; --force accepts the loss \
+                 and leaves them halted"
+            ),
+        })
+    }
+
+    /// A chain whose disks survived serves the lost history until its sequencer learns of `loss`.
+    /// With `is_forced`, only a sequencer that answers and has not learned of it is waited for.
+    async fn wait_until_chains_discard(
+        &self,
+        loss: &AcceptedLoss,
+        is_forced: bool,
+    ) -> Result<(), DeploymentError> {
+        let is_current = |version: &RegistryVersion| *version >= loss.registry_version;
+        let has_discarded = async |chain| {
+            if is_forced {
+                !self.any_replica(chain, GetStartVersion, |version| !is_current(version)).await
+            } else {
+                self.any_replica(chain, GetStartVersion, is_current).await
+            }
+        };
+        self.wait_for_chains(has_discarded).await.map_err(|chains| DeploymentError::Timeout {
+            condition: "every chain to discard its lost epochs".to_owned(),
+            last_error: format!(
+                "the loss is accepted, but chains {chains} have no sequencer that started after it; \
+                 start two replicas of each and repeat the command, or repeat it with --force"
+            ),
+        })
+    }
+
+    /// Polls until `is_done` has held for each of the operator's chains, or lists the others.
+    async fn wait_for_chains(&self, is_done: impl AsyncFn(ChainId) -> bool) -> Result<(), String> {
         let chains = self.deployment.list_nodes().into_iter().filter_map(NodeId::get_chain);
-        let chains = chains.filter_map(|chain| Some((chain, *heights.get(chain.0 as usize)?)));
         let (mut pending, deadline) = (BTreeSet::from_iter(chains), self.compute_deadline());
         loop {
-            let checks = stream::iter(pending).map(async |(chain, height)| {
-                (!self.has_reached(chain, height).await).then_some((chain, height))
-            });
-            pending = checks
+            pending = stream::iter(pending)
+                .map(async |chain| (!is_done(chain).await).then_some(chain))
                 .buffer_unordered(MAX_CONCURRENT_CHAINS)
                 .flat_map(stream::iter)
                 .collect()
@@ -131,35 +172,24 @@ impl RegistryAdmin {
                 return Ok(());
             }
             if Instant::now() >= deadline {
-                let chains = Vec::from_iter(pending.iter().map(|(chain, _)| chain.to_string()));
-                return Err(DeploymentError::Timeout {
-                    condition: "every chain to reach the aggregator's cut".to_owned(),
-                    last_error: format!(
-                        "no running replica of chains {} holds it; restore them, or restore all three \
-                         aggregator replicas from the backup that they came from; --force accepts the \
-                         loss and leaves them halted",
-                        chains.join(", ")
-                    ),
-                });
+                return Err(Vec::from_iter(pending.iter().map(ChainId::to_string)).join(", "));
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    async fn has_reached(&self, chain: ChainId, height: Height) -> bool {
-        let request = &ClientRequest { client: ClientId(0), request: GetReplicaStatus.into() };
+    /// Returns whether a replica of `chain` gives an answer to `call` that satisfies `predicate`.
+    async fn any_replica<C: Call<ChainRequest, ChainReply>>(
+        &self,
+        chain: ChainId,
+        call: C,
+        predicate: impl Fn(&C::Output) -> bool,
+    ) -> bool {
+        let request = &ClientRequest { client: ClientId(0), request: call.into() };
         let checks = list_replicas(GroupId::Chain(chain)).map(async |replica| {
-            match RpcClient::<ChainService>::new(&self.endpoint, replica)
-                .call(request, STATUS_TIMEOUT)
-                .await
-            {
-                Ok(Ok(ChainReply::GetReplicaStatus(status)))
-                    if status.committed_height >= height =>
-                {
-                    Ok(())
-                }
-                _ => Err(()),
-            }
+            let client = RpcClient::<ChainService>::new(&self.endpoint, replica);
+            let reply = client.call(request, STATUS_TIMEOUT).await.ok().and_then(Result::ok);
+            reply.and_then(C::extract_output).filter(&predicate).ok_or(())
         });
         select_ok(checks.map(Box::pin)).await.is_ok()
     }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use buttonwood_client::{ErrorCode, generate_transfer_id};
+use buttonwood_client::{ErrorCode, RetryPolicy, generate_transfer_id};
 use buttonwood_protocol::{
     Action, Amount, ChainId, ClaimMode, GroupId, NodeId, OperationReceipt, list_replicas,
 };
@@ -146,6 +146,34 @@ async fn an_operator_command_succeeds_only_if_the_aggregator_has_the_change() {
     assert_eq!(network.accept_loss()["registry_version"], 4);
     let paid = Payments::start(&network).stop().await;
     network.check_balances(paid, paid).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_paused_chain_shows_no_lost_credit_once_the_loss_is_accepted() {
+    let network = Network::start().await;
+    network.run(&format!("{BACK_UP} backup")).expect_json();
+    let lost = network.withdraw_manually(900_000).await;
+    network.client.claim_output(&lost, 0).await.unwrap();
+    // A paused chain submits no header, so no refusal of the aggregator tells it of the loss.
+    network.run_operator("pause-chain 1").expect_json();
+    let read_balance =
+        format!("balance --chain 1 {} --timeout-seconds 2", network.bob.get_address());
+    wait_until("chain 1 has a refused epoch", || network.run(&read_balance).exit_code != Some(0));
+    network.lose_disks([AGGREGATOR, SOURCE].into_iter().flat_map(list_replicas));
+    network.run(&format!("{RESTORE} backup")).expect_json();
+    for node in [AGGREGATOR, SOURCE].into_iter().flat_map(list_replicas) {
+        network.cluster.start_node(node).unwrap();
+    }
+
+    network.accept_loss();
+    let position = lost.get_exits()[0].position;
+    let client = network.client.with_retry_policy(RetryPolicy::none());
+    match client.get_claim(ChainId(1), ChainId(0), position).await {
+        Ok(claim) => assert!(claim.is_none()),
+        Err(error) => assert!(error.is_retriable(), "{error}"),
+    }
+    network.run_operator("resume-chain 1").expect_json();
+    network.check_balances(0, 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
