@@ -35,7 +35,7 @@ impl Default for ChainSettings {
         Self {
             epoch_cadence: EpochCadence::default(),
             min_epoch_interval_ms: 10,
-            seal_delay_ms: 48,
+            seal_delay_ms: 40,
             max_epoch_bytes: 4 << 20,
             replication: ReplicationSettings::default(),
         }

@@ -1,7 +1,6 @@
 //! What the API needs from the network.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
@@ -20,11 +19,6 @@ pub trait Backend: Send + Sync + 'static {
         replica_index: Option<u8>,
         request: ClientRequest,
     ) -> BoxFuture<'_, Result<ChainReply, ApiError>>;
-
-    /// Returns a batching `interval`, lengthened while this server has to wait for a CPU.
-    fn stretch_interval(&self, interval: Duration) -> Duration {
-        interval
-    }
 
     /// Returns the connections to the checkers and the aggregator, if this server is a gateway.
     fn get_hub_context(&self) -> Option<&NodeContext> {

@@ -97,10 +97,6 @@ impl Backend for NodeBackend {
         Box::pin(std::future::ready(Err(ApiError::new(ErrorCode::WrongChain, message))))
     }
 
-    fn stretch_interval(&self, interval: Duration) -> Duration {
-        self.context.get_host().stretch_interval(interval)
-    }
-
     fn get_hub_context(&self) -> Option<&NodeContext> {
         self.local.is_none().then_some(&self.context)
     }

@@ -260,7 +260,7 @@ impl<S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin> SubmitStre
             let held_count = self.collected.item_count + self.called_chains.len();
             if has_ended || now >= self.dispatch_at || held_count >= MAX_COLLECTED_ITEMS {
                 self.called_chains.clear();
-                self.dispatch_at = now + self.gateway.backend.stretch_interval(DISPATCH_INTERVAL);
+                self.dispatch_at = now + DISPATCH_INTERVAL;
             }
             let collected = self.collected.take_groups(&self.called_chains);
             self.called_chains.extend(collected.groups.keys().map(|(chain, _)| chain));

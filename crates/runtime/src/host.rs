@@ -136,8 +136,8 @@ impl Host {
         LocalTime { instant: tokio::time::Instant::now(), unix_time_ms: self.get_unix_time_ms() }
     }
 
-    /// Returns a batching `interval`, lengthened up to twelvefold while the calling thread waits for
-    /// a CPU.
+    /// Returns the `interval` of a timeout or hedge, lengthened up to twelvefold while the calling
+    /// thread waits for a CPU.
     pub fn stretch_interval(&self, interval: Duration) -> Duration {
         interval.mul_f64(self.platform.get_congestion_factor())
     }

@@ -5,7 +5,7 @@
 //! machine and in the deterministic simulation (feature `simulation`).
 
 mod backoff;
-mod batching;
+mod congestion;
 mod deferred_input;
 mod distance;
 mod fair_queue;

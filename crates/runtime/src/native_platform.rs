@@ -10,7 +10,7 @@ use procfs_core::process::Schedstat;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::batching::{BatchingController, RunQueueCounters, SAMPLE_INTERVAL};
+use crate::congestion::{CongestionEstimator, RunQueueCounters, SAMPLE_INTERVAL};
 use crate::resolver::resolve_address;
 use crate::{Acceptor, BoxFuture, Listener, Platform, Socket, shorten_retransmission_timeout};
 
@@ -25,11 +25,11 @@ pub(crate) struct NativePlatform;
 
 thread_local! {
     /// With the time of its last sample.
-    static BATCHING: RefCell<(BatchingController, Instant)> =
-        RefCell::new((BatchingController::new(), Instant::now()));
+    static CONGESTION: RefCell<(CongestionEstimator, Instant)> =
+        RefCell::new((CongestionEstimator::new(), Instant::now()));
 }
 
-/// Returns `None` on a system other than Linux, where intervals never grow.
+/// Returns `None` on a system other than Linux, where timeouts never grow.
 fn read_run_queue_counters() -> Option<RunQueueCounters> {
     let counters = Schedstat::from_file("/proc/thread-self/schedstat").ok()?;
     Some(RunQueueCounters { wait_ns: counters.run_delay, wakeup_count: counters.pcount })
@@ -57,15 +57,15 @@ impl Platform for NativePlatform {
     }
 
     fn get_congestion_factor(&self) -> f64 {
-        BATCHING.with_borrow_mut(|(controller, sampled_at)| {
+        CONGESTION.with_borrow_mut(|(estimator, sampled_at)| {
             let elapsed = sampled_at.elapsed();
             if elapsed >= SAMPLE_INTERVAL {
                 *sampled_at += elapsed;
                 if let Some(sample) = read_run_queue_counters() {
-                    controller.add_sample(sample, elapsed);
+                    estimator.add_sample(sample, elapsed);
                 }
             }
-            controller.get_factor()
+            estimator.get_factor()
         })
     }
 

@@ -206,11 +206,7 @@ impl Sequencer {
             self.chain.metrics.delivery.record_operation(epoch.get_header().height, received_at);
         }
         self.certification.send_modify(|certification| certification.add_committed(epoch));
-        let seal_delay = Duration::from_millis(self.chain.settings.seal_delay_ms);
-        let stretched_delay = self.chain.context.get_host().stretch_interval(seal_delay);
-        self.shell.handle_event(Event::Committed {
-            run_queue_delay: stretched_delay.saturating_sub(seal_delay),
-        });
+        self.shell.handle_event(Event::Committed);
     }
 }
 

@@ -119,7 +119,7 @@ impl Monitor {
         let version = self.context.registry.get().get_version().0 as f64;
         scrape.add_gauge("buttonwood_node_registry_version", "The cached registry", version);
         let factor = self.context.get_host().get_platform().get_congestion_factor();
-        let help = "By how much waiting for a CPU lengthens the batching intervals";
+        let help = "By how much waiting for a CPU lengthens the timeouts";
         scrape.add_gauge("buttonwood_node_congestion_factor", help, factor);
         process::collect_process_metrics(self.start_time_ms, &mut scrape);
         if let Some(path) = &self.data_directory {

@@ -17,7 +17,6 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_messages::chain::ClientId;
@@ -52,11 +51,8 @@ pub enum Event {
     /// In any order.
     Verified(ChunkNumber, VerifiedChunk),
     Executed(ExecutionResult),
-    /// The oldest uncommitted proposal is committed and applied. Batches wait `run_queue_delay`
-    /// longer from now on, because this thread has had to wait for a CPU.
-    Committed {
-        run_queue_delay: Duration,
-    },
+    /// The oldest uncommitted proposal is committed and applied.
+    Committed,
     /// The oldest uncertified epochs have these certificates, which left this much quota.
     Certified(Vec<Arc<Certificate>>, QuotaLevel),
 }
@@ -203,10 +199,7 @@ impl Core {
                 let hold_reply = |(height, reply)| self.pipeline.hold_reply(height, reply);
                 replies.into_iter().filter_map(hold_reply).collect()
             }
-            Event::Committed { run_queue_delay } => {
-                self.schedule.set_run_queue_delay(run_queue_delay);
-                self.pipeline.record_commit()
-            }
+            Event::Committed => self.pipeline.record_commit(),
             Event::Certified(certificates, quota) => {
                 let mut replies = Vec::new();
                 for certificate in certificates {

@@ -50,7 +50,6 @@ pub struct Schedule {
     /// As the last closed batch left it.
     draft_status: DraftStatus,
     queueing: QueueingEstimate,
-    run_queue_delay: Duration,
 }
 
 /// How long recent epochs have waited in queues, between their seal and their certificate.
@@ -81,7 +80,6 @@ impl Schedule {
             batch_closed_at: now,
             batch_item_counts: [0; 2],
             draft_status: DraftStatus::default(),
-            run_queue_delay: Duration::ZERO,
             queueing: QueueingEstimate {
                 delay: Duration::ZERO,
                 previous_sample: Duration::ZERO,
@@ -117,13 +115,8 @@ impl Schedule {
             / 2)
         .max(depth.uncommitted_count.saturating_sub(1));
         let depth_delay = self.seal_delay * ((1 << doubling_count) - 1);
-        let delay = self.seal_delay
-            + depth_delay.max(self.queueing.delay).max(self.run_queue_delay).min(MAX_ADDED_DELAY);
+        let delay = self.seal_delay + depth_delay.max(self.queueing.delay).min(MAX_ADDED_DELAY);
         Some((self.batch_opened_at? + delay).max(self.batch_closed_at + MIN_BATCH_INTERVAL))
-    }
-
-    pub fn set_run_queue_delay(&mut self, delay: Duration) {
-        self.run_queue_delay = delay;
     }
 
     pub fn set_draft_status(&mut self, status: DraftStatus) {

@@ -243,7 +243,7 @@ impl Driver {
             ("commit", []) => {
                 assert!(self.run.unreported_count > 0 || self.apply_proposal());
                 self.run.unreported_count = self.run.unreported_count.saturating_sub(1);
-                Event::Committed { run_queue_delay: Duration::ZERO }
+                Event::Committed
             }
             ("certify", quota) => {
                 let header = self.headers[self.certificates.len() + 1].clone();

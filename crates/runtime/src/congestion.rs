@@ -1,12 +1,11 @@
-//! Decides how much to lengthen a node's batching intervals while its own thread waits for a CPU.
+//! Decides how much to lengthen a node's timeouts while its own thread waits for a CPU.
 //!
-//! Every epoch and message has a fixed cost in wake-ups. Short intervals give low latency while a
-//! woken thread runs at once, and long ones free that cost for transfers when it has to queue. Other
-//! programs matter only as far as they delay this thread. See `journal/hub-latency.md`.
+//! Its peers on the same machine then wait too, and a hedge or an election would only add load. Batching
+//! does not use this signal: see `journal/batching-policy.md`.
 
 use std::time::Duration;
 
-/// Intervals grow while the mean delay of a wake-up is above this band, and shrink below it. Without
+/// Timeouts grow while the mean delay of a wake-up is above this band, and shrink below it. Without
 /// the band they shrink while a backlog drains, and the next burst finds them short.
 const STEADY_DELAY_NS: (f64, f64) = (200e3, 500e3);
 const MAX_FACTOR: f64 = 12.0;
@@ -24,12 +23,12 @@ pub(crate) struct RunQueueCounters {
     pub wakeup_count: u64,
 }
 
-pub(crate) struct BatchingController {
+pub(crate) struct CongestionEstimator {
     previous: Option<RunQueueCounters>,
     factor: f64,
 }
 
-impl BatchingController {
+impl CongestionEstimator {
     pub const fn new() -> Self {
         Self { previous: None, factor: 1.0 }
     }
@@ -58,16 +57,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn intervals_grow_only_while_wakeups_wait_and_shrink_afterwards() {
-        let (mut controller, mut counters) =
-            (BatchingController::new(), RunQueueCounters::default());
+    fn timeouts_grow_only_while_wakeups_wait_and_shrink_afterwards() {
+        let (mut estimator, mut counters) =
+            (CongestionEstimator::new(), RunQueueCounters::default());
         let run_for_three_seconds = |delay_us: u64| {
             for _ in 0..12 {
                 counters.wakeup_count += 100;
                 counters.wait_ns += 100 * 1_000 * delay_us;
-                controller.add_sample(counters, SAMPLE_INTERVAL);
+                estimator.add_sample(counters, SAMPLE_INTERVAL);
             }
-            controller.get_factor()
+            estimator.get_factor()
         };
         assert_eq!([400, 3_000, 300, 0].map(run_for_three_seconds), [1.0, 12.0, 12.0, 1.0]);
     }
