@@ -4,7 +4,7 @@
 use buttonwood_protocol::{NetworkId, NodeId};
 use buttonwood_runtime::Host;
 use buttonwood_storage::{
-    DataDirectory, Direction, DirectoryIdentity, PostingIndex, PostingQuery, Store,
+    DataDirectory, Direction, DirectoryIdentity, PostingIndex, PostingQuery, PostingStorage, Store,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -31,7 +31,12 @@ fn main() {
         let (mut index, start_ns) = (PostingIndex::load(&store, 1), read_cpu_ns());
         for item in 0..POSTING_COUNT {
             match is_batched {
-                true => index.add_item(&mut store, item, &[&build_key(item)]),
+                true => index.add_item(
+                    &mut store,
+                    PostingStorage::TablesAndArchive,
+                    item,
+                    &[&build_key(item)],
+                ),
                 false => {
                     store.put(&[&[1][..], &build_key(item), &item.to_be_bytes()].concat(), &[])
                 }

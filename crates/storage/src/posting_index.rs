@@ -2,20 +2,28 @@
 //!
 //! Postings collect in memory. A full *batch* is sorted and written as one row for each *bucket* of
 //! keys, so a search reads one row of each batch. A key with many postings in a batch gets a row of
-//! its own, so that it does not slow the others in its bucket. See `journal/history-index.md`.
+//! its own, so that it does not slow the others in its bucket. A bucket's rows later become one *page*
+//! in the archive. See `journal/history-index.md`.
 //!
 //! ```text
 //! prefix 0 bucket last_item   the bucket's postings of the batch that ends with last_item
 //! prefix 1 tag    last_item   the items of one frequent key in that batch
 //! prefix 2 0      chunk       a chunk of the batch that is not full yet, as of the last flush
+//! prefix 3 bucket last_item   the location of the bucket's page that ends with last_item
+//! prefix 4 tag    last_item   the location of the items of one frequent key in that batch
+//! prefix 5 0      0           the bucket whose page is next
 //! ```
 
 mod latest;
+mod pages;
+mod search;
 
-use std::ops::Range;
+use buttonwood_protocol::encode;
 
+use self::pages::{ArchivedPostings, OwnRow, append_own_record};
+pub use self::search::{PostingMatches, PostingQuery};
 use crate::error::Result;
-use crate::{Direction, Store, StoreView};
+use crate::{Store, StoreView, decode_value};
 
 const BUCKET_BITS: u32 = 10;
 const BATCH_POSTINGS: usize = 16 << BUCKET_BITS;
@@ -36,6 +44,17 @@ enum RowKind {
     Bucket = 0,
     Own = 1,
     Chunk = 2,
+    Page = 3,
+    ArchivedOwn = 4,
+    Progress = 5,
+}
+
+/// Where a full batch may be written. All replicas must choose alike for each item.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PostingStorage {
+    /// As release 0.1.0 did, so that the archive is the same whichever release applied an entry.
+    Tables,
+    TablesAndArchive,
 }
 
 /// The key's tag and then the item, big-endian.
@@ -77,23 +96,6 @@ fn decode_postings(row: &[u8]) -> impl DoubleEndedIterator<Item = Posting> {
     row.as_chunks().0.iter().copied().map(Posting)
 }
 
-pub struct PostingQuery<'a> {
-    pub key: &'a [u8],
-    pub items: Range<u64>,
-    pub direction: Direction,
-    /// At least 1.
-    pub max_count: usize,
-    pub is_selected: &'a dyn Fn(u64) -> bool,
-}
-
-/// Keys are stored as 32-bit hashes, so `items` may include those of another key.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct PostingMatches {
-    pub items: Vec<u64>,
-    /// Set if the search stopped early. It continues with the items past this one in its direction.
-    pub stopped_at: Option<u64>,
-}
-
 /// Owns the store's keys that start with `prefix`.
 #[derive(Clone)]
 pub struct PostingIndex {
@@ -116,10 +118,16 @@ impl PostingIndex {
     }
 
     /// Posts `item` under each of a few `keys`. It is below `u64::MAX` and above all earlier items.
-    pub fn add_item(&mut self, store: &mut Store, item: u64, keys: &[&[u8]]) {
+    pub fn add_item(
+        &mut self,
+        store: &mut Store,
+        storage: PostingStorage,
+        item: u64,
+        keys: &[&[u8]],
+    ) {
         let posting_count = self.full_chunk_count * CHUNK_POSTINGS + self.pending.len();
         if posting_count + keys.len() > BATCH_POSTINGS {
-            self.write_batch(store);
+            self.write_batch(store, storage);
         }
         let first_index = self.pending.len();
         for tag in keys.iter().map(|key| compute_tag(key)) {
@@ -156,26 +164,51 @@ impl PostingIndex {
         Ok(rows.iter().flat_map(|(_, row)| decode_postings(row)).collect())
     }
 
-    /// Removes every item from `first_item` on, so that those numbers can be posted again.
+    /// Removes every item from `first_item` on, so that those numbers can be posted again. It reads
+    /// no archive record.
     pub fn truncate_items(&mut self, store: &mut Store, first_item: u64) {
-        let mut postings = self.take_partial_batch(store);
-        for bucket in 0..1 << BUCKET_BITS {
-            let build_key = |last_item| self.build_key(RowKind::Bucket, bucket, last_item);
+        self.pending = self.take_partial_batch(store);
+        self.pending.retain(|posting| posting.get_item() < first_item);
+        let kept_item = first_item.checked_sub(1);
+        for (bucket, kind) in
+            itertools::iproduct!(0..1 << BUCKET_BITS, [RowKind::Page, RowKind::Bucket])
+        {
+            let build_key = |last_item| self.build_key(kind, bucket, last_item);
             for (key, row) in store.scan(&build_key(first_item), &build_key(u64::MAX), usize::MAX) {
                 store.delete(&key);
-                postings.extend(decode_postings(&row));
-                for marker in decode_postings(&row).filter(|it| it.get_item() == OWN_ROW_MARKER) {
-                    let key =
-                        self.build_key(RowKind::Own, marker.get_tag(), read_trailing_number(&key));
-                    postings.extend(decode_postings(&store.get(&key).expect(HAS_OWN_ROW)));
-                    store.delete(&key);
+                // At most one page or row of a bucket has items on both sides of `first_item`.
+                let kept_row = match kind {
+                    RowKind::Page => kept_item
+                        .and_then(|item| {
+                            decode_value::<ArchivedPostings>(&row).truncate_after(item)
+                        })
+                        .map(|page| encode(&page)),
+                    _ => self.truncate_row(store, &row, read_trailing_number(&key), kept_item),
+                };
+                if let Some((row, item)) = kept_row.zip(kept_item) {
+                    store.put(&build_key(item), &row);
                 }
             }
         }
-        // Those that remain are of one batch.
-        postings.retain(|posting| posting.get_item() < first_item);
-        postings.sort_by_key(|posting| posting.get_item());
-        self.pending = postings;
+    }
+
+    /// Returns what a bucket's `row` has up to `kept_item`, if anything, and truncates its own rows.
+    fn truncate_row(
+        &self,
+        store: &mut Store,
+        row: &[u8],
+        last_item: u64,
+        kept_item: Option<u64>,
+    ) -> Option<Vec<u8>> {
+        let kept = Vec::from_iter(decode_postings(row).filter(|posting| {
+            if posting.get_item() != OWN_ROW_MARKER {
+                return Some(posting.get_item()) <= kept_item;
+            }
+            let own = self.take_own_row(store, posting.get_tag(), last_item);
+            let kept = kept_item.and_then(|item| Some((item, own.truncate_after(item)?)));
+            kept.map(|(item, own)| self.put_own_row(store, posting.get_tag(), item, &own)).is_some()
+        }));
+        (!kept.is_empty()).then(|| encode_postings(&kept))
     }
 
     /// Removes the batch that is not full yet from memory and from the store.
@@ -190,7 +223,7 @@ impl PostingIndex {
         postings
     }
 
-    fn write_batch(&mut self, store: &mut Store) {
+    fn write_batch(&mut self, store: &mut Store, storage: PostingStorage) {
         let mut postings = self.take_partial_batch(store);
         let last_item = postings.last().expect("the batch is full").get_item();
         postings.sort_by_key(|posting| posting.get_tag());
@@ -206,75 +239,20 @@ impl PostingIndex {
                 }
                 let tag = group[0].get_tag();
                 row.push(Posting::new(tag, OWN_ROW_MARKER));
-                store.put(&self.build_key(RowKind::Own, tag, last_item), &encode_postings(group));
+                let own = match storage {
+                    PostingStorage::Tables => OwnRow::Table(group.to_vec()),
+                    PostingStorage::TablesAndArchive => {
+                        OwnRow::Archived(append_own_record(store, group.to_vec()))
+                    }
+                };
+                self.put_own_row(store, tag, last_item, &own);
             }
             let key = self.build_key(RowKind::Bucket, get_bucket(bucket[0].get_tag()), last_item);
             store.put(&key, &encode_postings(&row));
         }
-    }
-
-    /// Returns the first matches of `query`, as many as a bounded amount of work finds.
-    pub fn search(&self, view: &StoreView, query: &PostingQuery) -> Result<PostingMatches> {
-        let mut search =
-            Search { query, tag: compute_tag(query.key), matches: PostingMatches::default() };
-        match query.direction {
-            Direction::Ascending => {
-                self.search_batches(view, &mut search)?;
-                self.search_partial_batch(view, &mut search)?;
-            }
-            Direction::Descending => {
-                self.search_partial_batch(view, &mut search)?;
-                self.search_batches(view, &mut search)?;
-            }
+        if storage == PostingStorage::TablesAndArchive {
+            self.write_due_pages(store);
         }
-        Ok(search.matches)
-    }
-
-    fn search_partial_batch(&self, view: &StoreView, search: &mut Search) -> Result<()> {
-        if search.matches.stopped_at.is_none() {
-            let stored = self.read_chunks(view, self.full_chunk_count)?;
-            search.add_postings(stored.iter().chain(&self.pending).copied());
-        }
-        Ok(())
-    }
-
-    fn search_batches(&self, view: &StoreView, search: &mut Search) -> Result<()> {
-        let (tag, PostingQuery { items, direction, .. }) = (search.tag, search.query);
-        if items.is_empty() || search.matches.stopped_at.is_some() {
-            return Ok(());
-        }
-        let build_key = |last_item| self.build_key(RowKind::Bucket, get_bucket(tag), last_item);
-        // The range ends inside the first batch whose last item is not below the range's last.
-        let last_rows = view.scan(&build_key(items.end - 1), &build_key(u64::MAX), 1)?;
-        let end = last_rows.first().map_or(items.end, |(key, _)| read_trailing_number(key) + 1);
-        view.read_range(&build_key(items.start), &build_key(end), *direction, |rows| {
-            let (mut byte_count, mut previous_last_item) = (0, 0);
-            for (key, row) in rows {
-                let last_item = read_trailing_number(&key);
-                if byte_count >= MAX_SEARCH_BYTES {
-                    search.matches.stopped_at = Some(match direction {
-                        Direction::Ascending => previous_last_item,
-                        Direction::Descending => last_item + 1,
-                    });
-                    return Ok(());
-                }
-                byte_count += ROW_COST_BYTES + row.len();
-                let marker = Posting::new(tag, OWN_ROW_MARKER);
-                if decode_postings(&row).any(|posting| posting.0 == marker.0) {
-                    let own_row = view.get(&self.build_key(RowKind::Own, tag, last_item))?;
-                    let own_row = own_row.expect(HAS_OWN_ROW);
-                    byte_count += own_row.len();
-                    search.add_postings(decode_postings(&own_row));
-                } else {
-                    search.add_postings(decode_postings(&row));
-                }
-                if search.matches.stopped_at.is_some() {
-                    return Ok(());
-                }
-                previous_last_item = last_item;
-            }
-            Ok(())
-        })?
     }
 
     fn build_chunk_key(&self, chunk: usize) -> [u8; 2 + POSTING_BYTES] {
@@ -286,30 +264,5 @@ impl PostingIndex {
         key[1] = kind as u8;
         key[2..].copy_from_slice(&Posting::new(group, number).0);
         key
-    }
-}
-
-struct Search<'a> {
-    query: &'a PostingQuery<'a>,
-    tag: u32,
-    matches: PostingMatches,
-}
-
-impl Search<'_> {
-    /// The key's `postings` are ascending, and follow all earlier ones in the query's direction.
-    fn add_postings(&mut self, postings: impl DoubleEndedIterator<Item = Posting>) {
-        let (query, PostingMatches { items, stopped_at }) = (self.query, &mut self.matches);
-        let own = query.direction.orient(postings).filter(|posting| posting.get_tag() == self.tag);
-        for item in own.map(Posting::get_item) {
-            if stopped_at.is_some() {
-                return;
-            }
-            if query.items.contains(&item) && (query.is_selected)(item) {
-                match items.len() < query.max_count {
-                    true => items.push(item),
-                    false => *stopped_at = items.last().copied(),
-                }
-            }
-        }
     }
 }

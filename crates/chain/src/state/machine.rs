@@ -240,7 +240,7 @@ impl ChainMachine {
         let (executed, previous) = execution.expect("a sequencer commits only valid epochs");
         self.header_hash = executed.header.compute_hash();
         self.index_credits(store, &executed.credits);
-        Arc::make_mut(&mut self.wallet_index).add_epoch(store, &executed, &entry.operations);
+        Arc::make_mut(&mut self.wallet_index).add_epoch(store, form, &executed, &entry.operations);
 
         let record =
             EpochRecord { witness: Witness::new(previous, input), operations: entry.operations };
@@ -255,8 +255,8 @@ impl ChainMachine {
         let header = epoch.get_header().clone();
         let height = header.height;
         if !inclusion.is_over_quota {
-            for delivery in epoch.list_deliveries() {
-                tables::DELIVERY_EPOCHS.put(store, &delivery, &height);
+            for (destination, position) in epoch.list_deliveries() {
+                tables::PACKED_DELIVERY_EPOCHS.insert_row(store, destination, position, &height);
             }
         }
         history::append_certificate(
@@ -269,13 +269,10 @@ impl ChainMachine {
 
     fn index_credits(&self, store: &mut Store, credits: &[Exit]) {
         let mut first_credit = ItemLocation { height: self.get_header().height, index: 0 };
-        let runs = credits.chunk_by(|left, right| {
-            left.source == right.source && left.position.next() == right.position
-        });
-        for run in runs {
+        for run in tables::split_claim_runs(credits) {
             let (first, last) = (&run[0], &run[run.len() - 1]);
             let value = ClaimRun { first_position: first.position, first_credit };
-            tables::CLAIM_RUNS.put(store, &(last.source, last.position), &value);
+            tables::PACKED_CLAIM_RUNS.insert_row(store, last.source, last.position, &value);
             first_credit.index += run.len() as u32;
         }
     }

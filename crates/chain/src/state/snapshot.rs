@@ -58,8 +58,9 @@ impl ChainSnapshot {
         destination: ChainId,
         gap: Gap,
     ) -> Result<Option<Height>, StorageError> {
-        let (start, end) = ((destination, gap.start), (destination, Gap::OPEN_END));
-        let height = tables::DELIVERY_EPOCHS.find_first(&self.view, &start, &end)?.or_else(|| {
+        let stored =
+            tables::PACKED_DELIVERY_EPOCHS.find_first(&self.view, destination, gap.start)?;
+        let height = stored.map(|(_, height)| height).or_else(|| {
             self.unstored_epochs.iter().find_map(|(epoch, certificate)| {
                 let is_delivered = !certificate.as_ref()?.inclusion.is_over_quota
                     && epoch.find_last_delivery(destination)? >= gap.start;

@@ -3,11 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{NodeSource, StoredNode};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, Hash, Height, Position, TokenId, TokenSupply, TransferId,
+    Address, Amount, ChainId, Exit, Hash, Height, Position, TokenId, TokenSupply, TransferId,
     VersionedPolicy,
 };
 pub use buttonwood_storage::decode_value;
-use buttonwood_storage::{RecordLocation, StorageError, Store, StoreView, Table};
+use buttonwood_storage::{
+    PackedTable, PackedValue, RecordLocation, StorageError, Store, StoreView, Table,
+};
 
 use super::history::{BlockLocation, MigrationProgress, StagedCertificate};
 use super::machine::MachineSnapshot;
@@ -23,16 +25,21 @@ pub const SUPPLIES: Table<u32, TokenSupply> = Table::new(4);
 /// Only what release 0.1.0 executed; see `operation_index.rs`.
 pub const OPERATIONS: Table<OperationKey, ItemLocation> = Table::new(5);
 /// By source and the last position of the run.
-pub const CLAIM_RUNS: Table<(ChainId, Position), ClaimRun> = Table::new(6);
+pub const PACKED_CLAIM_RUNS: PackedTable<ChainId, ClaimRun, 4> =
+    PackedTable::new(13, CLAIM_RUNS.prefix);
+const CLAIM_RUNS: Table<(ChainId, Position), ClaimRun> = Table::new(6);
 /// The epochs that are archived whole.
 pub const EPOCHS: Table<Height, EpochLocation> = Table::new(7);
 /// Their certificates, up to `stored_height`.
 pub const CERTIFICATES: Table<Height, RecordLocation> = Table::new(8);
 /// Each epoch that has exits, by the position of its last exit.
-pub const EXIT_EPOCHS: Table<Position, Height> = Table::new(9);
+pub const PACKED_EXIT_EPOCHS: PackedTable<(), Height, 2> = PackedTable::new(14, EXIT_EPOCHS.prefix);
+const EXIT_EPOCHS: Table<Position, Height> = Table::new(9);
 /// Each epoch up to `stored_height` that is within quota, by a destination and the position of its
 /// last automatic exit to that destination.
-pub const DELIVERY_EPOCHS: Table<(ChainId, Position), Height> = Table::new(10);
+pub const PACKED_DELIVERY_EPOCHS: PackedTable<ChainId, Height, 2> =
+    PackedTable::new(15, DELIVERY_EPOCHS.prefix);
+const DELIVERY_EPOCHS: Table<(ChainId, Position), Height> = Table::new(10);
 /// The prefixes of the two posting indexes in `wallet_index.rs`.
 pub const ENTRY_INDEX_PREFIX: u8 = 11;
 pub const RECIPIENT_INDEX_PREFIX: u8 = 12;
@@ -67,6 +74,25 @@ pub struct ClaimRun {
     pub first_credit: ItemLocation,
 }
 
+/// Splits an epoch's `credits` into the runs that each have one [`ClaimRun`].
+pub fn split_claim_runs(credits: &[Exit]) -> impl DoubleEndedIterator<Item = &[Exit]> {
+    credits.chunk_by(|left, right| {
+        left.source == right.source && left.position.next() == right.position
+    })
+}
+
+impl PackedValue<4> for ClaimRun {
+    fn to_columns(&self, last: Position) -> [u64; 4] {
+        let ItemLocation { height, index } = self.first_credit;
+        [last.0, last.0 - self.first_position.0, height.0, index.into()]
+    }
+
+    fn from_columns([last, span, height, index]: [u64; 4]) -> Self {
+        let first_credit = ItemLocation { height: Height(height), index: index as u32 };
+        Self { first_position: Position(last - span), first_credit }
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct EpochLocation {
     /// An encoded `EpochRecord`.
@@ -96,16 +122,10 @@ pub fn find_claims(
     source: ChainId,
     positions: &[Position],
 ) -> Result<Vec<Option<ItemLocation>>, StorageError> {
-    let (mut locations, end) = (Vec::with_capacity(positions.len()), Position(u64::MAX));
+    let mut locations = Vec::with_capacity(positions.len());
     while let Some(&start) = positions.get(locations.len()) {
-        let keys = [start, end].map(|position| CLAIM_RUNS.build_key(&(source, position)));
-        let (last, run) = match view.scan(&keys[0], &keys[1], 1)?.first() {
-            Some((key, value)) => {
-                let last = *key.last_chunk().expect("the key ends with a position");
-                (Position(u64::from_be_bytes(last)), Some(decode_value::<ClaimRun>(value)))
-            }
-            None => (end, None),
-        };
+        let (last, run) = PACKED_CLAIM_RUNS.find_first(view, source, start)?.unzip();
+        let last = last.unwrap_or(Position(u64::MAX));
         let covered =
             positions[locations.len()..].iter().take_while(|it| (start..=last).contains(it));
         locations.extend(covered.map(|position| {
@@ -122,7 +142,7 @@ pub fn find_exit_height(
     view: &StoreView,
     position: Position,
 ) -> Result<Option<Height>, StorageError> {
-    EXIT_EPOCHS.find_first(view, &position, &Position(u64::MAX))
+    Ok(PACKED_EXIT_EPOCHS.find_first(view, (), position)?.map(|(_, height)| height))
 }
 
 /// Returns up to `limit` nonzero balances of `wallet`, of the tokens above `after`, in token order.

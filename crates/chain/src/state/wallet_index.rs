@@ -7,9 +7,11 @@ use buttonwood_protocol::{
     Action, Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height, Position, SignedOperation,
 };
 use buttonwood_storage::{
-    Direction, PostingIndex, PostingMatches, PostingQuery, StorageError, Store, StoreView,
+    Direction, PostingIndex, PostingMatches, PostingQuery, PostingStorage, StorageError, Store,
+    StoreView,
 };
 
+use super::history::HistoryForm;
 use super::tables::{ENTRY_INDEX_PREFIX, RECIPIENT_INDEX_PREFIX};
 
 /// From its highest bits, an entry id is a height, a section, an index and whether it is a mint.
@@ -86,14 +88,19 @@ impl WalletIndex {
     pub fn add_epoch(
         &mut self,
         store: &mut Store,
+        form: HistoryForm,
         epoch: &ExecutedEpoch,
         operations: &[SignedOperation],
     ) {
+        let storage = match form {
+            HistoryForm::Whole => PostingStorage::Tables,
+            HistoryForm::Compact => PostingStorage::TablesAndArchive,
+        };
         let height = epoch.header.height;
         let build_id = |kind, index| EntryLocation { height, kind, index }.to_id().0;
         for (index, Exit { payment, .. }) in (0..).zip(&epoch.credits) {
             let id = build_id(EntryKind::Received, index);
-            self.entries.add_item(store, id, &[&payment.recipient.0]);
+            self.entries.add_item(store, storage, id, &[&payment.recipient.0]);
         }
         for (index, signed) in (0..).zip(operations) {
             let (kind, recipient) = match signed.operation.action {
@@ -102,13 +109,13 @@ impl WalletIndex {
                 Action::Issue { recipient, .. } => (EntryKind::Mint, recipient),
             };
             let wallets: [&[u8]; 2] = [&signed.compute_sender().0, &recipient.0];
-            self.entries.add_item(store, build_id(kind, index), &wallets);
+            self.entries.add_item(store, storage, build_id(kind, index), &wallets);
         }
         for (index, exit) in (0..).zip(&epoch.exits) {
             let id = build_id(EntryKind::Sent, index);
-            self.entries.add_item(store, id, &[&exit.payment.sender.0]);
+            self.entries.add_item(store, storage, id, &[&exit.payment.sender.0]);
             let key = build_recipient_key(exit.destination, exit.payment.recipient);
-            self.recipients.add_item(store, exit.position.0, &[&key]);
+            self.recipients.add_item(store, storage, exit.position.0, &[&key]);
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use super::search::KeyPart;
 use super::{
-    MAX_SEARCH_BYTES, OWN_ROW_MARKER, PostingIndex, ROW_COST_BYTES, RowKind, compute_tag,
-    decode_postings, get_bucket, read_trailing_number,
+    MAX_SEARCH_BYTES, PostingIndex, RowKind, compute_tag, get_bucket, read_trailing_number,
 };
 use crate::error::Result;
 use crate::{Direction, StoreView};
@@ -37,25 +37,31 @@ impl PostingIndex {
         tag: u32,
         max_bytes: usize,
     ) -> Result<Option<u64>> {
-        let build_key = |last_item| self.build_key(RowKind::Bucket, get_bucket(tag), last_item);
-        let find_item = |row: &[u8]| {
-            decode_postings(row)
-                .rfind(|posting| posting.get_tag() == tag)
-                .map(|posting| posting.get_item())
-        };
-        view.read_range(&build_key(0), &build_key(u64::MAX), Direction::Descending, |rows| {
-            let mut byte_count = 0;
-            for (key, row) in rows {
-                match find_item(&row) {
-                    Some(OWN_ROW_MARKER) => {
-                        let own_key = self.build_key(RowKind::Own, tag, read_trailing_number(&key));
-                        return Ok(view.get(&own_key)?.and_then(|row| find_item(&row)));
+        let mut byte_count = 0;
+        for kind in [RowKind::Bucket, RowKind::Page] {
+            let [start, end] =
+                [0, u64::MAX].map(|item| self.build_key(kind, get_bucket(tag), item));
+            let part = view.read_range(&start, &end, Direction::Descending, |rows| {
+                while byte_count <= max_bytes
+                    && let Some((key, row)) = rows.next()
+                {
+                    let (contents, read_bytes) =
+                        self.read_bucket(view, kind, tag, read_trailing_number(&key), &row)?;
+                    byte_count += read_bytes;
+                    if let Some(part) = contents.list_parts(tag).pop() {
+                        return Ok(Some(part));
                     }
-                    None if byte_count < max_bytes => byte_count += ROW_COST_BYTES + row.len(),
-                    item => return Ok(item),
                 }
+                Result::Ok(None)
+            })??;
+            match part {
+                Some(KeyPart::Item(item)) => return Ok(Some(item)),
+                Some(KeyPart::Record(own)) => {
+                    return Ok(own.read_contents(view)?.postings.pop().map(|it| it.get_item()));
+                }
+                None => {}
             }
-            Ok(None)
-        })?
+        }
+        Ok(None)
     }
 }

@@ -5,6 +5,7 @@ mod data_directory;
 mod faults;
 mod id_index;
 mod model;
+mod packed_table;
 mod posting_index;
 mod scan;
 

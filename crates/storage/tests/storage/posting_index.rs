@@ -1,6 +1,6 @@
 //! The posting index agrees with a list of its postings, across batches, flushes and restarts.
 
-use buttonwood_storage::{Direction, PostingIndex, PostingQuery};
+use buttonwood_storage::{Direction, PostingIndex, PostingQuery, PostingStorage};
 
 use super::*;
 
@@ -13,10 +13,20 @@ fn list_keys(item: u64) -> Vec<u32> {
     [key, key].into_iter().chain((item % 50_000 == 7).then_some(1_000)).collect()
 }
 
+/// The first batch is written as release 0.1.0 wrote it.
+fn select_storage(item: u64) -> PostingStorage {
+    if item < 20_000 { PostingStorage::Tables } else { PostingStorage::TablesAndArchive }
+}
+
 fn add_items(index: &mut PostingIndex, store: &mut Store, items: std::ops::Range<u64>) {
     for item in items {
         let keys = Vec::from_iter(list_keys(item).into_iter().map(u32::to_be_bytes));
-        index.add_item(store, item, &Vec::from_iter(keys.iter().map(|key| &key[..])));
+        index.add_item(
+            store,
+            select_storage(item),
+            item,
+            &Vec::from_iter(keys.iter().map(|key| &key[..])),
+        );
     }
 }
 
@@ -123,9 +133,66 @@ fn the_latest_items_of_many_keys_are_found_in_full_and_partial_batches() {
         20_000 | 20_001 => b"uncommon",
         _ => b"the rest",
     };
-    (0..40_000).for_each(|item| index.add_item(&mut store, item, &[select_key(item)]));
+    (0..40_000).for_each(|item| {
+        index.add_item(&mut store, select_storage(item), item, &[select_key(item)])
+    });
     let items = index
         .find_latest_items(&store.get_view(), &["frequent", "uncommon", "the rest", "absent"])
         .unwrap();
     assert_eq!(items, [Some(99), Some(20_001), Some(39_999), None]);
+}
+
+/// Key 0 is frequent, key 1 only in every third batch, and all others are rare.
+fn select_skewed_key(item: u64) -> [u8; 4] {
+    let key = match item % 64 {
+        0 => 0,
+        1 if (item >> 14).is_multiple_of(3) || item % 4_096 == 1 => 1,
+        _ => xxhash_rust::xxh3::xxh3_64(&item.to_le_bytes()) as u32 % 20_000,
+    };
+    key.to_be_bytes()
+}
+
+#[test]
+fn archived_pages_keep_the_tables_bounded_and_searches_exact_across_truncations() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open_native_store(directory.path());
+    let (mut index, mut keys) = (PostingIndex::load(&store, PREFIX), Vec::new());
+    // Each truncation is inside a page, and a changed offset gives its items other keys.
+    for (offset, end, first_removed) in
+        [(0, 300_000, 250_003), (7, 400_000, 130_000), (9, 500_000, 499_000)]
+    {
+        for item in keys.len() as u64..end {
+            keys.push(select_skewed_key(item + offset));
+            let storage = select_storage(item / 5);
+            index.add_item(&mut store, storage, item, &[&keys[item as usize]]);
+        }
+        index.truncate_items(&mut store, first_removed);
+        keys.truncate(first_removed as usize);
+        index.prepare_flush(&mut store);
+        store.freeze().run();
+        index = PostingIndex::load(&store, PREFIX);
+
+        let (ranges, view) = ([0..u64::MAX, 99_999..260_000], store.get_view());
+        for key in (0..40u32).map(u32::to_be_bytes) {
+            let matches = Vec::from_iter((0..first_removed).filter(|it| keys[*it as usize] == key));
+            assert_eq!(index.find_latest_items(&view, &[key]).unwrap(), [matches.last().copied()]);
+            let directions = [Direction::Ascending, Direction::Descending];
+            for (items, direction) in itertools::iproduct!(ranges.clone(), directions) {
+                let expected = matches.iter().copied().filter(|item| items.contains(item));
+                let expected = Vec::from_iter(direction.orient(expected));
+                let query = PostingQuery {
+                    key: &key,
+                    items,
+                    direction,
+                    max_count: 900,
+                    is_selected: &|_| true,
+                };
+                assert_eq!(search_to_end(&index, &store, query).0, expected);
+            }
+        }
+    }
+    let rows = store.scan(&[PREFIX], &[PREFIX + 1], usize::MAX);
+    let table_bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+    // All postings would take 6 MB. The rows of 8 batches take 1.7 MB.
+    assert!(table_bytes < 1_300_000, "the tables hold {table_bytes} bytes");
 }

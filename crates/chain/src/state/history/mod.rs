@@ -21,7 +21,7 @@ pub use self::migration::{MigrationProgress, MigrationStep};
 use super::Epoch;
 use super::archived_epoch::{EncodedOperations, archive_epoch};
 use super::tables::{
-    BLOCKS, CERTIFICATES, EPOCHS, EXIT_EPOCHS, STAGED_CERTIFICATES, STAGED_RECORDS,
+    BLOCKS, CERTIFICATES, EPOCHS, PACKED_EXIT_EPOCHS, STAGED_CERTIFICATES, STAGED_RECORDS,
 };
 
 /// A read of one epoch executes its whole block, so these bound its time to about 10 ms.
@@ -95,7 +95,7 @@ pub fn append_epoch(
         archive_epoch(store, epoch, witness, operations);
     }
     if let Some(exit) = epoch.executed.exits.last() {
-        EXIT_EPOCHS.put(store, &exit.position, &height);
+        PACKED_EXIT_EPOCHS.insert_row(store, (), exit.position, &height);
     }
 }
 

@@ -10,7 +10,7 @@ use buttonwood_storage::Store;
 
 use super::ChainMachine;
 use crate::state::operation_index::truncate_operations;
-use crate::state::tables::{self, StoredNodes, decode_value};
+use crate::state::tables::{self, StoredNodes, decode_value, split_claim_runs};
 use crate::state::{DraftLedger, Epoch, EpochEntry, history};
 
 /// An epoch, with the certificates of earlier epochs that its entry stored.
@@ -65,11 +65,12 @@ impl ChainMachine {
             let key = (signed.compute_sender(), signed.operation.transfer_id);
             tables::OPERATIONS.delete(store, &key);
         }
-        for credit in &reverted.credits {
-            tables::CLAIM_RUNS.delete(store, &(credit.source, credit.position));
+        for run in split_claim_runs(&reverted.credits).rev() {
+            let last = &run[run.len() - 1];
+            tables::PACKED_CLAIM_RUNS.remove_row(store, last.source, last.position);
         }
         if let Some(exit) = reverted.exits.last() {
-            tables::EXIT_EPOCHS.delete(store, &exit.position);
+            tables::PACKED_EXIT_EPOCHS.remove_row(store, (), exit.position);
         }
         history::remove_epoch(store, reverted.header.height);
         self.unstored_epochs.pop_back();
@@ -85,8 +86,8 @@ impl ChainMachine {
     fn take_certificate(&mut self, store: &mut Store, height: Height) -> CheckpointInclusion {
         let certificate = history::take_certificate(store, height);
         let epoch = Epoch::from_archive(&history::read_unstored_record(store, height));
-        for delivery in epoch.list_deliveries() {
-            tables::DELIVERY_EPOCHS.delete(store, &delivery);
+        for (destination, position) in epoch.list_deliveries() {
+            tables::PACKED_DELIVERY_EPOCHS.remove_row(store, destination, position);
         }
         self.unstored_epochs.push_front(Arc::new(epoch));
         certificate.inclusion

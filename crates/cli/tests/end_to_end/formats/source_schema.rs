@@ -16,7 +16,7 @@ use super::{get_repository_root, list_directory, list_files_recursively};
 /// No release holds their formats.
 const EXCLUDED_CRATES: [&str; 3] = ["bench", "rogue", "simulation"];
 const EXCLUDED_MODULES: [&str; 5] = ["fuzzing", "model", "simulation", "testing", "tests"];
-const CONSTANT_TYPES: [&str; 2] = ["FileKind", "Table<"];
+const CONSTANT_TYPES: [&str; 3] = ["FileKind", "PackedTable<", "Table<"];
 const CONSTANT_SUFFIXES: [&str; 6] = ["_FORMAT", "_KEY", "_MAGIC", "_PREFIX", "_TAG", "_VERSION"];
 /// By crate, the constants and aliases that shape a format, although no encoded type names them.
 const OTHER_NAMES: [(&str, &[&str]); 5] = [
@@ -32,6 +32,11 @@ const OTHER_NAMES: [(&str, &[&str]); 5] = [
             "FILTER_BLOCK_ENTRIES",
             "FILTER_SALTS",
             "HASH_BITS",
+            "HISTORY_DIVISOR",
+            "LOW_ITEM_BITS",
+            "MAX_PAGE_BATCHES",
+            "MAX_PAGE_ROWS",
+            "MIN_PAGE_BATCHES",
             "PAGE_ENTRIES",
         ],
     ),
