@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 
+use crate::blocking_drop::allow_blocking;
 use crate::native_platform::NativePlatform;
 use crate::{File, FileSystem, LocalTime};
 
@@ -162,7 +163,8 @@ impl Host {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.platform.run_blocking(Box::new(move || drop(sender.send(work())))).await;
+        let run_work = move || allow_blocking(|| drop(sender.send(work())));
+        self.platform.run_blocking(Box::new(run_work)).await;
         receiver.await.expect("the platform ran the blocking work")
     }
 

@@ -5,6 +5,7 @@
 //! machine and in the deterministic simulation (feature `simulation`).
 
 mod backoff;
+mod blocking_drop;
 mod congestion;
 mod deferred_input;
 mod distance;
@@ -29,6 +30,7 @@ mod throttle;
 mod write_ring;
 
 pub use backoff::{Backoff, add_jitter};
+pub use blocking_drop::BlockingDrop;
 pub use deferred_input::{defer_input, sleep_while_input_is_deferred};
 pub use fair_queue::{FairQueue, FairQueueLimits};
 pub use fair_semaphore::{FairLockGuard, FairSemaphore, FairSemaphoreLimits};

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use buttonwood_runtime::BlockingDrop;
 use itertools::Itertools;
 
 use crate::tables::KeyRange;
@@ -10,12 +11,13 @@ use crate::{Direction, Key, Value};
 
 /// `None` is a deletion.
 type Layer = BTreeMap<Key, Option<Value>>;
+type SharedLayer = Arc<BlockingDrop<Layer>>;
 
 /// A clone takes no time and never changes. While none exists, this is one B-tree.
 #[derive(Clone, Default)]
 pub(crate) struct Overlay {
-    /// Oldest first.
-    layers: Vec<Arc<Layer>>,
+    /// Oldest first. A view that outlives a flush or a merge is a layer's last owner.
+    layers: Vec<SharedLayer>,
 }
 
 impl Overlay {
@@ -34,11 +36,11 @@ impl Overlay {
         Arc::make_mut(self.layers.last_mut().expect("a layer was pushed")).insert(key, value)
     }
 
-    fn merge_layers(&mut self, is_mergeable: impl Fn(&Arc<Layer>, &Arc<Layer>) -> bool) {
+    fn merge_layers(&mut self, is_mergeable: impl Fn(&SharedLayer, &SharedLayer) -> bool) {
         while let [.., older, newer] = &mut self.layers[..]
             && is_mergeable(older, newer)
         {
-            Arc::make_mut(older).extend(std::mem::take(Arc::make_mut(newer)));
+            Arc::make_mut(older).extend(std::mem::take(&mut **Arc::make_mut(newer)));
             self.layers.pop();
         }
     }

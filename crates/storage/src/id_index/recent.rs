@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use buttonwood_protocol::TransferId;
+use buttonwood_runtime::BlockingDrop;
 use parking_lot::RwLock;
 
 use super::fingerprint::{Entry, take_senders};
@@ -23,7 +24,7 @@ struct RecentEntry {
 /// A clone shares the entries, and does not see later ones, because their locations are higher.
 #[derive(Clone)]
 pub(crate) struct RecentIds {
-    entries: Arc<RwLock<BTreeMap<u128, RecentEntry>>>,
+    entries: Arc<BlockingDrop<RwLock<BTreeMap<u128, RecentEntry>>>>,
     location_end: u64,
     /// The older entries from this location on have been removed.
     pub(super) older_end: u64,
@@ -57,7 +58,7 @@ impl RecentIds {
         let kept = entries.iter().filter(|(_, entry)| entry.location < end);
         let kept = kept.map(|(fingerprint, entry)| (*fingerprint, *entry)).collect();
         drop(entries);
-        self.entries = Arc::new(RwLock::new(kept));
+        self.entries = Arc::new(BlockingDrop::new(RwLock::new(kept)));
         (self.location_end, self.older_end) = (self.location_end.min(end), self.older_end.min(end));
     }
 

@@ -5,6 +5,7 @@ use std::ops::Bound;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use buttonwood_runtime::BlockingDrop;
 use lsm_tree::merge::Merger;
 use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::table::filter::standard_bloom::Builder as BloomFilterBuilder;
@@ -28,7 +29,7 @@ struct ViewTable {
 
 pub(super) struct LsmView {
     /// Newest first. The tables of a run have disjoint, ascending key ranges.
-    runs: Arc<[Vec<ViewTable>]>,
+    runs: Arc<BlockingDrop<Vec<Vec<ViewTable>>>>,
     path: Arc<PathBuf>,
 }
 
@@ -66,7 +67,8 @@ impl LsmView {
             }
         };
         let runs = version.iter_levels().flat_map(|level| level.iter());
-        Self { runs: runs.map(|run| run.iter().map(open_table).collect()).collect(), path }
+        let runs = runs.map(|run| run.iter().map(open_table).collect()).collect();
+        Self { runs: Arc::new(BlockingDrop::new(runs)), path }
     }
 }
 
