@@ -32,6 +32,7 @@ mod hub;
 pub mod listings;
 mod network;
 mod operations;
+mod pause_detector;
 pub mod payout;
 mod policy;
 mod reachability;

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::TrustRoots;
 use crate::failure::Failure;
+use crate::pause_detector::ServerList;
 use crate::reachability::Prober;
 use crate::server::Server;
 
@@ -28,6 +29,7 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Routes {
     /// Never empty.
     servers: Vec<Arc<Server>>,
+    known_servers: ServerList,
     pub trust_roots: TrustRoots,
     state: Mutex<State>,
     prober: Prober,
@@ -70,7 +72,8 @@ pub(crate) async fn partition_by_distance(
 ) -> Result<(Vec<String>, Vec<String>), ApiError> {
     let mut servers = Vec::new();
     for url in urls.iter().map(AsRef::as_ref) {
-        servers.push((url.to_owned(), Server::new(url, trust_roots)?.address.clone()));
+        let server = Server::new(url, trust_roots, &ServerList::default())?;
+        servers.push((url.to_owned(), server.address.clone()));
     }
     Ok(Host::real().partition_by_distance(servers).await)
 }
@@ -87,12 +90,14 @@ impl Routes {
         if urls.is_empty() {
             return Err(refuse_field("urls", "at least one URL is required"));
         }
-        let servers = urls
+        let known_servers = ServerList::default();
+        let servers: Vec<_> = urls
             .iter()
-            .map(|url| Server::new(url.as_ref(), &trust_roots))
+            .map(|url| Server::new(url.as_ref(), &trust_roots, &known_servers))
             .collect::<Result<_, _>>()?;
+        known_servers.get_or_init(|| servers.iter().map(Arc::downgrade).collect());
         let (state, prober) = Default::default();
-        Ok(Self { servers, trust_roots, state, prober, probed_at: None.into() })
+        Ok(Self { servers, known_servers, trust_roots, state, prober, probed_at: None.into() })
     }
 
     pub fn get_servers(&self) -> &[Arc<Server>] {
@@ -188,7 +193,8 @@ impl Routes {
             let url = if server.is_tls { format!("https://{address}") } else { address.clone() };
             let has_address = |known: &&Arc<Server>| known.url.trim_start_matches("http://") == url;
             let known = self.servers.iter().find(has_address).cloned();
-            route.redirect = known.or_else(|| Server::new(&url, &self.trust_roots).ok());
+            route.redirect =
+                known.or_else(|| Server::new(&url, &self.trust_roots, &self.known_servers).ok());
         }
         state.by_chain.insert(chain, route);
     }

@@ -15,6 +15,7 @@ use tower::{BoxError, Service, ServiceExt};
 
 use crate::TrustRoots;
 use crate::connector::{build_plain_connector, build_stub, connect_with_tls, get_host_and_port};
+use crate::pause_detector::{MonitoredStream, PauseDetector, ServerList};
 use crate::submit_stream::SubmitStream;
 
 pub(crate) type Stub = ButtonwoodClient<SharedHttp2Connection>;
@@ -49,17 +50,24 @@ pub(crate) fn parse_url(url: &str) -> Result<Uri, ApiError> {
     })
 }
 
-/// Returns a stub whose connection attempts fail while `silent_until` is in the future.
-fn build_abortable_stub<C>(uri: &Uri, connector: C, silent_until: watch::Receiver<Instant>) -> Stub
+/// Returns a stub whose connection attempts fail while `silent_until` is in the future, and whose
+/// connections fail when `detector` finds the server paused.
+fn build_abortable_stub<C>(
+    uri: &Uri,
+    connector: C,
+    silent_until: watch::Receiver<Instant>,
+    detector: Arc<PauseDetector>,
+) -> Stub
 where
     C: Service<Uri, Error = BoxError, Future: Send> + Clone + Send + Sync + 'static,
     C::Response: hyper::rt::Read + hyper::rt::Write + Send + Unpin + 'static,
 {
     let abort_if_silent = move |attempt: C::Future| {
-        let mut silent_until = silent_until.clone();
+        let (mut silent_until, detector) = (silent_until.clone(), detector.clone());
         async move {
             tokio::select! {
-                result = attempt => result,
+                result = attempt => Ok(MonitoredStream::new(result?, detector.clone())),
+                error = detector.clone().detect_pause(false) => Err(error.into()),
                 Ok(_) = silent_until.wait_for(|time| *time > Instant::now()) => {
                     Err(BoxError::from("its host is silent"))
                 }
@@ -71,22 +79,34 @@ where
 }
 
 impl Server {
-    pub fn new(url: &str, trust_roots: &TrustRoots) -> Result<Arc<Self>, ApiError> {
+    pub fn new(
+        url: &str,
+        trust_roots: &TrustRoots,
+        known_servers: &ServerList,
+    ) -> Result<Arc<Self>, ApiError> {
         let uri = parse_url(url)?;
         let (host, port) = get_host_and_port(&uri);
         let address = format!("{host}:{port}");
         let is_tls = uri.scheme() == Some(&Scheme::HTTPS);
         let silent_until = watch::Sender::new(Instant::now());
-        let stub = if is_tls {
-            let trust_roots = trust_roots.clone();
-            let connector =
-                tower::service_fn(move |uri| connect_with_tls(uri, trust_roots.clone()));
-            build_abortable_stub(&uri, connector, silent_until.subscribe())
-        } else {
-            build_abortable_stub(&uri, build_plain_connector(), silent_until.subscribe())
-        };
-        let submit_stream = SubmitStream::new(stub.clone());
-        Ok(Arc::new(Self { url: url.into(), address, is_tls, stub, submit_stream, silent_until }))
+        Ok(Arc::new_cyclic(|server| {
+            let detector = PauseDetector::new(server.clone(), known_servers.clone());
+            let stub = if is_tls {
+                let trust_roots = trust_roots.clone();
+                let connector =
+                    tower::service_fn(move |uri| connect_with_tls(uri, trust_roots.clone()));
+                build_abortable_stub(&uri, connector, silent_until.subscribe(), detector)
+            } else {
+                build_abortable_stub(
+                    &uri,
+                    build_plain_connector(),
+                    silent_until.subscribe(),
+                    detector,
+                )
+            };
+            let submit_stream = SubmitStream::new(stub.clone());
+            Self { url: url.into(), address, is_tls, stub, submit_stream, silent_until }
+        }))
     }
 
     /// Fails the calls that wait for a connection, now and for `duration`.

@@ -1,9 +1,12 @@
 // Finds a silent gateway while attempts wait for it. `fetch` has no ping, so it sends requests.
 
-/** How long attempts wait before each probe. */
+/** How long a new attempt waits for a probe. */
+const PROBE_DELAY_MS = 150;
+/** The time between the probes for attempts that have already had one. */
 const PROBE_INTERVAL_MS = 1000;
-/** After this time without a response, the other gateways are probed too. */
-const PROBE_TIMEOUT_MS = 1500;
+/** After this plus twice the recent response time, the other gateways are probed too. */
+const MIN_PROBE_TIMEOUT_MS = 200;
+const MAX_PROBE_TIMEOUT_MS = 1500;
 
 /** Without any response by then, the probes are aborted and sent again. */
 const ROUND_TIMEOUT_MS = 5000;
@@ -26,6 +29,11 @@ export class LivenessMonitor {
   #timer: ReturnType<typeof setTimeout> | undefined;
   /** Aborts the probes in flight. */
   #controller: AbortController | undefined;
+  /** Whether an attempt has started since the last probe was sent. */
+  #hasNewAttempt = false;
+  #probedAtMs = 0;
+  /** Of recent probes. A detection counts as one, so each wrong detection delays the next. */
+  #responseTimeMs = 0;
 
   /** `probes` has one element for each gateway. */
   constructor(probes: Probe[], serverIndex: number) {
@@ -34,7 +42,9 @@ export class LivenessMonitor {
   }
 
   addListener(listener: SilenceListener): void {
-    if (this.#listeners.size === 0 && this.#probes.length > 1) this.#scheduleProbe();
+    const isProbeDueSoon = this.#listeners.size > 0 && (this.#hasNewAttempt || this.#controller);
+    this.#hasNewAttempt = true;
+    if (!isProbeDueSoon && this.#probes.length > 1) this.#scheduleProbe();
     this.#listeners.add(listener);
   }
 
@@ -50,17 +60,24 @@ export class LivenessMonitor {
 
   #scheduleProbe(): void {
     this.#stopProbes();
+    const delayMs = this.#hasNewAttempt ? PROBE_DELAY_MS : PROBE_INTERVAL_MS;
+    this.#timer = setTimeout(this.#startRound.bind(this), delayMs);
+  }
+
+  #startRound(): void {
+    this.#controller = new AbortController();
+    this.#hasNewAttempt = false;
+    this.#probedAtMs = performance.now();
+    const { signal } = this.#controller;
+    this.#sendProbes((index) => index === this.#serverIndex, signal);
+    const timeoutMs = Math.min(
+      MIN_PROBE_TIMEOUT_MS + 2 * this.#responseTimeMs,
+      MAX_PROBE_TIMEOUT_MS,
+    );
     this.#timer = setTimeout(() => {
-      this.#controller = new AbortController();
-      const { signal } = this.#controller;
-      this.#sendProbes((index) => index === this.#serverIndex, signal);
-      this.#timer = setTimeout(() => {
-        this.#sendProbes((index) => index !== this.#serverIndex, signal);
-        this.#timer = setTimeout(() => {
-          this.#scheduleProbe();
-        }, ROUND_TIMEOUT_MS);
-      }, PROBE_TIMEOUT_MS);
-    }, PROBE_INTERVAL_MS);
+      this.#sendProbes((index) => index !== this.#serverIndex, signal);
+      this.#timer = setTimeout(this.#scheduleProbe.bind(this), ROUND_TIMEOUT_MS);
+    }, timeoutMs);
   }
 
   #sendProbes(isSelected: (index: number) => boolean, signal: AbortSignal): void {
@@ -76,6 +93,7 @@ export class LivenessMonitor {
   }
 
   #acceptResponse(index: number): void {
+    this.#responseTimeMs = Math.max(performance.now() - this.#probedAtMs, this.#responseTimeMs / 2);
     this.#scheduleProbe();
     if (index === this.#serverIndex) return;
     for (const listener of this.#listeners) listener(index);

@@ -1,5 +1,7 @@
 //! Hosts that do not answer, a slow uplink, and calls that share a connection with a cancelled one.
 
+#[cfg(target_os = "linux")]
+use std::sync::{Arc, atomic::AtomicBool, atomic::Ordering};
 use std::time::Duration;
 
 use buttonwood_client::ErrorCode::*;
@@ -9,6 +11,8 @@ use buttonwood_gateway::GatewaySettings;
 use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+#[cfg(target_os = "linux")]
+use tokio::sync::{Notify, mpsc};
 
 use crate::mock_server::*;
 
@@ -141,4 +145,73 @@ async fn streams_that_are_cancelled_while_they_connect_do_not_block_other_calls(
     }
     let policy = RetryPolicy { attempt_timeout: Duration::from_secs(60), ..RetryPolicy::none() };
     withdraw_once(&client.with_retry_policy(policy), 0).await.unwrap();
+}
+
+/// Forwards one connection.
+#[cfg(target_os = "linux")]
+struct PausableProxy {
+    /// It reaches this machine, but is no loopback address.
+    url: String,
+    has_accepted: Arc<AtomicBool>,
+    /// Ends the forwarding, and keeps the connection open.
+    pause: Arc<Notify>,
+}
+
+#[cfg(target_os = "linux")]
+impl PausableProxy {
+    async fn start(server_address: &str) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("0.0.0.0:{}", listener.local_addr().unwrap().port());
+        let proxy = Self { url, has_accepted: Arc::default(), pause: Arc::default() };
+        let (has_accepted, pause) = (proxy.has_accepted.clone(), proxy.pause.clone());
+        let server_address = server_address.to_owned();
+        tokio::spawn(async move {
+            let (mut client, _) = listener.accept().await.unwrap();
+            has_accepted.store(true, Ordering::Relaxed);
+            let mut server = TcpStream::connect(server_address).await.unwrap();
+            tokio::select! {
+                biased;
+                () = pause.notified() => {}
+                _ = copy_bidirectional(&mut client, &mut server) => {}
+            }
+            std::future::pending::<()>().await
+        });
+        proxy
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn paused_server_is_left_once_another_responds_and_an_idle_one_is_kept() {
+    let server = MockServer::start().await;
+    let first = PausableProxy::start(&server.address).await;
+    let second = PausableProxy::start(&server.address).await;
+    let (sender, mut failures) = mpsc::unbounded_channel();
+    let client = server.connect().await.with_urls(&[&first.url, &second.url]).unwrap();
+    let client = client
+        .with_observer(move |_| sender.send(second.has_accepted.load(Ordering::Relaxed)).unwrap());
+    for _ in 0..2 {
+        withdraw_once(&client, 0).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(400)).await;
+    }
+    assert!(failures.is_empty());
+    first.pause.notify_one();
+    withdraw_once(&client, 0).await.unwrap();
+    // A ping timeout would fail the attempt before the second server has been contacted.
+    assert_eq!(failures.try_recv(), Ok(true));
+    assert!(failures.is_empty());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn server_that_is_paused_before_the_tls_handshake_is_left_once_another_responds() {
+    let server = MockServer::start().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let paused_url = format!("https://0.0.0.0:{}", listener.local_addr().unwrap().port());
+    let (sender, mut failures) = mpsc::unbounded_channel();
+    let client = server.connect().await.with_urls(&[&paused_url, &server.address]).unwrap();
+    let client = client.with_observer(move |attempt| sender.send(attempt.error.clone()).unwrap());
+    withdraw_once(&client, 0).await.unwrap();
+    let message = failures.try_recv().unwrap().message;
+    assert!(message.contains("silent while another server responds"), "{message}");
 }

@@ -1,0 +1,189 @@
+//! Fails the connection to a server whose process is paused. Its kernel still acknowledges and
+//! accepts, so only a request can tell. See `journal/failure-detection.md`.
+//!
+//! A server counts as paused only if another answers a later probe first. So a client that is slow or
+//! disconnected, or whose servers are all overloaded, keeps its connections.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use buttonwood_api::proto::SubmitBatchRequest;
+use buttonwood_protocol::is_loopback;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hyper::rt::{Read, ReadBufCursor, Write};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::failure::Failure;
+use crate::server::Server;
+
+/// A server is probed if it sends nothing for this long after a write.
+const PROBE_DELAY: Duration = Duration::from_millis(100);
+/// Other servers are probed after this plus twice the server's recent response time.
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
+const MAX_PROBED_ALTERNATIVES: usize = 3;
+
+/// The servers of one client's URLs.
+pub(crate) type ServerList = Arc<OnceLock<Vec<Weak<Server>>>>;
+
+pub(crate) struct PauseDetector {
+    server: Weak<Server>,
+    known_servers: ServerList,
+    /// Of recent probes. A detection counts as one, so each wrong detection delays the next.
+    response_time: Mutex<Duration>,
+}
+
+/// Returns whether `server` responds. It answers an empty batch without asking another node.
+async fn probe_server(server: Arc<Server>) -> bool {
+    let result = server.stub.submit_batch(SubmitBatchRequest::default()).await;
+    !result.is_err_and(|error| Failure::from(error).is_server_down)
+}
+
+impl PauseDetector {
+    pub fn new(server: Weak<Server>, known_servers: ServerList) -> Arc<Self> {
+        Arc::new(Self { server, known_servers, response_time: Mutex::default() })
+    }
+
+    /// A server on this machine has none: if it is silent, it is probably waiting for a CPU too.
+    fn list_alternatives(&self) -> Vec<Arc<Server>> {
+        let server = self.server.upgrade().filter(|server| !is_loopback(&server.address));
+        let Some(server) = server else { return Vec::new() };
+        let known_servers = self.known_servers.get().into_iter().flatten();
+        let others = known_servers.filter_map(Weak::upgrade).filter(|it| !Arc::ptr_eq(it, &server));
+        others.take(MAX_PROBED_ALTERNATIVES).collect()
+    }
+
+    fn record_response_time(&self, sample: Duration) {
+        let mut response_time = self.response_time.lock();
+        *response_time = sample.max(*response_time / 2);
+    }
+
+    /// Returns once the server counts as paused. The caller cancels it when the server responds.
+    pub async fn detect_pause(self: Arc<Self>, is_connected: bool) -> io::Error {
+        sleep(PROBE_DELAY).await;
+        let (alternatives, probed_at) = (self.list_alternatives(), Instant::now());
+        if let Some(server) =
+            self.server.upgrade().filter(|_| is_connected && !alternatives.is_empty())
+        {
+            // A task of its own, because the response cancels this future.
+            let detector = self.clone();
+            tokio::spawn(async move {
+                if probe_server(server).await {
+                    detector.record_response_time(probed_at.elapsed());
+                }
+            });
+        }
+        let response_time = *self.response_time.lock();
+        sleep(MIN_PROBE_TIMEOUT + 2 * response_time).await;
+        let compared_at = Instant::now();
+        let probes = FuturesUnordered::from_iter(alternatives.into_iter().map(probe_server));
+        if !probes.any(std::future::ready).await {
+            return std::future::pending().await;
+        }
+        // Whatever has delayed that probe may be delaying the server's response too.
+        sleep(compared_at.elapsed()).await;
+        self.record_response_time(probed_at.elapsed());
+        io::Error::new(io::ErrorKind::TimedOut, "it is silent while another server responds")
+    }
+}
+
+/// A connection that fails once its server counts as paused.
+pub(crate) struct MonitoredStream<S> {
+    stream: S,
+    detector: Arc<PauseDetector>,
+    /// Runs from the first write after the server's last sign of life.
+    detection: Option<BoxFuture<'static, io::Error>>,
+    is_write_blocked: bool,
+}
+
+impl<S> MonitoredStream<S> {
+    pub fn new(stream: S, detector: Arc<PauseDetector>) -> Self {
+        Self { stream, detector, detection: None, is_write_blocked: false }
+    }
+
+    fn poll_detection<T>(&mut self, context: &mut Context) -> Poll<io::Result<T>> {
+        let Some(detection) = &mut self.detection else { return Poll::Pending };
+        let error = std::task::ready!(detection.poll_unpin(context));
+        self.detection = None;
+        Poll::Ready(Err(error))
+    }
+
+    /// A blocked write that resumes is a sign of life, because a probe waits behind an upload.
+    fn observe_write<T>(
+        &mut self,
+        context: &mut Context,
+        result: Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        if std::mem::replace(&mut self.is_write_blocked, result.is_pending()) && result.is_ready() {
+            self.detection = None;
+        }
+        match self.poll_detection(context) {
+            Poll::Pending => result,
+            failure => failure,
+        }
+    }
+
+    fn write_with(
+        &mut self,
+        context: &mut Context,
+        write: impl FnOnce(Pin<&mut S>, &mut Context) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>>
+    where
+        S: Unpin,
+    {
+        let result = write(Pin::new(&mut self.stream), context);
+        self.detection.get_or_insert_with(|| self.detector.clone().detect_pause(true).boxed());
+        self.observe_write(context, result)
+    }
+}
+
+impl<S: Read + Unpin> Read for MonitoredStream<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: ReadBufCursor,
+    ) -> Poll<io::Result<()>> {
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if result.is_pending() {
+            return self.poll_detection(context);
+        }
+        self.detection = None;
+        result
+    }
+}
+
+impl<S: Write + Unpin> Write for MonitoredStream<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.write_with(context, |stream, context| stream.poll_write(context, bytes))
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.write_with(context, |stream, context| stream.poll_write_vectored(context, slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        let result = Pin::new(&mut self.stream).poll_flush(context);
+        self.observe_write(context, result)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
