@@ -259,6 +259,18 @@ impl Proposer {
                         }
                         drop(reply.send(result));
                     }
+                    Decision::ReadInclusions(headers, quota) => {
+                        let (host, reader) =
+                            (aggregator.context.get_host().clone(), view.reader.clone());
+                        // The chain's header rate and its requests in flight bound these tasks.
+                        tokio::spawn(async move {
+                            let read = host.run_blocking(move || reader.read_inclusions(&headers));
+                            let result = read.await;
+                            drop(reply.send(
+                                result.map(|inclusions| Certifications { inclusions, quota }),
+                            ));
+                        });
+                    }
                     Decision::Defer => pending.push(Request::Submission(verified, reply)),
                     Decision::VerifyAgain => {
                         aggregator.verifier.push_submission(verified.submission, reply);

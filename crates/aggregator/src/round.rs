@@ -5,17 +5,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use buttonwood_messages::aggregator::{AggregatorError, Certifications};
+use buttonwood_messages::aggregator::{AggregatorError, Certifications, QuotaLevel};
 use buttonwood_protocol::{ChainId, EpochHeader, Hash, RegistryUpdate, RegistryVersion};
 
 use crate::pipeline::Pipeline;
 use crate::signer::Signer;
-use crate::state::{AggregatorState, ChainEntry, Proposal, StateView};
+use crate::state::{AggregatorState, CertifiedHeader, ChainEntry, Proposal, StateView};
 use crate::submission::{Verdict, VerifiedSubmission};
+
+/// This many of the latest checkpoints have just been written, so reading them waits for no disk.
+const RECENT_CHECKPOINT_COUNT: u64 = 256;
 
 #[derive(Debug)]
 pub enum Decision<T> {
     Reply(Result<T, AggregatorError>),
+    /// The headers were certified so long ago that their checkpoints may be only on disk.
+    ReadInclusions(Vec<CertifiedHeader>, QuotaLevel),
     /// The next proposal has to carry the request.
     Defer,
     /// The registry has changed since the signatures were verified.
@@ -98,14 +103,15 @@ pub fn decide_submission(
         Err(error) => return Decision::Reply(Err(error)),
     };
     let headers = submission.headers.iter().map(|attested| &attested.signed.header);
-    let inclusions: Vec<_> = headers
-        .map_while(|header| {
-            let certified = entry.get_certified_header(header.height)?;
-            (certified.signed.header == *header).then(|| view.build_inclusion(certified))
-        })
-        .collect();
-    if !inclusions.is_empty() {
-        let (inclusions, quota) = (Result::from_iter(inclusions), view.get_quota_level(entry));
+    let certified = Vec::from_iter(headers.map_while(|header| {
+        entry.get_certified_header(header.height).filter(|found| found.signed.header == *header)
+    }));
+    if let Some(first) = certified.first() {
+        let quota = view.get_quota_level(entry);
+        if first.sequence + RECENT_CHECKPOINT_COUNT < view.checkpoint.checkpoint.sequence {
+            return Decision::ReadInclusions(certified.into_iter().cloned().collect(), quota);
+        }
+        let inclusions = view.reader.read_inclusions(certified);
         return Decision::Reply(inclusions.map(|inclusions| Certifications { inclusions, quota }));
     }
     let version = view.state.get_registry().get_version();

@@ -28,7 +28,7 @@ use crate::proposer::Request;
 use crate::recovery::RestoreGuard;
 use crate::request_throttle::RequestThrottle;
 use crate::signer::Signer;
-use crate::state::StateView;
+use crate::state::{CheckpointReader, StateView, StoredRead};
 use crate::submission::Submission;
 use crate::time_report::TimeReport;
 use crate::verifier::Verifier;
@@ -71,11 +71,9 @@ fn is_only_for_operator(request: &AggregatorRequest) -> bool {
     matches!(request, UpdateRegistry(_) | SetTime(_) | DeclareLoss(_) | AcceptLoss(_))
 }
 
-/// Returns the read units of `reply`.
+/// Returns the read units of a `reply` that is built from memory.
 fn count_reply_units(reply: &AggregatorReply) -> usize {
     match reply {
-        AggregatorReply::GetChain(view) => view.inclusions.len(),
-        AggregatorReply::GetChainAndTime(reply) => reply.value.inclusions.len(),
         AggregatorReply::GetRegistry(entries) => entries.len() / 4,
         AggregatorReply::GetNetworkStatus(status) => status.chains.len() / 2,
         AggregatorReply::GetRecoveryStatus(status) => status.certified_heights.len() / 64,
@@ -195,7 +193,7 @@ impl Aggregator {
             }
             AggregatorRequest::GetChain(call) => {
                 self.wait_for_recent_checkpoint().await?;
-                let read = |view: &StateView| view.build_chain_view(call.chain);
+                let plan = |view: &StateView| view.plan_chain_view(call.chain);
                 // A chain's public calls have a budget of their own, under an unused replica index.
                 let payer = match caller {
                     NodeId::Gateway(_) => {
@@ -203,13 +201,12 @@ impl Aggregator {
                     }
                     _ => caller,
                 };
-                self.read_state(payer, read, AggregatorReply::GetChain).await
+                self.read_store(payer, plan).await.map(AggregatorReply::GetChain)
             }
             AggregatorRequest::GetChainAndTime(call) => {
                 self.wait_for_recent_checkpoint().await?;
-                let read =
-                    |view: &StateView| self.build_timed_reply(view.build_chain_view(call.chain)?);
-                self.read_state(caller, read, AggregatorReply::GetChainAndTime).await
+                let view = self.read_store(caller, |view| view.plan_chain_view(call.chain)).await?;
+                self.build_timed_reply(view).map(AggregatorReply::GetChainAndTime)
             }
             AggregatorRequest::GetRegistry(call) => {
                 let read = |view: &StateView| {
@@ -218,13 +215,16 @@ impl Aggregator {
                 self.read_state(caller, read, AggregatorReply::GetRegistry).await
             }
             AggregatorRequest::GetRetirementProof(call) => {
-                let read = |view: &StateView| {
-                    view.build_retirement_proof(call.sequence).ok_or_else(|| {
-                        let cause = format!("no retired key signed checkpoint {}", call.sequence);
-                        AggregatorError::InvalidRequest(cause)
-                    })
-                };
-                self.read_state(caller, read, AggregatorReply::GetRetirementProof).await
+                let read =
+                    move |reader: &CheckpointReader| reader.read_retirement_proof(call.sequence);
+                let proof = self.read_store(caller, |_| Ok((0, read))).await;
+                proof.map(AggregatorReply::GetRetirementProof)
+            }
+            AggregatorRequest::GetRetirementRange(call) => {
+                let read =
+                    move |reader: &CheckpointReader| reader.read_retirement_range(call.sequence);
+                let range = self.read_store(caller, |_| Ok((1, read))).await;
+                range.map(AggregatorReply::GetRetirementRange)
             }
             AggregatorRequest::GetNetworkStatus(_) => {
                 self.wait_for_checkpoint_or_problem().await?;
@@ -326,13 +326,13 @@ impl Aggregator {
         self.wait_for_reply(reply).await
     }
 
-    /// Runs `read` on a state that was current at some time during this call.
-    pub async fn read_state<T>(
+    /// Runs `read` on a state that was current at some time during this call, and charges `caller`
+    /// the units that it returns.
+    async fn run_charged_read<T>(
         &self,
         caller: NodeId,
-        read: impl FnOnce(&StateView) -> Result<T, AggregatorError>,
-        build_reply: fn(T) -> AggregatorReply,
-    ) -> Result<AggregatorReply, AggregatorError> {
+        read: impl FnOnce(StateView) -> Result<(usize, T), AggregatorError>,
+    ) -> Result<T, AggregatorError> {
         let check_budget = || self.read_limiter.lock().check_budget(caller, Instant::now());
         let charge_units =
             |units| self.read_limiter.lock().charge_units(caller, units, Instant::now());
@@ -340,10 +340,36 @@ impl Aggregator {
         charge_units(BASE_READ_UNITS);
         self.replica.confirm_leadership().await.map_err(build_redirect)?;
         let replicated = self.replica.lock_state().await;
-        // Checked again, because the caller's concurrent reads are charged only as they finish.
+        // Checked again, because the caller's concurrent reads are charged only under the lock.
         check_budget()?;
-        let reply = build_reply(read(&self.build_view(&replicated).map_err(build_redirect)?)?);
-        charge_units(count_reply_units(&reply) as u64);
-        Ok(reply)
+        let (units, output) = read(self.build_view(&replicated).map_err(build_redirect)?)?;
+        charge_units(units as u64);
+        Ok(output)
+    }
+
+    /// `read` must use only memory.
+    async fn read_state<T>(
+        &self,
+        caller: NodeId,
+        read: impl FnOnce(&StateView) -> Result<T, AggregatorError>,
+        build_reply: fn(T) -> AggregatorReply,
+    ) -> Result<AggregatorReply, AggregatorError> {
+        let read = |view: StateView| {
+            let reply = build_reply(read(&view)?);
+            Ok((count_reply_units(&reply), reply))
+        };
+        self.run_charged_read(caller, read).await
+    }
+
+    /// `plan` returns a read and its units. That read runs on a blocking thread, after the state's
+    /// lock is released, so a slow disk delays no checkpoint.
+    pub async fn read_store<T: Send + 'static, R: StoredRead<T>>(
+        &self,
+        caller: NodeId,
+        plan: impl FnOnce(&StateView) -> Result<(usize, R), AggregatorError>,
+    ) -> Result<T, AggregatorError> {
+        let plan = |view: StateView| plan(&view).map(|(units, read)| (units, (read, view.reader)));
+        let (read, reader) = self.run_charged_read(caller, plan).await?;
+        self.context.get_host().run_blocking(move || read(&reader)).await
     }
 }

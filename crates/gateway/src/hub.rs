@@ -59,7 +59,7 @@ impl HubCall<'_> {
 
     /// A checker's refusal is final only if the registry has not changed since the authentication.
     async fn convert_witness_refusal(&self, refusal: CheckError) -> ApiError {
-        match fetch_latest_registry(self.context, "a refusal of the witness").await {
+        match self.context.registry.fetch_latest_for("which keys verify the witness".into()).await {
             Ok(latest) if latest.get_version() == self.registry.get_version() => {
                 ApiError::new(ErrorCode::InvalidProof, refusal)
             }
@@ -73,16 +73,6 @@ impl HubCall<'_> {
             Err(error) => error,
         }
     }
-}
-
-async fn fetch_latest_registry(
-    context: &NodeContext,
-    subject: &str,
-) -> Result<Arc<Registry>, ApiError> {
-    context.registry.fetch_latest().await.ok_or_else(|| {
-        let message = format!("cannot confirm {subject}: the aggregator is unreachable");
-        ApiError::new(ErrorCode::Unavailable, message)
-    })
 }
 
 fn convert_aggregator_error(error: AggregatorCallError) -> ApiError {
@@ -129,7 +119,8 @@ impl Gateway {
         let mut registry = self.backend.get_registry();
         let mut key = authorization.find_signer(&registry);
         if key.is_none() {
-            registry = fetch_latest_registry(context, &format!("the key of chain {chain}")).await?;
+            registry =
+                context.registry.fetch_latest_for(format!("for the key of chain {chain}")).await?;
             key = authorization.find_signer(&registry);
         }
         let key = key.ok_or_else(|| {

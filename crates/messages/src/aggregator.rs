@@ -29,6 +29,7 @@ define_calls! {
     DeclareLoss -> (),
     AcceptLoss -> RegistryVersion,
     GetChainAndTime -> TimedReply<ChainView>,
+    GetRetirementRange -> RetirementRange,
 }
 
 /// A reply against whose time a sequencer admits operations. The encoding of `T` is public.
@@ -119,6 +120,25 @@ pub struct SetTime {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetRetirementProof {
     pub sequence: u64,
+}
+
+/// A power of two, so that a range is a subtree of its key's log.
+pub const RETIREMENT_RANGE_LEAVES: u64 = 256;
+
+/// Asks for the aligned range of a retired key's log that holds a checkpoint.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetRetirementRange {
+    pub sequence: u64,
+}
+
+/// A checkpoint's path is `left_hashes`, its path within `leaves`, and `right_hashes`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RetirementRange {
+    pub first_sequence: u64,
+    pub left_hashes: Vec<Hash>,
+    /// [`RETIREMENT_RANGE_LEAVES`] hashes, or fewer at the end of the log.
+    pub leaves: Vec<Hash>,
+    pub right_hashes: Vec<Hash>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::GetRegistry;
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
     ChainId, ChainRecord, Registry, RegistryEntry, RegistryError, RegistryVersion,
 };
@@ -90,6 +91,13 @@ impl RegistryCache {
         let (cache, mut task) = (self.clone(), JoinSet::new());
         task.spawn(async move { cache.0.fetches.run_fetch(cache.fetch_entries()).await });
         task.join_next().await?.ok()?.then(|| self.get())
+    }
+
+    /// [`Self::fetch_latest`] for a call that needs it to answer `question`. The error is retriable.
+    pub async fn fetch_latest_for(&self, question: String) -> Result<Arc<Registry>, ApiError> {
+        self.fetch_latest().await.ok_or_else(|| {
+            ApiError::new(ErrorCode::Unavailable, format!("cannot ask the aggregator {question}"))
+        })
     }
 
     async fn fetch_entries(&self) -> bool {

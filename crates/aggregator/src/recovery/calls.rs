@@ -7,7 +7,7 @@ use buttonwood_protocol::{NodeId, RegistryUpdate, RegistryVersion, SignedCheckpo
 
 use crate::round::decide_update;
 use crate::service::{Aggregator, build_redirect};
-use crate::state::{AggregatorState, RecoveryCommand, StateView};
+use crate::state::{AggregatorState, CheckpointReader, RecoveryCommand, StateView};
 
 impl Aggregator {
     /// The read is linearizable, so a checkpoint that was signed before the call is in the log
@@ -17,20 +17,19 @@ impl Aggregator {
         caller: NodeId,
         signed: SignedCheckpoint,
     ) -> Result<AggregatorReply, AggregatorError> {
-        let mut command = None;
-        let read = |view: &StateView| {
-            if view.state.get_halt().is_none() && view.is_unknown_checkpoint(&signed)? {
-                let (key, _) = view.state.get_registry().get_aggregator_key();
-                let halt = Halt::UnknownCheckpoint { sequence: signed.checkpoint.sequence };
-                command = Some(RecoveryCommand::Halt { key, halt });
-            }
-            Ok(())
+        let plan = |view: &StateView| {
+            let (key, _) = view.state.get_registry().get_aggregator_key();
+            let (is_halted, check) =
+                (view.state.get_halt().is_some(), view.plan_evidence_check(signed));
+            Ok((0, move |reader: &CheckpointReader| {
+                Ok((!is_halted && check(reader)?).then_some(key))
+            }))
         };
-        let reply = self.read_state(caller, read, AggregatorReply::ReportCheckpoint).await?;
-        if let Some(command) = command {
-            self.commit_command(command).await?;
+        if let Some(key) = self.read_store(caller, plan).await? {
+            let halt = Halt::UnknownCheckpoint { sequence: signed.checkpoint.sequence };
+            self.commit_command(RecoveryCommand::Halt { key, halt }).await?;
         }
-        Ok(reply)
+        Ok(AggregatorReply::ReportCheckpoint(()))
     }
 
     /// A rotation of the aggregator's key ends the halt.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use buttonwood_merkle::log::{Frontier, compute_subtree_hash, list_proof_subtrees};
+use buttonwood_merkle::log::Frontier;
 use buttonwood_protocol::{Hash, Registry, RegistryVersion, hash_retired_checkpoint_leaf};
 use buttonwood_storage::Store;
 
@@ -57,14 +57,8 @@ impl KeyLogs {
         self.frontier = Frontier::default();
     }
 
-    /// Returns `None` unless a retired key signed checkpoint `sequence`.
-    pub fn build_retirement_proof(&self, store: &Store, sequence: u64) -> Option<Vec<Hash>> {
-        let Range { start, end } =
-            *self.retired_sequences.iter().find(|sequences| sequences.contains(&sequence))?;
-        let subtrees = list_proof_subtrees(end - start, &[sequence - start]);
-        let subtrees = subtrees.expect("the sequence is in the range").into_iter();
-        let mut read_hash = |level, index| read_subtree(store, start, level, index);
-        Some(subtrees.map(|subtree| compute_subtree_hash(subtree, &mut read_hash)).collect())
+    pub fn get_retired_sequences(&self) -> &[Range<u64>] {
+        &self.retired_sequences
     }
 
     fn get_first_sequence(&self) -> u64 {

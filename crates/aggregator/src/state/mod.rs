@@ -2,6 +2,7 @@
 
 mod activity;
 mod chain_entry;
+mod checkpoint_reader;
 mod key_log;
 mod proposal;
 mod quota;
@@ -22,8 +23,8 @@ use buttonwood_protocol::{
 };
 use buttonwood_storage::Store;
 
-use self::chain_entry::CertifiedHeader;
-pub use self::chain_entry::ChainEntry;
+pub use self::chain_entry::{CertifiedHeader, ChainEntry};
+pub use self::checkpoint_reader::{CheckpointReader, StoredRead};
 use self::key_log::KeyLogs;
 pub use self::proposal::Proposal;
 pub use self::recovery::RecoveryCommand;

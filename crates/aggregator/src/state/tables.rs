@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainId, RegistryVersion, decode, encode};
-use buttonwood_storage::Store;
+use buttonwood_storage::{StorageError, Store, StoreView};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Key {
@@ -38,12 +38,30 @@ impl Key {
         }
     }
 
+    fn decode_value<T: BorshDeserialize>(self, bytes: &[u8]) -> T {
+        decode(bytes)
+            .unwrap_or_else(|error| panic!("the stored value of {self:?} is invalid: {error}"))
+    }
+
     pub fn read_value<T: BorshDeserialize>(self, store: &Store) -> Option<T> {
-        let value = decode(&store.get(&self.to_bytes())?);
-        Some(
-            value
-                .unwrap_or_else(|error| panic!("the stored value of {self:?} is invalid: {error}")),
-        )
+        Some(self.decode_value(&store.get(&self.to_bytes())?))
+    }
+
+    pub fn try_read_value<T: BorshDeserialize>(
+        self,
+        store: &StoreView,
+    ) -> Result<Option<T>, StorageError> {
+        Ok(store.get(&self.to_bytes())?.map(|bytes| self.decode_value(&bytes)))
+    }
+
+    /// Returns the values from this key up to `end_exclusive`.
+    pub fn scan_values<T: BorshDeserialize>(
+        self,
+        end_exclusive: Self,
+        store: &StoreView,
+    ) -> Result<Vec<T>, StorageError> {
+        let entries = store.scan(&self.to_bytes(), &end_exclusive.to_bytes(), usize::MAX)?;
+        Ok(entries.iter().map(|(_, bytes)| self.decode_value(bytes)).collect())
     }
 
     pub fn write_value(self, store: &mut Store, value: &impl BorshSerialize) {

@@ -5,47 +5,29 @@ use std::collections::BTreeMap;
 use buttonwood_messages::aggregator::{
     AggregatorError, ChainStatus, ChainView, NetworkStatus, QuotaLevel,
 };
-use buttonwood_protocol::{ChainId, CheckpointInclusion, Hash, SignedCheckpoint, decode};
+use buttonwood_protocol::{ChainId, SignedCheckpoint};
 use buttonwood_storage::Store;
 
-use super::AggregatorState;
-use super::chain_entry::{CertifiedHeader, ChainEntry};
-use super::tables::Key;
+use super::{AggregatorState, ChainEntry, CheckpointReader, StoredRead};
 use crate::signer::Signer;
 
 pub struct StateView<'a> {
     pub state: &'a AggregatorState,
-    pub store: &'a Store,
     /// The state's latest checkpoint.
     pub checkpoint: SignedCheckpoint,
-    unarchived: Vec<SignedCheckpoint>,
+    pub reader: CheckpointReader,
 }
 
 impl<'a> StateView<'a> {
     /// Returns `None` before the first checkpoint, or if `signer` lacks the current key.
-    pub fn new(state: &'a AggregatorState, store: &'a Store, signer: &Signer) -> Option<Self> {
+    pub fn new(state: &'a AggregatorState, store: &Store, signer: &Signer) -> Option<Self> {
         let unarchived = signer.sign_checkpoints(state)?;
-        Some(Self { state, store, checkpoint: *unarchived.last()?, unarchived })
-    }
-
-    /// Fails with a retriable error until a corrupt checkpoint has been repaired.
-    pub fn build_inclusion(
-        &self,
-        certified: &CertifiedHeader,
-    ) -> Result<CheckpointInclusion, AggregatorError> {
-        let CertifiedHeader { sequence, leaf_index, is_over_quota, .. } = *certified;
-        Ok(CheckpointInclusion {
-            checkpoint: self.read_checkpoint(sequence)?,
-            leaf_index,
-            is_over_quota,
-            proof: certified.proof.clone(),
-            retirement_proof: self.build_retirement_proof(sequence).unwrap_or_default(),
+        let retired_sequences = state.key_logs.get_retired_sequences().to_vec();
+        Some(Self {
+            state,
+            checkpoint: *unarchived.last()?,
+            reader: CheckpointReader { store: store.get_view(), unarchived, retired_sequences },
         })
-    }
-
-    /// Returns `None` unless a retired key signed checkpoint `sequence`.
-    pub fn build_retirement_proof(&self, sequence: u64) -> Option<Vec<Hash>> {
-        self.state.key_logs.build_retirement_proof(self.store, sequence)
     }
 
     pub fn get_quota_level(&self, entry: &ChainEntry) -> QuotaLevel {
@@ -57,14 +39,17 @@ impl<'a> StateView<'a> {
         }
     }
 
-    pub fn build_chain_view(&self, chain: ChainId) -> Result<ChainView, AggregatorError> {
+    /// Returns the number of inclusions in the chain's view, and the read that builds it.
+    pub fn plan_chain_view(
+        &self,
+        chain: ChainId,
+    ) -> Result<(usize, impl StoredRead<ChainView> + use<>), AggregatorError> {
         let entry = self.state.get_chain(chain)?;
-        let inclusions = entry.unstored.iter().map(|certified| self.build_inclusion(certified));
-        Ok(ChainView {
-            header: entry.header.clone(),
-            inclusions: inclusions.collect::<Result<_, _>>()?,
-            quota: self.get_quota_level(entry),
-        })
+        let (header, unstored) = (entry.header.clone(), entry.unstored.clone());
+        let quota = self.get_quota_level(entry);
+        Ok((unstored.len(), move |reader: &CheckpointReader| {
+            Ok(ChainView { header, inclusions: reader.read_inclusions(&unstored)?, quota })
+        }))
     }
 
     pub fn build_network_status(
@@ -99,28 +84,11 @@ impl<'a> StateView<'a> {
         NetworkStatus { checkpoint: self.checkpoint, chains, problems: Vec::new() }
     }
 
-    /// Returns whether the current key has signed `signed`, although the log lacks it.
-    pub fn is_unknown_checkpoint(
-        &self,
-        signed: &SignedCheckpoint,
-    ) -> Result<bool, AggregatorError> {
-        let sequence = signed.checkpoint.sequence;
-        Ok(signed.is_signed_by_current_key(&self.state.registry)
-            && (sequence > self.checkpoint.checkpoint.sequence
-                || self.read_checkpoint(sequence)?.checkpoint != signed.checkpoint))
-    }
-
-    fn read_checkpoint(&self, sequence: u64) -> Result<SignedCheckpoint, AggregatorError> {
-        let mut unarchived = self.unarchived.iter().rev();
-        if let Some(signed) = unarchived.find(|signed| signed.checkpoint.sequence == sequence) {
-            return Ok(*signed);
+    /// Returns the read of whether the current key has signed `signed`, although the log lacks it.
+    pub fn plan_evidence_check(&self, signed: SignedCheckpoint) -> impl StoredRead<bool> + use<> {
+        let registry = self.state.registry.clone();
+        move |reader: &CheckpointReader| {
+            Ok(signed.is_signed_by_current_key(&registry) && reader.lacks_checkpoint(&signed)?)
         }
-        let location = Key::Checkpoint { sequence }.read_value(self.store);
-        let location = location.expect("every checkpoint before the latest is archived");
-        let bytes = self.store.get_archive().try_read_record(location).map_err(|error| {
-            tracing::warn!(sequence, %error, "cannot read an archived checkpoint");
-            AggregatorError::Overloaded
-        })?;
-        Ok(decode(&bytes).expect("the record is a checkpoint"))
     }
 }

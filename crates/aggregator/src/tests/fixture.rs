@@ -175,6 +175,11 @@ impl Leader {
         }
     }
 
+    pub fn read_inclusions(&self, chain: ChainId) -> Vec<CheckpointInclusion> {
+        let view = self.build_view();
+        view.plan_chain_view(chain).unwrap().1(&view.reader).unwrap().inclusions
+    }
+
     pub fn submit_header(
         &mut self,
         attested: AttestedHeader,

@@ -48,7 +48,7 @@ fn resubmission_returns_the_original_inclusion_without_attestations() {
     let inclusions = leader.submit_headers(resubmission).unwrap().inclusions;
     assert_eq!(inclusions[0], original);
     leader.verify_inclusion(&headers[1], &inclusions[1]);
-    assert_eq!(leader.build_view().build_chain_view(ChainId(0)).unwrap().inclusions, inclusions);
+    assert_eq!(leader.read_inclusions(ChainId(0)), inclusions);
 }
 
 #[test]
@@ -135,7 +135,7 @@ fn certificates_are_kept_exactly_above_the_stored_height() {
     let already_stored = Err(AlreadyStored { stored_height: Height(10) });
     assert_eq!(leader.submit_header(attest_header(&headers[9])), already_stored);
     assert_eq!(leader.submit_header(attest_header(&headers[10])).unwrap(), reply.inclusions[10]);
-    assert_eq!(leader.build_view().build_chain_view(ChainId(0)).unwrap().inclusions.len(), 55);
+    assert_eq!(leader.read_inclusions(ChainId(0)).len(), 55);
     let lowered = EpochHeader { stored_height: Height(9), ..build_successor(&next) };
     assert!(matches!(leader.submit_header(attest_header(&lowered)), Err(InvalidRequest(_))));
 }

@@ -41,10 +41,9 @@ fn only_a_checkpoint_of_the_current_key_that_the_log_lacks_is_evidence() {
     let mut leader = Leader::new();
     let [earlier, latest] = [(); 2].map(|()| leader.commit_proposal(Proposal::default()));
     let is_evidence = |leader: &Leader, checkpoint: Checkpoint, seed| {
-        leader
-            .build_view()
-            .is_unknown_checkpoint(&checkpoint.sign(get_network(), &build_key(seed)))
-            .unwrap()
+        let view = leader.build_view();
+        let signed = checkpoint.sign(get_network(), &build_key(seed));
+        view.plan_evidence_check(signed)(&view.reader).unwrap()
     };
     let unknown = [
         Checkpoint { time_ms: 1, ..earlier },

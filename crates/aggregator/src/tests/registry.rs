@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use buttonwood_merkle::log::MerkleLog;
 use buttonwood_messages::aggregator::AggregatorError::*;
 use buttonwood_protocol::*;
 
 use super::fixture::*;
 use crate::round::{Decision, decide_update};
-use crate::state::Proposal;
+use crate::state::{Proposal, StateView};
 
 fn build_rotation(seed: u8) -> RegistryChange {
     RegistryChange::RotateAggregatorKey { key: build_key(seed).get_public_key() }
@@ -122,14 +123,14 @@ fn certificates_stay_valid_across_key_rotations_and_reloads() {
         }
     }
     let view = leader.build_view();
-    let inclusions = view.build_chain_view(ChainId(0)).unwrap().inclusions;
+    let inclusions = leader.read_inclusions(ChainId(0));
     assert_eq!(inclusions.len(), headers.len());
     for (index, (header, inclusion)) in headers.iter().zip(&inclusions).enumerate() {
         assert_eq!(inclusion.retirement_proof.is_empty(), index >= 15);
         leader.verify_inclusion(header, inclusion);
     }
     for sequence in [0, view.checkpoint.checkpoint.sequence, u64::MAX] {
-        assert_eq!(view.build_retirement_proof(sequence), None);
+        assert!(matches!(view.reader.read_retirement_proof(sequence), Err(InvalidRequest(_))));
     }
 }
 
@@ -141,4 +142,36 @@ fn rotation_that_pins_an_outdated_root_is_ignored() {
     leader.commit_proposal(Proposal::default());
     let checkpoint = leader.commit_proposal(Proposal { registry_entry, ..Proposal::default() });
     assert_eq!(checkpoint.registry_version, RegistryVersion(0));
+}
+
+#[test]
+fn a_retirement_range_yields_the_path_of_each_of_its_checkpoints() {
+    let mut leader = Leader::new();
+    for (checkpoint_count, seed) in [(2, NEXT_AGGREGATOR_SEED), (800, AGGREGATOR_SEED)] {
+        for _ in 0..checkpoint_count {
+            leader.commit_proposal(Proposal::default());
+        }
+        leader.commit_change(build_rotation(seed));
+    }
+    let StateView { checkpoint, reader, .. } = leader.build_view();
+    for sequence in 1..checkpoint.checkpoint.sequence {
+        let range = reader.read_retirement_range(sequence).unwrap();
+        let index = sequence - range.first_sequence;
+        let inner_hashes = MerkleLog::new(range.leaves).prove(&[index]).unwrap();
+        let path = [range.left_hashes, inner_hashes, range.right_hashes].concat();
+        assert_eq!(Ok(path), reader.read_retirement_proof(sequence), "checkpoint {sequence}");
+    }
+}
+
+#[test]
+fn an_old_certificate_is_read_outside_the_round() {
+    let mut leader = Leader::new();
+    let attested = attest_header(&build_headers(0, 1)[0]);
+    let original = leader.submit_header(attested.clone()).unwrap();
+    for _ in 0..300 {
+        leader.commit_proposal(Proposal::default());
+    }
+    let decision = leader.run_round(&leader.verify_calls(vec![vec![attested]])).remove(0);
+    let Decision::ReadInclusions(headers, _) = decision else { panic!("{decision:?}") };
+    assert_eq!(leader.build_view().reader.read_inclusions(&headers), Ok(vec![original]));
 }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::GetRetirementProof;
+use buttonwood_merkle::log::MerkleLog;
+use buttonwood_messages::aggregator::{GetRetirementRange, RetirementRange};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_EPOCH_CHECKPOINTS;
@@ -15,8 +16,10 @@ use parking_lot::Mutex;
 use super::Chain;
 
 const MAX_CACHED_PROOFS: usize = 4 * MAX_EPOCH_CHECKPOINTS;
-/// Untrusted input can name any checkpoint, so fetches start at least this far apart. That uses less
-/// than half of the read budget that the aggregator gives a replica.
+/// Each takes 17 KiB.
+const MAX_CACHED_RANGES: usize = 32;
+/// Untrusted input can name any checkpoint, so fetches start at least this far apart. That uses
+/// half of the read budget that the aggregator gives a replica.
 const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(10);
 /// In fetches.
 const FETCH_LIMITS: FairSemaphoreLimits = FairSemaphoreLimits {
@@ -44,6 +47,29 @@ impl Default for RetirementCache {
 struct Entries {
     proofs: BTreeMap<u64, Vec<Hash>>,
     insertion_order: VecDeque<u64>,
+    /// The latest last. An export names neighbouring checkpoints, so one fetch serves many.
+    ranges: VecDeque<CachedRange>,
+}
+
+/// A [`RetirementRange`] with the nodes above its leaves.
+struct CachedRange {
+    first_sequence: u64,
+    left_hashes: Vec<Hash>,
+    log: MerkleLog,
+    right_hashes: Vec<Hash>,
+}
+
+impl CachedRange {
+    fn new(range: RetirementRange) -> Self {
+        let RetirementRange { first_sequence, left_hashes, leaves, right_hashes } = range;
+        Self { first_sequence, left_hashes, log: MerkleLog::new(leaves), right_hashes }
+    }
+
+    /// Returns `None` unless the range holds checkpoint `sequence`.
+    fn build_proof(&self, sequence: u64) -> Option<Vec<Hash>> {
+        let inner_hashes = self.log.prove(&[sequence.checked_sub(self.first_sequence)?]).ok()?;
+        Some([&self.left_hashes[..], &inner_hashes, &self.right_hashes].concat())
+    }
 }
 
 /// Returns whether `inclusion` has no path although `registry` has retired its key.
@@ -66,12 +92,23 @@ pub fn has_unexpected_retirement_proof(
 
 impl RetirementCache {
     pub fn get_proof(&self, sequence: u64) -> Option<Vec<Hash>> {
-        self.entries.lock().proofs.get(&sequence).cloned()
+        let Entries { proofs, ranges, .. } = &*self.entries.lock();
+        let build_proof = || ranges.iter().rev().find_map(|range| range.build_proof(sequence));
+        proofs.get(&sequence).cloned().or_else(build_proof)
+    }
+
+    fn insert_range(&self, range: CachedRange) {
+        let ranges = &mut self.entries.lock().ranges;
+        ranges.retain(|cached| cached.first_sequence != range.first_sequence);
+        if ranges.len() == MAX_CACHED_RANGES {
+            ranges.pop_front();
+        }
+        ranges.push_back(range);
     }
 
     /// `proof` must have been verified, or come from the aggregator.
     pub fn insert_proof(&self, sequence: u64, proof: &[Hash]) {
-        let Entries { proofs, insertion_order } = &mut *self.entries.lock();
+        let Entries { proofs, insertion_order, .. } = &mut *self.entries.lock();
         if proofs.insert(sequence, proof.to_vec()).is_none() {
             insertion_order.push_back(sequence);
         }
@@ -102,12 +139,16 @@ impl Chain {
         }
         tokio::time::sleep(MIN_FETCH_INTERVAL).await;
         drop(guard);
-        let proof = self.context.aggregator.call(GetRetirementProof { sequence }).await;
-        let proof = proof.map_err(|error| {
+        let report_failure = |cause: String| {
             let message =
-                format!("cannot fetch the retirement proof of checkpoint {sequence}: {error}");
+                format!("cannot fetch the retirement proof of checkpoint {sequence}: {cause}");
             ApiError::new(ErrorCode::Unavailable, message)
-        })?;
+        };
+        let range = self.context.aggregator.call(GetRetirementRange { sequence }).await;
+        let range = CachedRange::new(range.map_err(|error| report_failure(error.to_string()))?);
+        let proof = range.build_proof(sequence);
+        let proof = proof.ok_or_else(|| report_failure("the reply is another range".into()))?;
+        cache.insert_range(range);
         cache.insert_proof(sequence, &proof);
         Ok(proof)
     }
@@ -124,12 +165,8 @@ impl Chain {
         if lacks_retirement_proof(inclusion, &registry) {
             inclusion.retirement_proof = self.fetch_retirement_proof(client, sequence).await?;
         } else if has_unexpected_retirement_proof(inclusion, &registry) {
-            self.context.registry.fetch_latest().await.ok_or_else(|| {
-                let message = format!(
-                    "cannot ask the aggregator whether the key of checkpoint {sequence} is retired"
-                );
-                ApiError::new(ErrorCode::Unavailable, message)
-            })?;
+            let question = format!("whether the key of checkpoint {sequence} is retired");
+            self.context.registry.fetch_latest_for(question).await?;
         }
         Ok(())
     }

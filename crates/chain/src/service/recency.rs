@@ -106,10 +106,7 @@ impl Call<'_> {
                 && !registry.get_listed_tokens().contains(&exit.payment.token)
         };
         let Some(Exit { payment, .. }) = exits.iter().find(is_unlisted) else { return Ok(()) };
-        Box::pin(cache.fetch_latest()).await.map(drop).ok_or_else(|| {
-            let message =
-                format!("cannot ask the aggregator whether token {} is listed", payment.token);
-            ApiError::new(ErrorCode::Unavailable, message)
-        })
+        let question = format!("whether token {} is listed", payment.token);
+        Box::pin(cache.fetch_latest_for(question)).await.map(drop)
     }
 }

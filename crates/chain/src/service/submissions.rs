@@ -80,11 +80,10 @@ impl Call<'_> {
         else {
             return Ok(());
         };
-        cache.fetch_latest().await.map(drop).ok_or_else(|| {
-            let message =
-                format!("cannot ask the aggregator whether chain {} exists", output.destination);
-            ApiError::new(ErrorCode::Unavailable, message)
-        })
+        cache
+            .fetch_latest_for(format!("whether chain {} exists", output.destination))
+            .await
+            .map(drop)
     }
 
     pub(super) async fn submit_claim(

@@ -1,0 +1,132 @@
+//! Reads stored checkpoints and the logs of retired keys, without the state's lock.
+
+use std::ops::Range;
+
+use buttonwood_merkle::log::{compute_subtree_hash, list_proof_subtrees};
+use buttonwood_messages::aggregator::{AggregatorError, RETIREMENT_RANGE_LEAVES, RetirementRange};
+use buttonwood_protocol::{CheckpointInclusion, Hash, SignedCheckpoint, decode};
+use buttonwood_storage::StoreView;
+
+use super::chain_entry::CertifiedHeader;
+use super::tables::Key;
+
+/// A read may wait for the disk. It fails with a retriable error until corrupt data has been repaired.
+#[derive(Clone)]
+pub struct CheckpointReader {
+    pub(super) store: StoreView,
+    pub(super) unarchived: Vec<SignedCheckpoint>,
+    /// The checkpoint sequences of each retired key.
+    pub(super) retired_sequences: Vec<Range<u64>>,
+}
+
+/// The part of a call that runs on a blocking thread.
+pub trait StoredRead<T>:
+    FnOnce(&CheckpointReader) -> Result<T, AggregatorError> + Send + 'static
+{
+}
+
+impl<T, F> StoredRead<T> for F where
+    F: FnOnce(&CheckpointReader) -> Result<T, AggregatorError> + Send + 'static
+{
+}
+
+fn report_read_failure(error: impl std::fmt::Display) -> AggregatorError {
+    tracing::warn!(%error, "cannot read a stored checkpoint or key log");
+    AggregatorError::Overloaded
+}
+
+impl CheckpointReader {
+    pub fn read_inclusions<'a>(
+        &self,
+        headers: impl IntoIterator<Item = &'a CertifiedHeader>,
+    ) -> Result<Vec<CheckpointInclusion>, AggregatorError> {
+        headers.into_iter().map(|certified| self.read_inclusion(certified)).collect()
+    }
+
+    fn read_inclusion(
+        &self,
+        certified: &CertifiedHeader,
+    ) -> Result<CheckpointInclusion, AggregatorError> {
+        let CertifiedHeader { sequence, leaf_index, is_over_quota, .. } = *certified;
+        let is_retired = self.retired_sequences.last().is_some_and(|last| sequence < last.end);
+        Ok(CheckpointInclusion {
+            checkpoint: self.read_checkpoint(sequence)?,
+            leaf_index,
+            is_over_quota,
+            proof: certified.proof.clone(),
+            retirement_proof: match is_retired {
+                true => self.read_retirement_proof(sequence)?,
+                false => Vec::new(),
+            },
+        })
+    }
+
+    /// Returns whether the log lacks `signed`.
+    pub fn lacks_checkpoint(&self, signed: &SignedCheckpoint) -> Result<bool, AggregatorError> {
+        let sequence = signed.checkpoint.sequence;
+        Ok(self.unarchived.last().is_none_or(|latest| sequence > latest.checkpoint.sequence)
+            || self.read_checkpoint(sequence)?.checkpoint != signed.checkpoint)
+    }
+
+    fn read_checkpoint(&self, sequence: u64) -> Result<SignedCheckpoint, AggregatorError> {
+        let mut unarchived = self.unarchived.iter().rev();
+        if let Some(signed) = unarchived.find(|signed| signed.checkpoint.sequence == sequence) {
+            return Ok(*signed);
+        }
+        let location = Key::Checkpoint { sequence }.try_read_value(&self.store);
+        let location = location.map_err(report_read_failure)?;
+        let location = location.expect("every checkpoint before the latest is archived");
+        let bytes = self.store.get_archive().try_read_record(location);
+        Ok(decode(&bytes.map_err(report_read_failure)?).expect("the record is a checkpoint"))
+    }
+
+    pub fn read_retirement_proof(&self, sequence: u64) -> Result<Vec<Hash>, AggregatorError> {
+        let log = self.find_retired_log(sequence)?;
+        self.read_multiproof(&log, &[sequence - log.start])
+    }
+
+    pub fn read_retirement_range(&self, sequence: u64) -> Result<RetirementRange, AggregatorError> {
+        let log = self.find_retired_log(sequence)?;
+        let start = (sequence - log.start) / RETIREMENT_RANGE_LEAVES * RETIREMENT_RANGE_LEAVES;
+        let end = (start + RETIREMENT_RANGE_LEAVES).min(log.end - log.start);
+        let [start_key, end_key] = [start, end].map(|index| Key::LogSubtree {
+            first_sequence: log.start,
+            level: 0,
+            index,
+        });
+        let leaves = start_key.scan_values(end_key, &self.store).map_err(report_read_failure)?;
+        assert_eq!(leaves.len() as u64, end - start, "every leaf of a key's log is stored");
+        let mut left_hashes = self.read_multiproof(&log, &Vec::from_iter(start..end))?;
+        // One perfect subtree precedes the range for each set bit of its start.
+        let right_hashes = left_hashes.split_off(start.count_ones() as usize);
+        Ok(RetirementRange { first_sequence: log.start + start, left_hashes, leaves, right_hashes })
+    }
+
+    /// Returns the sequences of the retired key that signed checkpoint `sequence`.
+    fn find_retired_log(&self, sequence: u64) -> Result<Range<u64>, AggregatorError> {
+        let log = self.retired_sequences.iter().find(|sequences| sequences.contains(&sequence));
+        log.cloned().ok_or_else(|| {
+            AggregatorError::InvalidRequest(format!("no retired key signed checkpoint {sequence}"))
+        })
+    }
+
+    fn read_multiproof(
+        &self,
+        log: &Range<u64>,
+        indexes: &[u64],
+    ) -> Result<Vec<Hash>, AggregatorError> {
+        let subtrees = list_proof_subtrees(log.end - log.start, indexes);
+        let mut failure = None;
+        let mut read_hash = |level, index| {
+            let key = Key::LogSubtree { first_sequence: log.start, level, index };
+            let hash = key.try_read_value(&self.store).unwrap_or_else(|error| {
+                failure = Some(error);
+                Some(Hash::default())
+            });
+            hash.expect("every perfect subtree of a key's log is stored")
+        };
+        let subtrees = subtrees.expect("the indexes are in the log").into_iter();
+        let proof = subtrees.map(|subtree| compute_subtree_hash(subtree, &mut read_hash)).collect();
+        failure.map_or(Ok(proof), |error| Err(report_read_failure(error)))
+    }
+}
