@@ -11,7 +11,7 @@ use buttonwood_runtime::{Backoff, BoxFuture};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Role;
 use crate::context::ReplicaContext;
@@ -106,7 +106,9 @@ pub(crate) async fn compare_fitness(
 /// Runs forever.
 pub(crate) async fn hand_over_when_impaired(context: &ReplicaContext, raft: &Raft) {
     let mut role = context.role.subscribe();
-    let [mut sync_backoff, mut role_backoff] = [(); 2].map(|()| AttemptBackoff::new());
+    // They outlast terms, so that replicas which pass the test but fail as leaders take turns slowly.
+    let [mut sync_backoff, mut role_backoff] =
+        [(); 2].map(|()| Backoff::new(MIN_ATTEMPT_PAUSE, MAX_ATTEMPT_PAUSE));
     while role.wait_for(|role| matches!(role, Role::Leader { .. })).await.is_ok() {
         let (successor, impairment) = tokio::select! {
             biased;
@@ -119,38 +121,15 @@ pub(crate) async fn hand_over_when_impaired(context: &ReplicaContext, raft: &Raf
     }
 }
 
-/// It outlasts terms, so that replicas which pass the test but fail as leaders take turns slowly.
-struct AttemptBackoff {
-    pauses: Backoff,
-    next_attempt_time: Instant,
-}
-
-impl AttemptBackoff {
-    fn new() -> Self {
-        Self {
-            pauses: Backoff::new(MIN_ATTEMPT_PAUSE, MAX_ATTEMPT_PAUSE),
-            next_attempt_time: Instant::now(),
-        }
-    }
-
-    async fn wait_for_attempt(&mut self) {
-        if self.next_attempt_time.elapsed() >= BACKOFF_RESET_TIME {
-            self.pauses.reset_delay();
-        }
-        sleep_until(self.next_attempt_time).await;
-        self.next_attempt_time = Instant::now() + self.pauses.take_delay();
-    }
-}
-
 /// Returns a successor once the log's sync has stalled here but not there.
-async fn watch_syncs(context: &ReplicaContext, backoff: &mut AttemptBackoff) -> (u8, Impairment) {
+async fn watch_syncs(context: &ReplicaContext, backoff: &mut Backoff) -> (u8, Impairment) {
     let log = &context.peers.log;
     let is_stalled = || log.get_sync_age() >= SYNC_STALL_TIME;
     loop {
         while !is_stalled() {
             log.wait_for_stall().await;
         }
-        backoff.wait_for_attempt().await;
+        backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
         let impairment = Impairment::StalledSync { age_ms: log.get_sync_age().as_millis() as u64 };
         if let Some(successor) = find_fitter_peer(context, &impairment).await
             && is_stalled()
@@ -164,7 +143,7 @@ async fn watch_syncs(context: &ReplicaContext, backoff: &mut AttemptBackoff) -> 
 async fn watch_symptoms(
     context: &ReplicaContext,
     raft: &Raft,
-    backoff: &mut AttemptBackoff,
+    backoff: &mut Backoff,
 ) -> (u8, Impairment) {
     let read_ids = || {
         let metrics = raft.metrics();
@@ -181,7 +160,7 @@ async fn watch_symptoms(
         if let Some(committed_id) =
             committed_id.filter(|_| progressed_at.elapsed() >= APPLY_STALL_TIME)
         {
-            backoff.wait_for_attempt().await;
+            backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
             let impairment = Impairment::StalledApply { committed_id };
             if let Some(successor) = find_fitter_peer(context, &impairment).await
                 && read_ids()[0] == applied_id
@@ -195,7 +174,7 @@ async fn watch_symptoms(
             if needs.is_empty() {
                 continue;
             }
-            backoff.wait_for_attempt().await;
+            backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
             let impairment = Impairment::MissingNeeds(needs.clone());
             if let Some(successor) = find_fitter_peer(context, &impairment).await
                 && list_missing_needs(context).await >= needs

@@ -2,17 +2,20 @@
 
 use std::time::Duration;
 
+use tokio::time::{Instant, sleep_until};
+
 /// A delay that doubles after each use, from a minimum to a maximum.
 #[derive(Clone, Debug)]
 pub struct Backoff {
     minimum: Duration,
     maximum: Duration,
     delay: Duration,
+    next_attempt_time: Option<Instant>,
 }
 
 impl Backoff {
     pub const fn new(minimum: Duration, maximum: Duration) -> Self {
-        Self { minimum, maximum, delay: minimum }
+        Self { minimum, maximum, delay: minimum, next_attempt_time: None }
     }
 
     pub fn get_delay(&self) -> Duration {
@@ -27,6 +30,16 @@ impl Backoff {
 
     pub fn reset_delay(&mut self) {
         self.delay = self.minimum;
+    }
+
+    /// Returns once the delay has passed since the previous call returned. The delay is reset if this
+    /// call comes at least `reset_time` after that. Cancel-safe.
+    pub async fn wait_for_attempt(&mut self, reset_time: Duration) {
+        match self.next_attempt_time {
+            Some(time) if time.elapsed() < reset_time => sleep_until(time).await,
+            _ => self.reset_delay(),
+        }
+        self.next_attempt_time = Some(Instant::now() + self.take_delay());
     }
 }
 
@@ -45,5 +58,17 @@ mod tests {
         assert_eq!([(); 5].map(|()| backoff.take_delay().as_secs()), [1, 2, 4, 5, 5]);
         backoff.reset_delay();
         assert_eq!(backoff.get_delay().as_secs(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn attempts_are_spaced_until_none_comes_for_the_reset_time() {
+        let mut backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(5));
+        let (started_at, mut times_s) = (Instant::now(), Vec::new());
+        for pause_s in [0, 0, 0, 5, 60, 0] {
+            tokio::time::sleep(Duration::from_secs(pause_s)).await;
+            backoff.wait_for_attempt(Duration::from_secs(15)).await;
+            times_s.push(started_at.elapsed().as_secs());
+        }
+        assert_eq!(times_s, [0, 1, 3, 8, 68, 69]);
     }
 }
