@@ -225,8 +225,11 @@ fn get_impact(fault: &Fault) -> FaultImpact {
         (PowerLoss, _) => FaultImpact::Network,
         (KillAggregatorLeader, _) => FaultImpact::Failover,
         // The group recovers by itself within the deadline.
-        (CrashBesideDeadReplica { .. } | StallDisk { .. } | IsolateLeader { .. }, _) => {
-            FaultImpact::None
+        (CrashBesideDeadReplica { .. } | StallDisk { .. } | IsolateLeader { .. }, target) => {
+            match target {
+                FaultTarget::Chain(chain) => FaultImpact::Delay(chain),
+                FaultTarget::All | FaultTarget::Aggregator => FaultImpact::None,
+            }
         }
         // A pool survives the loss of one node, and extra requests may delay nobody.
         (

@@ -123,7 +123,7 @@ fn compute_outage_duration(trace: &Trace, spam: &Fault, chain: ChainId) -> Durat
     let start = Duration::from_millis(spam.time_ms.into());
     let end = start + compute_duration(trace, spam);
     let outages = trace.faults.iter().filter(|fault| match super::get_impact(fault) {
-        FaultImpact::None => false,
+        FaultImpact::None | FaultImpact::Delay(_) => false,
         FaultImpact::Chain(target) => target == chain && !fault.action.is_dishonest(),
         FaultImpact::Network | FaultImpact::Failover => true,
     });

@@ -276,4 +276,15 @@ pub enum FaultImpact {
     Network,
     /// As `Network`, but each group keeps a quorum, so every row has to finish.
     Failover,
+    /// None, although this chain's rows are delayed.
+    Delay(ChainId),
+}
+
+impl FaultImpact {
+    pub fn get_delayed_chain(self) -> Option<ChainId> {
+        match self {
+            Self::Chain(chain) | Self::Delay(chain) => Some(chain),
+            Self::None | Self::Network | Self::Failover => None,
+        }
+    }
 }

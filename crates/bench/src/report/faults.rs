@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::iterate_latencies;
 use super::latency::{Latency, Percentiles};
 use crate::check::Facts;
-use crate::history::{FaultImpact, FaultRecord};
+use crate::history::FaultRecord;
 
 const WINDOW_MS: i64 = 5_000;
 
@@ -24,7 +24,8 @@ pub(super) struct FaultSummary {
     /// Of the rows from or to the target, if that is one chain.
     target_p99_ms: Option<Latency>,
     others_p99_ms: Option<Latency>,
-    /// The same for the window before the fault.
+    /// The same for the window before the fault. A row that was then in flight counts only its time
+    /// until the fault.
     others_before_p99_ms: Option<Latency>,
     /// Of all rows that were due while it lasted, or in the window after its end.
     lasting_p99_ms: Option<Latency>,
@@ -35,7 +36,7 @@ pub(super) struct FaultSummary {
 }
 
 fn compute_outage_ms(facts: &Facts, fault: &FaultRecord) -> Option<u64> {
-    let FaultImpact::Chain(chain) = fault.impact else { return None };
+    let chain = fault.impact.get_delayed_chain()?;
     let end_us = fault.ended_us + WINDOW_MS as u64 * 1000;
     let times_us = facts.get_chain(chain).headers.values().map(|header| header.seen_us);
     let intervals = times_us.clone().zip(times_us.skip(1));
@@ -61,10 +62,9 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
             facts.convert_to_trace_ms(other.started_us) < injected_ms + WINDOW_MS
                 && other.ended_us > fault.injected_us
         });
-        let other_targets = Vec::from_iter(concurrent.filter_map(|other| match other.impact {
-            FaultImpact::Chain(chain) if Some(chain) != fault.target_chain => Some(chain),
-            _ => None,
-        }));
+        let other_targets = concurrent.filter_map(|other| other.impact.get_delayed_chain());
+        let other_targets =
+            Vec::from_iter(other_targets.filter(|chain| Some(*chain) != fault.target_chain));
         let compute_p99 = |start_ms: i64, is_of_target: bool| {
             let window = &rows[find_row(start_ms)..find_row(start_ms + WINDOW_MS)];
             let rows = window.iter().filter(|(_, row, _)| {
@@ -72,7 +72,11 @@ pub(super) fn summarize_faults(facts: &Facts) -> Vec<FaultSummary> {
                 is_of_target == fault.target_chain.is_some_and(|target| chains.contains(&target))
                     && !chains.iter().any(|chain| other_targets.contains(chain))
             });
-            Some(Percentiles::compute(rows.map(|(.., latency)| *latency).collect())?.p99_ms)
+            let latencies = rows.map(|(due_ms, _, latency)| match *due_ms < injected_ms {
+                true => (*latency).min(Latency::from_milliseconds((injected_ms - due_ms) as u64)),
+                false => *latency,
+            });
+            Some(Percentiles::compute(latencies.collect())?.p99_ms)
         };
         let ended_ms = facts.convert_to_trace_ms(fault.ended_us);
         let lasting = &rows[find_row(injected_ms)..find_row(ended_ms.max(injected_ms) + WINDOW_MS)];

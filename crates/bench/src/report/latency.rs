@@ -23,6 +23,10 @@ impl Latency {
         }
     }
 
+    pub fn from_milliseconds(milliseconds: u64) -> Self {
+        Self(milliseconds * 1000)
+    }
+
     pub fn get_milliseconds(self) -> Option<f64> {
         (self != Self::INFINITE).then(|| self.0 as f64 / 1000.0)
     }
