@@ -114,6 +114,12 @@ impl NetworkHealth {
         chain: &ChainStatus,
         reports: &[Result<ReplicaStatus, String>],
     ) -> Option<(ProblemKind, String)> {
+        // Checkpoint time stands still without checkpoints, so the lag does not show this.
+        let stop = self.status.problems.iter().find(|problem| problem.stops_checkpoints());
+        if let Some(stop) = stop.filter(|_| chain.is_active) {
+            let cause = format!("the aggregator certifies no epoch ({})", stop.kind);
+            return Some((ProblemKind::Behind, cause));
+        }
         let faults = describe_replica_faults(reports);
         if !self.is_stalled(chain) {
             return (!faults.is_empty()).then(|| (ProblemKind::Degraded, faults.join("; ")));
