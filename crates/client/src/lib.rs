@@ -67,7 +67,9 @@ pub use messages::{ApiError, ErrorCode};
 pub use receipts::ProvenItem;
 pub use retry::{FailedAttempt, RetryPolicy};
 pub use self_signed::fetch_tls_certificate;
-pub use submitter::{Answer, Submitter};
+#[allow(deprecated, reason = "programs for release 0.1.0 name this type")]
+pub use submitter::Answer;
+pub use submitter::{Submitter, UnverifiedReply};
 pub use transfer_stream::TransferStream;
 pub use trust_roots::TrustRoots;
 pub use wallet::{DEFAULT_OPERATION_LIFETIME, Wallet, generate_transfer_id};

@@ -42,11 +42,14 @@ pub(crate) struct Attempt<T> {
     pub started_at: Instant,
 }
 
-/// The unverified answer to one attempt.
-pub struct Answer<T> {
+/// The outcome of one attempt, for [`Submitter::verify_answer`].
+pub struct UnverifiedReply<T> {
     attempt: Attempt<T>,
     result: SubmitResult,
 }
+
+#[deprecated(since = "0.2.0", note = "renamed to `UnverifiedReply`")]
+pub type Answer<T> = UnverifiedReply<T>;
 
 impl Client {
     /// Returns a submitter whose results carry the caller's tags of type `T`.
@@ -119,14 +122,14 @@ impl<T> Submitter<T> {
     }
 
     /// Waits for the next answer or timeout, in any order. Cancel-safe.
-    pub async fn receive_answer(&mut self) -> Answer<T> {
+    pub async fn receive_answer(&mut self) -> UnverifiedReply<T> {
         loop {
             tokio::select! {
                 biased;
                 now = self.timeout_checks.tick() => self.queue_timeouts(now),
                 Some((key, result)) = self.receiver.recv() => {
                     if let Some(attempt) = self.pending.remove(&key) {
-                        return Answer { attempt, result };
+                        return UnverifiedReply { attempt, result };
                     }
                 }
             }
@@ -136,7 +139,7 @@ impl<T> Submitter<T> {
     /// Returns the answer's tag and operation, with the verified receipt or the attempt's error.
     pub async fn verify_answer(
         &self,
-        answer: Answer<T>,
+        answer: UnverifiedReply<T>,
     ) -> (T, SignedOperation, Result<OperationReceipt, ApiError>) {
         let (Attempt { tag, operation, .. }, result) = self.finish_attempt(answer).await;
         (tag, operation, result.map_err(|failure| failure.error))
@@ -144,7 +147,7 @@ impl<T> Submitter<T> {
 
     pub(crate) async fn finish_attempt(
         &self,
-        Answer { attempt, result }: Answer<T>,
+        UnverifiedReply { attempt, result }: UnverifiedReply<T>,
     ) -> (Attempt<T>, Result<OperationReceipt, Failure>) {
         let (Attempt { operation, server, started_at, .. }, limit) =
             (&attempt, self.attempt_timeout);

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use buttonwood_client::{Answer, Submitter};
+use buttonwood_client::{Submitter, UnverifiedReply};
 use buttonwood_protocol::Certificate;
 use tokio::time::{Instant, sleep_until};
 
@@ -114,7 +114,7 @@ impl<'a> Lane<'a> {
         self.submitter.send_operation((attempt, call), signed).await;
     }
 
-    async fn handle_answer(&mut self, answer: Answer<RowCall<'a>>) {
+    async fn handle_answer(&mut self, answer: UnverifiedReply<RowCall<'a>>) {
         let ((attempt, call), signed, result) = self.submitter.verify_answer(answer).await;
         let (client, source) = (self.load.get_client(), signed.operation.chain);
         call.record_result(&result, |receipt| {
