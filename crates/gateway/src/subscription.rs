@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use buttonwood_api::field::{parse_chain, parse_height};
 use buttonwood_api::{Detail, proto};
-use buttonwood_messages::chain::{ClientId, ReadTransfers};
+use buttonwood_messages::chain::{ClientId, ContinueTransfers, ReadTransfers};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, Height, TransferKind};
 use connectrpc::CodecFormat;
@@ -19,10 +19,25 @@ use crate::transfer_page::{EncodedPage, PageEncoder, SharedPage};
 /// The items that a subscription, and each poll that it starts, counts as.
 const SUBSCRIPTION_ITEMS: usize = 64;
 
-type PollKey = (ChainId, TransferKind, Height);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PollKey {
+    chain: ChainId,
+    kind: TransferKind,
+    from_height: Height,
+    /// Whether its subscribers have received a page. Only then may they get one that was built
+    /// before they asked, and so may predate a key rotation.
+    is_continuation: bool,
+}
+
 type PollResult = CallResult<Arc<SharedPage>>;
+type Poll = watch::Receiver<Option<PollResult>>;
 /// The polls in flight. Each holds a permit.
-pub(crate) type Polls = BTreeMap<PollKey, watch::Receiver<Option<PollResult>>>;
+pub(crate) type Polls = BTreeMap<PollKey, Poll>;
+
+async fn wait_for_page(mut poll: Poll) -> PollResult {
+    let result = poll.wait_for(Option::is_some).await.ok().and_then(|value| value.clone());
+    result.ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the server is stopping"))?
+}
 
 impl Gateway {
     pub fn subscribe(
@@ -42,9 +57,9 @@ impl Gateway {
         Ok(futures::stream::try_unfold(
             state,
             move |(gateway, permit, encoder, height)| async move {
-                let page = gateway
-                    .poll_transfers(client, (chain, kind, height), height > from_height)
-                    .await?;
+                let is_continuation = height > from_height;
+                let key = PollKey { chain, kind, from_height: height, is_continuation };
+                let page = gateway.poll_transfers(client, key).await?;
                 let height = Height(height.0.saturating_add(page.epochs.len() as u64));
                 let page = encoder.encode_page(page, height).await;
                 let refusals = gateway.admission.get_refusals();
@@ -54,36 +69,35 @@ impl Gateway {
         ))
     }
 
-    async fn poll_transfers(
-        self: &Arc<Self>,
-        client: ClientId,
-        key: PollKey,
-        is_continuation: bool,
-    ) -> PollResult {
-        let mut receiver = self.join_poll(client, key, is_continuation)?;
-        let result = receiver.wait_for(Option::is_some).await.ok().and_then(|value| value.clone());
-        result.ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the server is stopping"))?
+    async fn poll_transfers(self: &Arc<Self>, client: ClientId, key: PollKey) -> PollResult {
+        // New subscribers take no epoch from a poll that began before them. They share the next one.
+        let earlier_poll = (!key.is_continuation).then(|| self.polls.lock().get(&key).cloned());
+        if let Some(poll) = earlier_poll.flatten() {
+            let page = wait_for_page(poll).await?;
+            if page.epochs.is_empty() {
+                return Ok(page);
+            }
+        }
+        wait_for_page(self.join_poll(client, key)?).await
     }
 
-    fn join_poll(
-        self: &Arc<Self>,
-        client: ClientId,
-        key: PollKey,
-        is_continuation: bool,
-    ) -> Result<watch::Receiver<Option<PollResult>>, ApiError> {
+    fn join_poll(self: &Arc<Self>, client: ClientId, key: PollKey) -> Result<Poll, ApiError> {
         let mut polls = self.polls.lock();
         if let Some(receiver) = polls.get(&key) {
             return Ok(receiver.clone());
         }
-        let (chain, kind, from_height) = key;
+        let PollKey { chain, kind, from_height, is_continuation } = key;
         let permit = self.admission.try_acquire(client, chain, SUBSCRIPTION_ITEMS)?;
         let (sender, receiver) = watch::channel(None);
         polls.insert(key, receiver.clone());
         // A task of its own, so that the poll does not depend on its first subscriber.
         let gateway = self.clone();
         tokio::spawn(async move {
-            let call = ReadTransfers { kind, from_height, is_continuation };
-            let result = gateway.call_admitted(&permit, None, call).await;
+            let call = ReadTransfers { kind, from_height };
+            let result = match is_continuation {
+                true => gateway.call_admitted(&permit, None, ContinueTransfers(call)).await,
+                false => gateway.call_admitted(&permit, None, call).await,
+            };
             gateway.polls.lock().remove(&key);
             sender.send_replace(Some(result.map(SharedPage::new)));
         });

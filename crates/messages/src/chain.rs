@@ -90,6 +90,7 @@ define_calls! {
     ProveOperations -> ProvenItems,
     ProveCredits -> ProvenItems,
     GetStartVersion -> RegistryVersion,
+    ContinueTransfers -> Vec<EpochTransfers>,
 }
 
 /// Answered with one result for each operation, when all have one.
@@ -255,11 +256,12 @@ pub struct ReadEpochs {
 pub struct ReadTransfers {
     pub kind: TransferKind,
     pub from_height: Height,
-    /// Whether the caller has just received the previous page. Only then may it get a page that
-    /// was pushed before this call, and so may predate a key rotation that it knows of.
-    #[borsh(skip)]
-    pub is_continuation: bool,
 }
+
+/// The same poll from a subscriber that has just received the previous page. Its reply may have been
+/// pushed before the call, and so may predate a key rotation that the caller knows of.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ContinueTransfers(pub ReadTransfers);
 
 /// Asks for one part of the encoded `ChainGenesis`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

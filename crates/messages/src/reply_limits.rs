@@ -47,9 +47,10 @@ impl ChainRequest {
             Self::GetBalances(_) => 32 * MAX_REPLY_BALANCES,
             Self::ListCertificates(call) => call.max_count as usize * MAX_CERTIFICATE_BYTES,
             Self::GetDeliveryReport(_) => 36 * MAX_CHAINS,
-            Self::ReadEpochs(_) | Self::ReadTransfers(_) | Self::GetGenesisChunk(_) => {
-                MAX_REPLY_BYTES
-            }
+            Self::ReadEpochs(_)
+            | Self::ReadTransfers(_)
+            | Self::ContinueTransfers(_)
+            | Self::GetGenesisChunk(_) => MAX_REPLY_BYTES,
             Self::GetCertificate(_)
             | Self::GetClaim(_)
             | Self::GetExitStatus(_)

@@ -5,7 +5,9 @@ use buttonwood_protocol::{Attestation, GroupId, Height, HubAuthorization, NodeId
 use buttonwood_transport::{LeaderService, Redirect, Service};
 
 use crate::aggregator::{AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService};
-use crate::chain::{ChainReply, ChainRequest, ChainService, ClientRequest, ReadTransfers};
+use crate::chain::{
+    ChainReply, ChainRequest, ChainService, ClientRequest, ContinueTransfers, ReadTransfers,
+};
 use crate::checker::{CheckError, CheckWitness, CheckerService, ForwardedCheckerService};
 use crate::health::{HealthService, NodeReport};
 use crate::reply_limits::MAX_REPLY_BYTES;
@@ -77,18 +79,22 @@ impl Service for ChainService {
     }
 
     fn get_series_key(call: &ClientRequest) -> Option<u128> {
-        let ChainRequest::ReadTransfers(poll) = &call.request else { return None };
-        poll.is_continuation.then_some((poll.kind as u128) << 64 | u128::from(poll.from_height.0))
+        let ChainRequest::ContinueTransfers(ContinueTransfers(poll)) = &call.request else {
+            return None;
+        };
+        Some((poll.kind as u128) << 64 | u128::from(poll.from_height.0))
     }
 
     fn build_next_request(call: &ClientRequest, reply: &Self::Response) -> Option<ClientRequest> {
-        let (ChainRequest::ReadTransfers(poll), Ok(ChainReply::ReadTransfers(epochs))) =
-            (&call.request, reply)
+        let (
+            ChainRequest::ContinueTransfers(ContinueTransfers(poll)),
+            Ok(ChainReply::ContinueTransfers(epochs)),
+        ) = (&call.request, reply)
         else {
             return None;
         };
         let from_height = Height(poll.from_height.0.checked_add(epochs.len() as u64)?);
-        let request = ReadTransfers { kind: poll.kind, from_height, is_continuation: true }.into();
+        let request = ContinueTransfers(ReadTransfers { kind: poll.kind, from_height }).into();
         (!epochs.is_empty()).then_some(ClientRequest { client: call.client, request })
     }
 

@@ -150,7 +150,7 @@ impl Call {
             Ok(ChainReply::ReadEpochs(epochs)) => {
                 epochs.iter().map(|epoch| &epoch.certificate).collect()
             }
-            Ok(ChainReply::ReadTransfers(epochs)) => {
+            Ok(ChainReply::ReadTransfers(epochs) | ChainReply::ContinueTransfers(epochs)) => {
                 epochs.iter().map(|epoch| &*epoch.certificate).collect()
             }
             _ => {

@@ -57,6 +57,9 @@ impl Call<'_> {
             Request::ReadTransfers(call) => {
                 self.read_transfers(call).await.map(Reply::ReadTransfers)
             }
+            Request::ContinueTransfers(call) => {
+                self.read_transfers(call.0).await.map(Reply::ContinueTransfers)
+            }
             Request::GetGenesisChunk(call) => {
                 self.get_genesis_chunk(call).await.map(Reply::GetGenesisChunk)
             }

@@ -206,22 +206,40 @@ async fn chain_is_unknown_only_under_the_latest_registry() {
 }
 
 #[tokio::test]
-async fn subscribers_at_one_height_share_a_poll() {
+async fn subscribers_share_polls_but_new_ones_take_no_page_from_a_poll_that_began_before_them() {
     let server = MockServer::start().await;
     let client = server.connect().await;
+    // The size identifies the reply.
+    let mut witness_sizes = 0..;
+    server.rewrite_replies(move |_, mut reply| {
+        if let Ok(ChainReply::ReadTransfers(epochs)) = &mut reply {
+            epochs[0].witness_bytes = witness_sizes.next().unwrap();
+        }
+        reply
+    });
     let subscribe = || client.subscribe_transfers(ChainId(0), TransferKind::Credits, Height(1));
     let (mut first, mut second) = (subscribe(), subscribe());
-    let certify_epoch = async {
-        server.wait_for_requests(1).await;
-        // This call follows both subscriptions on the connection.
-        client.get_replica_status(ChainId(0), None).await.unwrap();
-        server.lock_chains().certify_epoch(ChainId(0), Vec::new(), Vec::new());
+    let count_polls = |height| {
+        let is_match = |request: &&ChainRequest| matches!(request, ChainRequest::ReadTransfers(poll) if poll.from_height == Height(height));
+        server.lock_state().requests.iter().filter(is_match).count()
     };
-    let (first, second, ()) =
-        tokio::join!(first.receive_epoch(), second.receive_epoch(), certify_epoch);
-    assert_eq!(first.unwrap(), second.unwrap());
-    let is_first_poll = |request: &&ChainRequest| matches!(request, ChainRequest::ReadTransfers(poll) if poll.from_height == Height(1));
-    assert_eq!(server.lock_state().requests.iter().filter(is_first_poll).count(), 1);
+    let mut receive_epochs = async || {
+        let certify_epoch = async {
+            server.wait_for_requests(1).await;
+            // This call follows both subscriptions on the connection.
+            client.get_replica_status(ChainId(0), None).await.unwrap();
+            server.lock_chains().certify_epoch(ChainId(0), Vec::new(), Vec::new());
+        };
+        let (first, second, ()) =
+            tokio::join!(first.receive_epoch(), second.receive_epoch(), certify_epoch);
+        (first.unwrap(), second.unwrap())
+    };
+    let (first, second) = receive_epochs().await;
+    assert_eq!(first.certificate, second.certificate);
+    assert_ne!(first.witness_bytes, second.witness_bytes, "both pages are from one reply");
+    let (first, second) = receive_epochs().await;
+    assert_eq!(first, second);
+    assert_eq!([1, 2].map(count_polls), [2, 1]);
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use buttonwood_client::protocol::*;
 use buttonwood_client::*;
 use buttonwood_gateway::{Backend, GatewaySettings};
 use buttonwood_runtime::Host;
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use tokio::task::JoinHandle;
 
@@ -45,6 +46,13 @@ impl Backend for MockBackend {
         _: Option<u8>,
         call: ClientRequest,
     ) -> BoxFuture<'_, Reply> {
+        if let ChainRequest::ContinueTransfers(poll) = call.request {
+            let call = ClientRequest { client: call.client, request: poll.0.into() };
+            return Box::pin(self.call_chain(chain, None, call).map_ok(|reply| match reply {
+                ChainReply::ReadTransfers(epochs) => ChainReply::ContinueTransfers(epochs),
+                reply => reply,
+            }));
+        }
         Box::pin(async move {
             self.state.lock().unwrap().requests.push(call.request.clone());
             if self.state.lock().unwrap().stalled_chains.contains(&chain) {

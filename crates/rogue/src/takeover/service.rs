@@ -78,6 +78,9 @@ impl Chain {
             Request::GetClaimProof(call) if call.exit_root_height.is_none() => {
                 Reply::GetClaimProof(self.get_claim_proof(call).await?)
             }
+            Request::ContinueTransfers(call) => {
+                Reply::ContinueTransfers(self.read_transfers(call.0).await?)
+            }
             Request::ReadTransfers(call) => Reply::ReadTransfers(self.read_transfers(call).await?),
             _ => {
                 let message = format!("rogue chain {} does not serve this call", self.hub.chain);
@@ -195,7 +198,7 @@ impl Chain {
 
     async fn read_transfers(
         &self,
-        ReadTransfers { kind, from_height, .. }: ReadTransfers,
+        ReadTransfers { kind, from_height }: ReadTransfers,
     ) -> Result<Vec<EpochTransfers>, ApiError> {
         drop(
             timeout(LONG_POLL_TIMEOUT, self.wait_until_certified(from_height.max(Height(1)))).await,

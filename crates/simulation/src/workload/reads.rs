@@ -73,10 +73,7 @@ impl Generator {
                 let (exit, from_height) = draw_exit()?;
                 let kind = [TransferKind::Exits, TransferKind::Credits][self.draw_index(2)];
                 match self.draw_one_in(4) {
-                    true => (
-                        exit.source,
-                        ReadTransfers { kind, from_height, is_continuation: false }.into(),
-                    ),
+                    true => (exit.source, ReadTransfers { kind, from_height }.into()),
                     false => (exit.source, ReadEpochs { from_height, max_count: 2 }.into()),
                 }
             }

@@ -40,7 +40,7 @@ fn read_answers(
         add_answer!(SOURCE, GetClaimProof { position, max_exit_count: 3, exit_root_height });
         add_answer!(SOURCE, GetIncomingExits { destination: DESTINATION, from: position });
         add_answer!(SOURCE, ReadExits { positions: vec![position] });
-        add_answer!(SOURCE, ReadTransfers { kind: TransferKind::Exits, is_continuation: false, from_height }, [0]);
+        add_answer!(SOURCE, ReadTransfers { kind: TransferKind::Exits, from_height }, [0]);
         add_answer!(DESTINATION, GetClaim { source: SOURCE, position });
         add_answer!(DESTINATION, SubmitClaim { bundle: receipt.build_claim_bundle(0).unwrap() });
         for (chain, wallet) in [(SOURCE, sender), (DESTINATION, exit.payment.recipient)] {

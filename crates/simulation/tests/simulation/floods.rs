@@ -26,11 +26,7 @@ fn a_client_is_charged_before_its_calls_wait_and_delays_no_other() {
     let sequencer = cluster.wait_for_leader(GroupId::Chain(DESTINATION));
     let flood = cluster.spawn_task(NodeId::Operator, move |client| async move {
         let sequencer = RpcClient::<ChainService>::new(&client.endpoint, sequencer);
-        let call = ReadTransfers {
-            kind: TransferKind::Exits,
-            is_continuation: false,
-            from_height: Height(1 << 40),
-        };
+        let call = ReadTransfers { kind: TransferKind::Exits, from_height: Height(1 << 40) };
         let request = ClientRequest { client: ClientId(1_000), request: call.into() };
         let calls = (0..FLOOD_CALL_COUNT).map(|_| sequencer.call(&request, CALL_TIMEOUT));
         let mut replies = join_all(calls).await.into_iter().flatten();

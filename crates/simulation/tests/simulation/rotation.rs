@@ -3,8 +3,8 @@
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::aggregator::{GetRegistry, GetRetirementProof};
 use buttonwood_messages::chain::{
-    GetCertificate, GetClaimProof, GetOperation, OperationStatus, ReadEpochs, ReadTransfers,
-    SubmitClaim, SubmitOperations,
+    ContinueTransfers, GetCertificate, GetClaimProof, GetOperation, OperationStatus, ReadEpochs,
+    ReadTransfers, SubmitClaim, SubmitOperations,
 };
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
@@ -246,8 +246,7 @@ fn call_deposed_sequencers(
             let certificate = GetCertificate { height: Some(from_height) };
             let proof = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
             let epochs = ReadEpochs { from_height, max_count: 1 };
-            let transfers =
-                ReadTransfers { kind: TransferKind::Exits, is_continuation: false, from_height };
+            let transfers = ReadTransfers { kind: TransferKind::Exits, from_height };
             let resubmission = SubmitOperations { operations: vec![signed] };
             tokio::join!(
                 client.call_chain(SOURCE, source, certificate).map_ok(drop),
@@ -281,8 +280,12 @@ fn a_new_subscription_gets_no_page_that_was_pushed_before_a_key_rotation() {
     let mut cluster = Cluster::start(Configuration::new(6));
     let read_page = |cluster: &mut Cluster, from_height, is_continuation| {
         cluster.run_as_operator("reading a page", move |client| async move {
-            let call = ReadTransfers { kind: TransferKind::Exits, from_height, is_continuation };
-            client.call_chain(SOURCE, Target::Leader, call).await.unwrap()
+            let call = ReadTransfers { kind: TransferKind::Exits, from_height };
+            let page = match is_continuation {
+                true => client.call_chain(SOURCE, Target::Leader, ContinueTransfers(call)).await,
+                false => client.call_chain(SOURCE, Target::Leader, call).await,
+            };
+            page.unwrap()
         })
     };
     let height = withdraw(&mut cluster, ClaimMode::Manual).1.certificate.header.height;
