@@ -275,8 +275,8 @@ async fn a_chain_that_is_missing_from_the_backup_halts_only_itself() {
     assert_eq!(report["restored_count"], 6);
     network.start_all_nodes();
     wait_until("the aggregator halts", || network.is_halted());
-    let status = network.run("status").stdout;
-    assert!(status.starts_with("chains: 0 healthy"), "{status}");
+    let status = network.run("status").expect_json();
+    assert_eq!(status["chains"][0]["problems"][0]["kind"], "behind", "{status}");
     let accept = format!("accept-loss {}", network.add_aggregator_key());
     network.run_operator(&format!("{accept} --timeout-seconds 5")).expect_error(
         4,
