@@ -10,6 +10,7 @@ Most failures below needed overload: several executables at once, with load aver
 | `devnet up` never starts all nodes after a SIGKILL (once) | Inferred, since the test discarded the launcher's errors: a process loses its arguments in `/proc` before it releases its locks and ports | The test waits for the last thread, and shows those errors |
 | "The claims did not stop at step", early | One unanswered status poll ended the attempt while the claims were still held | Polling continues until the same deadline |
 | The policy test finds no sequencer for 60 s | It killed the sequencer while a restarted replica was still behind the restart gate | It waits until all three vote; not yet repeated under overload |
+| A chain whose replicas were restored in turn halts, one epoch short (once) | Inferred from the code: the test waited for the chain to answer, which two replicas do while the restored one still catches up. So it could roll back several disks at once, against the documented steps. | It also waits until the restored replica has caught up |
 
 With four `sequencer-failover` runs and the end-to-end tests on each of three machines, 13 of 32 runs
 failed before the change to the polls, and 3 of 118 after it. The first series had more background load.

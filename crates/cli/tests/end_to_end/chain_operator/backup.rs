@@ -5,9 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
+use tokio::time::Instant;
 
 use super::{Payments, get_replica};
-use crate::harness::{Network, Outcome, generate_deployment, wait_until};
+use crate::harness::{Network, Outcome, TIMEOUT, generate_deployment, wait_until};
 
 impl Network {
     pub fn run_on_node(&self, arguments: &str, node: NodeId) -> Outcome {
@@ -82,6 +83,9 @@ async fn restored_replicas_catch_up_and_a_wholly_restored_chain_never_forks() {
     for node in replicas {
         network.restore_nodes(&[node], "chain.backup");
         network.cluster.wait_until_ready().await.unwrap();
+        // The other two serve without it, but a group may roll back only one disk at a time.
+        let deadline = Instant::now() + TIMEOUT;
+        network.cluster.get_operator().wait_until_caught_up(vec![node], deadline).await.unwrap();
     }
     paid += payments.stop().await;
     network.check_balances(paid, paid).await;
