@@ -155,6 +155,19 @@ tests:
           - exp_labels: { severity: critical, instance: full }
             exp_annotations: { summary: The disk of full has 5% left. }
 
+  - name: only the chain that is stopped for disk space alerts
+    interval: 1m
+    input_series:
+      - { series: 'buttonwood_chain_lacks_disk_space{chain="0"}', values: 0 1 }
+      - { series: 'buttonwood_chain_lacks_disk_space{chain="1"}', values: 0 0 }
+    alert_rule_test:
+      - { alertname: ChainLacksDiskSpace, eval_time: 0m }
+      - alertname: ChainLacksDiskSpace
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, chain: "0" }
+            exp_annotations: { summary: Chain 0 refuses operations and claims for lack of disk space. }
+
   - name: a node alerts only if its trouble lasts
     interval: 1m
     input_series:

@@ -102,6 +102,12 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} left.
 
+      - alert: ChainLacksDiskSpace
+        expr: max by (job, chain) (buttonwood_chain_lacks_disk_space) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Chain {{ $labels.chain }} refuses operations and claims for lack of disk space.
+
       - alert: StorageDamaged
         expr: buttonwood_storage_is_damaged == 1
         for: 5m

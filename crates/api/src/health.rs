@@ -27,6 +27,7 @@ pub enum ProblemKind {
     Equivocated,
     Refused,
     Behind,
+    DiskFull,
     NoRelayer,
     OverQuota,
     Degraded,
@@ -46,6 +47,7 @@ impl ProblemKind {
             Self::Equivocated => "equivocated",
             Self::Refused => "refused",
             Self::Behind => "behind",
+            Self::DiskFull => "disk_full",
             Self::NoRelayer => "no_relayer",
             Self::OverQuota => "over_quota",
             Self::Degraded => "degraded",
@@ -101,7 +103,11 @@ impl NetworkHealth {
             let cause = "its sequencer reaches no relayer, so it receives no automatic transfer";
             (ProblemKind::NoRelayer, cause.to_owned())
         });
-        let problems = [equivocation, progress, relayer, self.diagnose_quota(chain), pause];
+        let disk = reports.iter().flatten().find_map(|status| status.disk_problem.as_ref());
+        let disk = disk.map(|cause| {
+            (ProblemKind::DiskFull, format!("it takes no operations or claims: {cause}"))
+        });
+        let problems = [equivocation, progress, disk, relayer, self.diagnose_quota(chain), pause];
         let problems = problems.into_iter().flatten();
         let mut problems =
             Vec::from_iter(problems.map(|(kind, cause)| ChainProblem { kind, cause }));

@@ -176,6 +176,7 @@ impl From<ReplicaStatus> for proto::ReplicaStatus {
             participating: Some(status.is_participating),
             refused: Some(status.is_refused),
             problem: status.problem,
+            disk_problem: status.disk_problem,
             committed_height: Some(status.committed_height.0),
             header_hash: hex::encode(status.header_hash),
             certified_height: Some(status.certified_height.0),
@@ -194,6 +195,7 @@ impl TryFrom<proto::ReplicaStatus> for ReplicaStatus {
             is_participating: require_field("participating", status.participating)?,
             is_refused: require_field("refused", status.refused)?,
             problem: status.problem,
+            disk_problem: status.disk_problem,
             committed_height: Height(require_field("committed_height", status.committed_height)?),
             header_hash: hex::FromHex::from_hex(&status.header_hash)
                 .map_err(|error| refuse_field("header_hash", error))?,

@@ -139,6 +139,7 @@ impl ChainHandle {
             role: readiness.err().unwrap_or_else(|| replica.role.to_string()),
             is_refused: progress.problem.as_ref().is_some_and(|problem| problem.is_refusal),
             problem: progress.problem.map(|problem| problem.message),
+            disk_problem: self.chain.disk_guard.get_problem(),
             committed_height: header.height,
             header_hash: state.machine.get_header_hash(),
             certified_height: progress.certified_height.max(header.stored_height),

@@ -5,6 +5,7 @@
 //! through the [`service`], which reads from the [`epoch_store`].
 
 mod call_budget;
+mod disk_guard;
 mod epoch_cache;
 mod epoch_store;
 mod handle;

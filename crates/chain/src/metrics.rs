@@ -99,6 +99,11 @@ pub fn collect_metrics(chain: &Chain, status: &ReplicaStatus, scrape: &mut Scrap
     let chain_label = build_label("chain", chain.id);
     for (name, help, value) in [
         ("is_sequencer", "1 while this replica sequences", f64::from(status.is_sequencer)),
+        (
+            "lacks_disk_space",
+            "1 while the chain refuses operations and claims to protect a disk",
+            f64::from(status.disk_problem.is_some()),
+        ),
         ("committed_height", "The last applied epoch", status.committed_height.0 as f64),
         (
             "certified_height",

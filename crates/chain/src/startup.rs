@@ -10,6 +10,7 @@ use buttonwood_replication::{Replica, ReplicationError};
 use buttonwood_storage::{DataDirectory, Store};
 use tokio::sync::watch;
 
+use crate::disk_guard::run_disk_guard;
 use crate::handle::get_leader;
 use crate::leader_check::SequencerCheck;
 use crate::leadership::{Phase, follow_leadership};
@@ -51,6 +52,7 @@ pub async fn start(
             ChainMachine::from_genesis(&read_genesis().expect("the genesis was just read"), store)
         })
     };
+    let data_path = directory.get_path().to_owned();
     let replica =
         Replica::start(&context.endpoint, directory, settings.replication.clone(), load_machine)
             .await?;
@@ -71,6 +73,7 @@ pub async fn start(
         wallet_verifier: Default::default(),
         height_fetches: Default::default(),
         progress,
+        disk_guard: Default::default(),
         metrics,
     };
     let (phase_sender, phase) = watch::channel(Phase::NotLeading);
@@ -78,6 +81,7 @@ pub async fn start(
     tokio::spawn(follow_leadership(handle.chain.clone(), phase_sender));
     let check = Arc::new(SequencerCheck::new(handle.clone()));
     tokio::spawn(handle.chain.replica.clone().use_leader_check(check));
+    tokio::spawn(run_disk_guard(handle.chain.clone(), data_path));
     tokio::spawn(serve_admin(handle.chain.clone()));
     tokio::spawn(handle.clone().serve_gateways());
     Ok(handle)

@@ -294,6 +294,9 @@ pub struct ReplicaStatus {
     /// Why the chain's epochs are not being certified, if this replica knows a reason.
     #[borsh(deserialize_with = "crate::reply_limits::read_optional_text")]
     pub problem: Option<String>,
+    /// Why the chain refuses operations and claims for lack of disk space.
+    #[borsh(deserialize_with = "crate::reply_limits::read_optional_text")]
+    pub disk_problem: Option<String>,
     /// The latest applied epoch and its header hash.
     pub committed_height: Height,
     pub header_hash: buttonwood_protocol::Hash,

@@ -24,6 +24,13 @@ pub struct FileStatus {
     pub modified_at: Option<SystemTime>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub size_bytes: u64,
+    /// What a process without privileges can still use.
+    pub available_bytes: u64,
+}
+
 /// An open file. It stays usable after its path is renamed or removed.
 pub trait File: Send + Sync {
     /// Fills all of `buffer`, or fails with `UnexpectedEof`.
@@ -77,6 +84,8 @@ pub trait FileSystem: Send + Sync {
     fn lock_directory(&self, directory: &Path) -> io::Result<FileLock>;
     /// Returns whether paths name the operating system's files, so that a library can open them.
     fn is_native(&self) -> bool;
+    /// Measures the file system that holds `path`.
+    fn measure_space(&self, path: &Path) -> io::Result<DiskSpace>;
 
     /// Returns the contents of a small file, or `None` if it does not exist.
     fn read_file(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {

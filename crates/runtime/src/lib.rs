@@ -34,7 +34,9 @@ pub use blocking_drop::BlockingDrop;
 pub use deferred_input::{defer_input, sleep_while_input_is_deferred};
 pub use fair_queue::{FairQueue, FairQueueLimits};
 pub use fair_semaphore::{FairLockGuard, FairSemaphore, FairSemaphoreLimits};
-pub use file_system::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileStatus, FileSystem};
+pub use file_system::{
+    DIRECT_IO_ALIGNMENT_BYTES, DiskSpace, File, FileLock, FileStatus, FileSystem,
+};
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
 pub use local_time::LocalTime;
 pub use locked_file::LockedFile;

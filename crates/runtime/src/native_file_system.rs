@@ -7,7 +7,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileStatus, FileSystem, LockedFile};
+use crate::{
+    DIRECT_IO_ALIGNMENT_BYTES, DiskSpace, File, FileLock, FileStatus, FileSystem, LockedFile,
+};
 
 pub(crate) struct NativeFileSystem;
 
@@ -150,6 +152,13 @@ impl FileSystem for NativeFileSystem {
 
     fn lock_directory(&self, directory: &Path) -> io::Result<FileLock> {
         Ok(Box::new(LockedFile::try_lock(fs::File::open(directory)?)?))
+    }
+
+    fn measure_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        let usage = rustix::fs::statvfs(path)?;
+        let [size_bytes, available_bytes] =
+            [usage.f_blocks, usage.f_bavail].map(|count| count.saturating_mul(usage.f_frsize));
+        Ok(DiskSpace { size_bytes, available_bytes })
     }
 
     fn is_native(&self) -> bool {

@@ -85,5 +85,6 @@ impl FileSystem for Stalling<dyn FileSystem> {
         create_directory(directory: &Path) -> io::Result<()>;
         lock_directory(directory: &Path) -> io::Result<FileLock>;
         is_native() -> bool;
+        measure_space(path: &Path) -> io::Result<buttonwood_runtime::DiskSpace>;
     }
 }

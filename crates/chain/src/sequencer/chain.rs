@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::retirement::RetirementCache;
 use crate::ChainSettings;
+use crate::disk_guard::DiskGuard;
 use crate::metrics::ChainMetrics;
 use crate::service::HeightFetches;
 use crate::state::{ChainMachine, State};
@@ -27,6 +28,7 @@ pub struct Chain {
     pub retirement_cache: RetirementCache,
     pub height_fetches: HeightFetches,
     pub progress: Mutex<Progress>,
+    pub disk_guard: DiskGuard,
     pub metrics: ChainMetrics,
 }
 

@@ -25,6 +25,9 @@ impl ClaimSink for Sequencer {
         path: DeliveryPath,
         report: Box<dyn FnOnce(DeliveryOutcome) + Send>,
     ) {
+        if self.chain.disk_guard.get_problem().is_some() {
+            return report(DeliveryOutcome::Dropped);
+        }
         self.submit_delivery(ClaimJob { bundle, origin: ClaimOrigin::Relayer { path, report } });
     }
 }

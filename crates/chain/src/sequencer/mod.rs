@@ -167,6 +167,7 @@ impl Sequencer {
     /// Queues a client's job, or says why the chain takes none now.
     pub fn submit_job(&self, client: ClientId, job: Job) -> Result<(), ApiError> {
         let id = self.chain.id;
+        self.chain.disk_guard.check_space(id)?;
         if self.shell.is_pipeline_full() {
             let message = format!("chain {id} has {MAX_UNCERTIFIED_EPOCHS} uncertified epochs");
             return Err(match &self.chain.progress.lock().problem {

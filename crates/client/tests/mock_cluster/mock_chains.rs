@@ -194,6 +194,7 @@ impl MockChains {
                 is_sequencer: true,
                 is_participating: true,
                 is_refused: false,
+                disk_problem: None,
                 role: "leader".into(),
                 problem: None,
                 committed_height: self.get_height(chain),

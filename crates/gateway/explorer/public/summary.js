@@ -10,7 +10,7 @@ const POLL_INTERVAL_MS = 2_000;
 /** Lag is measured in checkpoint time. A live network has a checkpoint at least every 10 s. */
 const MAX_CHECKPOINT_AGE_MS = 15_000;
 /** The most severe first. */
-const ERROR_KINDS = ["equivocated", "refused", "behind", "no_relayer"];
+const ERROR_KINDS = ["equivocated", "refused", "behind", "disk_full", "no_relayer"];
 const PROBLEM_KINDS = [...ERROR_KINDS, "over_quota", "degraded", "at_quota", "paused"];
 
 /** @typedef {ReturnType<typeof readChain>} Chain */

@@ -10,7 +10,7 @@ use rand::SeedableRng;
 
 use super::Random;
 use super::inode::{Cached, DirectoryChange, FileChange, Inode, InodeId};
-use crate::{DIRECT_IO_ALIGNMENT_BYTES, File, FileLock, FileStatus, FileSystem};
+use crate::{DIRECT_IO_ALIGNMENT_BYTES, DiskSpace, File, FileLock, FileStatus, FileSystem};
 
 const ROOT: InodeId = 0;
 
@@ -26,6 +26,7 @@ struct DiskState {
     sync_count: u64,
     operations_until_crash: Option<u64>,
     crash_image: Option<Image>,
+    space: Option<DiskSpace>,
 }
 
 #[derive(Clone)]
@@ -74,6 +75,11 @@ impl SimulatedDisk {
     /// On a full disk, creating a file or directory and extending a file fail with `StorageFull`.
     pub fn set_full(&self, is_full: bool) {
         self.0.lock().image.is_full = is_full;
+    }
+
+    /// Sets what `measure_space` returns. Writes neither change it nor fail because of it.
+    pub fn set_space(&self, space: DiskSpace) {
+        self.0.lock().space = Some(space);
     }
 
     /// Inverts the byte at `offset`, if the file has one.
@@ -278,6 +284,11 @@ impl FileSystem for SimulatedDisk {
             return Err(ErrorKind::WouldBlock.into());
         }
         Ok(Box::new(DirectoryLock { disk: self.clone(), inode }))
+    }
+
+    fn measure_space(&self, _: &Path) -> io::Result<DiskSpace> {
+        let unlimited = DiskSpace { size_bytes: u64::MAX, available_bytes: u64::MAX };
+        Ok(self.0.lock().space.unwrap_or(unlimited))
     }
 
     fn is_native(&self) -> bool {

@@ -5,6 +5,7 @@ mod checks;
 mod compaction;
 mod final_errors;
 mod floods;
+mod full_disks;
 mod operator;
 mod partitions;
 mod pipeline;

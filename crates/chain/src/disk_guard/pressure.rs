@@ -1,0 +1,114 @@
+//! Decides whether a replica fills its disk, and whether its chain must therefore refuse new work.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_runtime::DiskSpace;
+
+/// A disk is *low* while less than this share of it is available.
+const LOW_SPACE_DIVISOR: u64 = 10;
+/// A replica may take this share of what was available when its disk became low.
+const ALLOWANCE_DIVISOR: u64 = 8;
+/// The *reserve* is this share of a disk, up to `MAX_RESERVE_BYTES`. It is for logs, compactions and
+/// empty epochs, which continue while a chain refuses new work.
+const RESERVE_DIVISOR: u64 = 50;
+const MAX_RESERVE_BYTES: u64 = 1 << 30;
+/// A disk is checked often enough that it cannot become low unnoticed at this rate.
+const MAX_FILL_BYTES_PER_SECOND: u64 = 1 << 30;
+const MAX_CHECK_INTERVAL_SECONDS: u64 = 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DiskPressure {
+    /// The replica has exceeded its allowance on a low disk.
+    Filling,
+    /// The disk has less than its reserve, for any other reason.
+    Exhausted,
+}
+
+pub fn is_low(space: DiskSpace) -> bool {
+    space.available_bytes < space.size_bytes / LOW_SPACE_DIVISOR
+}
+
+pub fn compute_check_interval(space: DiskSpace) -> Duration {
+    let margin_bytes = space.available_bytes.saturating_sub(space.size_bytes / LOW_SPACE_DIVISOR);
+    let seconds = margin_bytes / MAX_FILL_BYTES_PER_SECOND;
+    Duration::from_secs(seconds.clamp(1, MAX_CHECK_INTERVAL_SECONDS))
+}
+
+/// One replica's growth since its disk became low, or since space was last freed beyond that point.
+#[derive(Clone, Copy)]
+pub struct GrowthBaseline {
+    available_bytes: u64,
+    stored_bytes: u64,
+}
+
+impl GrowthBaseline {
+    /// Takes a measurement of a low disk on which the replica has `stored_bytes`.
+    pub fn assess_disk(
+        baseline: &mut Option<Self>,
+        DiskSpace { size_bytes, available_bytes }: DiskSpace,
+        stored_bytes: u64,
+    ) -> Option<DiskPressure> {
+        baseline.take_if(|baseline| available_bytes > baseline.available_bytes);
+        let baseline = baseline.get_or_insert(Self { available_bytes, stored_bytes });
+        let reserve_bytes = (size_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
+        let allowance_bytes = baseline.available_bytes.max(reserve_bytes) / ALLOWANCE_DIVISOR;
+        if stored_bytes.saturating_sub(baseline.stored_bytes) > allowance_bytes {
+            return Some(DiskPressure::Filling);
+        }
+        (available_bytes < reserve_bytes).then_some(DiskPressure::Exhausted)
+    }
+}
+
+/// Returns why the chain takes no new work. `pressures` are by replica index. One exhausted disk is no
+/// reason: the chain would survive its loss, and stopping would make one host halt all of its chains.
+pub fn describe_refusal(pressures: &[Option<DiskPressure>]) -> Option<String> {
+    let list_replicas = |expected| {
+        Vec::from_iter((0..pressures.len()).filter(|index| pressures[*index] == Some(expected)))
+    };
+    if let Some(index) = list_replicas(DiskPressure::Filling).first() {
+        return Some(format!(
+            "it is filling the disk of replica {index}, which has under 10% left"
+        ));
+    }
+    let [first, second, ..] = list_replicas(DiskPressure::Exhausted)[..] else { return None };
+    Some(format!("the disks of replicas {first} and {second} are nearly full"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::DiskPressure::{Exhausted, Filling};
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    /// Returns the pressure after each pair of available and stored GiB, on a disk of 1,000 GiB.
+    fn list_pressures<const N: usize>(steps: [(u64, u64); N]) -> [Option<DiskPressure>; N] {
+        let mut baseline = None;
+        steps.map(|(available, stored)| {
+            let space = DiskSpace { size_bytes: 1_000 * GIB, available_bytes: available * GIB };
+            GrowthBaseline::assess_disk(&mut baseline, space, stored * GIB)
+        })
+    }
+
+    #[test]
+    fn a_growing_replica_is_stopped_until_it_shrinks_or_space_is_freed() {
+        assert_eq!(
+            list_pressures([(80, 5), (70, 15), (69, 16), (75, 16), (75, 10), (60, 20), (81, 20)]),
+            [None, None, Some(Filling), Some(Filling), None, Some(Filling), None]
+        );
+    }
+
+    #[test]
+    fn a_large_replica_that_hardly_grows_is_not_blamed() {
+        assert_eq!(list_pressures([(80, 800), (2, 801), (0, 801)]), [None, None, Some(Exhausted)]);
+    }
+
+    #[test]
+    fn one_exhausted_disk_does_not_stop_a_chain() {
+        assert_eq!(describe_refusal(&[None, Some(Exhausted), None]), None);
+        let cause = describe_refusal(&[Some(Exhausted), None, Some(Exhausted)]).unwrap();
+        assert!(cause.contains("replicas 0 and 2"), "{cause}");
+        assert!(describe_refusal(&[None, Some(Filling), None]).unwrap().contains("replica 1"));
+    }
+}
