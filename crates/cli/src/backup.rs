@@ -73,11 +73,16 @@ pub async fn run_command(command: BackupCommand) -> Result<Value, Failure> {
 pub async fn back_up_network(
     deployment: &Deployment,
     output_directory: &Path,
+    base_directory: Option<&Path>,
     member_chains: &[ChainId],
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
-    let report =
-        deployment.write_network_backup(output_directory, member_chains, options.get_timeout());
+    let report = deployment.write_network_backup(
+        output_directory,
+        base_directory,
+        member_chains,
+        options.get_timeout(),
+    );
     describe_backup(output_directory, report.await.map_err(convert_backup_error)?)
 }
 
@@ -92,7 +97,8 @@ pub async fn verify_network_backup(
 }
 
 fn describe_backup(directory: &Path, report: NetworkBackupReport) -> Result<Value, Failure> {
-    let NetworkBackupReport { network, cut, failures, is_damaged, omitted_chains } = report;
+    let NetworkBackupReport { network, cut, failures, is_damaged, omitted_chains, reused_bytes } =
+        report;
     let failed_chains =
         failures.iter().map(|(chain, cause)| json!({ "chain": chain.0, "cause": cause }));
     let report = json!({
@@ -101,6 +107,7 @@ fn describe_backup(directory: &Path, report: NetworkBackupReport) -> Result<Valu
         "cut_sequence": cut.sequence,
         "cut_time": format_time(cut.time_ms),
         "registry_version": cut.registry_version.0,
+        "reused_bytes": reused_bytes,
         "verified_chain_count": (cut.chain_count as usize).saturating_sub(failures.len() + omitted_chains.len()),
         "omitted_member_chains": Vec::from_iter(omitted_chains.iter().map(|chain| chain.0)),
         "failed_chains": Vec::from_iter(failed_chains),

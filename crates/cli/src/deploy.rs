@@ -64,6 +64,9 @@ enum DeployCommand {
         /// A new directory
         #[arg(long, value_name = "DIRECTORY")]
         output_directory: PathBuf,
+        /// An earlier backup, whose history is hard-linked instead of copied again
+        #[arg(long, value_name = "DIRECTORY")]
+        base_directory: Option<PathBuf>,
         /// Also copy this chain from the replicas that its member runs; can be repeated
         #[arg(long = "member-chain", value_name = "CHAIN")]
         member_chains: Vec<ChainId>,
@@ -136,10 +139,11 @@ pub async fn run_command(
             run_controller(&Deployment::open(root)?, Duration::from_secs(dead_host_seconds.into()))
                 .await
         }
-        DeployCommand::Backup { output_directory, member_chains } => {
+        DeployCommand::Backup { output_directory, base_directory, member_chains } => {
             back_up_network(
                 &open_deployment(root).await?,
                 &output_directory,
+                base_directory.as_deref(),
                 &member_chains,
                 options,
             )

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::NodeId;
-use buttonwood_storage::MAX_VALUE_BYTES;
+use buttonwood_storage::{MAX_SNAPSHOT_PARTS, MAX_VALUE_BYTES, SnapshotParts};
 use buttonwood_transport::{Endpoint, Receiver, Sender, Service};
 use tokio::time::timeout;
 
@@ -37,12 +37,36 @@ enum Content {
     },
     /// The state is complete, and the replica waits for further entries. It is never stored.
     Idle,
+    /// Follows `Start` if the client has asked for parts. `State` then lacks those of its base. A file
+    /// stores this chunk, and none of the parts' bytes.
+    Parts(SnapshotParts),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum BackupRequest {
+    /// The first request. With a base, which may be empty, the state is sent in parts.
+    Begin { base: Option<SnapshotParts> },
+    /// Follows each chunk, with the log index that the backup must reach before it ends.
+    Acknowledge { min_last_index: u64 },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct BackupChunk(Content);
 
 impl BackupChunk {
+    /// Wraps a chunk of the store's export.
+    pub fn from_state(chunk: Vec<u8>) -> Self {
+        Self(Content::State(chunk))
+    }
+
+    pub fn get_state(&self) -> Option<&[u8]> {
+        if let Content::State(chunk) = &self.0 { Some(chunk) } else { None }
+    }
+
+    pub fn get_parts(&self) -> Option<&SnapshotParts> {
+        if let Content::Parts(parts) = &self.0 { Some(parts) } else { None }
+    }
+
     /// Returns whether this chunk only says that the replica has sent all that it has.
     pub fn is_idle(&self) -> bool {
         matches!(self.0, Content::Idle)
@@ -59,10 +83,9 @@ struct BackupService;
 impl Service for BackupService {
     const ID: u8 = 8;
     const NAME: &str = "replica-backup";
-    /// Acknowledges a chunk, with the log index that the backup must reach before it ends.
-    type Request = u64;
+    type Request = BackupRequest;
     type Response = Result<BackupChunk, String>;
-    const MAX_REQUEST_BYTES: usize = 64;
+    const MAX_REQUEST_BYTES: usize = 64 * MAX_SNAPSHOT_PARTS;
     const MAX_RESPONSE_BYTES: usize = MAX_BACKUP_CHUNK_BYTES;
 
     /// Only for the operator, and for a holder of the replica's own credential.
@@ -72,13 +95,20 @@ impl Service for BackupService {
 }
 
 /// The client's end of one backup.
-pub struct BackupStream(Sender<u64>, Receiver<Result<BackupChunk, String>>);
+pub struct BackupStream(Sender<BackupRequest>, Receiver<Result<BackupChunk, String>>);
 
 impl BackupStream {
-    pub async fn open(endpoint: &Endpoint, replica: NodeId) -> Result<Self, String> {
+    /// With a `base`, the stream lists the state's parts, and leaves out those of `base`.
+    pub async fn open(
+        endpoint: &Endpoint,
+        replica: NodeId,
+        base: Option<SnapshotParts>,
+    ) -> Result<Self, String> {
         let opening = timeout(CHUNK_TIMEOUT, endpoint.open::<BackupService>(replica));
         let opened = opening.await.map_err(|_| "the replica does not answer".to_owned())?;
-        opened.map(|(sender, receiver)| Self(sender, receiver)).map_err(|error| error.to_string())
+        let (sender, receiver) = opened.map_err(|error| error.to_string())?;
+        sender.send(&BackupRequest::Begin { base }).await.map_err(|error| error.to_string())?;
+        Ok(Self(sender, receiver))
     }
 
     /// The stream follows the replica's log until it has reached `min_last_index`.
@@ -86,7 +116,8 @@ impl BackupStream {
         let received = timeout(CHUNK_TIMEOUT, self.1.receive()).await;
         let received = received.map_err(|_| "the replica is stopped or serves another backup")?;
         let chunk = received.map_err(|error| error.to_string())??;
-        self.0.send(&min_last_index).await.map_err(|error| error.to_string())?;
+        let acknowledgement = BackupRequest::Acknowledge { min_last_index };
+        self.0.send(&acknowledgement).await.map_err(|error| error.to_string())?;
         Ok(chunk)
     }
 }

@@ -43,7 +43,10 @@ pub use error::{StorageError, indicates_damage};
 pub use packed_table::{PackedTable, PackedValue};
 pub use posting_index::{PostingIndex, PostingMatches, PostingQuery, PostingStorage};
 pub use record::{MAX_RECORD_BYTES, RecordLocation};
-pub use snapshot::{ImportedSnapshot, SnapshotExporter, SnapshotImporter, StoreSnapshot};
+pub use snapshot::{
+    ImportedSnapshot, MAX_SNAPSHOT_PARTS, SnapshotExporter, SnapshotImporter, SnapshotPart,
+    SnapshotParts, StoreSnapshot,
+};
 pub use store::{ArchiveReader, DamagedStore, FlushJob, Store, StoreSettings};
 pub use table::{KeyBuffer, OrderedKey, Table, decode_value};
 pub use table_scan::TableScan;

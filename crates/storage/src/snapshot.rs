@@ -2,6 +2,7 @@
 
 mod export;
 mod import;
+mod parts;
 
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use tokio::sync::watch;
 
 pub use self::export::SnapshotExporter;
 pub use self::import::{ImportedSnapshot, SnapshotImporter};
+pub use self::parts::{MAX_SNAPSHOT_PARTS, SnapshotPart, SnapshotParts};
 use crate::archive::ArchiveStart;
 use crate::error::Result;
 use crate::generation::Generation;

@@ -6,13 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use buttonwood_aggregator::Cut;
 use buttonwood_protocol::{ChainId, GroupId, Hash, NodeId, Registry, list_replicas};
 use buttonwood_replication::{ReplicaStatus, Role};
 use buttonwood_runtime::LockedFile;
+use buttonwood_storage::DirectoryIdentity;
 use buttonwood_transport::Endpoint;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, TryStreamExt};
@@ -20,9 +21,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{Instant, sleep};
 
-use super::NetworkBackupReport;
 use super::manifest::{BackupFiles, BackupManifest, get_group_path};
-use crate::backup::{BackupError, copy_replica, has_files};
+use super::{NetworkBackup, NetworkBackupReport};
+use crate::backup::{BackupBase, BackupError, copy_replica, has_files, read_backup_base};
 use crate::error::{IoContext, refuse_spec};
 use crate::files::{
     CHAIN_GENESIS, PUBLIC_MODE, create_directory, lock_file, remove_path, replace_file,
@@ -45,6 +46,9 @@ struct BackupRun {
     operator: Operator,
     endpoint: Endpoint,
     files: BackupFiles,
+    base_directory: Option<PathBuf>,
+    /// By group, what its latest copy took from the base.
+    reused_bytes: Mutex<BTreeMap<GroupId, u64>>,
     timeout: Duration,
     snapshot_slots: Semaphore,
     status_slots: Semaphore,
@@ -56,15 +60,20 @@ struct BackupRun {
 
 impl Deployment {
     /// Backs up the aggregator, the chains that the operator runs, and `member_chains`. The directory
-    /// gets its name once it is verified. `timeout` bounds each wait for a group.
+    /// gets its name once it is verified. `timeout` bounds each wait for a group. History that the
+    /// backup in `base_directory` has is linked from there, and not copied.
     pub async fn write_network_backup(
         &self,
         directory: &Path,
+        base_directory: Option<&Path>,
         member_chains: &[ChainId],
         timeout: Duration,
     ) -> Result<NetworkBackupReport, BackupError> {
         if has_files(directory) || directory.is_file() {
             return Err(BackupError::Exists(format!("{} exists already", directory.display())));
+        }
+        if let Some(base_directory) = base_directory {
+            NetworkBackup::open(base_directory, Some(self.get_network_id()))?;
         }
         let mut chains =
             BTreeSet::from_iter(self.list_nodes().into_iter().filter_map(NodeId::get_chain));
@@ -84,6 +93,8 @@ impl Deployment {
             endpoint: operator.get_endpoint().clone(),
             operator,
             files: BackupFiles::new(&partial, self.get_network_id(), &partial),
+            base_directory: base_directory.map(Path::to_owned),
+            reused_bytes: Mutex::default(),
             timeout,
             snapshot_slots: Semaphore::new(MAX_CONCURRENT_SNAPSHOTS),
             status_slots: Semaphore::new(MAX_CONCURRENT_STATUS_QUERIES),
@@ -140,6 +151,7 @@ impl BackupRun {
             cut: self.cut.wait().await.checkpoint,
             file_hashes: BTreeMap::from([(GroupId::Aggregator, aggregator_hash)]),
             failures: BTreeMap::new(),
+            reused_bytes: self.reused_bytes.lock().values().sum(),
         };
         for (chain, result) in results {
             match result {
@@ -204,6 +216,9 @@ impl BackupRun {
         });
         let (replica, _) = replicas[attempt % replicas.len()];
         let mut snapshot_slot = Some(self.snapshot_slots.acquire().await);
+        // A later attempt is a full copy, in case the base has failed the verification.
+        let base =
+            if attempt == 0 { self.read_base(replica, group).await } else { BackupBase::default() };
         let mut end: Option<(u64, Instant)> = None;
         let get_min_last_index = async |is_idle| {
             if is_idle && snapshot_slot.take().is_some() {
@@ -223,9 +238,20 @@ impl BackupRun {
             }
         };
         let path = get_group_path(&self.files.directory, group);
-        let file = copy_replica(&self.endpoint, replica, &path, get_min_last_index).await?;
-        file.persist(&path).with_path("create", &path)?;
+        let copy =
+            copy_replica(&self.endpoint, replica, &path, Some(base), get_min_last_index).await?;
+        copy.file.persist(&path).with_path("create", &path)?;
+        self.reused_bytes.lock().insert(group, copy.reused_bytes);
         Ok(())
+    }
+
+    /// Returns an empty base if the earlier backup lacks the group, or one of its files is damaged.
+    async fn read_base(&self, node: NodeId, group: GroupId) -> BackupBase {
+        let Some(directory) = &self.base_directory else { return BackupBase::default() };
+        let path = get_group_path(directory, group);
+        let identity = DirectoryIdentity { network: self.files.network, node };
+        let base = self.endpoint.get_host().run_blocking(move || read_backup_base(&path, identity));
+        base.await.unwrap_or_default()
     }
 
     /// Returns the replicas of `group` that have applied entries, which are at least one.

@@ -5,6 +5,7 @@
 //! aggregator.backup     its last checkpoint is the cut
 //! chain-N.backup        reaches at least the chain's header in the cut
 //! chain-N-genesis.bin
+//! GROUP.parts/          the immutable parts of that group's state, some linked from an earlier backup
 //! ```
 
 use std::collections::BTreeMap;
@@ -35,6 +36,7 @@ pub(super) struct BackupManifest {
     pub file_hashes: BTreeMap<GroupId, Hash>,
     /// The chains that could not be copied, with the cause.
     pub failures: BTreeMap<ChainId, String>,
+    pub reused_bytes: u64,
 }
 
 pub struct NetworkBackupReport {
@@ -46,6 +48,8 @@ pub struct NetworkBackupReport {
     pub is_damaged: bool,
     /// The chains that are left to their members' own backups.
     pub omitted_chains: Vec<ChainId>,
+    /// The bytes that came from an earlier backup instead of the network.
+    pub reused_bytes: u64,
 }
 
 /// The groups' files in one directory.
@@ -144,6 +148,7 @@ impl BackupManifest {
             is_damaged: !damage.is_empty(),
             failures: self.failures.clone().into_iter().chain(damage).collect(),
             omitted_chains: omitted_chains.collect(),
+            reused_bytes: self.reused_bytes,
         }
     }
 }

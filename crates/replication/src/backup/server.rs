@@ -7,7 +7,7 @@ use buttonwood_transport::{Receiver, Sender};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{sleep, timeout};
 
-use super::{BackupChunk, BackupService, CHUNK_BYTES, CHUNK_TIMEOUT, Content};
+use super::{BackupChunk, BackupRequest, BackupService, CHUNK_BYTES, CHUNK_TIMEOUT, Content};
 use crate::Role;
 use crate::context::ReplicaContext;
 use crate::snapshot_transfer::export_chunk;
@@ -44,7 +44,7 @@ fn get_applied_index(context: &ReplicaContext) -> Result<u64, String> {
 struct Session<'a> {
     context: &'a ReplicaContext,
     sender: &'a ChunkSender,
-    receiver: &'a mut Receiver<u64>,
+    receiver: &'a mut Receiver<BackupRequest>,
     /// The first entry that has not been sent.
     next_index: u64,
     /// From the client's latest acknowledgement.
@@ -59,7 +59,12 @@ impl Session<'_> {
             self.receiver.receive().await
         };
         let result = timeout(CHUNK_TIMEOUT, exchange).await.map_err(|error| error.to_string())?;
-        self.min_last_index = result.map_err(|error| error.to_string())?;
+        let BackupRequest::Acknowledge { min_last_index } =
+            result.map_err(|error| error.to_string())?
+        else {
+            return Err("the client has begun a backup twice".to_owned());
+        };
+        self.min_last_index = min_last_index;
         Ok(())
     }
 
@@ -81,8 +86,12 @@ impl Session<'_> {
 async fn send_backup(
     context: &ReplicaContext,
     sender: &ChunkSender,
-    receiver: &mut Receiver<u64>,
+    receiver: &mut Receiver<BackupRequest>,
 ) -> Result<(), String> {
+    let Ok(Ok(BackupRequest::Begin { base })) = timeout(CHUNK_TIMEOUT, receiver.receive()).await
+    else {
+        return Err("the client's first request does not begin a backup".to_owned());
+    };
     if matches!(*context.role.borrow(), Role::Follower { .. }) {
         // The leader's next message releases the commits that a follower holds back.
         context.suspend_apply_batching();
@@ -92,10 +101,19 @@ async fn send_backup(
     let next_index = get_next_index(flushed.id);
     let mut session = Session { context, sender, receiver, next_index, min_last_index: 0 };
     session.send_chunk(Content::Start { flushed_id: flushed.id }).await?;
+    let begin_export = move || match base {
+        Some(base) => {
+            let (parts, exporter) = flushed.snapshot.export_parts(&base);
+            (Some(parts), exporter)
+        }
+        None => (None, flushed.snapshot.begin_export()),
+    };
+    let (parts, mut exporter) = context.run_blocking(begin_export).await;
+    if let Some(parts) = parts {
+        session.send_chunk(Content::Parts(parts)).await?;
+    }
     // Entries are sent as soon as they are applied, because the next flush lets the log purge them.
     session.send_applied_entries().await?;
-    let host = context.peers.endpoint.get_host();
-    let mut exporter = host.run_blocking(move || flushed.snapshot.begin_export()).await;
     let describe_corruption =
         |error| format!("{error}; the replica has asked its peers for that block, so try again");
     while let Some((chunk, returned)) =

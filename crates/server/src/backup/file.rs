@@ -1,28 +1,22 @@
-//! The file that holds one group's backup.
-//!
-//! It is [`BACKUP_MAGIC`] and then frames: a `u32` length, that many bytes, and the SHA-256 of the
-//! previous frame's hash and those bytes. The first frame is the header, and the others are chunks.
+//! The file that holds one group's backup. Its first frame is the header, and the others are chunks.
+//! In a network's backup, the snapshot's immutable parts are in files of their own.
 
-use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Hash, NetworkId, NodeId, decode, encode};
-use buttonwood_replication::{BackupStream, MAX_BACKUP_CHUNK_BYTES, import_backup};
+use buttonwood_protocol::{Hash, NetworkId, NodeId};
+use buttonwood_replication::{BackupChunk, BackupStream, import_backup};
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, FORMAT_VERSION};
 use buttonwood_transport::Endpoint;
-use sha2::{Digest, Sha256};
 use tempfile::{NamedTempFile, TempDir};
 
 use super::BackupError;
+use super::frames::{FrameReader, FrameWriter};
+use super::part_files::{BackupBase, PartChunks, PartWriter};
 use crate::error::IoContext;
 use crate::files::get_parent;
-
-pub const BACKUP_MAGIC: &[u8; 17] = b"buttonwood-backup";
-/// Syncing this often keeps a burst of dirty pages from delaying the replica's own syncs.
-const SYNC_INTERVAL_BYTES: usize = 8 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
@@ -49,62 +43,6 @@ impl BackupSummary {
     }
 }
 
-fn chain_hash(previous: &Hash, bytes: &[u8]) -> Hash {
-    Sha256::new().chain_update(previous).chain_update(bytes).finalize().into()
-}
-
-struct FrameWriter {
-    file: NamedTempFile,
-    hash: Hash,
-    unsynced_bytes: usize,
-}
-
-impl FrameWriter {
-    fn write_frame(&mut self, value: &impl BorshSerialize) -> io::Result<()> {
-        let bytes = encode(value);
-        self.hash = chain_hash(&self.hash, &bytes);
-        self.unsynced_bytes += bytes.len();
-        self.file.write_all(&encode(&(bytes, self.hash)))?;
-        if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
-            self.unsynced_bytes = 0;
-            self.file.as_file().sync_data()?;
-        }
-        Ok(())
-    }
-}
-
-struct FrameReader {
-    file: BufReader<File>,
-    hash: Hash,
-    offset: usize,
-}
-
-impl FrameReader {
-    fn read_bytes(&mut self, length: usize) -> Result<Vec<u8>, String> {
-        let mut bytes = vec![0; length];
-        self.file.read_exact(&mut bytes).map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => format!("it is truncated after byte {}", self.offset),
-            _ => error.to_string(),
-        })?;
-        self.offset += length;
-        Ok(bytes)
-    }
-
-    fn read_frame<T: BorshDeserialize>(&mut self) -> Result<T, String> {
-        let damage = format!("the frame at byte {} is damaged", self.offset);
-        let length = decode::<u32>(&self.read_bytes(4)?).map_err(|_| &damage)? as usize;
-        if length > MAX_BACKUP_CHUNK_BYTES {
-            return Err(damage);
-        }
-        let bytes = self.read_bytes(length)?;
-        self.hash = chain_hash(&self.hash, &bytes);
-        if self.read_bytes(size_of::<Hash>())? != self.hash {
-            return Err(damage);
-        }
-        decode(&bytes).map_err(|_| damage)
-    }
-}
-
 fn describe_group(node: NodeId) -> Result<String, BackupError> {
     match node {
         NodeId::Replica { .. } => Ok(node
@@ -114,38 +52,71 @@ fn describe_group(node: NodeId) -> Result<String, BackupError> {
     }
 }
 
-/// Streams `replica` into a synced temporary file beside `path`. Before each chunk,
-/// `get_min_last_index` learns whether the replica is idle, and returns the log index that the
-/// backup must reach.
+/// A backup's synced temporary file.
+pub struct ReplicaCopy {
+    pub file: NamedTempFile,
+    /// The bytes of the parts that came from the base instead of the replica.
+    pub reused_bytes: u64,
+}
+
+/// Streams `replica` into a temporary file beside `path`. With a `base`, which may be empty, the
+/// parts go into the part directory of `path`. Before each chunk, `get_min_last_index` learns whether
+/// the replica is idle, and returns the log index that the backup must reach.
 pub async fn copy_replica(
     endpoint: &Endpoint,
     replica: NodeId,
     path: &Path,
+    base: Option<BackupBase>,
     mut get_min_last_index: impl AsyncFnMut(bool) -> Result<u64, String>,
-) -> Result<NamedTempFile, BackupError> {
+) -> Result<ReplicaCopy, BackupError> {
     describe_group(replica)?;
-    let file =
-        NamedTempFile::with_prefix_in(".backup-", get_parent(path)).with_path("create", path)?;
-    let mut writer = FrameWriter { file, hash: Hash::default(), unsynced_bytes: 0 };
-    writer.file.write_all(BACKUP_MAGIC).with_path("write", path)?;
+    let mut frames = FrameWriter::create(get_parent(path)).with_path("create", path)?;
     let (host, network) = (endpoint.get_host(), endpoint.get_network_id());
     let header = Header { format_version: FORMAT_VERSION, network, node: replica };
-    writer.write_frame(&header).with_path("write", path)?;
+    frames.write_frame(&header).with_path("write", path)?;
+    let base_parts = base.as_ref().map(|base| base.parts.clone());
+    let parts = base.map(|base| PartWriter::create(path, base));
+    let mut parts = parts.transpose().with_path("create the parts of", path)?;
 
     let report_unavailable = |cause| BackupError::Unavailable { node: replica, cause };
-    let mut stream = BackupStream::open(endpoint, replica).await.map_err(report_unavailable)?;
+    let stream = BackupStream::open(endpoint, replica, base_parts).await;
+    let mut stream = stream.map_err(report_unavailable)?;
     let (mut is_idle, mut is_complete) = (false, false);
     while !is_complete {
         let min_last_index = get_min_last_index(is_idle).await.map_err(report_unavailable)?;
         let chunk = stream.receive_chunk(min_last_index).await.map_err(report_unavailable)?;
         (is_idle, is_complete) = (chunk.is_idle(), chunk.get_last_index().is_some());
         if !is_idle {
-            let write = move || writer.write_frame(&chunk).map(|()| writer);
-            writer = host.run_blocking(write).await.with_path("write", path)?;
+            let write = move || {
+                if !parts.as_mut().map_or(Ok(false), |parts| parts.take_chunk(&chunk))? {
+                    frames.write_frame(&chunk)?;
+                }
+                io::Result::Ok((frames, parts))
+            };
+            (frames, parts) = host.run_blocking(write).await.with_path("write", path)?;
         }
     }
-    let sync = move || writer.file.as_file().sync_all().map(|()| writer.file);
-    Ok(host.run_blocking(sync).await.with_path("sync", path)?)
+    let finish = move || {
+        let reused_bytes = parts.map_or(Ok(0), PartWriter::finish)?;
+        frames.sync_file().map(|file| ReplicaCopy { file, reused_bytes })
+    };
+    Ok(host.run_blocking(finish).await.with_path("sync", path)?)
+}
+
+/// Returns the parts of the backup at `path`, after verifying their files. Blocks.
+pub fn read_backup_base(
+    path: &Path,
+    identity: DirectoryIdentity,
+) -> Result<BackupBase, BackupError> {
+    let (mut reader, _) = open_backup(path, identity)?;
+    let mut read_parts = || {
+        let [_start, chunk]: [BackupChunk; 2] = [reader.read_frame()?, reader.read_frame()?];
+        let parts = chunk.get_parts().cloned().unwrap_or_default();
+        let mut chunks = PartChunks::new(path, parts.clone());
+        while chunks.read_chunk()?.is_some() {}
+        Ok(BackupBase { backup_path: path.to_owned(), parts })
+    };
+    read_parts().map_err(BackupError::Invalid)
 }
 
 /// Runs `task`, which may block, on a thread and runtime of its own.
@@ -166,18 +137,12 @@ pub struct UnpackedBackup {
     pub temporary_directory: TempDir,
 }
 
-/// Builds the data directory of `identity` under `parent`, from a backup of any replica of its
-/// group. It blocks its runtime.
-pub async fn unpack_backup(
+/// Reads the header, which must be of the group of `identity`. Returns the replica that it names.
+fn open_backup(
     path: &Path,
     identity: DirectoryIdentity,
-    parent: &Path,
-) -> Result<UnpackedBackup, BackupError> {
-    let file = BufReader::new(File::open(path).with_path("open", path)?);
-    let mut reader = FrameReader { file, hash: Hash::default(), offset: 0 };
-    if reader.read_bytes(BACKUP_MAGIC.len()).ok().is_none_or(|magic| magic != BACKUP_MAGIC) {
-        return Err(BackupError::Invalid(format!("{} is not a backup file", path.display())));
-    }
+) -> Result<(FrameReader, NodeId), BackupError> {
+    let mut reader = FrameReader::open(path)?;
     let header: Header = reader.read_frame().map_err(BackupError::Invalid)?;
     let DirectoryIdentity { network, node } = identity;
     let describe_origin = |version, network, node| {
@@ -190,16 +155,35 @@ pub async fn unpack_backup(
     if let Some((found, expected)) = fields.find(|(found, expected)| found != expected) {
         return Err(BackupError::Foreign { found, expected });
     }
+    Ok((reader, header.node))
+}
+
+/// Builds the data directory of `identity` under `parent`, from a backup of any replica of its
+/// group. It blocks its runtime.
+pub async fn unpack_backup(
+    path: &Path,
+    identity: DirectoryIdentity,
+    parent: &Path,
+) -> Result<UnpackedBackup, BackupError> {
+    let (mut reader, node) = open_backup(path, identity)?;
     let temporary_directory =
         TempDir::with_prefix_in(".restore-", parent).with_path("write in", parent)?;
 
     let opened = DataDirectory::open(&Host::real(), temporary_directory.path(), identity);
     let data_directory = opened.map_err(io::Error::other).with_path("write in", parent)?;
-    let imported = import_backup(&data_directory, || reader.read_frame()).await;
+    let mut part_chunks = PartChunks::new(path, Default::default());
+    let read_chunk = || {
+        if let Some(chunk) = part_chunks.read_chunk()? {
+            return Ok(chunk);
+        }
+        let chunk: BackupChunk = reader.read_frame()?;
+        let Some(parts) = chunk.get_parts() else { return Ok(chunk) };
+        part_chunks = PartChunks::new(path, parts.clone());
+        Ok(BackupChunk::from_state(parts.build_first_chunk()))
+    };
+    let imported = import_backup(&data_directory, read_chunk).await;
     let last_log_index = imported.map_err(BackupError::Invalid)?;
-    if reader.read_bytes(1).is_ok() {
-        return Err(BackupError::Invalid("bytes follow its last frame".to_owned()));
-    }
-    let summary = BackupSummary { node: header.node, last_log_index, hash: reader.hash };
+    reader.check_end().map_err(BackupError::Invalid)?;
+    let summary = BackupSummary { node, last_log_index, hash: reader.hash };
     Ok(UnpackedBackup { summary, data_directory, temporary_directory })
 }

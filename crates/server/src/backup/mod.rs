@@ -1,11 +1,17 @@
 //! The backup of one group: its file, and how it is taken from and restored to a replica.
 
 mod file;
+mod frames;
+mod part_files;
 mod replica;
 
 use buttonwood_protocol::NodeId;
 
-pub use self::file::{BACKUP_MAGIC, BackupSummary, copy_replica, run_isolated, unpack_backup};
+pub use self::file::{
+    BackupSummary, ReplicaCopy, copy_replica, read_backup_base, run_isolated, unpack_backup,
+};
+pub use self::frames::BACKUP_MAGIC;
+pub use self::part_files::BackupBase;
 pub use self::replica::has_files;
 use crate::DeploymentError;
 

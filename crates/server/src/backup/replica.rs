@@ -34,7 +34,8 @@ impl LoadedNode {
             return Err(BackupError::Exists(format!("{} exists already", path.display())));
         }
         let endpoint = self.create_local_client(Host::real());
-        let file = copy_replica(&endpoint, self.config.node, path, async |_| Ok(0)).await?;
+        let file =
+            copy_replica(&endpoint, self.config.node, path, None, async |_| Ok(0)).await?.file;
         endpoint.close().await;
         let trial = unpack_backup(file.path(), self.get_identity(), get_parent(path)).await?;
         file.persist_noclobber(path).with_path("create", path)?;
@@ -47,7 +48,8 @@ impl LoadedNode {
         let target = self.get_data_path()?;
         create_directory(get_parent(&target))?;
         let endpoint = self.create_client(Host::real());
-        let file = copy_replica(&endpoint, self.config.node, &target, async |_| Ok(0)).await?;
+        let file =
+            copy_replica(&endpoint, self.config.node, &target, None, async |_| Ok(0)).await?.file;
         endpoint.close().await;
         run_isolated(async move || self.restore_backup(file.path(), None).await.map(drop)).await
     }

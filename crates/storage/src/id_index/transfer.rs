@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::run::Run;
 use super::run_writer::RunOutput;
 use super::{RunFiles, RunSet};
+use crate::SnapshotPart;
 use crate::error::{Result, StorageError};
 
 /// A store has at most about a dozen runs in each of two dozen tiers.
@@ -24,6 +25,18 @@ impl RunExport {
     pub fn new(runs: &RunSet) -> Self {
         let remaining_runs = runs.runs.iter().map(|live| live.run.clone()).collect();
         Self { remaining_runs, offset: 0, hasher: Box::default() }
+    }
+
+    /// Leaves out the runs in `known_parts`. Returns every run, in the order of the export.
+    pub fn skip_known_runs(&mut self, known_parts: &[SnapshotPart]) -> Vec<SnapshotPart> {
+        let describe_run = |run: &Arc<Run>| SnapshotPart::IdRun {
+            number: run.record.number,
+            length: run.file_bytes,
+            checksum: run.record.checksum,
+        };
+        let parts = self.remaining_runs.iter().rev().map(describe_run).collect();
+        self.remaining_runs.retain(|run| !known_parts.contains(&describe_run(run)));
+        parts
     }
 
     /// Returns a run's number and its next bytes, or `None` after the last run.

@@ -54,12 +54,18 @@ pub struct SnapshotExporter {
     reused_length: u64,
     archive_offset: u64,
     verifier: RecordVerifier,
-    id_runs: RunExport,
+    pub(super) id_runs: RunExport,
     is_finished: bool,
     snapshot: StoreSnapshot,
 }
 
 impl SnapshotExporter {
+    /// Starts the archive at `offset`, where a block starts, without a chunk that says so.
+    pub(super) fn skip_archive_silently(&mut self, offset: u64) {
+        (self.reused_length, self.archive_offset) = (0, offset);
+        self.verifier = RecordVerifier::new(offset);
+    }
+
     /// Returns the next chunk, or `None` after the last. A chunk exceeds `target_bytes` by at most
     /// one entry and 16 bytes. It blocks. A failure ends the export, and a corruption is reported as
     /// the store's damage.

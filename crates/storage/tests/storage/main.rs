@@ -8,6 +8,7 @@ mod model;
 mod packed_table;
 mod posting_index;
 mod scan;
+mod snapshot_parts;
 
 use std::path::Path;
 use std::sync::Arc;

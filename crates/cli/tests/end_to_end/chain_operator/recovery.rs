@@ -1,6 +1,7 @@
 //! A whole network returns to an earlier state: from `deploy backup`, or from its groups' own backups.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use buttonwood_client::{ErrorCode, RetryPolicy, generate_transfer_id};
@@ -320,6 +321,54 @@ async fn verification_finds_each_damaged_missing_or_foreign_file() {
         verify().expect_error(6, "BACKUP_INVALID", "");
         fs::write(&path, original).unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_links_the_history_of_its_base_and_restores_without_that_base() {
+    let network = Network::start_with_spec(|spec| {
+        let replication = &mut spec.settings.chain.replication;
+        (replication.flush_interval_bytes, replication.min_flush_interval_ms) = (1, 0);
+    })
+    .await;
+    let (root, genesis_part) = (network.directory.path(), format!("archive-{:020}", 0));
+    let get_part_path = |backup: &str, chain: u32| {
+        root.join(backup).join(format!("chain-{chain}.parts")).join(&genesis_part)
+    };
+    let count_links = |backup, chain| fs::metadata(get_part_path(backup, chain)).unwrap().nlink();
+    let mut paid = Payments::start(&network).stop().await;
+    // Each replica's first flush has the genesis.
+    wait_until("both chains' backups have an archive", || {
+        _ = fs::remove_dir_all(root.join("first"));
+        assert_eq!(network.run(&format!("{BACK_UP} first")).expect_json()["reused_bytes"], 0);
+        [0, 1].iter().all(|chain| get_part_path("first", *chain).exists())
+    });
+    paid += Payments::start(&network).stop().await;
+
+    let mut damaged = fs::read(get_part_path("first", 1)).unwrap();
+    *damaged.last_mut().unwrap() ^= 1;
+    fs::write(get_part_path("first", 1), damaged).unwrap();
+    let report = network.run("deploy verify-backup first").expect_error(6, "BACKUP_INVALID", "");
+    assert!(report["failed_chains"][0]["cause"].as_str().unwrap().contains(&genesis_part));
+    network.run(&format!("{BACK_UP} second --base-directory nodes")).expect_error(
+        6,
+        "BACKUP_INVALID",
+        "manifest.bin",
+    );
+    // An interrupted command has left its files.
+    network.copy_path("first", ".second.partial");
+    let report = network.run(&format!("{BACK_UP} second --base-directory first")).expect_json();
+    assert!(report["reused_bytes"].as_u64().unwrap() > 0, "{report}");
+    assert_eq!([count_links("second", 0), count_links("second", 1)], [2, 1]);
+
+    fs::remove_dir_all(root.join("first")).unwrap();
+    assert_eq!(network.run("deploy verify-backup second").expect_json(), report);
+    network.kill_all_nodes();
+    network.lose_disks([AGGREGATOR, SOURCE, DESTINATION].into_iter().flat_map(list_replicas));
+    network.run(&format!("{RESTORE} second")).expect_json();
+    network.start_all_nodes();
+    network.accept_loss();
+    network.check_balances(paid, paid).await;
+    network.check_supply();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
