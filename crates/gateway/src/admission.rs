@@ -131,6 +131,12 @@ impl Admission {
 }
 
 impl Permit {
+    /// Takes over the items of `other`, which has the same client and chain.
+    pub fn merge_permit(&mut self, mut other: Self) {
+        assert_eq!((self.client, self.chain), (other.client, other.chain));
+        self.item_count += std::mem::take(&mut other.item_count);
+    }
+
     pub async fn wait_for_read_window(&self) -> OwnedSemaphorePermit {
         let create_window = || Arc::new(Semaphore::new(MAX_FORWARDED_READS));
         let (usage, pair) = (&self.admission.0.usage, (self.client, self.chain));
@@ -141,6 +147,9 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
+        if self.item_count == 0 {
+            return;
+        }
         let mut usage = self.admission.0.usage.lock();
         usage.total -= self.item_count;
         usage.by_client.subtract(self.client, self.item_count);
@@ -191,7 +200,15 @@ mod tests {
     #[test]
     fn dropped_permits_leave_no_entries() {
         let admission = build_admission();
-        drop([0, 1].map(|index| acquire_until_refused(&admission, index, index as u32)));
+        let [first, second] =
+            [0, 1].map(|index| acquire_until_refused(&admission, index, index as u32));
+        let merged = first.into_iter().reduce(|mut merged, permit| {
+            merged.merge_permit(permit);
+            merged
+        });
+        drop(second);
+        assert_eq!(admission.get_item_counts().0, 500);
+        drop(merged);
         let usage = admission.0.usage.lock();
         assert_eq!(usage.total, 0);
         assert_eq!(usage.by_client.0.len() + usage.by_chain.0.len() + usage.by_pair.0.len(), 0);

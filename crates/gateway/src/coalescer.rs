@@ -1,57 +1,79 @@
-//! Merges a client's small submissions to one chain while it has several calls in flight there.
+//! Sends a client's submissions to one chain, merged while it has several calls in flight there.
 //!
 //! Each call is a task on the thread that also runs the sequencer's Raft. The calls are spaced in
 //! proportion to their number, so a slow sequencer gets fewer and larger ones, and a backlog does
-//! not grow into enough tasks to delay its heartbeats (journal/cluster-limits.md).
+//! not grow into enough tasks to delay its heartbeats (journal/cluster-limits.md). This is the only
+//! place where a gateway holds an operation back (journal/batching-policy.md).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_api::proto;
+use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{ClientId, SubmitOperations, is_within_batch_limits};
-use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{ChainId, OperationReceipt, SignedOperation};
+use buttonwood_protocol::{ChainId, SignedOperation};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use crate::admission::Permit;
-use crate::gateway::{CallResult, Gateway, refuse_reply};
+use crate::gateway::{Gateway, refuse_reply};
+use crate::receipts::{ReceiptFormat, build_response};
 
 /// With up to this many calls in flight, the next one leaves at once.
 const UNSPACED_CALL_COUNT: u32 = 3;
 /// What each further call in flight adds to the time between two calls.
-const SPACING_PER_CALL: Duration = Duration::from_millis(5);
+const SPACING_PER_CALL: Duration = Duration::from_millis(2);
 const MAX_SPACING: Duration = Duration::from_millis(100);
-/// A submission of this many items is worth a call of its own.
-const MIN_UNMERGED_ITEMS: usize = 64;
+/// A call of this many items leaves at once, so that the spacing never limits the throughput.
+const FULL_CALL_ITEMS: usize = 512;
 
-/// By operation.
-type Results = Vec<Result<OperationReceipt, ApiError>>;
 type RouteKey = (ClientId, ChainId);
+/// Its queue is bounded by the permits in it.
+pub(crate) type ResultSender = mpsc::UnboundedSender<SubmissionResults>;
+
+/// Admitted operations that wait for their results.
+pub(crate) struct Submitter {
+    /// One for each operation.
+    pub ids: Vec<u64>,
+    pub format: ReceiptFormat,
+    pub sender: ResultSender,
+    /// A call outlives a cancelled request, whose items must still count as in flight.
+    pub permit: Permit,
+}
+
+/// The permit is held until the results are read, which bounds what a slow reader leaves behind.
+pub(crate) struct SubmissionResults {
+    pub response: proto::SubmitBatchResponse,
+    _permit: Permit,
+}
 
 /// Holds only the routes that have a call, so the admission limits bound it.
 #[derive(Default)]
 pub(crate) struct Coalescer(Mutex<BTreeMap<RouteKey, Route>>);
 
 struct Route {
-    /// Those in flight, and those that wait to leave.
+    /// Those in flight, and the one that waits to leave.
     call_count: u32,
-    /// When the latest call left or will leave.
+    /// When the latest spaced call left or will leave.
     send_time: Instant,
-    /// The call that further submissions join.
-    open_batch: Option<Arc<Mutex<Batch>>>,
+    /// The call that further submissions join. It is `Some` while a task waits for `send_time`.
+    open_batch: Option<Batch>,
 }
 
 #[derive(Default)]
 struct Batch {
     operations: Vec<SignedOperation>,
     item_count: usize,
-    /// For each submission, its number of operations and where their results go.
-    members: Vec<(usize, oneshot::Sender<CallResult<Results>>)>,
-    /// The call outlives a cancelled submission, whose items must still count as in flight.
-    permits: Vec<Arc<Permit>>,
+    /// In the order of `operations`.
+    submitters: Vec<Submitter>,
+}
+
+enum ScheduledCall {
+    Immediate(Batch),
+    /// Takes the route's open batch at this time.
+    Spaced(Instant),
 }
 
 /// Counts as one call of its route until it is dropped.
@@ -60,42 +82,58 @@ struct CallGuard {
     key: RouteKey,
 }
 
-enum ScheduledCall {
-    Immediate(CallGuard, Vec<SignedOperation>),
-    Merged(oneshot::Receiver<CallResult<Results>>),
-}
-
-impl Route {
-    /// Returns when a new call leaves. One that replaces a full batch leaves with it, so that the
-    /// spacing never limits the throughput.
-    fn compute_send_time(&self, now: Instant) -> Instant {
-        if self.open_batch.is_some() {
-            return self.send_time;
-        }
-        let spacing = SPACING_PER_CALL * self.call_count.saturating_sub(UNSPACED_CALL_COUNT);
-        now.max(self.send_time + spacing.min(MAX_SPACING))
-    }
-}
-
 impl Batch {
-    fn has_capacity(&self, operation_count: usize, item_count: usize) -> bool {
+    fn can_append(&self, other: &Self) -> bool {
         is_within_batch_limits(
-            self.operations.len() + operation_count,
-            self.item_count + item_count,
+            self.operations.len() + other.operations.len(),
+            self.item_count + other.item_count,
         )
     }
 
-    fn add_member(
-        &mut self,
-        operations: Vec<SignedOperation>,
-        permit: &Arc<Permit>,
-    ) -> ScheduledCall {
-        let (sender, receiver) = oneshot::channel();
-        self.members.push((operations.len(), sender));
-        self.operations.extend(operations);
-        self.item_count += permit.item_count;
-        self.permits.push(permit.clone());
-        ScheduledCall::Merged(receiver)
+    /// Consecutive submissions of one stream share a response, and so its certificates.
+    fn append_batch(&mut self, other: Self) {
+        self.operations.extend(other.operations);
+        self.item_count += other.item_count;
+        for submitter in other.submitters {
+            match self.submitters.last_mut() {
+                Some(last)
+                    if last.sender.same_channel(&submitter.sender)
+                        && last.format == submitter.format =>
+                {
+                    last.ids.extend(submitter.ids);
+                    last.permit.merge_permit(submitter.permit);
+                }
+                _ => self.submitters.push(submitter),
+            }
+        }
+    }
+}
+
+impl Route {
+    /// Returns the calls to start, in order. They are counted already.
+    fn add_batch(&mut self, batch: Batch, now: Instant) -> [Option<ScheduledCall>; 2] {
+        let calls = match &mut self.open_batch {
+            Some(open) => {
+                let earlier = (!open.can_append(&batch)).then(|| std::mem::take(open));
+                open.append_batch(batch);
+                let full = (open.item_count >= FULL_CALL_ITEMS).then(|| std::mem::take(open));
+                [earlier, full].map(|batch| batch.map(ScheduledCall::Immediate))
+            }
+            None => [Some(self.schedule_call(batch, now)), None],
+        };
+        self.call_count += calls.iter().flatten().count() as u32;
+        calls
+    }
+
+    fn schedule_call(&mut self, batch: Batch, now: Instant) -> ScheduledCall {
+        let spacing = SPACING_PER_CALL * self.call_count.saturating_sub(UNSPACED_CALL_COUNT);
+        let send_time = self.send_time + spacing.min(MAX_SPACING);
+        if send_time <= now || batch.item_count >= FULL_CALL_ITEMS {
+            self.send_time = now;
+            return ScheduledCall::Immediate(batch);
+        }
+        (self.send_time, self.open_batch) = (send_time, Some(batch));
+        ScheduledCall::Spaced(send_time)
     }
 }
 
@@ -110,28 +148,41 @@ fn mark_undecided(mut error: proto::Error) -> proto::Error {
 }
 
 impl CallGuard {
-    async fn send_operations(self, operations: Vec<SignedOperation>) -> CallResult<Results> {
-        let ((client, chain), operation_count) = (self.key, operations.len());
-        let call = SubmitOperations { operations };
-        let results =
-            self.gateway.forward_call(client, chain, None, call).await.map_err(mark_undecided)?;
-        if results.len() == operation_count { Ok(results) } else { Err(refuse_reply(chain)) }
+    fn take_open_batch(&self) -> Batch {
+        let mut routes = self.gateway.coalescer.0.lock();
+        let route = routes.get_mut(&self.key).expect("a guard's call is counted");
+        route.open_batch.take().expect("a spaced call has a batch")
     }
 
-    async fn send_batch(self, batch: Arc<Mutex<Batch>>, send_time: Instant) {
-        sleep_until(send_time).await;
-        if let Some(route) = self.gateway.coalescer.0.lock().get_mut(&self.key) {
-            route.open_batch.take_if(|open_batch| Arc::ptr_eq(open_batch, &batch));
+    async fn run_call(self, call: ScheduledCall) {
+        let Batch { operations, submitters, .. } = match call {
+            ScheduledCall::Immediate(batch) => batch,
+            ScheduledCall::Spaced(send_time) => {
+                sleep_until(send_time).await;
+                self.take_open_batch()
+            }
+        };
+        let (gateway, (client, chain), operation_count) =
+            (&self.gateway, self.key, operations.len());
+        if operation_count == 0 {
+            return;
         }
-        let Batch { operations, members, permits, .. } = std::mem::take(&mut *batch.lock());
-        let mut results = self.send_operations(operations).await.map(Vec::into_iter);
-        drop(permits);
-        for (operation_count, sender) in members {
-            let share = match &mut results {
-                Ok(results) => Ok(results.take(operation_count).collect()),
-                Err(error) => Err(error.clone()),
-            };
-            sender.send(share).ok();
+        let call = SubmitOperations { operations };
+        let mut results = match gateway.forward_call(client, chain, None, call).await {
+            Ok(results) if results.len() == operation_count => Ok(results.into_iter()),
+            Ok(_) => Err(refuse_reply(chain)),
+            Err(error) => Err(mark_undecided(error)),
+        };
+        for Submitter { ids, format, sender, permit } in submitters {
+            let results = ids.into_iter().map(|id| match &mut results {
+                Ok(results) => {
+                    let result = results.next().expect("each operation has a result");
+                    (id, result.map_err(|error| gateway.describe_error(chain, error)))
+                }
+                Err(error) => (id, Err(error.clone())),
+            });
+            let response = build_response(results, format);
+            sender.send(SubmissionResults { response, _permit: permit }).ok();
         }
     }
 }
@@ -148,48 +199,54 @@ impl Drop for CallGuard {
 }
 
 impl Gateway {
-    /// Submits the `operations` that `permit` admits, and returns one result for each.
-    pub async fn submit_operations(
+    /// Sends `operations`, which fit in one call, and later one result for each to `submitter`. Each
+    /// call is a task of its own, so that a slow reader never suspends it midway.
+    pub fn submit_operations(
         self: &Arc<Self>,
-        permit: &Arc<Permit>,
+        submitter: Submitter,
         operations: Vec<SignedOperation>,
-    ) -> CallResult<Results> {
-        match self.schedule_call(permit, operations) {
-            ScheduledCall::Immediate(guard, operations) => guard.send_operations(operations).await,
-            ScheduledCall::Merged(receiver) => receiver.await.unwrap_or_else(|_| {
-                Err(ApiError::new(ErrorCode::Unavailable, "the gateway is stopping").into())
-            }),
+    ) {
+        let Permit { client, chain, item_count, .. } = submitter.permit;
+        let (key, now) = ((client, chain), Instant::now());
+        let batch = Batch { operations, item_count, submitters: vec![submitter] };
+        let idle_route = Route { call_count: 0, send_time: now, open_batch: None };
+        // A runtime that is stopping drops a task at once, and its guard takes this lock.
+        let calls = self.coalescer.0.lock().entry(key).or_insert(idle_route).add_batch(batch, now);
+        for call in calls.into_iter().flatten() {
+            tokio::spawn(CallGuard { gateway: self.clone(), key }.run_call(call));
         }
     }
+}
 
-    fn schedule_call(
-        self: &Arc<Self>,
-        permit: &Arc<Permit>,
-        operations: Vec<SignedOperation>,
-    ) -> ScheduledCall {
-        let (key, item_count) = ((permit.client, permit.chain), permit.item_count);
-        let (mut routes, now) = (self.coalescer.0.lock(), Instant::now());
-        let idle_route = Route { call_count: 0, send_time: now, open_batch: None };
-        let route = routes.entry(key).or_insert(idle_route);
-        let is_small = item_count < MIN_UNMERGED_ITEMS;
-        if let Some(mut batch) = route.open_batch.as_ref().map(|batch| batch.lock())
-            && is_small
-            && batch.has_capacity(operations.len(), item_count)
-        {
-            return batch.add_member(operations, permit);
-        }
-        let send_time = if is_small { route.compute_send_time(now) } else { now };
-        route.send_time = route.send_time.max(send_time);
-        route.call_count += 1;
-        let guard = CallGuard { gateway: self.clone(), key };
-        if send_time <= now {
-            return ScheduledCall::Immediate(guard, operations);
-        }
-        let batch = route.open_batch.insert(Arc::default()).clone();
-        let call = batch.lock().add_member(operations, permit);
-        // A runtime that is stopping drops the task at once, and its guard takes the lock.
-        drop(routes);
-        tokio::spawn(guard.send_batch(batch, send_time));
-        call
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Adds a batch for each `(time_ms, item_count)`, and describes the calls that it starts.
+    fn describe_calls(call_count: u32, submissions: &[(u64, usize)]) -> Vec<String> {
+        let start = Instant::now();
+        let mut route = Route { call_count, send_time: start, open_batch: None };
+        let describe_call = |call| match call {
+            ScheduledCall::Immediate(batch) => format!("{} items", batch.item_count),
+            ScheduledCall::Spaced(time) => format!("at {:?}", time - start),
+        };
+        Vec::from_iter(submissions.iter().map(|&(time_ms, item_count)| {
+            let batch = Batch { item_count, ..Batch::default() };
+            let calls = route.add_batch(batch, start + Duration::from_millis(time_ms));
+            Vec::from_iter(calls.into_iter().flatten().map(describe_call)).join(", ")
+        }))
+    }
+
+    #[test]
+    fn calls_are_spaced_by_the_number_in_flight() {
+        let calls = describe_calls(3, &[(0, 1), (2, 1), (3, 1), (4, 1)]);
+        assert_eq!(calls, ["1 items", "1 items", "at 6ms", ""]);
+        assert_eq!(describe_calls(1_000, &[(0, 1)]), ["at 100ms"]);
+    }
+
+    #[test]
+    fn full_call_leaves_at_once_and_after_earlier_operations() {
+        let calls = describe_calls(9, &[(0, 600), (1, 500), (1, 12), (2, 1), (2, 10_000)]);
+        assert_eq!(calls, ["600 items", "at 14ms", "512 items", "", "1 items, 10000 items"]);
     }
 }

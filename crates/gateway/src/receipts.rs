@@ -8,7 +8,7 @@ use buttonwood_protocol::OperationReceipt;
 
 use crate::gateway::CallResult;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReceiptFormat {
     Whole(Detail),
     /// In `receipt_groups`, one for each run of receipts that share a certificate.

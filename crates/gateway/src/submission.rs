@@ -1,31 +1,22 @@
 //! Submits wallet operations: alone, in a batch or on a stream, grouped by chain.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use buttonwood_api::field::{check_length, refuse_field};
 use buttonwood_api::limits::MAX_REQUEST_OPERATIONS;
 use buttonwood_api::{Detail, proto};
-use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ClientId, is_within_batch_limits};
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, SignedOperation};
 use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
 
-use crate::admission::Permit;
-use crate::gateway::{CallResult, Gateway, refuse_reply};
-use crate::receipts::{
-    ReceiptFormat, append_response, build_failure, build_response, count_results,
-};
+use crate::coalescer::{ResultSender, SubmissionResults, Submitter};
+use crate::gateway::{CallResult, Gateway};
+use crate::receipts::{ReceiptFormat, append_response, build_failure, count_results};
 
-/// A stream passes an operation on at once, unless it has called the same chain in this interval or
-/// at its start. So a quiet chain's operations never wait, and a busy chain gets one call an interval.
-const DISPATCH_INTERVAL: Duration = Duration::from_millis(8);
-/// A stream that has collected this many items passes them on at once.
-const MAX_COLLECTED_ITEMS: usize = 10_000;
-/// A response message takes no further group once it has this many results.
+/// A response message takes no further results once it has this many.
 const TARGET_RESPONSE_RESULTS: usize = 1_000;
 
 /// Operations that fit in one `SubmitOperations`.
@@ -34,12 +25,6 @@ struct Group {
     ids: Vec<u64>,
     operations: Vec<SignedOperation>,
     item_count: usize,
-}
-
-/// The permit is held until the results are read, which bounds what a slow reader leaves behind.
-struct GroupResults {
-    response: proto::SubmitBatchResponse,
-    _permit: Arc<Permit>,
 }
 
 /// Checks what needs neither the registry nor the chain's state.
@@ -65,103 +50,54 @@ fn check_request(request: &proto::SubmitBatchRequest) -> Result<(), ApiError> {
     Ok(())
 }
 
-/// Collects operations into groups, and then starts one task for each group.
-#[derive(Default)]
-struct Dispatch {
-    groups: BTreeMap<(ChainId, ReceiptFormat), Vec<Group>>,
-    refusals: Vec<proto::OperationResult>,
-    /// In `groups` and `refusals`.
-    item_count: usize,
-}
-
-impl Dispatch {
-    fn add_request(&mut self, request: &proto::SubmitBatchRequest) -> Result<(), ApiError> {
-        check_request(request)?;
-        let format = ReceiptFormat::from_request(request);
-        for (operation, id) in request.operations.iter().zip(request.first_id..) {
-            match parse_operation(operation) {
-                Ok(signed) => self.add_operation(id, signed, format),
-                Err(error) => {
-                    self.refusals.push(build_failure(id, error.into()));
-                    self.item_count += 1;
-                }
-            }
-        }
-        Ok(())
+/// Appends to the last of a chain's `groups`, or to a new one.
+fn add_operation(groups: &mut Vec<Group>, id: u64, signed: SignedOperation) {
+    let item_count = count_items(&signed);
+    if groups.last().is_none_or(|group| {
+        !is_within_batch_limits(group.ids.len() + 1, group.item_count + item_count)
+    }) {
+        groups.push(Group::default());
     }
-
-    fn add_operation(&mut self, id: u64, signed: SignedOperation, format: ReceiptFormat) {
-        let item_count = count_items(&signed);
-        let groups = self.groups.entry((signed.operation.chain, format)).or_default();
-        if groups.last().is_none_or(|group| {
-            !is_within_batch_limits(group.ids.len() + 1, group.item_count + item_count)
-        }) {
-            groups.push(Group::default());
-        }
-        let group = groups.last_mut().expect("a group was pushed if there was none");
-        group.ids.push(id);
-        group.operations.push(signed);
-        group.item_count += item_count;
-        self.item_count += item_count;
-    }
-
-    /// Removes the refusals, and the groups of every chain but `held_chains`.
-    fn take_groups(&mut self, held_chains: &BTreeSet<ChainId>) -> Self {
-        let groups = self.groups.extract_if(.., |(chain, _), _| !held_chains.contains(chain));
-        let (groups, refusals) = (BTreeMap::from_iter(groups), std::mem::take(&mut self.refusals));
-        let item_count =
-            refusals.len() + groups.values().flatten().map(|group| group.item_count).sum::<usize>();
-        self.item_count -= item_count;
-        Self { groups, refusals, item_count }
-    }
-
-    /// Returns the results of the operations that were refused. The others go to `sender`, whose
-    /// queue is bounded by their permits.
-    fn start_calls(
-        mut self,
-        gateway: &Arc<Gateway>,
-        client: ClientId,
-        sender: &mpsc::UnboundedSender<GroupResults>,
-    ) -> proto::SubmitBatchResponse {
-        for ((chain, format), groups) in self.groups {
-            for group in groups {
-                let permit = match gateway.admission.try_acquire(client, chain, group.item_count) {
-                    Ok(permit) => Arc::new(permit),
-                    Err(error) => {
-                        let refuse = |id: &u64| build_failure(*id, error.clone().into());
-                        self.refusals.extend(group.ids.iter().map(refuse));
-                        continue;
-                    }
-                };
-                // A task of its own, so that a slow reader never suspends a call midway.
-                let (gateway, sender) = (gateway.clone(), sender.clone());
-                tokio::spawn(async move {
-                    let response = gateway.submit_group(&permit, group, format).await;
-                    sender.send(GroupResults { response, _permit: permit }).ok();
-                });
-            }
-        }
-        proto::SubmitBatchResponse { results: self.refusals, ..Default::default() }
-    }
+    let group = groups.last_mut().expect("a group was pushed if there was none");
+    group.ids.push(id);
+    group.operations.push(signed);
+    group.item_count += item_count;
 }
 
 impl Gateway {
-    async fn submit_group(
+    /// Returns the results of the operations that were refused. The others go to `sender`.
+    fn start_request(
         self: &Arc<Self>,
-        permit: &Arc<Permit>,
-        Group { ids, operations, .. }: Group,
-        format: ReceiptFormat,
-    ) -> proto::SubmitBatchResponse {
-        match self.submit_operations(permit, operations).await {
-            Ok(results) => {
-                let describe = |error| self.describe_error(permit.chain, error);
-                let results = results.into_iter().map(|result| result.map_err(describe));
-                build_response(ids.into_iter().zip(results), format)
-            }
-            Err(error) => {
-                build_response(ids.into_iter().map(|id| (id, Err(error.clone()))), format)
+        client: ClientId,
+        request: &proto::SubmitBatchRequest,
+        sender: &ResultSender,
+    ) -> Result<proto::SubmitBatchResponse, ApiError> {
+        check_request(request)?;
+        let format = ReceiptFormat::from_request(request);
+        let (mut groups, mut refusals) = (BTreeMap::<ChainId, Vec<Group>>::new(), Vec::new());
+        for (operation, id) in request.operations.iter().zip(request.first_id..) {
+            match parse_operation(operation) {
+                Ok(signed) => {
+                    add_operation(groups.entry(signed.operation.chain).or_default(), id, signed);
+                }
+                Err(error) => refusals.push(build_failure(id, error.into())),
             }
         }
+        for (chain, groups) in groups {
+            for Group { ids, operations, item_count } in groups {
+                match self.admission.try_acquire(client, chain, item_count) {
+                    Ok(permit) => {
+                        let submitter = Submitter { ids, format, sender: sender.clone(), permit };
+                        self.submit_operations(submitter, operations);
+                    }
+                    Err(error) => {
+                        let error = proto::Error::from(error);
+                        refusals.extend(ids.into_iter().map(|id| build_failure(id, error.clone())));
+                    }
+                }
+            }
+        }
+        Ok(proto::SubmitBatchResponse { results: refusals, ..Default::default() })
     }
 
     /// Submits a request of any of the single-operation types.
@@ -174,13 +110,15 @@ impl Gateway {
         SignedOperation: for<'a> TryFrom<&'a R, Error = ApiError>,
     {
         let signed = parse_operation(&request)?;
-        let (chain, item_count) = (signed.operation.chain, count_items(&signed));
-        let permit = Arc::new(self.admission.try_acquire(client, chain, item_count)?);
-        let result = self.submit_operations(&permit, vec![signed]).await?.pop();
-        let receipt = result.ok_or_else(|| refuse_reply(chain))?;
-        let receipt = receipt.map_err(|error| self.describe_error(chain, error))?;
-        let receipt = proto::OperationReceipt::new(&receipt, Detail::Readable);
-        Ok(proto::SubmitResponse { receipt: receipt.into() })
+        let permit =
+            self.admission.try_acquire(client, signed.operation.chain, count_items(&signed))?;
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let format = ReceiptFormat::Whole(Detail::Readable);
+        self.submit_operations(Submitter { ids: vec![0], format, sender, permit }, vec![signed]);
+        let result = receiver.recv().await.and_then(|mut results| results.response.results.pop());
+        let proto::OperationResult { receipt, error, .. } = result
+            .ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the gateway is stopping"))?;
+        error.into_option().map_or(Ok(proto::SubmitResponse { receipt }), Err)
     }
 
     pub async fn submit_batch(
@@ -188,13 +126,11 @@ impl Gateway {
         client: ClientId,
         request: proto::SubmitBatchRequest,
     ) -> CallResult<proto::SubmitBatchResponse> {
-        let mut dispatch = Dispatch::default();
-        dispatch.add_request(&request)?;
         let (sender, mut receiver) = mpsc::unbounded_channel();
-        let mut response = dispatch.start_calls(self, client, &sender);
+        let mut response = self.start_request(client, &request, &sender)?;
         drop(sender);
-        while let Some(group) = receiver.recv().await {
-            append_response(&mut response, group.response);
+        while let Some(results) = receiver.recv().await {
+            append_response(&mut response, results.response);
         }
         response.results.sort_unstable_by_key(|result| result.id);
         Ok(response)
@@ -211,17 +147,8 @@ impl Gateway {
         S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin,
     {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let (collected, dispatch_at) = (Dispatch::default(), Instant::now());
-        let stream = SubmitStream {
-            gateway: self,
-            client,
-            requests,
-            collected,
-            dispatch_at,
-            called_chains: BTreeSet::new(),
-            sender: Some(sender),
-            receiver,
-        };
+        let stream =
+            SubmitStream { gateway: self, client, requests, sender: Some(sender), receiver };
         futures::stream::try_unfold(stream, |mut stream| async move {
             Ok(stream.receive_results().await?.map(|response| (response, stream)))
         })
@@ -232,40 +159,25 @@ struct SubmitStream<S> {
     gateway: Arc<Gateway>,
     client: ClientId,
     requests: S,
-    collected: Dispatch,
-    /// The end of the current interval, when `collected` is passed on.
-    dispatch_at: Instant,
-    called_chains: BTreeSet<ChainId>,
     /// `None` after the last request.
-    sender: Option<mpsc::UnboundedSender<GroupResults>>,
-    receiver: mpsc::UnboundedReceiver<GroupResults>,
+    sender: Option<ResultSender>,
+    receiver: mpsc::UnboundedReceiver<SubmissionResults>,
 }
 
 impl<S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin> SubmitStream<S> {
     async fn receive_results(&mut self) -> CallResult<Option<proto::SubmitBatchResponse>> {
         loop {
-            let mut has_ended = false;
-            tokio::select! {
-                group = self.receiver.recv() => {
-                    return Ok(group.map(|group| self.append_ready_results(group.response)));
+            let request = tokio::select! {
+                results = self.receiver.recv() => {
+                    return Ok(results.map(|results| self.append_ready_results(results.response)));
                 }
-                request = self.requests.next(), if self.sender.is_some() => match request {
-                    Some(request) => self.collected.add_request(&request?)?,
-                    None => has_ended = true,
-                },
-                () = sleep_until(self.dispatch_at), if self.collected.item_count > 0 => {}
-            }
-            let now = Instant::now();
-            let Some(sender) = &self.sender else { continue };
-            let held_count = self.collected.item_count + self.called_chains.len();
-            if has_ended || now >= self.dispatch_at || held_count >= MAX_COLLECTED_ITEMS {
-                self.called_chains.clear();
-                self.dispatch_at = now + DISPATCH_INTERVAL;
-            }
-            let collected = self.collected.take_groups(&self.called_chains);
-            self.called_chains.extend(collected.groups.keys().map(|(chain, _)| chain));
-            let refusals = collected.start_calls(&self.gateway, self.client, sender);
-            self.sender.take_if(|_| has_ended);
+                request = self.requests.next(), if self.sender.is_some() => request,
+            };
+            let Some((request, sender)) = request.zip(self.sender.as_ref()) else {
+                self.sender = None;
+                continue;
+            };
+            let refusals = self.gateway.start_request(self.client, &request?, sender)?;
             if !refusals.results.is_empty() {
                 return Ok(Some(refusals));
             }
@@ -278,10 +190,10 @@ impl<S: Stream<Item = CallResult<proto::SubmitBatchRequest>> + Unpin> SubmitStre
     ) -> proto::SubmitBatchResponse {
         let mut result_count = count_results(&response);
         while result_count < TARGET_RESPONSE_RESULTS
-            && let Ok(group) = self.receiver.try_recv()
+            && let Ok(results) = self.receiver.try_recv()
         {
-            result_count += count_results(&group.response);
-            append_response(&mut response, group.response);
+            result_count += count_results(&results.response);
+            append_response(&mut response, results.response);
         }
         response
     }

@@ -15,7 +15,7 @@ use crate::mock_server::*;
 
 const STALLED_CALL_COUNT: usize = 24;
 const SUBMISSION_COUNT: usize = 30;
-/// Longer than a stream collects operations by itself.
+/// Shorter than the spacing of calls while `STALLED_CALL_COUNT` are in flight.
 const SUBMISSION_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns a client that has calls to chain 0 in flight.
