@@ -72,6 +72,11 @@ impl Monitored for ChainHandle {
 }
 
 impl ChainHandle {
+    /// See `Replica::override_preferred_leader`.
+    pub fn override_preferred_leader(&self, index: Option<u8>) {
+        self.chain.replica.override_preferred_leader(index);
+    }
+
     pub async fn call(&self, request: ClientRequest) -> Result<ChainReply, ApiError> {
         let reply = self.route_call(request).await;
         self.chain.metrics.record_reply(&reply);

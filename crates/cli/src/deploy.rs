@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use buttonwood_client::ErrorCode;
 use buttonwood_deployment::{
-    Deployment, HostAddresses, NodeHealth, Operator, RegistryAdmin, Topology, raise_open_file_limit,
+    ControllerOptions, Deployment, HostAddresses, NodeHealth, Operator, RegistryAdmin, Topology,
+    raise_open_file_limit,
 };
 use buttonwood_protocol::{ChainId, NodeId};
 use clap::{Args, Subcommand};
@@ -53,11 +54,14 @@ enum DeployCommand {
         #[arg(long)]
         dry_run: bool,
     },
-    /// Serve the hosts' bundles and rebuild the nodes of a dead host, until SIGTERM or Ctrl-C
+    /// Serve the hosts' bundles, rebuild dead hosts and move sequencers by load, until SIGTERM or Ctrl-C
     Controller {
         /// How long a host must be silent before its nodes are rebuilt on the others
         #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(5..))]
         dead_host_seconds: u32,
+        /// Move no sequencer off a host whose nodes need less than this percentage of its cores
+        #[arg(long, default_value_t = 50)]
+        busy_host_percent: u32,
     },
     /// Copy the running network at one consistent cut, without any key, and verify the copy
     Backup {
@@ -135,9 +139,10 @@ pub async fn run_command(
             )
             .await
         }
-        DeployCommand::Controller { dead_host_seconds } => {
-            run_controller(&Deployment::open(root)?, Duration::from_secs(dead_host_seconds.into()))
-                .await
+        DeployCommand::Controller { dead_host_seconds, busy_host_percent } => {
+            let dead_host_timeout = Duration::from_secs(dead_host_seconds.into());
+            let options = ControllerOptions { dead_host_timeout, busy_host_percent };
+            run_controller(&Deployment::open(root)?, options).await
         }
         DeployCommand::Backup { output_directory, base_directory, member_chains } => {
             back_up_network(

@@ -79,11 +79,11 @@ pub async fn run_command(command: HostCommand, printer: Printer) -> Result<(), F
             data.get_lock().acquire()?;
             let status_path = data.data_directory.join(STATUS_FILE);
             // Only a signal ends it.
-            let (data_directory, stopper) = (data.data_directory, supervisor.get_stopper());
+            let (data_directory, handle) = (data.data_directory, supervisor.get_handle());
             let run = async {
                 tokio::select! {
                     result = supervise(&mut supervisor, &status_path) => result,
-                    never = BundleSync { bundle, data_directory, stopper }.run(LogQueue::push_line) => match never {},
+                    never = BundleSync { bundle, data_directory, supervisor: handle }.run(LogQueue::push_line) => match never {},
                 }
             };
             _ = signals.run_until_signal(run).await;

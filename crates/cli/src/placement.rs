@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
-use buttonwood_deployment::{Deployment, NodeMove, Topology, TopologyPlan, apply_topology};
+use buttonwood_deployment::{
+    ControllerOptions, Deployment, NodeMove, Topology, TopologyPlan, apply_topology,
+};
 use buttonwood_protocol::NodeId;
 use serde_json::{Value, json};
 
@@ -51,11 +53,10 @@ pub async fn apply_topology_file(
 
 pub async fn run_controller(
     deployment: &Deployment,
-    dead_host_timeout: Duration,
+    options: ControllerOptions,
 ) -> Result<Value, Failure> {
     let run = async {
-        Ok(buttonwood_deployment::run_controller(deployment, dead_host_timeout, &print_notice)
-            .await)
+        Ok(buttonwood_deployment::run_controller(deployment, options, &print_notice).await)
     };
     match StopSignals::install()?.run_until_signal(run).await {
         Ok(Err(error)) => Err(Failure::from_admin_error(error)),

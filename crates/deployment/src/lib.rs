@@ -40,6 +40,6 @@ pub use member::{
 pub use network_backup::{NetworkBackup, NetworkBackupReport, RestoreOutcome};
 pub use network_health::NodeHealth;
 pub use operator::Operator;
-pub use placement::{NodeMove, TopologyPlan, apply_topology, run_controller};
+pub use placement::{ControllerOptions, NodeMove, TopologyPlan, apply_topology, run_controller};
 pub use spec::{ChainSpec, NetworkSpec, RoleSettings};
 pub use topology::{HostAddresses, HostRole, HostSpec, Topology};

@@ -63,6 +63,8 @@ pub(crate) struct ReplicaContext {
     pub role: watch::Sender<Role>,
     /// The last term whose leadership this replica gave away, or 0.
     pub resigned_term: AtomicU64,
+    /// Starts as the setting of that name.
+    pub preferred_leader: watch::Sender<Option<u8>>,
     /// Set once the restart gate is passed. Until then nothing can vote, campaign or acknowledge.
     pub raft: OnceLock<Raft>,
     /// What the last unfinished snapshot import has received of the archive.
@@ -144,6 +146,7 @@ impl ReplicaContext {
             shorter_log_campaigned: Notify::new(),
             commit_batcher: Mutex::new(CommitBatcher::new(apply_interval, Instant::now())),
             peers: Arc::new(peers),
+            preferred_leader: watch::Sender::new(settings.preferred_leader),
             settings,
             state,
             flushed,

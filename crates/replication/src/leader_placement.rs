@@ -22,7 +22,9 @@ use crate::types::list_peers;
 /// A successor must be caught up in this many consecutive polls, and in up to as many more, at
 /// random, so that a returning host does not take over all its groups at once.
 const STABLE_POLL_COUNT: u32 = 10;
-/// Each handover that does not last for this many polls doubles the above.
+/// Replaces the above when the preference changes under a leader, whose peers have been running.
+const CHANGED_PREFERENCE_POLL_COUNT: u32 = 2;
+/// Each handover that does not last for this many polls doubles `STABLE_POLL_COUNT`.
 const LASTING_POLL_COUNT: u32 = 60;
 const MAX_BACKOFF_FACTOR: u32 = 64;
 /// Before a planned stop, a preferred follower may be this many entries behind the other.
@@ -36,7 +38,7 @@ fn get_poll_interval(context: &ReplicaContext) -> Duration {
 
 /// Returns the replica indexes, the best leader first. It is empty without a preference.
 fn list_by_preference(context: &ReplicaContext) -> impl Iterator<Item = u8> + use<> {
-    let preferred = context.settings.preferred_leader.into_iter();
+    let preferred = (*context.preferred_leader.borrow()).into_iter();
     preferred.flat_map(|index| [index].into_iter().chain(list_peers(index)))
 }
 
@@ -56,26 +58,36 @@ pub(crate) fn report_applied_index(context: &ReplicaContext) -> Result<Response,
 /// Whenever this replica leads, hands over to a better one that has been stable for long enough.
 pub(crate) async fn follow_leader_preference(context: &ReplicaContext) {
     let own_index = context.peers.own_index;
-    let better_replicas = list_by_preference(context).take_while(|index| *index != own_index);
-    let better_replicas = Vec::from_iter(better_replicas);
-    if better_replicas.is_empty() {
-        return;
-    }
     let lasting_time = get_poll_interval(context) * LASTING_POLL_COUNT;
-    let mut role = context.role.subscribe();
-    let (mut backoff_factor, mut last_handover) = (1, None::<Instant>);
+    let (mut role, mut preference) =
+        (context.role.subscribe(), context.preferred_leader.subscribe());
+    let (mut backoff_factor, mut last_handover, mut has_changed) = (1, None::<Instant>, false);
     while role.wait_for(|role| matches!(role, Role::Leader { .. })).await.is_ok() {
         if let Some(handover) = last_handover.take() {
             let has_lasted = handover.elapsed() >= lasting_time;
             backoff_factor =
                 if has_lasted { 1 } else { MAX_BACKOFF_FACTOR.min(2 * backoff_factor) };
         }
-        let jitter = context.peers.endpoint.get_host().get_random_u64() as u32 % STABLE_POLL_COUNT;
-        let poll_count = STABLE_POLL_COUNT * backoff_factor + jitter;
+        preference.mark_unchanged();
+        let better_replicas = list_by_preference(context).take_while(|index| *index != own_index);
+        let better_replicas = Vec::from_iter(better_replicas);
+        let (min_count, jitter_count) = match std::mem::take(&mut has_changed) {
+            true => (CHANGED_PREFERENCE_POLL_COUNT, CHANGED_PREFERENCE_POLL_COUNT),
+            false => (STABLE_POLL_COUNT * backoff_factor, STABLE_POLL_COUNT),
+        };
+        let wait_for_successor = async {
+            let random = context.peers.endpoint.get_host().get_random_u64() as u32;
+            let poll_count = min_count + random % jitter_count;
+            wait_for_stable_replica(context, &better_replicas, poll_count).await
+        };
         let successor = tokio::select! {
             biased;
             _ = role.changed() => continue,
-            successor = wait_for_stable_replica(context, &better_replicas, poll_count) => successor,
+            _ = preference.changed() => {
+                has_changed = true;
+                continue;
+            }
+            successor = wait_for_successor, if !better_replicas.is_empty() => successor,
         };
         tracing::info!(successor, "handing over to a preferred replica");
         last_handover = Some(Instant::now());

@@ -139,6 +139,14 @@ impl<M: StateMachine> Replica<M> {
         std::future::pending().await
     }
 
+    /// Overrides the setting `preferred_leader`, or with `None` returns to it. All three replicas need
+    /// the same value. `index` must be below `REPLICA_COUNT`.
+    pub fn override_preferred_leader(&self, index: Option<u8>) {
+        let context = &self.handle.context;
+        let index = index.or(context.settings.preferred_leader);
+        context.preferred_leader.send_if_modified(|value| std::mem::replace(value, index) != index);
+    }
+
     /// Before a planned stop: if this replica leads, hands over to a follower that is up to
     /// date, and waits for that for at most the election timeout.
     pub async fn transfer_leadership(&self) {

@@ -39,6 +39,8 @@ pub const DATA_DIRECTORY: &str = "data";
 pub const LOG_FILE: &str = "node.log";
 /// A supervisor restarts a node when the controller changes this file.
 pub const GENERATION_FILE: &str = "generation";
+/// Holds the index of the replica that the controller has chosen as the sequencer, or nothing.
+pub const PREFERRED_LEADER_FILE: &str = "preferred-leader";
 
 pub fn get_chain_genesis_file(chain: ChainId) -> String {
     format!("network/chain-{chain}-genesis.bin")

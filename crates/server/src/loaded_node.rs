@@ -103,6 +103,10 @@ impl LoadedNode {
         Self::load_with_state(config_path, None)
     }
 
+    pub(crate) fn get_preferred_leader_path(&self) -> PathBuf {
+        self.file.resolve_path(Path::new(crate::layout::PREFERRED_LEADER_FILE))
+    }
+
     /// With a `state_directory`, the node writes there instead of beside its configuration file.
     pub fn load_with_state(
         config_path: &Path,

@@ -22,6 +22,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::error::IoContext;
 use crate::logging::{abort_on_panic, start_logging};
 use crate::monitoring::Monitor;
+use crate::preferred_leader::watch_preferred_leader;
 use crate::{DeploymentError, LoadedNode, LogQueue, NodeConfig};
 
 /// Tokio's default is a worker for each core, which a machine with hundreds of nodes cannot afford.
@@ -60,7 +61,17 @@ pub fn run_node(
     runtime.spawn(crate::memory_release::release_memory_periodically(host.clone()));
     let result = runtime.block_on(async {
         let listen = |kind| signal(kind).with_action("install a signal handler");
-        let role = start_role(node, host).await?;
+        let preferred_leader_path = node.get_preferred_leader_path();
+        let role = start_role(node, host.clone()).await?;
+        if let RunningRole::Chain(chain) = &role {
+            let signals = listen(SignalKind::window_change())?;
+            tokio::spawn(watch_preferred_leader(
+                host,
+                preferred_leader_path,
+                signals,
+                chain.clone(),
+            ));
+        }
         // Until here, the default action of these signals ends the process, which leads nothing yet.
         let (mut terminate, mut interrupt) =
             (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);

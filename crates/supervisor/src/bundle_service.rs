@@ -12,6 +12,8 @@ use buttonwood_server::DeploymentError;
 use buttonwood_server::files::{ENROLLMENT, SECRET_MODE, replace_file};
 use buttonwood_transport::{Directory, Endpoint, Service};
 
+use crate::CpuSample;
+
 const ENROLLMENT_FILE: &str = "enrollment.bin";
 pub const GENESIS_CHUNK_BYTES: usize = 1 << 20;
 
@@ -44,6 +46,7 @@ pub struct HostReport {
     pub is_installed: bool,
     /// For each incoming replica whose copy has ended, the result of the last attempt.
     pub copies: BTreeMap<NodeId, Result<(), String>>,
+    pub cpu_sample: CpuSample,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

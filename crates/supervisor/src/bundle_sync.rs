@@ -16,21 +16,23 @@ use buttonwood_transport::RpcClient;
 use futures::future::{AbortHandle, Abortable, LocalBoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
-    BundleContents, BundleReply, BundleRequest, BundleService, Enrollment, GENESIS_CHUNK_BYTES,
-    HostReport, NodeStopper, OldData, create_bundle_endpoint, write_files,
+    BundleContents, BundleReply, BundleRequest, BundleService, CpuSample, Enrollment,
+    GENESIS_CHUNK_BYTES, HostReport, OldData, SupervisorHandle, create_bundle_endpoint,
+    write_files,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(750);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct BundleSync {
     pub bundle: PathBuf,
     pub data_directory: PathBuf,
-    pub stopper: NodeStopper,
+    pub supervisor: SupervisorHandle,
 }
 
 impl BundleSync {
@@ -67,6 +69,7 @@ impl BundleSync {
         });
         let Some((network, enrollment)) = enrolled else { return Ok(None) };
         let session = session.get_or_insert_with(|| Session::new(self, network, enrollment));
+        session.update_cpu_sample().await;
         session.update_bundle().await?;
         session.delete_old_data().await?;
         Ok(Some(session.enrollment.version.number))
@@ -86,6 +89,8 @@ struct Session<'a> {
     copy_tasks: FuturesUnordered<CopyTask>,
     running_copies: BTreeMap<NodeId, AbortHandle>,
     copy_results: BTreeMap<NodeId, Result<(), String>>,
+    started_at: Instant,
+    cpu_sample: CpuSample,
 }
 
 impl<'a> Session<'a> {
@@ -108,6 +113,18 @@ impl<'a> Session<'a> {
             copy_tasks,
             running_copies,
             copy_results,
+            started_at: Instant::now(),
+            cpu_sample: CpuSample::default(),
+        }
+    }
+
+    async fn update_cpu_sample(&mut self) {
+        let started_at = self.started_at;
+        let sample_time = Duration::from_millis(self.cpu_sample.time_ms);
+        if started_at.elapsed() >= sample_time + CPU_SAMPLE_INTERVAL {
+            let process_ids = self.sync.supervisor.list_process_ids().await;
+            let measure = move || CpuSample::measure(started_at.elapsed(), process_ids);
+            self.cpu_sample = Host::real().run_blocking(measure).await;
         }
     }
 
@@ -128,6 +145,7 @@ impl<'a> Session<'a> {
             version: own_version,
             is_installed: self.installed.is_some(),
             copies: self.copy_results.clone(),
+            cpu_sample: self.cpu_sample.clone(),
         };
         if let BundleReply::Bundle(version, contents) =
             self.call_controller(BundleRequest::Poll(report)).await?
@@ -155,11 +173,12 @@ impl<'a> Session<'a> {
         }
         let bundle = self.sync.bundle.clone();
         let write = move || {
-            let mut changed_nodes = BTreeSet::new();
-            (write_contents(&bundle, &contents, &mut changed_nodes), changed_nodes)
+            let mut changes = NodeChanges::default();
+            (write_contents(&bundle, &contents, &mut changes), changes)
         };
-        let (result, changed_nodes) = Host::real().run_blocking(write).await;
-        self.sync.stopper.stop_nodes(changed_nodes).await;
+        let (result, changes) = Host::real().run_blocking(write).await;
+        self.sync.supervisor.reload_preferred_leader(changes.reloaded_nodes).await;
+        self.sync.supervisor.stop_nodes(changes.stopped_nodes).await;
         result
     }
 
@@ -234,16 +253,24 @@ impl<'a> Session<'a> {
     }
 }
 
-/// Adds to `changed_nodes` those that must stop, restart or start.
+#[derive(Default)]
+struct NodeChanges {
+    /// Those that must stop, restart or start.
+    stopped_nodes: BTreeSet<NodeId>,
+    /// Those with another preferred leader.
+    reloaded_nodes: BTreeSet<NodeId>,
+}
+
+/// `changes` covers what has been written, also after an error.
 fn write_contents(
     bundle: &Path,
     contents: &BundleContents,
-    changed_nodes: &mut BTreeSet<NodeId>,
+    changes: &mut NodeChanges,
 ) -> Result<(), DeploymentError> {
     write_files(&bundle.join(layout::NETWORK_DIRECTORY), &contents.network_files)?;
     for &node in contents.removed_nodes.keys() {
         remove_path(&layout::get_node_directory(bundle, node))?;
-        changed_nodes.insert(node);
+        changes.stopped_nodes.insert(node);
     }
     let incoming_directory = bundle.join(layout::INCOMING_DIRECTORY);
     if contents.incoming_replicas.is_empty() {
@@ -253,10 +280,11 @@ fn write_contents(
         write_files(&incoming_directory.join(node.to_string()), files)?;
     }
     for (&node, files) in &contents.nodes {
-        if write_files(&layout::get_node_directory(bundle, node), files)?
-            .contains(&layout::GENERATION_FILE)
-        {
-            changed_nodes.insert(node);
+        let names = write_files(&layout::get_node_directory(bundle, node), files)?;
+        if names.contains(&layout::GENERATION_FILE) {
+            changes.stopped_nodes.insert(node);
+        } else if names.contains(&layout::PREFERRED_LEADER_FILE) {
+            changes.reloaded_nodes.insert(node);
         }
     }
     Ok(())

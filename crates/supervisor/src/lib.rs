@@ -3,6 +3,7 @@
 mod bundle_files;
 mod bundle_service;
 mod bundle_sync;
+mod cpu_time;
 mod process;
 mod rotating_log;
 mod supervisor;
@@ -10,7 +11,8 @@ mod supervisor;
 pub use bundle_files::{read_files, write_files};
 pub use bundle_service::*;
 pub use bundle_sync::BundleSync;
+pub use cpu_time::CpuSample;
 pub use process::{NodeCommand, Spawner, read_log_tail};
 pub use supervisor::{
-    NodeStopper, STOP_TIMEOUT, SupervisedNode, Supervisor, SupervisorEvent, SupervisorOptions,
+    STOP_TIMEOUT, SupervisedNode, Supervisor, SupervisorEvent, SupervisorHandle, SupervisorOptions,
 };

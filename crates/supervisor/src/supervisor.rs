@@ -15,7 +15,7 @@ use buttonwood_server::layout::{self, list_node_directories};
 use buttonwood_server::{DeploymentError, raise_open_file_limit};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::unix::pipe;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -153,17 +153,34 @@ impl SupervisedNode {
 
 type StopWaiter = mpsc::Sender<Infallible>;
 
-/// Lets another task stop single nodes.
-#[derive(Clone)]
-pub struct NodeStopper(mpsc::Sender<(BTreeSet<NodeId>, StopWaiter)>);
+enum Request {
+    Stop(BTreeSet<NodeId>, StopWaiter),
+    ReloadPreferredLeader(BTreeSet<NodeId>),
+    ListProcessIds(oneshot::Sender<BTreeMap<NodeId, u32>>),
+}
 
-impl NodeStopper {
+/// Gives another task access to single nodes.
+#[derive(Clone)]
+pub struct SupervisorHandle(mpsc::Sender<Request>);
+
+impl SupervisorHandle {
     /// Makes a planned stop of those of `nodes` that run, and waits for their exit. Each node that is
     /// in the directory starts at once, or starts again.
     pub async fn stop_nodes(&self, nodes: BTreeSet<NodeId>) {
         let (waiter, mut exits) = mpsc::channel(1);
-        _ = self.0.send((nodes, waiter)).await;
+        _ = self.0.send(Request::Stop(nodes, waiter)).await;
         exits.recv().await;
+    }
+
+    /// Makes those of `nodes` that run read their [`layout::PREFERRED_LEADER_FILE`] again.
+    pub async fn reload_preferred_leader(&self, nodes: BTreeSet<NodeId>) {
+        _ = self.0.send(Request::ReloadPreferredLeader(nodes)).await;
+    }
+
+    pub async fn list_process_ids(&self) -> BTreeMap<NodeId, u32> {
+        let (sender, receiver) = oneshot::channel();
+        _ = self.0.send(Request::ListProcessIds(sender)).await;
+        receiver.await.unwrap_or_default()
     }
 }
 
@@ -176,8 +193,8 @@ pub struct Supervisor {
     log_tasks: JoinSet<(NodeId, String)>,
     next_scan_time: Instant,
     is_stopping: bool,
-    stopper: NodeStopper,
-    stop_requests: mpsc::Receiver<(BTreeSet<NodeId>, StopWaiter)>,
+    handle: SupervisorHandle,
+    requests: mpsc::Receiver<Request>,
 }
 
 impl Supervisor {
@@ -186,7 +203,7 @@ impl Supervisor {
         raise_open_file_limit();
         list_node_directories(&options.nodes_directory)?;
         create_directory(&options.data_directory)?;
-        let (stop_sender, stop_requests) = mpsc::channel(1);
+        let (request_sender, requests) = mpsc::channel(1);
         Ok(Self {
             options,
             spawner: Spawner::new().with_action("prepare to spawn processes")?,
@@ -194,8 +211,8 @@ impl Supervisor {
             log_tasks: JoinSet::new(),
             next_scan_time: Instant::now(),
             is_stopping: false,
-            stopper: NodeStopper(stop_sender),
-            stop_requests,
+            handle: SupervisorHandle(request_sender),
+            requests,
         })
     }
 
@@ -203,8 +220,23 @@ impl Supervisor {
         &self.nodes
     }
 
-    pub fn get_stopper(&self) -> NodeStopper {
-        self.stopper.clone()
+    pub fn get_handle(&self) -> SupervisorHandle {
+        self.handle.clone()
+    }
+
+    fn handle_request(&mut self, request: Request) {
+        match request {
+            Request::Stop(nodes, waiter) => self.begin_stops(&nodes, &waiter),
+            Request::ReloadPreferredLeader(nodes) => {
+                let states = nodes.iter().filter_map(|node| self.nodes.get(node));
+                states.for_each(|state| state.send_signal(Signal::WINCH));
+            }
+            Request::ListProcessIds(reply) => {
+                let nodes = self.nodes.iter();
+                let ids = nodes.filter_map(|(node, state)| Some((*node, state.get_process_id()?)));
+                _ = reply.send(ids.collect());
+            }
+        }
     }
 
     fn begin_stops(&mut self, nodes: &BTreeSet<NodeId>, waiter: &StopWaiter) {
@@ -227,7 +259,7 @@ impl Supervisor {
                     let (node, log_tail) = result.expect("copying a log does not panic");
                     return vec![self.reap_node(node, log_tail)];
                 }
-                Some((nodes, waiter)) = self.stop_requests.recv() => self.begin_stops(&nodes, &waiter),
+                Some(request) = self.requests.recv() => self.handle_request(request),
                 () = sleep_until(wake_time) => {}
             }
             let mut events = self.scan_directory();

@@ -138,7 +138,7 @@ impl Hosts {
     }
 
     /// By host name.
-    fn count_sequencers(&self) -> Vec<u64> {
+    pub fn count_sequencers(&self) -> Vec<u64> {
         let hosts = self.get_report("deploy status")["hosts"].take();
         let hosts = hosts.as_array().unwrap().iter();
         hosts.map(|host| host["sequencers"].as_u64().unwrap()).collect()

@@ -62,6 +62,10 @@ impl Application<'_> {
         (self.report_progress)("waiting for every host's supervisor");
         self.distribute_bundles().await?;
         self.move_nodes().await?;
+        // The plan has balanced the hosts for the configured sequencers.
+        if self.plan.needs_rebalancing || self.plan.hosting.pins_sequencers() {
+            self.editor.placement.preferred_leaders.values_mut().for_each(|index| *index = None);
+        }
         self.update_pools().await?;
         self.change_settings().await?;
         self.release_old_data(self.editor.placement.list_moving_nodes()).await?;

@@ -1,5 +1,5 @@
-//! The controller: serves the bundles, and rebuilds the nodes of a host that stays dead on their
-//! standby hosts. It needs no signing key, and settlement does not need it.
+//! The controller: serves the bundles, rebuilds the nodes of a host that stays dead on their standby
+//! hosts, and moves sequencers by load. It needs no signing key, and settlement does not need it.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -7,23 +7,34 @@ use std::time::Duration;
 
 use buttonwood_protocol::{NodeId, list_replicas};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use super::balancer::{HostSample, LoadBalancer, Samples, SequencerMove};
 use super::bundle_server::BundleServer;
+use super::rebuilds::find_rebuild_obstacle;
 use super::state::Assignment;
 use super::{Placement, PlacementEditor};
 use crate::error::refuse_spec;
 use crate::network_health::find_unready_peer;
-use crate::{Deployment, DeploymentError, Operator};
+use crate::{Deployment, DeploymentError, NodeHealth, Operator};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// The most replacements that are catching up at a time.
 const MAX_CONCURRENT_REBUILDS: usize = 16;
 
+#[derive(Clone, Copy)]
+pub struct ControllerOptions {
+    /// How long a host must be silent before its nodes are rebuilt.
+    pub dead_host_timeout: Duration,
+    /// No sequencer leaves a host whose nodes need less than this percentage of its cores.
+    pub busy_host_percent: u32,
+}
+
 struct Controller<'a> {
     /// Only its root is used.
     deployment: &'a Deployment,
     dead_host_timeout: Duration,
+    balancer: LoadBalancer,
     report: &'a dyn Fn(&str),
     /// `None` while another command has the placement, and with it the port.
     server: Option<BundleServer>,
@@ -31,17 +42,26 @@ struct Controller<'a> {
     problems: BTreeSet<String>,
 }
 
+/// What one round decides on.
+struct Round<'a> {
+    deployment: &'a Deployment,
+    placement: &'a Placement,
+    server: &'a BundleServer,
+    operator: Operator,
+}
+
 #[derive(Default)]
 struct Decisions {
     caught_up_nodes: Vec<NodeId>,
     rebuilds: Vec<Assignment>,
+    sequencer_moves: Vec<SequencerMove>,
     problems: BTreeSet<String>,
 }
 
 /// Runs until the deployment's files turn out not to be the latest.
 pub async fn run_controller(
     deployment: &Deployment,
-    dead_host_timeout: Duration,
+    options: ControllerOptions,
     report: &dyn Fn(&str),
 ) -> Result<Infallible, DeploymentError> {
     if Placement::read(deployment)?.is_none() {
@@ -51,7 +71,8 @@ pub async fn run_controller(
     }
     let mut controller = Controller {
         deployment,
-        dead_host_timeout,
+        dead_host_timeout: options.dead_host_timeout,
+        balancer: LoadBalancer::new(f64::from(options.busy_host_percent) / 100.0, Instant::now()),
         report,
         server: None,
         problems: BTreeSet::new(),
@@ -87,20 +108,41 @@ impl Controller<'_> {
             editor.complete_switches()?;
         }
         editor.publish_bundles(&[])?;
-        let (deployment, placement) = editor.unlock();
-        if self.server.is_none() {
-            self.server = Some(BundleServer::start(&deployment, &placement).await?);
-            (self.report)(&format!(
-                "serving the bundles at {}",
-                placement.hosting.controller_address
-            ));
+        let (deployment, placement) = &editor.unlock();
+        let server = match &self.server {
+            Some(server) => server,
+            None => {
+                let server = BundleServer::start(deployment, placement).await?;
+                let address = &placement.hosting.controller_address;
+                (self.report)(&format!("serving the bundles at {address}"));
+                self.balancer.restart_measurement(Instant::now());
+                self.server.insert(server)
+            }
+        };
+        server.check_deployment_is_latest()?;
+        let round = Round { deployment, placement, server, operator: Operator::new(deployment)? };
+        let mut decisions = round.decide_rebuilds(self.dead_host_timeout).await?;
+        if decisions.rebuilds.is_empty() && decisions.caught_up_nodes.is_empty() {
+            decisions.sequencer_moves = round.decide_sequencer_moves(&mut self.balancer).await?;
+        } else {
+            // Catching up is a load that ends by itself.
+            self.balancer.restart_measurement(Instant::now());
         }
-        let decisions = self.decide_round(&deployment, &placement).await?;
-        self.report_problems(decisions.problems);
-        if decisions.caught_up_nodes.is_empty() && decisions.rebuilds.is_empty() {
+        server.check_deployment_is_latest()?;
+        self.report_problems(std::mem::take(&mut decisions.problems));
+        self.publish_decisions(deployment, placement, decisions)
+    }
+
+    /// Changes nothing if another command has changed `deployment` or `placement` during the round.
+    fn publish_decisions(
+        &self,
+        deployment: &Deployment,
+        placement: &Placement,
+        Decisions { caught_up_nodes, rebuilds, sequencer_moves, .. }: Decisions,
+    ) -> Result<(), DeploymentError> {
+        if caught_up_nodes.is_empty() && rebuilds.is_empty() && sequencer_moves.is_empty() {
             return Ok(());
         }
-
         let mut editor = PlacementEditor::try_open(self.deployment)?;
         let _lock = editor.lock_deployment()?;
         if editor.deployment.list_records() != deployment.list_records()
@@ -108,74 +150,129 @@ impl Controller<'_> {
         {
             return Ok(());
         }
-        for Assignment { host, signed, .. } in &decisions.rebuilds {
+        for Assignment { host, signed, .. } in &rebuilds {
             (self.report)(&format!("rebuilding {} on host {host}", signed.record.node));
         }
-        decisions
-            .caught_up_nodes
-            .iter()
-            .for_each(|node| (self.report)(&format!("{node} has caught up")));
-        editor.placement.release_old_data(&decisions.caught_up_nodes);
-        editor.placement.needs_rebalancing |= !decisions.rebuilds.is_empty();
-        editor.switch_nodes(decisions.rebuilds)?;
+        caught_up_nodes.iter().for_each(|node| (self.report)(&format!("{node} has caught up")));
+        for SequencerMove { chain, index, source, target } in sequencer_moves {
+            (self.report)(&format!(
+                "moving the sequencer of chain {chain} from host {source} to host {target}"
+            ));
+            editor.placement.preferred_leaders.insert(chain, Some(index));
+        }
+        editor.placement.release_old_data(&caught_up_nodes);
+        editor.placement.needs_rebalancing |= !rebuilds.is_empty();
+        editor.switch_nodes(rebuilds)?;
         editor.publish_bundles(&[])
     }
+}
 
-    async fn decide_round(
+impl Round<'_> {
+    /// Returns the nodes of the hosts that have not polled for `timeout`, and of which no node answers.
+    async fn find_dead_nodes(
         &self,
-        deployment: &Deployment,
-        placement: &Placement,
-    ) -> Result<Decisions, DeploymentError> {
-        let server = self.server.as_ref().expect("the round has started it");
-        server.check_deployment_is_latest()?;
-        let (operator, mut decisions, mut dead_nodes) =
-            (Operator::new(deployment)?, Decisions::default(), Vec::new());
-        for (host, &supervisor) in &placement.supervisors {
-            if server.measure_silence(supervisor) >= self.dead_host_timeout {
-                let nodes = deployment.list_host_nodes(host).unwrap_or_default();
-                let answers = join_all(nodes.iter().map(|node| operator.fetch_report(*node))).await;
-                if answers.iter().any(Result::is_ok) {
-                    decisions.problems.insert(format!("the nodes of host {host} run, but its supervisor does not reach the controller"));
-                } else {
-                    decisions.problems.insert(format!("host {host} is dead"));
-                    dead_nodes.extend(nodes);
-                }
+        timeout: Duration,
+        problems: &mut BTreeSet<String>,
+    ) -> Vec<NodeId> {
+        let hosts = self.placement.supervisors.iter();
+        let silent_hosts =
+            hosts.filter(|(_, supervisor)| self.server.measure_silence(**supervisor) >= timeout);
+        let probes = silent_hosts.map(|(host, _)| async move {
+            let nodes = self.deployment.list_host_nodes(host).unwrap_or_default();
+            let answers =
+                join_all(nodes.iter().map(|node| self.operator.fetch_report(*node))).await;
+            (host, nodes, answers.iter().any(Result::is_ok))
+        });
+        let mut dead_nodes = Vec::new();
+        for (host, nodes, has_answered) in join_all(probes).await {
+            if has_answered {
+                problems.insert(format!(
+                    "the nodes of host {host} run, but its supervisor does not reach the controller"
+                ));
+            } else {
+                problems.insert(format!("host {host} is dead"));
+                dead_nodes.extend(nodes);
             }
         }
+        dead_nodes
+    }
+
+    async fn decide_rebuilds(&self, timeout: Duration) -> Result<Decisions, DeploymentError> {
+        let Self { deployment, placement, server, operator } = self;
+        let mut decisions = Decisions::default();
+        let mut dead_nodes = self.find_dead_nodes(timeout, &mut decisions.problems).await;
         // Every chain depends on the hub's nodes.
         dead_nodes.sort_by_key(|node| node.get_chain().is_some());
         let mut moving_nodes = placement.list_moving_nodes();
         moving_nodes.retain(|node| !dead_nodes.contains(node));
         let peers = dead_nodes.iter().filter_map(|node| node.get_group()).flat_map(list_replicas);
-        let health = operator
-            .check_replication(&Vec::from_iter(peers.chain(moving_nodes.iter().copied())))
-            .await;
+        let nodes =
+            BTreeSet::from_iter(peers.chain(dead_nodes.iter().chain(&moving_nodes).copied()));
+        if nodes.is_empty() {
+            return Ok(decisions);
+        }
+        let health = operator.check_replication(&Vec::from_iter(nodes)).await;
         decisions.caught_up_nodes =
             moving_nodes.extract_if(.., |node| health[node].is_ready()).collect();
 
-        let (registry, mut live_hosts) = (deployment.read_registry()?, BTreeSet::new());
-        for (host, &supervisor) in &placement.supervisors {
-            if server.is_polling(supervisor) && server.get_current_report(supervisor)?.is_some() {
-                live_hosts.insert(host);
-            }
-        }
-        for node in dead_nodes {
+        let (registry, live_hosts) = (deployment.read_registry()?, self.collect_samples()?);
+        for &node in &dead_nodes {
             let mut standbys = placement.standbys.get(&node).into_iter().flatten();
             let standby = standbys.find(|standby| {
-                live_hosts.contains(&standby.host)
+                live_hosts.contains_key(&standby.host)
                     && placement.is_usable(deployment, &registry, standby)
             });
-            let cause = match (find_unready_peer(&health, node), standby) {
+            let has_returned = deployment.get_host_name(node).is_some_and(|host| {
+                placement.supervisors.get(host).is_some_and(|id| server.is_polling(*id))
+            });
+            let cause = match (find_rebuild_obstacle(node, &dead_nodes, &health), standby) {
+                _ if has_returned => continue,
                 (None, Some(standby)) => {
                     decisions.rebuilds.push(standby.clone());
                     continue;
                 }
-                (Some(_), _) => "another replica of its group is down or behind",
+                (Some(cause), _) => cause,
                 (None, None) => "none of its standby hosts runs",
             };
             decisions.problems.insert(format!("cannot rebuild {node}: {cause}"));
         }
         decisions.rebuilds.truncate(MAX_CONCURRENT_REBUILDS.saturating_sub(moving_nodes.len()));
         Ok(decisions)
+    }
+
+    /// Covers the hosts that poll, and have installed their bundles.
+    fn collect_samples(&self) -> Result<Samples, DeploymentError> {
+        let mut samples = Samples::new();
+        for (name, &supervisor) in &self.placement.supervisors {
+            if let Some(host) = self.placement.find_host(name)
+                && self.server.is_polling(supervisor)
+                && let Some(report) = self.server.get_current_report(supervisor)?
+            {
+                let (core_count, cpu_sample) = (host.cores.into(), report.cpu_sample);
+                samples.insert(name.clone(), HostSample { core_count, cpu_sample });
+            }
+        }
+        Ok(samples)
+    }
+
+    async fn decide_sequencer_moves(
+        &self,
+        balancer: &mut LoadBalancer,
+    ) -> Result<Vec<SequencerMove>, DeploymentError> {
+        let loads = balancer.observe_samples(self.collect_samples()?, Instant::now());
+        let Some(loads) = loads.filter(|_| !self.placement.hosting.pins_sequencers()) else {
+            return Ok(Vec::new());
+        };
+        // A member's replica that is in no bundle would not get the preference.
+        let list_group = |node: &NodeId| node.get_group().into_iter().flat_map(list_replicas);
+        let mut sequencers = Vec::from_iter(loads.list_overloaded_replicas().filter(|node| {
+            list_group(node).all(|replica| self.deployment.get_host_name(replica).is_some())
+        }));
+        let replicas = Vec::from_iter(sequencers.iter().flat_map(list_group));
+        let health = self.operator.check_replication(&replicas).await;
+        sequencers.retain(|node| {
+            health[node] == NodeHealth::Leader && find_unready_peer(&health, *node).is_none()
+        });
+        Ok(balancer.plan_moves(loads, &sequencers, Instant::now()))
     }
 }

@@ -66,6 +66,13 @@ impl PlacementEditor {
                     }
                 }
             }
+            for (node, files) in &mut contents.nodes {
+                let leaders = &self.placement.preferred_leaders;
+                if let Some(index) = node.get_chain().and_then(|chain| leaders.get(&chain)) {
+                    let text = index.map_or_else(String::new, |index| format!("{index}\n"));
+                    files.insert(layout::PREFERRED_LEADER_FILE.to_owned(), text.into_bytes());
+                }
+            }
             contents.removed_nodes =
                 self.placement.removed_nodes.get(host).cloned().unwrap_or_default();
             contents.removed_nodes.retain(|node, _| {

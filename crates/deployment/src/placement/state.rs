@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{NodeId, SignedNodeRecord};
+use buttonwood_protocol::{ChainId, NodeId, SignedNodeRecord};
 
 use crate::files::{PLACEMENT, SECRET_MODE, replace_file};
 use crate::{Deployment, DeploymentError, HostSpec, LayoutVersion, NodeAddresses, OldData};
@@ -18,6 +18,15 @@ pub(crate) struct Hosting {
     pub chain_weights: Vec<u32>,
     /// The topology's `settings` table, as TOML.
     pub settings: String,
+}
+
+impl Hosting {
+    /// Returns whether the topology's settings name every chain's preferred sequencer.
+    pub fn pins_sequencers(&self) -> bool {
+        let settings = self.settings.parse::<toml::Table>().unwrap_or_default();
+        let replication = settings.get("chain").and_then(|chain| chain.get("replication"));
+        replication.is_some_and(|table| table.get("preferred_leader").is_some())
+    }
 }
 
 /// All that a node needs to run on a host. The operator signs it, so using it takes no signing key.
@@ -53,6 +62,8 @@ pub(crate) struct Placement {
     pub standbys: BTreeMap<NodeId, Vec<Assignment>>,
     /// The highest that an assignment has had. Equal incarnations would not fence each other.
     pub last_incarnations: BTreeMap<NodeId, u64>,
+    /// The replica indexes that the controller has chosen by load. `None` withdraws a choice.
+    pub preferred_leaders: BTreeMap<ChainId, Option<u8>>,
 }
 
 impl Placement {

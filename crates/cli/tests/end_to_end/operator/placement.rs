@@ -5,6 +5,7 @@ use std::process::Child;
 use std::time::Instant;
 
 use buttonwood_deployment::NodeConfig;
+use buttonwood_deployment::layout::PREFERRED_LEADER_FILE;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, list_replicas};
 use serde_json::{Value, json};
 
@@ -277,4 +278,38 @@ fn the_controller_leaves_a_group_alone_while_a_second_replica_is_down() {
     hosts.start_new_host("b2");
     hosts.edit_topology(|text| text.replace("'b1'", "'b2'").replace("127.0.0.3", "127.0.0.9"));
     hosts.apply_topology();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_controller_moves_sequencers_off_an_overloaded_host_without_a_restart() {
+    // b1 has a replica of every chain, so its share of the CPU time exceeds its share of the cores.
+    let hosts = Hosts::start_with(|hosts| {
+        hosts.add_controller_address();
+        hosts.edit_topology(|text| {
+            text.replace("zone = 'b'", "zone = 'b'\ncores = 1")
+                .replace("zone = 'a'", "zone = 'a'\ncores = 16")
+                .replace("zone = 'c'", "zone = 'c'\ncores = 16")
+        });
+    });
+    let client = hosts.connect_client().await;
+    let load = Load::start(&client);
+    let (deployment, process_ids) = (hosts.open_deployment(), hosts.get_process_ids());
+    for node in deployment.list_host_nodes("b1").unwrap() {
+        let NodeId::Replica { group: group @ GroupId::Chain(_), index } = node else { continue };
+        for replica in list_replicas(group) {
+            let path = deployment.get_node_directory(replica).join(PREFERRED_LEADER_FILE);
+            fs::write(path, index.to_string()).unwrap();
+        }
+    }
+    // In the order a1, a2, b1, c1.
+    let count_sequencers = || hosts.count_sequencers()[2];
+    let controller = hosts.run_until("deploy controller --busy-host-percent 1000", "serving");
+    wait_until("b1 has every sequencer", || count_sequencers() == u64::from(CHAIN_COUNT));
+    drop(controller);
+
+    let controller = hosts.run_until("deploy controller --busy-host-percent 0", "from host b1");
+    wait_until("b1 has no sequencer", || count_sequencers() == 0);
+    drop(controller);
+    assert_eq!(hosts.get_process_ids(), process_ids);
+    load.stop_and_check_balances(&client).await;
 }
