@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use buttonwood_deployment::{
-    BundleSync, Deployment, LogQueue, NodeCommand, Supervisor, SupervisorEvent, SupervisorOptions,
-    read_text_file,
+    BundleSync, Deployment, LogQueue, NodeCommand, ProcessRunner, Supervisor, SupervisorEvent,
+    SupervisorOptions, read_text_file,
 };
 use clap::{Args, Subcommand, value_parser};
 use serde_json::{Value, json};
@@ -79,11 +79,14 @@ pub async fn run_command(command: HostCommand, printer: Printer) -> Result<(), F
             data.get_lock().acquire()?;
             let status_path = data.data_directory.join(STATUS_FILE);
             // Only a signal ends it.
-            let (data_directory, handle) = (data.data_directory, supervisor.get_handle());
+            let runner = ProcessRunner {
+                supervisor: supervisor.get_handle(),
+                data_directory: data.data_directory,
+            };
             let run = async {
                 tokio::select! {
                     result = supervise(&mut supervisor, &status_path) => result,
-                    never = BundleSync { bundle, data_directory, supervisor: handle }.run(LogQueue::push_line) => match never {},
+                    never = BundleSync { bundle, runner }.run(LogQueue::push_line) => match never {},
                 }
             };
             _ = signals.run_until_signal(run).await;

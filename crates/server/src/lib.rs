@@ -26,6 +26,7 @@ pub use error::{ConfigError, ConfigErrorCode, DeploymentError};
 pub use files::{create_key_file, read_key_file, read_text_file, remove_byte_order_mark};
 pub use loaded_node::LoadedNode;
 pub use log_queue::LogQueue;
+pub use preferred_leader::watch_preferred_leader;
 pub use run::{
     NodeLifetime, RunningRole, prepare_node_process, raise_open_file_limit, run_node, start_role,
 };

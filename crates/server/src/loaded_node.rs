@@ -103,7 +103,7 @@ impl LoadedNode {
         Self::load_with_state(config_path, None)
     }
 
-    pub(crate) fn get_preferred_leader_path(&self) -> PathBuf {
+    pub fn get_preferred_leader_path(&self) -> PathBuf {
         self.file.resolve_path(Path::new(crate::layout::PREFERRED_LEADER_FILE))
     }
 

@@ -9,23 +9,21 @@ use std::{fs, io};
 use buttonwood_chain::ChainHandle;
 use buttonwood_protocol::REPLICA_COUNT;
 use buttonwood_runtime::Host;
-use tokio::signal::unix::Signal;
+use futures::{Stream, StreamExt, stream};
 
-/// Reads `path` now, and after each of `signals`.
-pub(crate) async fn watch_preferred_leader(
+/// Reads `path` now, and after each of `changes`.
+pub async fn watch_preferred_leader(
     host: Host,
     path: PathBuf,
-    mut signals: Signal,
+    changes: impl Stream<Item = ()>,
     chain: ChainHandle,
 ) {
-    loop {
+    let mut reads = std::pin::pin!(stream::iter([()]).chain(changes));
+    while reads.next().await.is_some() {
         let own_path = path.clone();
         match host.run_blocking(move || read_preferred_leader(&own_path)).await {
             Ok(index) => chain.override_preferred_leader(index),
             Err(error) => tracing::warn!(%error, "ignoring {}", path.display()),
-        }
-        if signals.recv().await.is_none() {
-            return;
         }
     }
 }

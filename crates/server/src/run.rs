@@ -64,7 +64,8 @@ pub fn run_node(
         let preferred_leader_path = node.get_preferred_leader_path();
         let role = start_role(node, host.clone()).await?;
         if let RunningRole::Chain(chain) = &role {
-            let signals = listen(SignalKind::window_change())?;
+            let mut signal = listen(SignalKind::window_change())?;
+            let signals = futures::stream::poll_fn(move |context| signal.poll_recv(context));
             tokio::spawn(watch_preferred_leader(
                 host,
                 preferred_leader_path,

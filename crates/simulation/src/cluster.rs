@@ -18,6 +18,7 @@ use tracing::subscriber::DefaultGuard;
 
 use crate::client::create_operator_endpoint;
 use crate::history::History;
+use crate::hosts::Hosts;
 use crate::network::Network;
 use crate::node::NodeProgram;
 use crate::observer::{Observations, ObservedRole, Observer};
@@ -68,7 +69,9 @@ pub struct Cluster {
     /// The machine of every node except the operator, those of replaced incarnations included.
     pub(crate) programs: BTreeMap<MachineId, NodeProgram>,
     /// The machine of each node's latest incarnation.
-    machines: BTreeMap<NodeId, MachineId>,
+    pub(crate) machines: BTreeMap<NodeId, MachineId>,
+    /// Empty without a controller.
+    pub(crate) hosts: Hosts,
     /// The operator's commands that may still add a node.
     pub(crate) commands: Vec<Task<()>>,
     clients: BTreeMap<NodeId, mpsc::UnboundedSender<Job>>,
@@ -90,6 +93,7 @@ impl Cluster {
             observations,
             programs: BTreeMap::new(),
             machines: BTreeMap::new(),
+            hosts: Hosts::default(),
             commands: Vec::new(),
             clients: BTreeMap::new(),
             _observer: tracing::subscriber::set_default(observer),
@@ -97,6 +101,9 @@ impl Cluster {
         let operator = cluster.add_client(NodeId::Operator, None);
         cluster.machines.insert(NodeId::Operator, operator);
         cluster.start_new_nodes();
+        if cluster.network.configuration.has_controller {
+            cluster.start_hosts();
+        }
         cluster.initialize_groups();
         cluster
     }
@@ -125,11 +132,17 @@ impl Cluster {
         for record in self.network.files.open_deployment().list_records() {
             let (node, name) = (record.record.node, format_machine_name(&record.record));
             let is_running = |machine: &MachineId| *self.get_record(*machine) == record;
-            if node == NodeId::Operator || self.machines.get(&node).is_some_and(is_running) {
+            let is_supervised =
+                self.network.configuration.has_controller && !CLIENTS.contains(&node);
+            if node == NodeId::Operator
+                || is_supervised
+                || self.machines.get(&node).is_some_and(is_running)
+            {
                 continue;
             }
             let config_path = self.network.files.install_bundle(node, &name);
-            let program = NodeProgram { record, config_path, stop: Arc::new(Notify::new()) };
+            let program =
+                NodeProgram { record, config_path, stop: Arc::new(Notify::new()), reload: None };
             let machine = match (CLIENTS.contains(&node), program.clone()) {
                 (true, program) => self.add_client(node, Some(program)),
                 (false, program) => {
@@ -241,6 +254,7 @@ impl Cluster {
         let tick_ms = self.network.configuration.simulation.tick_ms;
         self.simulation.run_for(Duration::from_millis(tick_ms));
         let elapsed_ms = self.simulation.get_elapsed().as_millis() as u64;
+        self.supervise_hosts();
         let is_due = elapsed_ms % INSTALLATION_INTERVAL_MS < tick_ms;
         if self.commands.iter().any(|command| is_due || command.is_finished()) {
             self.commands.retain(|command| !command.is_finished());

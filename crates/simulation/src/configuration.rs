@@ -23,6 +23,8 @@ pub struct Configuration {
     pub first_position: Position,
     /// Whether the workload sends withdrawals that fill whole epochs.
     pub has_bursts: bool,
+    /// Whether the nodes share hosts whose supervisors follow a controller. Otherwise each has its own.
+    pub has_controller: bool,
     /// Prints faults and the nodes' log events up to this level.
     pub log_level: Option<tracing::Level>,
 }
@@ -49,6 +51,7 @@ impl Configuration {
             quota: Quota::default(),
             first_position: Position(0),
             has_bursts: false,
+            has_controller: false,
             log_level: None,
         }
     }
@@ -84,6 +87,7 @@ impl Configuration {
             quota: if has_small_quota { small_quota } else { Quota::default() },
             first_position: Position(choose(random, &[0, 0, u64::from(u32::MAX) - 20])),
             has_bursts,
+            has_controller: false,
             log_level: None,
         }
     }

@@ -9,7 +9,10 @@ use buttonwood_deployment::{
     Deployment, NetworkSpec, NodeAddresses, NodeLocation, create_key_file, generate_files,
 };
 use buttonwood_protocol::{KeyHolder, NodeId, SecretKey};
+use parking_lot::Mutex;
 use tempfile::TempDir;
+
+use crate::hosts::build_topology;
 
 /// A run syncs hundreds of these files, so they are in memory where that is standard.
 const PARENT_DIRECTORY: &str = if cfg!(target_os = "linux") { "/dev/shm" } else { "/tmp" };
@@ -17,14 +20,29 @@ const PARENT_DIRECTORY: &str = if cfg!(target_os = "linux") { "/dev/shm" } else 
 pub(crate) struct DeploymentFiles {
     directory: TempDir,
     host_count: AtomicUsize,
+    /// The copy of the operator's directory that is in use.
+    root: Mutex<PathBuf>,
+    pub spec: NetworkSpec,
 }
 
 impl DeploymentFiles {
-    /// Puts each node on a host of its own, which has the node's name.
-    pub fn generate(spec: NetworkSpec) -> Self {
+    fn new(spec: NetworkSpec) -> Self {
         let directory = TempDir::with_prefix_in("buttonwood-simulation-", PARENT_DIRECTORY);
         let directory = directory.expect("a directory can be created");
-        let files = Self { directory, host_count: AtomicUsize::new(0) };
+        let root = Mutex::new(directory.path().join("deployment"));
+        Self { directory, host_count: AtomicUsize::new(0), root, spec }
+    }
+
+    /// Places the nodes as `deploy generate` does.
+    pub fn generate_on_hosts(spec: NetworkSpec) -> Self {
+        let files = Self::new(spec.clone());
+        build_topology(spec, None).generate(&files.get_root()).expect("the topology is valid");
+        files
+    }
+
+    /// Puts each node on a host of its own, which has the node's name.
+    pub fn generate(spec: NetworkSpec) -> Self {
+        let files = Self::new(spec.clone());
         let locate_node = |node: NodeId| {
             let address = files.allocate_host_address();
             let has_public_api = matches!(node, NodeId::Gateway(_)) || node.get_chain().is_some();
@@ -42,8 +60,19 @@ impl DeploymentFiles {
         format!("127.0.{}.{}", 1 + index / 200, 1 + index % 200)
     }
 
-    fn get_root(&self) -> PathBuf {
-        self.directory.path().join("deployment")
+    pub fn get_root(&self) -> PathBuf {
+        self.root.lock().clone()
+    }
+
+    pub fn set_root(&self, root: PathBuf) {
+        *self.root.lock() = root;
+    }
+
+    /// Copies `source` to `name` beside the operator's directory, over any earlier copy.
+    pub fn copy_files(&self, source: &Path, name: &str) -> PathBuf {
+        let copy = self.directory.path().join(name);
+        copy_directory(source, &copy).expect("the directory can be copied");
+        copy
     }
 
     pub fn open_deployment(&self) -> Deployment {
@@ -53,11 +82,10 @@ impl DeploymentFiles {
     /// Copies the current bundle of `node` to the machine `machine_name`, and returns the path of
     /// the node's configuration there.
     pub fn install_bundle(&self, node: NodeId, machine_name: &str) -> PathBuf {
-        let (deployment, copy) = (self.open_deployment(), self.directory.path().join(machine_name));
+        let deployment = self.open_deployment();
         let host = deployment.get_host_name(node).expect("every node has a host");
         let bundle = deployment.get_bundle_directory(host);
-        copy_directory(&bundle, &copy).expect("the bundle can be copied");
-        copy.join(
+        self.copy_files(&bundle, machine_name).join(
             deployment.get_config_path(node).strip_prefix(bundle).expect("it is in its bundle"),
         )
     }

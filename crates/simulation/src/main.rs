@@ -30,11 +30,17 @@ struct Arguments {
     /// Runs each seed twice, and fails it if the two traces differ.
     #[arg(long)]
     check_replay: bool,
+    /// Runs the nodes on shared hosts with a controller, and injects faults of hosts and placement.
+    #[arg(long)]
+    placement: bool,
 }
 
 fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
-    let configuration =
-        Configuration { log_level: arguments.log_level, ..Configuration::draw(seed) };
+    let configuration = Configuration {
+        log_level: arguments.log_level,
+        has_controller: arguments.placement,
+        ..Configuration::draw(seed)
+    };
     if arguments.log_level.is_some() {
         println!("{configuration:?}");
     }
@@ -87,7 +93,8 @@ fn main() -> ExitCode {
                 Err(message) => {
                     failure_count += 1;
                     println!("seed {seed} failed: {}", message.replace('\n', " "));
-                    println!("  replay: {COMMAND} --seed {seed} --log-level info");
+                    let mode = if arguments.placement { " --placement" } else { "" };
+                    println!("  replay: {COMMAND} --seed {seed}{mode} --log-level info");
                 }
             }
         }

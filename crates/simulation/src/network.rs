@@ -72,7 +72,10 @@ impl Network {
         spec.settings.aggregator = configuration.aggregator.clone();
         // The default depends on the real machine's core count.
         spec.settings.checker.worker_count = Some(2);
-        let files = DeploymentFiles::generate(spec);
+        let files = match configuration.has_controller {
+            true => DeploymentFiles::generate_on_hosts(spec),
+            false => DeploymentFiles::generate(spec),
+        };
         // For the directed tests that rotate the key with one registry update.
         files.add_signing_key(KeyHolder::Aggregator, &derive_key("aggregator", 1));
 

@@ -3,14 +3,15 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use buttonwood_deployment::{LoadedNode, start_role};
+use buttonwood_deployment::{LoadedNode, RunningRole, start_role, watch_preferred_leader};
 use buttonwood_protocol::SignedNodeRecord;
 use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
+use futures::stream;
 use tokio::sync::Notify;
 
 /// On the simulated disk.
-const STATE_DIRECTORY: &str = "/";
+pub(crate) const STATE_DIRECTORY: &str = "/";
 pub(crate) const DATA_DIRECTORY: &str = "/data";
 
 #[derive(Clone)]
@@ -20,6 +21,8 @@ pub(crate) struct NodeProgram {
     pub config_path: PathBuf,
     /// Asks the node for a planned stop.
     pub stop: Arc<Notify>,
+    /// On a host with a controller: asks the node to read its preferred leader again.
+    pub reload: Option<Arc<Notify>>,
 }
 
 impl NodeProgram {
@@ -37,8 +40,17 @@ impl NodeProgram {
     }
 
     pub async fn run(self, host: Host) {
-        let role = start_role(self.load_node(), host).await;
+        let node = self.load_node();
+        let path = node.get_preferred_leader_path();
+        let role = start_role(node, host.clone()).await;
         let role = role.unwrap_or_else(|error| panic!("cannot start: {error}"));
+        if let (RunningRole::Chain(chain), Some(reload)) = (&role, self.reload) {
+            let changes = stream::unfold(reload, |reload| async move {
+                reload.notified().await;
+                Some(((), reload))
+            });
+            tokio::spawn(watch_preferred_leader(host, path, changes, chain.clone()));
+        }
         self.stop.notified().await;
         role.stop().await;
     }

@@ -7,6 +7,7 @@ use buttonwood_protocol::encode;
 
 use crate::checks::list_violations;
 use crate::faults::FaultInjector;
+use crate::hosts::inject_host_faults;
 use crate::{Cluster, Configuration, Counters, Outcome, Workload, settle_transfers};
 
 const FAULT_DURATION: Duration = Duration::from_secs(15);
@@ -25,11 +26,16 @@ pub struct Report {
 pub fn run_seed(configuration: Configuration) -> Report {
     let mut cluster = Cluster::start(configuration);
     let workload = Workload::start(&cluster);
-    let mut injector = FaultInjector::new(&mut cluster);
-    injector.inject_faults(FAULT_DURATION);
-    workload.stop();
-    let (has_accurate_time, may_time_lag) = (injector.has_accurate_time(), injector.may_time_lag());
-    injector.heal_cluster();
+    let (mut has_accurate_time, mut may_time_lag) = (true, false);
+    if cluster.network.configuration.has_controller {
+        inject_host_faults(&mut cluster);
+    } else {
+        let mut injector = FaultInjector::new(&mut cluster);
+        injector.inject_faults(FAULT_DURATION);
+        workload.stop();
+        (has_accurate_time, may_time_lag) = (injector.has_accurate_time(), injector.may_time_lag());
+        injector.heal_cluster();
+    }
     workload.finish(&mut cluster);
     let outcome = Outcome { has_accurate_time, may_time_lag, ..settle_transfers(&mut cluster) };
     let violations = Vec::from_iter(list_violations(&outcome).iter().map(ToString::to_string));

@@ -11,7 +11,7 @@ use buttonwood_protocol::{ChainId, NetworkId, NodeId, SecretKey};
 use buttonwood_runtime::Host;
 use buttonwood_server::error::refuse_change;
 use buttonwood_server::files::{PUBLIC_MODE, remove_path, replace_file};
-use buttonwood_server::{DeploymentError, LoadedNode, layout};
+use buttonwood_server::{DeploymentError, layout};
 use buttonwood_transport::RpcClient;
 use futures::future::{AbortHandle, Abortable, LocalBoxFuture, abortable};
 use futures::stream::FuturesUnordered;
@@ -20,8 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     BundleContents, BundleReply, BundleRequest, BundleService, CpuSample, Enrollment,
-    GENESIS_CHUNK_BYTES, HostReport, OldData, SupervisorHandle, create_bundle_endpoint,
-    write_files,
+    GENESIS_CHUNK_BYTES, HostReport, NodeRunner, OldData, create_bundle_endpoint, write_files,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -29,13 +28,12 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(750);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub struct BundleSync {
+pub struct BundleSync<R> {
     pub bundle: PathBuf,
-    pub data_directory: PathBuf,
-    pub supervisor: SupervisorHandle,
+    pub runner: R,
 }
 
-impl BundleSync {
+impl<R: NodeRunner> BundleSync<R> {
     /// `report` gets each change of the state, as one line.
     pub async fn run(self, report: impl Fn(&str)) -> Infallible {
         let (mut session, mut last_state) = (None, None);
@@ -61,7 +59,7 @@ impl BundleSync {
     /// Returns the installed version's number, or `None` if the host is not enrolled.
     async fn poll_controller<'a>(
         &'a self,
-        session: &mut Option<Session<'a>>,
+        session: &mut Option<Session<'a, R>>,
     ) -> Result<Option<u64>, DeploymentError> {
         let enrolled = Enrollment::read(&self.bundle)?;
         session.take_if(|session| {
@@ -74,27 +72,36 @@ impl BundleSync {
         session.delete_old_data().await?;
         Ok(Some(session.enrollment.version.number))
     }
+
+    async fn copy_incoming_replica(&self, node: NodeId) -> Result<(), String> {
+        // A member's replica that already runs on this host keeps its data.
+        if layout::get_node_directory(&self.bundle, node).exists() {
+            return Ok(());
+        }
+        let directory = self.bundle.join(layout::INCOMING_DIRECTORY).join(node.to_string());
+        self.runner.copy_replica(node, directory.join(layout::CONFIG_FILE)).await
+    }
 }
 
-type CopyTask = Abortable<LocalBoxFuture<'static, (NodeId, Result<(), String>)>>;
+type CopyTask<'a> = Abortable<LocalBoxFuture<'a, (NodeId, Result<(), String>)>>;
 
 /// What the supervisor keeps for as long as no one else changes its enrollment.
-struct Session<'a> {
-    sync: &'a BundleSync,
+struct Session<'a, R> {
+    sync: &'a BundleSync<R>,
     network: NetworkId,
     enrollment: Enrollment,
     client: RpcClient<BundleService>,
     installed: Option<Arc<BundleContents>>,
     /// The controller bounds the incoming replicas.
-    copy_tasks: FuturesUnordered<CopyTask>,
+    copy_tasks: FuturesUnordered<CopyTask<'a>>,
     running_copies: BTreeMap<NodeId, AbortHandle>,
     copy_results: BTreeMap<NodeId, Result<(), String>>,
     started_at: Instant,
     cpu_sample: CpuSample,
 }
 
-impl<'a> Session<'a> {
-    fn new(sync: &'a BundleSync, network: NetworkId, enrollment: Enrollment) -> Self {
+impl<'a, R: NodeRunner> Session<'a, R> {
+    fn new(sync: &'a BundleSync<R>, network: NetworkId, enrollment: Enrollment) -> Self {
         let Enrollment { controller, supervisor, credential_seed, .. } = enrollment.clone();
         let endpoint = create_bundle_endpoint(
             network,
@@ -119,12 +126,11 @@ impl<'a> Session<'a> {
     }
 
     async fn update_cpu_sample(&mut self) {
-        let started_at = self.started_at;
         let sample_time = Duration::from_millis(self.cpu_sample.time_ms);
-        if started_at.elapsed() >= sample_time + CPU_SAMPLE_INTERVAL {
-            let process_ids = self.sync.supervisor.list_process_ids().await;
-            let measure = move || CpuSample::measure(started_at.elapsed(), process_ids);
-            self.cpu_sample = Host::real().run_blocking(measure).await;
+        if self.started_at.elapsed() >= sample_time + CPU_SAMPLE_INTERVAL {
+            let cpu_times_ms = self.sync.runner.measure_cpu_times_ms().await;
+            let time_ms = self.started_at.elapsed().as_millis() as u64;
+            self.cpu_sample = CpuSample { time_ms, cpu_times_ms };
         }
     }
 
@@ -177,8 +183,8 @@ impl<'a> Session<'a> {
             (write_contents(&bundle, &contents, &mut changes), changes)
         };
         let (result, changes) = Host::real().run_blocking(write).await;
-        self.sync.supervisor.reload_preferred_leader(changes.reloaded_nodes).await;
-        self.sync.supervisor.stop_nodes(changes.stopped_nodes).await;
+        self.sync.runner.reload_preferred_leader(changes.reloaded_nodes).await;
+        self.sync.runner.stop_nodes(changes.stopped_nodes).await;
         result
     }
 
@@ -218,8 +224,7 @@ impl<'a> Session<'a> {
             if self.copy_results.get(&node) != Some(&Ok(()))
                 && !self.running_copies.contains_key(&node)
             {
-                let state_directory = self.sync.data_directory.join(node.to_string());
-                let copy = copy_incoming_replica(self.sync.bundle.clone(), node, state_directory);
+                let copy = self.sync.copy_incoming_replica(node);
                 let (task, handle) =
                     abortable(copy.map(move |result| (node, result)).boxed_local());
                 self.copy_tasks.push(task);
@@ -241,12 +246,10 @@ impl<'a> Session<'a> {
 
     async fn delete_old_data(&self) -> Result<(), DeploymentError> {
         for (node, old_data) in self.installed.iter().flat_map(|contents| &contents.removed_nodes) {
-            let path = self.sync.data_directory.join(node.to_string());
             if *old_data == OldData::Delete
-                && path.exists()
                 && !layout::get_node_directory(&self.sync.bundle, *node).exists()
             {
-                Host::real().run_blocking(move || remove_path(&path)).await?;
+                self.sync.runner.delete_data(*node).await?;
             }
         }
         Ok(())
@@ -288,23 +291,4 @@ fn write_contents(
         }
     }
     Ok(())
-}
-
-async fn copy_incoming_replica(
-    bundle: PathBuf,
-    node: NodeId,
-    state_directory: PathBuf,
-) -> Result<(), String> {
-    // A member's replica that already runs on this host keeps its data.
-    if layout::get_node_directory(&bundle, node).exists() {
-        return Ok(());
-    }
-    let load = move || {
-        let directory = bundle.join(layout::INCOMING_DIRECTORY).join(node.to_string());
-        remove_path(&state_directory)?;
-        LoadedNode::load_with_state(&directory.join(layout::CONFIG_FILE), Some(state_directory))
-            .map_err(DeploymentError::from)
-    };
-    let loaded = Host::real().run_blocking(load).await.map_err(|error| error.to_string())?;
-    loaded.copy_running_replica().await.map_err(|error| error.to_string())
 }

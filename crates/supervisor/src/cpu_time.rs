@@ -1,7 +1,6 @@
 //! Measures the CPU time of a host's nodes, for the controller.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::NodeId;
@@ -18,15 +17,6 @@ pub struct CpuSample {
 }
 
 impl CpuSample {
-    /// It blocks.
-    pub(crate) fn measure(time: Duration, process_ids: BTreeMap<NodeId, u32>) -> Self {
-        let cpu_times_ms = process_ids.into_iter().filter_map(|(node, process_id)| {
-            let stat = Stat::from_file(format!("/proc/{process_id}/stat")).ok()?;
-            Some((node, (stat.utime + stat.stime) * 1000 / clock_ticks_per_second()))
-        });
-        Self { time_ms: time.as_millis() as u64, cpu_times_ms: cpu_times_ms.collect() }
-    }
-
     /// Returns the cores that each node has used since `earlier`, or `None` unless that is earlier.
     pub fn compute_used_cores(&self, earlier: &Self) -> Option<BTreeMap<NodeId, f64>> {
         let elapsed_ms = self.time_ms.checked_sub(earlier.time_ms).filter(|time| *time > 0)?;
@@ -36,4 +26,12 @@ impl CpuSample {
         });
         Some(used_cores.collect())
     }
+}
+
+/// It blocks.
+pub(crate) fn read_cpu_times_ms(process_ids: BTreeMap<NodeId, u32>) -> BTreeMap<NodeId, u64> {
+    BTreeMap::from_iter(process_ids.into_iter().filter_map(|(node, process_id)| {
+        let stat = Stat::from_file(format!("/proc/{process_id}/stat")).ok()?;
+        Some((node, (stat.utime + stat.stime) * 1000 / clock_ticks_per_second()))
+    }))
 }

@@ -164,20 +164,17 @@ enum Request {
 pub struct SupervisorHandle(mpsc::Sender<Request>);
 
 impl SupervisorHandle {
-    /// Makes a planned stop of those of `nodes` that run, and waits for their exit. Each node that is
-    /// in the directory starts at once, or starts again.
-    pub async fn stop_nodes(&self, nodes: BTreeSet<NodeId>) {
+    pub(crate) async fn stop_nodes(&self, nodes: BTreeSet<NodeId>) {
         let (waiter, mut exits) = mpsc::channel(1);
         _ = self.0.send(Request::Stop(nodes, waiter)).await;
         exits.recv().await;
     }
 
-    /// Makes those of `nodes` that run read their [`layout::PREFERRED_LEADER_FILE`] again.
-    pub async fn reload_preferred_leader(&self, nodes: BTreeSet<NodeId>) {
+    pub(crate) async fn reload_preferred_leader(&self, nodes: BTreeSet<NodeId>) {
         _ = self.0.send(Request::ReloadPreferredLeader(nodes)).await;
     }
 
-    pub async fn list_process_ids(&self) -> BTreeMap<NodeId, u32> {
+    pub(crate) async fn list_process_ids(&self) -> BTreeMap<NodeId, u32> {
         let (sender, receiver) = oneshot::channel();
         _ = self.0.send(Request::ListProcessIds(sender)).await;
         receiver.await.unwrap_or_default()

@@ -61,6 +61,8 @@ impl Application<'_> {
     async fn run_steps(&mut self) -> Result<(), DeploymentError> {
         (self.report_progress)("waiting for every host's supervisor");
         self.distribute_bundles().await?;
+        self.editor.placement.withheld_replicas.clear();
+        self.distribute_bundles().await?;
         self.move_nodes().await?;
         // The plan has balanced the hosts for the configured sequencers.
         if self.plan.needs_rebalancing || self.plan.hosting.pins_sequencers() {

@@ -27,18 +27,23 @@ use crate::{
 /// A running controller gives up the port within this time of another command's start.
 const LISTEN_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_POLL_AGE: Duration = Duration::from_secs(5);
+/// A server sends no bundle until most hosts have polled, or for this long. An older copy of the
+/// deployment then stops before it gives a version of its own to a host that has returned late.
+const MAX_STARTUP_DELAY: Duration = Duration::from_secs(12);
 
 /// Dropping it stops serving.
 pub(super) struct BundleServer {
     shared: Arc<Shared>,
     endpoint: Endpoint,
-    started_at: Instant,
     _task: JoinSet<()>,
 }
 
 struct Shared {
     /// Only its root and network id are used.
     deployment: Deployment,
+    started_at: Instant,
+    /// At the start.
+    host_count: usize,
     reports: Mutex<BTreeMap<NodeId, (Instant, HostReport)>>,
     /// The number of a version that a host has and this deployment has not published.
     foreign_version: Mutex<Option<u64>>,
@@ -54,7 +59,13 @@ impl BundleServer {
         let endpoint =
             create_bundle_endpoint(deployment.get_network_id(), record.clone(), record, key);
         let (reports, foreign_version) = Default::default();
-        let shared = Arc::new(Shared { deployment: deployment.clone(), reports, foreign_version });
+        let shared = Arc::new(Shared {
+            deployment: deployment.clone(),
+            started_at: Instant::now(),
+            host_count: placement.supervisors.len(),
+            reports,
+            foreign_version,
+        });
         let (server, mut task) = (shared.clone(), JoinSet::new());
         task.spawn(serve_rpc::<BundleService>(&endpoint, move |peer, request| {
             let server = server.clone();
@@ -68,7 +79,7 @@ impl BundleServer {
         };
         retry_until(Instant::now() + LISTEN_TIMEOUT, "the port of controller_address", listen)
             .await?;
-        Ok(Self { shared, endpoint, started_at: Instant::now(), _task: task })
+        Ok(Self { shared, endpoint, _task: task })
     }
 
     /// Releases the port.
@@ -82,7 +93,7 @@ impl BundleServer {
             .reports
             .lock()
             .get(&supervisor)
-            .map_or(self.started_at, |(time, _)| *time)
+            .map_or(self.shared.started_at, |(time, _)| *time)
             .elapsed()
     }
 
@@ -140,8 +151,11 @@ impl Shared {
                 }
                 self.check_deployment_is_latest()?;
                 let is_current = report.is_installed && report.version == version;
-                self.reports.lock().insert(supervisor, (Instant::now(), report));
-                Ok(if is_current {
+                let mut reports = self.reports.lock();
+                reports.insert(supervisor, (Instant::now(), report));
+                let is_starting = 2 * reports.len() <= self.host_count
+                    && self.started_at.elapsed() < MAX_STARTUP_DELAY;
+                Ok(if is_current || is_starting {
                     BundleReply::Unchanged
                 } else {
                     BundleReply::Bundle(version, contents)

@@ -54,8 +54,17 @@ struct Round<'a> {
 struct Decisions {
     caught_up_nodes: Vec<NodeId>,
     rebuilds: Vec<Assignment>,
+    released_replicas: Vec<NodeId>,
     sequencer_moves: Vec<SequencerMove>,
     problems: BTreeSet<String>,
+}
+
+impl Decisions {
+    fn changes_nodes(&self) -> bool {
+        !(self.caught_up_nodes.is_empty()
+            && self.rebuilds.is_empty()
+            && self.released_replicas.is_empty())
+    }
 }
 
 /// Runs until the deployment's files turn out not to be the latest.
@@ -121,12 +130,17 @@ impl Controller<'_> {
         };
         server.check_deployment_is_latest()?;
         let round = Round { deployment, placement, server, operator: Operator::new(deployment)? };
+        let released_replicas = round.list_releasable_replicas()?;
+        if !released_replicas.is_empty() {
+            let decisions = Decisions { released_replicas, ..Decisions::default() };
+            return self.publish_decisions(deployment, placement, decisions);
+        }
         let mut decisions = round.decide_rebuilds(self.dead_host_timeout).await?;
-        if decisions.rebuilds.is_empty() && decisions.caught_up_nodes.is_empty() {
-            decisions.sequencer_moves = round.decide_sequencer_moves(&mut self.balancer).await?;
-        } else {
+        if decisions.changes_nodes() {
             // Catching up is a load that ends by itself.
             self.balancer.restart_measurement(Instant::now());
+        } else {
+            decisions.sequencer_moves = round.decide_sequencer_moves(&mut self.balancer).await?;
         }
         server.check_deployment_is_latest()?;
         self.report_problems(std::mem::take(&mut decisions.problems));
@@ -138,11 +152,13 @@ impl Controller<'_> {
         &self,
         deployment: &Deployment,
         placement: &Placement,
-        Decisions { caught_up_nodes, rebuilds, sequencer_moves, .. }: Decisions,
+        decisions: Decisions,
     ) -> Result<(), DeploymentError> {
-        if caught_up_nodes.is_empty() && rebuilds.is_empty() && sequencer_moves.is_empty() {
+        if !decisions.changes_nodes() && decisions.sequencer_moves.is_empty() {
             return Ok(());
         }
+        let Decisions { caught_up_nodes, rebuilds, released_replicas, sequencer_moves, .. } =
+            decisions;
         let mut editor = PlacementEditor::try_open(self.deployment)?;
         let _lock = editor.lock_deployment()?;
         if editor.deployment.list_records() != deployment.list_records()
@@ -160,6 +176,10 @@ impl Controller<'_> {
             ));
             editor.placement.preferred_leaders.insert(chain, Some(index));
         }
+        let withheld_replicas = &mut editor.placement.withheld_replicas;
+        withheld_replicas.retain(|node| !released_replicas.contains(node));
+        let rebuilt_nodes = rebuilds.iter().map(Assignment::get_node);
+        withheld_replicas.extend(rebuilt_nodes.filter(|node| node.get_group().is_some()));
         editor.placement.release_old_data(&caught_up_nodes);
         editor.placement.needs_rebalancing |= !rebuilds.is_empty();
         editor.switch_nodes(rebuilds)?;
@@ -168,6 +188,24 @@ impl Controller<'_> {
 }
 
 impl Round<'_> {
+    /// Returns whether the hosts of the other replicas of the group of `node` are in `live_hosts`.
+    fn has_live_peer_hosts(&self, node: NodeId, live_hosts: &Samples) -> bool {
+        let peers =
+            node.get_group().into_iter().flat_map(list_replicas).filter(|peer| *peer != node);
+        peers
+            .filter_map(|peer| self.deployment.get_host_name(peer))
+            .all(|host| live_hosts.contains_key(host))
+    }
+
+    fn list_releasable_replicas(&self) -> Result<Vec<NodeId>, DeploymentError> {
+        let mut replicas = Vec::from_iter(self.placement.withheld_replicas.iter().copied());
+        if !replicas.is_empty() {
+            let live_hosts = self.collect_samples()?;
+            replicas.retain(|node| self.has_live_peer_hosts(*node, &live_hosts));
+        }
+        Ok(replicas)
+    }
+
     /// Returns the nodes of the hosts that have not polled for `timeout`, and of which no node answers.
     async fn find_dead_nodes(
         &self,
@@ -227,6 +265,9 @@ impl Round<'_> {
             });
             let cause = match (find_rebuild_obstacle(node, &dead_nodes, &health), standby) {
                 _ if has_returned => continue,
+                (None, _) if !self.has_live_peer_hosts(node, &live_hosts) => {
+                    "the supervisor of another replica of its group does not reach the controller"
+                }
                 (None, Some(standby)) => {
                     decisions.rebuilds.push(standby.clone());
                     continue;

@@ -78,7 +78,9 @@ impl PlacementEditor {
             contents.removed_nodes.retain(|node, _| {
                 !contents.nodes.contains_key(node) && !contents.incoming_replicas.contains_key(node)
             });
-            contents.nodes.retain(|node, _| !withheld_nodes.contains(node));
+            contents.nodes.retain(|node, _| {
+                !withheld_nodes.contains(node) && !self.placement.withheld_replicas.contains(node)
+            });
             if read_published(&self.deployment, supervisor)?
                 .is_none_or(|(_, published)| published != contents)
             {

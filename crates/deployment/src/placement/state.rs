@@ -1,6 +1,6 @@
 //! [`Placement`]: what a deployment with a controller keeps beside its bundles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainId, NodeId, SignedNodeRecord};
@@ -58,6 +58,10 @@ pub(crate) struct Placement {
     pub removed_nodes: BTreeMap<String, BTreeMap<NodeId, OldData>>,
     /// The assignments that a crash may have left half written.
     pub pending_switches: Vec<Assignment>,
+    /// Rebuilt replicas that start only once their peers' hosts have installed the layout that names
+    /// them. No other copy of the deployment can then serve those hosts, so none can rebuild a second
+    /// replica of the group.
+    pub withheld_replicas: BTreeSet<NodeId>,
     /// For each node, where it goes if its host dies, by ascending incarnation.
     pub standbys: BTreeMap<NodeId, Vec<Assignment>>,
     /// The highest that an assignment has had. Equal incarnations would not fence each other.

@@ -9,6 +9,7 @@ mod full_disks;
 mod operator;
 mod partitions;
 mod pipeline;
+mod placement;
 mod refusals;
 mod restores;
 mod rotation;

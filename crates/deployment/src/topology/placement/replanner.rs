@@ -223,8 +223,14 @@ mod tests {
         let get_highest_load =
             |replanner: &Replanner| replanner.placer.loads.iter().copied().fold(0.0, f64::max);
         let load_before = get_highest_load(&replanner);
+        let total_load: f64 = replanner.placer.loads.iter().sum();
         replanner.rebalance_hosts();
-        for node in list_moved_nodes(&replanner, &nodes) {
+        // Even loads take moving half of the load. The hub's nodes stay, so that is most replicas.
+        let moved_nodes = list_moved_nodes(&replanner, &nodes);
+        let moved_load: f64 = moved_nodes.iter().map(|node| replanner.costs[node]).sum();
+        assert!(moved_load < 0.52 * total_load, "{moved_load} of {total_load} moved");
+        assert!(moved_nodes.len() * 100 < nodes.len() * 75, "{} nodes moved", moved_nodes.len());
+        for node in moved_nodes {
             assert!(replanner.placer.host_indexes[&node] >= 6, "{node} moved to an old host");
         }
         assert!(

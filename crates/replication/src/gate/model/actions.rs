@@ -1,8 +1,8 @@
 //! Lists the actions that a state of the model enables, within the bounds.
 
 use super::group::{Action, Body, Delivery, Group, Message};
-use super::process::{CURRENT_NONCE, Process, Role};
-use super::{Bounds, DiskFault};
+use super::process::{CURRENT_NONCE, Log, Process, Role};
+use super::{Bounds, DiskFault, Weakening};
 
 pub fn list_actions(group: &Group, bounds: &Bounds, actions: &mut Vec<Action>) {
     for process in 0..group.processes.len() {
@@ -83,13 +83,24 @@ fn list_disk_faults(group: &Group, bounds: &Bounds, actions: &mut Vec<Action>) {
     let has_recovered = group.get_faulted_process(bounds).is_none_or(|process| {
         process.may_campaign && process.synced_length == process.log.get_length()
     });
-    // The same disk may change again at any time, which matters only for a watermark.
+    // The same disk may change again at any time, which for a rollback matters only to a watermark.
     let last_fault = bounds.disk_faults[..group.disk_fault_count].last();
-    let is_allowed =
-        |fault: &&DiskFault| has_recovered || bounds.is_supervised && last_fault == Some(fault);
+    let is_allowed = |fault: &&DiskFault| {
+        let may_repeat = bounds.is_supervised || matches!(fault, DiskFault::Replacement { .. });
+        has_recovered
+            || may_repeat && last_fault == Some(fault)
+            || bounds.weakening == Some(Weakening::ConcurrentRebuilds)
+    };
     match bounds.disk_faults.get(group.disk_fault_count).filter(is_allowed) {
         None => {}
-        Some(DiskFault::Replacement) => actions.push(Action::Replace),
+        Some(&DiskFault::Replacement { index }) => {
+            actions.push(Action::Replace { index, log: Log::default() });
+        }
+        Some(DiskFault::Move) => {
+            let lengths = 0..=group.committed.count_common_entries(group.processes[0].log);
+            let copies = lengths.map(|length| group.committed.get_prefix(length));
+            actions.extend(copies.map(|log| Action::Replace { index: 0, log }));
+        }
         Some(&DiskFault::Rollback { process }) => {
             let state = &group.processes[process];
             for source in [state.log, group.overwritten_log] {

@@ -5,9 +5,6 @@ use super::{Bounds, DiskFault, Weakening};
 use crate::gate::Report;
 use crate::types::list_peers;
 
-/// The index in `Group::processes` of the replacement of replica 0.
-const REPLACEMENT: usize = 3;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Body {
     Vote { term: u8, log: Log },
@@ -70,12 +67,15 @@ pub enum Action {
         log: Log,
         keeps_fences: bool,
     },
-    Replace,
+    Replace {
+        index: u8,
+        log: Log,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Group {
-    /// By replica index, and then the replacement once it has started.
+    /// By replica index, and then each replacement once it has started.
     pub processes: Vec<Process>,
     /// Sorted, so that the order of sending does not distinguish states.
     pub delayed: Vec<Message>,
@@ -114,16 +114,21 @@ impl Group {
     pub fn get_faulted_process(&self, bounds: &Bounds) -> Option<&Process> {
         Some(match bounds.disk_faults[self.disk_fault_count.checked_sub(1)?] {
             DiskFault::Rollback { process } => &self.processes[process],
-            DiskFault::Replacement => &self.processes[REPLACEMENT],
+            DiskFault::Replacement { .. } | DiskFault::Move => self.processes.last()?,
         })
+    }
+
+    fn get_latest_incarnation(&self, index: u8) -> u8 {
+        let processes = self.processes.iter().filter(|process| process.index == index);
+        processes.map(Process::get_incarnation).max().expect("each replica has a process")
     }
 
     /// Returns whether a current replica has synced every committed entry, and every leader holds
     /// those that were committed up to its term.
     pub fn preserves_commits(&self) -> bool {
-        let first_current = usize::from(self.processes.len() > REPLACEMENT);
-        let is_durable = self.processes[first_current..].iter().any(|process| {
-            process.log.get_prefix(process.synced_length).starts_with(self.committed)
+        let is_durable = self.processes.iter().any(|process| {
+            process.get_incarnation() == self.get_latest_incarnation(process.index)
+                && process.log.get_prefix(process.synced_length).starts_with(self.committed)
         });
         let mut leaders =
             self.processes.iter().filter(|process| matches!(process.role, Role::Leader { .. }));
@@ -193,10 +198,14 @@ impl Group {
                 (restored.term, restored.voted_for) = (term, None);
                 self.restart_process(process, log, bounds);
             }
-            Action::Replace => {
+            Action::Replace { index, log } => {
                 self.disk_fault_count += 1;
-                self.processes.push(Process::new(0, 1));
-                self.restart_process(REPLACEMENT, Log::default(), bounds);
+                let incarnation = match bounds.weakening {
+                    Some(Weakening::EqualIncarnations) => 1,
+                    _ => self.get_latest_incarnation(index) + 1,
+                };
+                self.processes.push(Process::new(index, incarnation));
+                self.restart_process(self.processes.len() - 1, log, bounds);
             }
         }
         self.processes.iter_mut().for_each(Process::observe_log);

@@ -21,8 +21,11 @@ const FLOOR_LOWERED: &str = "a later round lowers a log floor";
 enum DiskFault {
     /// The disk returns to any earlier term and log, the empty ones included.
     Rollback { process: usize },
-    /// Replica 0 is replaced on an empty disk, and its previous incarnation keeps running.
-    Replacement,
+    /// The replica is replaced on an empty disk. Its previous incarnation keeps running, so it may
+    /// return at any later time. The same replica may be replaced again at once, by another standby.
+    Replacement { index: u8 },
+    /// As a replacement of replica 0, but on a copy of any of its committed entries, without its vote.
+    Move,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +37,10 @@ enum Weakening {
     NoNonce,
     NoFence,
     NoReportedIncarnations,
+    /// Two controllers each issue a record with the next incarnation.
+    EqualIncarnations,
+    /// A second replica is rebuilt before the first has caught up.
+    ConcurrentRebuilds,
     NoWatermarkTerm,
     NoWatermarkLog,
     NoWatermarkCommit,
@@ -71,9 +78,17 @@ const TWO_ROLLBACKS: Bounds = Bounds {
     disk_faults: &[DiskFault::Rollback { process: 0 }, DiskFault::Rollback { process: 1 }],
     ..ROLLBACK
 };
-const REPLACEMENT: Bounds = Bounds { disk_faults: &[DiskFault::Replacement], ..ROLLBACK };
+const REPLACEMENT: Bounds =
+    Bounds { disk_faults: &[DiskFault::Replacement { index: 0 }], ..ROLLBACK };
+const MOVE: Bounds = Bounds { disk_faults: &[DiskFault::Move], ..ROLLBACK };
+const TWO_STANDBYS: Bounds =
+    Bounds { disk_faults: &[DiskFault::Replacement { index: 0 }; 2], ..ROLLBACK };
+const TWO_REBUILDS: Bounds = Bounds {
+    disk_faults: &[DiskFault::Replacement { index: 0 }, DiskFault::Replacement { index: 1 }],
+    ..ROLLBACK
+};
 const REPLACEMENT_THEN_ROLLBACK: Bounds = Bounds {
-    disk_faults: &[DiskFault::Replacement, DiskFault::Rollback { process: 1 }],
+    disk_faults: &[DiskFault::Replacement { index: 0 }, DiskFault::Rollback { process: 1 }],
     ..ROLLBACK
 };
 
@@ -205,6 +220,34 @@ fn a_replacement_is_safe_only_with_the_fence() {
 }
 
 #[test]
+fn a_move_onto_a_copy_is_safe_only_with_the_gate_and_the_fence() {
+    assert_safe(MOVE, 1);
+    assert_unsafe(MOVE, Weakening::NoGate);
+    assert_unsafe(MOVE, Weakening::NoFence);
+}
+
+#[test]
+fn a_replaced_replica_that_restarts_late_is_safe_only_with_the_fence() {
+    let bounds = Bounds { max_term: 1, max_restart_count: 1, is_supervised: true, ..REPLACEMENT };
+    assert_safe(bounds, 1);
+    assert_unsafe(bounds, Weakening::NoFence);
+}
+
+#[test]
+fn two_standbys_of_one_replica_are_safe_only_with_different_incarnations() {
+    let bounds = Bounds { max_term: 1, ..TWO_STANDBYS };
+    assert_safe(bounds, 1);
+    assert_unsafe(bounds, Weakening::EqualIncarnations);
+}
+
+#[test]
+fn rebuilds_of_two_replicas_are_safe_only_one_after_the_other() {
+    let bounds = Bounds { max_term: 1, ..TWO_REBUILDS };
+    assert_safe(bounds, 1);
+    assert_unsafe(bounds, Weakening::ConcurrentRebuilds);
+}
+
+#[test]
 fn a_forgotten_fence_is_safe_only_with_reported_incarnations() {
     assert_safe(REPLACEMENT_THEN_ROLLBACK, 1);
     assert_unsafe(REPLACEMENT_THEN_ROLLBACK, Weakening::NoReportedIncarnations);
@@ -261,6 +304,14 @@ fn larger_bounds_are_safe() {
         Bounds { max_log_length: 2, ..REPLACEMENT_THEN_ROLLBACK },
     ] {
         assert_safe(bounds, 6);
+    }
+}
+
+#[test]
+#[ignore = "needs minutes on 4 cores"]
+fn larger_bounds_of_placement_are_safe() {
+    for bounds in [Bounds { max_log_length: 2, ..MOVE }, TWO_STANDBYS, TWO_REBUILDS] {
+        assert_safe(bounds, 4);
     }
 }
 

@@ -1,0 +1,78 @@
+//! [`SimulatedRunner`]: passes what a `BundleSync` asks of its host to the simulated supervisor.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_deployment::{DeploymentError, LoadedNode, NodeRunner};
+use buttonwood_protocol::NodeId;
+use buttonwood_replication::{BackupChunk, BackupStream, import_backup};
+use buttonwood_runtime::Host;
+use buttonwood_runtime::simulation::SimulatedDisk;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::node::STATE_DIRECTORY;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The supervisor removes each request once it has carried it out.
+#[derive(Default)]
+pub(super) struct Mailbox {
+    pub stopping_nodes: BTreeSet<NodeId>,
+    pub reloading_nodes: BTreeSet<NodeId>,
+    /// `None` deletes a node's data.
+    pub new_disks: BTreeMap<NodeId, Option<SimulatedDisk>>,
+    pub cpu_times_ms: BTreeMap<NodeId, u64>,
+}
+
+pub(super) struct SimulatedRunner(pub Arc<Mutex<Mailbox>>);
+
+impl SimulatedRunner {
+    async fn wait_for_supervisor(&self, is_done: impl Fn(&Mailbox) -> bool) {
+        while !is_done(&self.0.lock()) {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl NodeRunner for SimulatedRunner {
+    async fn stop_nodes(&self, nodes: BTreeSet<NodeId>) {
+        self.0.lock().stopping_nodes.extend(nodes);
+        self.wait_for_supervisor(|mailbox| mailbox.stopping_nodes.is_empty()).await;
+    }
+
+    async fn reload_preferred_leader(&self, nodes: BTreeSet<NodeId>) {
+        self.0.lock().reloading_nodes.extend(nodes);
+    }
+
+    async fn measure_cpu_times_ms(&self) -> BTreeMap<NodeId, u64> {
+        self.0.lock().cpu_times_ms.clone()
+    }
+
+    async fn copy_replica(&self, node: NodeId, config_path: PathBuf) -> Result<(), String> {
+        let loaded = LoadedNode::load_with_state(&config_path, Some(STATE_DIRECTORY.into()));
+        let loaded = loaded.map_err(|error| error.to_string())?;
+        let endpoint = loaded.create_client(Host::real());
+        let (mut stream, mut chunks) = (BackupStream::open(&endpoint, node).await?, Vec::new());
+        while chunks.last().and_then(BackupChunk::get_last_index).is_none() {
+            chunks.push(stream.receive_chunk(0).await?);
+        }
+        endpoint.close().await;
+        let (disk, mut chunks) = (SimulatedDisk::default(), chunks.into_iter());
+        let host = Host::real().with_file_system(Arc::new(disk.clone()));
+        let directory = loaded.open_data_directory(&host).map_err(|error| error.to_string())?;
+        import_backup(&directory, || chunks.next().ok_or_else(|| "no chunk is left".to_owned()))
+            .await?;
+        drop(directory);
+        self.0.lock().new_disks.insert(node, Some(disk));
+        self.wait_for_supervisor(|mailbox| !mailbox.new_disks.contains_key(&node)).await;
+        Ok(())
+    }
+
+    async fn delete_data(&self, node: NodeId) -> Result<(), DeploymentError> {
+        self.0.lock().new_disks.insert(node, None);
+        Ok(())
+    }
+}

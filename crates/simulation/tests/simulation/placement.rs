@@ -1,0 +1,170 @@
+//! Moves and rebuilds, by the real `deploy apply` and controller.
+
+use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_simulation::{Cluster, Configuration, Counters, HOST_NAMES, Workload, run_seed};
+
+use crate::support::{SECOND, SOURCE, measure_withdrawal_ms, settle_and_check};
+
+const REFUSAL: &str = "older or a second copy";
+
+fn start_cluster(seed: u64) -> (Cluster, Workload) {
+    let cluster =
+        Cluster::start(Configuration { has_controller: true, ..Configuration::new(seed) });
+    let workload = Workload::start(&cluster);
+    (cluster, workload)
+}
+
+fn finish_run(mut cluster: Cluster, workload: Workload) {
+    workload.finish(&mut cluster);
+    settle_and_check(&mut cluster);
+}
+
+fn list_replicas(cluster: &Cluster, host: &str) -> Vec<NodeId> {
+    let mut nodes = cluster.list_current_nodes(host);
+    nodes.retain(|node| node.get_group().is_some());
+    nodes
+}
+
+#[test]
+fn a_drain_copies_every_replica_and_then_deletes_its_old_data() {
+    let (mut cluster, workload) = start_cluster(1);
+    // In turn these move all three of the aggregator's replicas, whose copies must not halt it.
+    for host in ["a1", "b1", "c1"] {
+        let copy_count = cluster.get_counters().get_count("placement: copies");
+        let replica_count = list_replicas(&cluster, host).len() as u64;
+        let apply = cluster.start_apply(Some(host));
+        cluster.wait_until("draining", |cluster| apply.has_exited(cluster));
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.list_nodes_with_data(host), []);
+        assert!(replica_count > 0);
+        assert!(
+            cluster.get_counters().get_count("placement: copies") >= copy_count + replica_count
+        );
+    }
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn a_dead_host_is_rebuilt_a_second_dies_and_the_first_returns_late() {
+    let (mut cluster, workload) = start_cluster(2);
+    let (old_copy, controller) = (cluster.copy_deployment("old"), cluster.start_controller());
+    // As the only host of its zone, it has a replica of every group.
+    let node_count = cluster.list_current_nodes("c1").len();
+    cluster.set_host_power("c1", false);
+    cluster
+        .wait_until("rebuilding", |_| controller.count_lines_with("has caught up") == node_count);
+    assert_eq!(cluster.list_current_nodes("c1"), []);
+
+    controller.kill(&mut cluster);
+    cluster.set_host_power("a1", false);
+    cluster.set_host_power("c1", true);
+    cluster.run_for(2 * SECOND);
+    measure_withdrawal_ms(&mut cluster, 1);
+    assert!(cluster.get_counters().get_count("placement: starts after a replacement") >= 3);
+
+    let restored = cluster.start_controller_on(&old_copy);
+    cluster.wait_until("refusing the old copy", |cluster| restored.has_exited(cluster));
+    assert_eq!(restored.count_lines_with(REFUSAL), 1);
+    cluster.set_host_power("a1", true);
+    controller.restart(&mut cluster);
+    cluster.wait_until("deleting", |cluster| cluster.list_nodes_with_data("c1").is_empty());
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn a_controller_that_was_cut_off_rebuilds_nothing_whenever_it_returns() {
+    let (mut cluster, workload) = start_cluster(3);
+    workload.stop();
+    let controller = cluster.start_controller();
+    for duration_ms in (5_000..14_000).step_by(700) {
+        cluster.run_for(6 * SECOND);
+        cluster.separate_controller_from(&HOST_NAMES);
+        cluster.run_for(SECOND * duration_ms / 1_000);
+        cluster.separate_controller_from(&[]);
+    }
+    cluster.run_for(10 * SECOND);
+    assert!(controller.count_lines_with("is dead") > 0);
+    assert_eq!(controller.count_lines_with("rebuilding"), 0);
+    finish_run(cluster, workload);
+}
+
+/// Each controller fails to reach another host, and finds the rest of that host's groups ready.
+#[test]
+fn two_controllers_cannot_rebuild_two_replicas_of_one_group() {
+    let (mut cluster, workload) = start_cluster(4);
+    let find_host = |cluster: &Cluster, zone: &str| {
+        let mut hosts = HOST_NAMES.into_iter().filter(|name| name.starts_with(zone));
+        let is_aggregator = |node: &NodeId| node.get_group() == Some(GroupId::Aggregator);
+        hosts.find(|name| cluster.list_current_nodes(name).iter().any(is_aggregator))
+    };
+    assert_eq!(["a", "b"].map(|zone| find_host(&cluster, zone)), [Some("a1"), Some("b1")]);
+    let first = cluster.start_controller();
+    cluster.run_for(3 * SECOND);
+    let copy = cluster.copy_deployment("second");
+    cluster.separate_controller_from(&["a1"]);
+    cluster.wait_until("deciding", |_| first.count_lines_with("rebuilding aggregator") > 0);
+    first.kill(&mut cluster);
+
+    let nodes_of_a2 = cluster.list_current_nodes("a2");
+    cluster.separate_controller_from(&["b1"]);
+    cluster.separate_supervisor_from_controller(Some("a2"));
+    let second = cluster.start_controller_on(&copy);
+    cluster.wait_until("rebuilding", |cluster| find_host(cluster, "b") == Some("b2"));
+    second.kill(&mut cluster);
+
+    // Only the host of the first controller's standbys is still at a version that it knows.
+    cluster.separate_supervisor_from_controller(None);
+    cluster.separate_controller_from(&["a1", "b1", "b2", "c1", "gateways"]);
+    first.restart(&mut cluster);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(find_host(&cluster, "a"), Some("a1"));
+    assert!(list_replicas(&cluster, "a2").iter().all(|node| nodes_of_a2.contains(node)));
+    cluster.separate_controller_from(&[]);
+    cluster.wait_until("refusing the first", |cluster| first.has_exited(cluster));
+    assert_eq!(first.count_lines_with(REFUSAL), 1);
+
+    // The operator continues with the second copy.
+    cluster.switch_deployment(copy);
+    cluster.copy_bundle("a2");
+    second.restart(&mut cluster);
+    cluster.wait_until("deleting", |cluster| {
+        cluster.list_nodes_with_data("b1").len() == cluster.list_current_nodes("b1").len()
+    });
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn a_sequencer_leaves_an_overloaded_host_within_30_seconds_and_stays_after_restarts() {
+    let (mut cluster, workload) = start_cluster(5);
+    let (group, controller) = (GroupId::Chain(SOURCE), cluster.start_controller());
+    let leader = cluster.wait_for_leader(group);
+    let mut hosts = HOST_NAMES.into_iter();
+    let host = hosts.find(|name| cluster.list_current_nodes(name).contains(&leader)).unwrap();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(controller.count_lines_with("moving"), 0);
+    cluster.set_host_overloaded(host, true);
+    cluster.run_for(30 * SECOND);
+    let successor = cluster.wait_for_leader(group);
+    assert_ne!(successor, leader);
+
+    workload.stop();
+    controller.kill(&mut cluster);
+    HOST_NAMES.into_iter().for_each(|host| cluster.set_host_power(host, false));
+    HOST_NAMES.into_iter().for_each(|host| cluster.set_host_power(host, true));
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.find_leader(group), Some(successor));
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn seeds_0_to_5_with_changes_of_placement_keep_every_invariant() {
+    let mut totals = Counters::default();
+    for seed in 0..6 {
+        println!("seed {seed}");
+        let report = run_seed(Configuration { has_controller: true, ..Configuration::draw(seed) });
+        report.counters.0.into_iter().for_each(|(name, count)| totals.add_count(name, count));
+    }
+    for name in ["placement: copies", "placement: rebuilding", "placement: deletions"] {
+        assert!(totals.get_count(name) > 0, "counter {name:?} is 0 in {totals:#?}");
+    }
+}
