@@ -55,7 +55,8 @@ impl NodeRunner for SimulatedRunner {
         let loaded = LoadedNode::load_with_state(&config_path, Some(STATE_DIRECTORY.into()));
         let loaded = loaded.map_err(|error| error.to_string())?;
         let endpoint = loaded.create_client(Host::real());
-        let (mut stream, mut chunks) = (BackupStream::open(&endpoint, node).await?, Vec::new());
+        let (mut stream, mut chunks) =
+            (BackupStream::open(&endpoint, node, None).await?, Vec::new());
         while chunks.last().and_then(BackupChunk::get_last_index).is_none() {
             chunks.push(stream.receive_chunk(0).await?);
         }
