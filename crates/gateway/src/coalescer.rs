@@ -6,19 +6,21 @@
 //! place where a gateway holds an operation back (journal/batching-policy.md).
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_api::proto;
-use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{ClientId, SubmitOperations, is_within_batch_limits};
-use buttonwood_protocol::{ChainId, SignedOperation};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{ChainId, OperationReceipt, SignedOperation};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use crate::admission::Permit;
-use crate::gateway::{Gateway, refuse_reply};
+use crate::credit::{CallOutcome, Credit};
+use crate::gateway::{CallResult, Gateway, refuse_reply};
 use crate::receipts::{ReceiptFormat, build_response};
 
 /// With up to this many calls in flight, the next one leaves at once.
@@ -60,6 +62,7 @@ struct Route {
     send_time: Instant,
     /// The call that further submissions join. It is `Some` while a task waits for `send_time`.
     open_batch: Option<Batch>,
+    credit: Credit,
 }
 
 #[derive(Default)]
@@ -80,6 +83,13 @@ enum ScheduledCall {
 struct CallGuard {
     gateway: Arc<Gateway>,
     key: RouteKey,
+}
+
+impl Submitter {
+    fn send_results(self, results: impl Iterator<Item = CallResult<OperationReceipt>>) {
+        let response = build_response(self.ids.into_iter().zip(results), self.format);
+        self.sender.send(SubmissionResults { response, _permit: self.permit }).ok();
+    }
 }
 
 impl Batch {
@@ -110,6 +120,10 @@ impl Batch {
 }
 
 impl Route {
+    fn new(now: Instant) -> Self {
+        Self { call_count: 0, send_time: now, open_batch: None, credit: Credit::default() }
+    }
+
     /// Returns the calls to start, in order. They are counted already.
     fn add_batch(&mut self, batch: Batch, now: Instant) -> [Option<ScheduledCall>; 2] {
         let calls = match &mut self.open_batch {
@@ -148,18 +162,17 @@ fn mark_undecided(mut error: proto::Error) -> proto::Error {
 }
 
 impl CallGuard {
-    fn take_open_batch(&self) -> Batch {
+    fn modify_route<R>(&self, modify: impl FnOnce(&mut Route) -> R) -> R {
         let mut routes = self.gateway.coalescer.0.lock();
-        let route = routes.get_mut(&self.key).expect("a guard's call is counted");
-        route.open_batch.take().expect("a spaced call has a batch")
+        modify(routes.get_mut(&self.key).expect("a guard's call is counted"))
     }
 
     async fn run_call(self, call: ScheduledCall) {
-        let Batch { operations, submitters, .. } = match call {
+        let Batch { operations, item_count, submitters } = match call {
             ScheduledCall::Immediate(batch) => batch,
             ScheduledCall::Spaced(send_time) => {
                 sleep_until(send_time).await;
-                self.take_open_batch()
+                self.modify_route(|route| route.open_batch.take()).expect("its batch is open")
             }
         };
         let (gateway, (client, chain), operation_count) =
@@ -168,21 +181,24 @@ impl CallGuard {
             return;
         }
         let call = SubmitOperations { operations };
-        let mut results = match gateway.forward_call(client, chain, None, call).await {
-            Ok(results) if results.len() == operation_count => Ok(results.into_iter()),
-            Ok(_) => Err(refuse_reply(chain)),
-            Err(error) => Err(mark_undecided(error)),
+        let results = match gateway.forward_call(client, chain, None, call).await {
+            Ok(results) if results.len() != operation_count => Err(refuse_reply(chain)),
+            results => results.map_err(mark_undecided),
         };
-        for Submitter { ids, format, sender, permit } in submitters {
-            let results = ids.into_iter().map(|id| match &mut results {
-                Ok(results) => {
-                    let result = results.next().expect("each operation has a result");
-                    (id, result.map_err(|error| gateway.describe_error(chain, error)))
-                }
-                Err(error) => (id, Err(error.clone())),
-            });
-            let response = build_response(results, format);
-            sender.send(SubmissionResults { response, _permit: permit }).ok();
+        let outcome = match &results {
+            Ok(_) => CallOutcome::Answered,
+            Err(error) if error.code == ErrorCode::Overloaded.get_name() => CallOutcome::Overloaded,
+            Err(_) => CallOutcome::Failed,
+        };
+        self.modify_route(|route| route.credit.return_items(item_count, outcome));
+        let describe_error = |error| gateway.describe_error(chain, error);
+        let mut results =
+            results.map(|results| results.into_iter().map(|result| result.map_err(describe_error)));
+        for submitter in submitters {
+            match &mut results {
+                Ok(results) => submitter.send_results(results),
+                Err(error) => submitter.send_results(repeat(Err(error.clone()))),
+            }
         }
     }
 }
@@ -208,10 +224,19 @@ impl Gateway {
     ) {
         let Permit { client, chain, item_count, .. } = submitter.permit;
         let (key, now) = ((client, chain), Instant::now());
+        let mut routes = self.coalescer.0.lock();
+        let route = routes.entry(key).or_insert_with(|| Route::new(now));
+        if let Err(limit) = route.credit.try_take_items(item_count) {
+            drop(routes);
+            self.admission.get_refusals().add_count("chain_credit", 1);
+            let message = format!("chain {chain} is overloaded, and takes {limit} items at a time");
+            let error = ApiError::new(ErrorCode::Overloaded, message).into();
+            return submitter.send_results(repeat(Err(error)));
+        }
         let batch = Batch { operations, item_count, submitters: vec![submitter] };
-        let idle_route = Route { call_count: 0, send_time: now, open_batch: None };
-        // A runtime that is stopping drops a task at once, and its guard takes this lock.
-        let calls = self.coalescer.0.lock().entry(key).or_insert(idle_route).add_batch(batch, now);
+        let calls = route.add_batch(batch, now);
+        // A runtime that is stopping drops a task at once, and its guard takes the lock.
+        drop(routes);
         for call in calls.into_iter().flatten() {
             tokio::spawn(CallGuard { gateway: self.clone(), key }.run_call(call));
         }
@@ -225,7 +250,7 @@ mod tests {
     /// Adds a batch for each `(time_ms, item_count)`, and describes the calls that it starts.
     fn describe_calls(call_count: u32, submissions: &[(u64, usize)]) -> Vec<String> {
         let start = Instant::now();
-        let mut route = Route { call_count, send_time: start, open_batch: None };
+        let mut route = Route { call_count, ..Route::new(start) };
         let describe_call = |call| match call {
             ScheduledCall::Immediate(batch) => format!("{} items", batch.item_count),
             ScheduledCall::Spaced(time) => format!("at {:?}", time - start),

@@ -10,6 +10,7 @@ mod claims;
 mod clients;
 mod coalescer;
 mod cors;
+mod credit;
 mod explorer;
 mod gateway;
 mod http;

@@ -19,13 +19,13 @@ const SUBMISSION_COUNT: usize = 30;
 const SUBMISSION_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns a client that has calls to chain 0 in flight.
-async fn stall_calls(server: &MockServer, calls: &mut JoinSet<()>) -> Client {
+async fn stall_calls(server: &MockServer, calls: &mut JoinSet<()>, output_count: usize) -> Client {
     let policy =
         RetryPolicy { attempt_timeout: Duration::from_secs(600), ..RetryPolicy::default() };
     let client = server.connect().await.with_retry_policy(policy);
     server.lock_state().stalled_chains.insert(ChainId(0));
     for _ in 0..STALLED_CALL_COUNT {
-        let operation = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
+        let operation = sign_withdrawal(&client, 0, &vec![build_output(2, 5); output_count]).await;
         let (client, request_count) = (client.clone(), server.lock_state().requests.len());
         calls.spawn(async move { drop(client.submit(operation).await) });
         server.wait_for_requests(request_count + 1).await;
@@ -67,7 +67,7 @@ fn list_call_sizes(server: &MockServer) -> Vec<usize> {
 #[tokio::test]
 async fn merged_submissions_each_get_their_own_receipt_or_the_error_of_their_call() {
     let (server, mut calls) = (MockServer::start().await, JoinSet::new());
-    let client = stall_calls(&server, &mut calls).await;
+    let client = stall_calls(&server, &mut calls, 1).await;
     let (results, call_sizes) = submit_at_intervals(&server, &client).await;
     assert!(results.iter().all(Result::is_ok), "{results:?}");
     assert_eq!(call_sizes.iter().sum::<usize>(), SUBMISSION_COUNT);
@@ -87,7 +87,7 @@ async fn cancelled_submissions_count_as_in_flight_until_their_merged_call_ends()
         GatewaySettings { max_items_per_client: MAX_BATCH_OUTPUTS, ..GatewaySettings::default() };
     let (server, mut calls) =
         (MockServer::start().await.start_peer(settings).await, JoinSet::new());
-    let client = stall_calls(&server, &mut calls).await;
+    let client = stall_calls(&server, &mut calls, 1).await;
     let signed = sign_withdrawal(&client, 0, &[build_output(2, 5); OUTPUT_COUNT]).await;
     let config = ClientConfig::new(format!("http://{}", server.address).parse().unwrap());
     let stub = proto::ButtonwoodClient::new(HttpClient::plaintext_http2_only(), config);
@@ -101,4 +101,17 @@ async fn cancelled_submissions_count_as_in_flight_until_their_merged_call_ends()
     let merged_count: usize = list_call_sizes(&server).into_iter().filter(|size| *size > 1).sum();
     // One chain gets half of a client's limit.
     assert!((1..=MAX_BATCH_OUTPUTS / 2).contains(&(merged_count * OUTPUT_COUNT)), "{merged_count}");
+}
+
+#[tokio::test]
+async fn gateway_refuses_the_excess_itself_once_a_chain_is_overloaded() {
+    let (server, mut calls) = (MockServer::start().await, JoinSet::new());
+    let client = stall_calls(&server, &mut calls, 60).await.with_retry_policy(RetryPolicy::none());
+    server.rewrite_next_reply(|_| refuse_call(ErrorCode::Overloaded));
+    for _ in 0..3 {
+        let signed = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
+        assert_eq!(client.submit(signed).await.unwrap_err().code, ErrorCode::Overloaded);
+    }
+    assert_eq!(list_call_sizes(&server).len(), STALLED_CALL_COUNT + 1);
+    client.submit(sign_withdrawal(&client, 1, &[build_output(2, 5)]).await).await.unwrap();
 }
