@@ -52,9 +52,10 @@ pub async fn apply_topology(
     let server = BundleServer::start(&editor.deployment, &editor.placement).await?;
     let mut application =
         Application { admin, editor, server, plan: &plan, timeout, report_progress };
-    application.run_steps().await?;
-    let deployment = application.editor.deployment;
-    Ok((plan, deployment))
+    let result = application.run_steps().await;
+    let Application { editor, server, .. } = application;
+    server.close().await;
+    result.map(|()| (plan, editor.unlock().0))
 }
 
 impl Application<'_> {

@@ -31,7 +31,7 @@ const MAX_POLL_AGE: Duration = Duration::from_secs(5);
 /// deployment then stops before it gives a version of its own to a host that has returned late.
 const MAX_STARTUP_DELAY: Duration = Duration::from_secs(12);
 
-/// Dropping it stops serving.
+/// Dropping it stops serving, but only [`Self::close`] releases the port.
 pub(super) struct BundleServer {
     shared: Arc<Shared>,
     endpoint: Endpoint,
