@@ -116,7 +116,7 @@ fn two_controllers_cannot_rebuild_two_replicas_of_one_group() {
     cluster.separate_supervisor_from_controller(None);
     cluster.separate_controller_from(&["a1", "b1", "b2", "c1", "gateways"]);
     first.restart(&mut cluster);
-    cluster.run_for(10 * SECOND);
+    cluster.run_for(30 * SECOND);
     assert_eq!(find_host(&cluster, "a"), Some("a1"));
     assert!(list_replicas(&cluster, "a2").iter().all(|node| nodes_of_a2.contains(node)));
     cluster.separate_controller_from(&[]);
