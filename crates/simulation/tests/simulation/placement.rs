@@ -123,11 +123,12 @@ fn two_controllers_cannot_rebuild_two_replicas_of_one_group() {
     cluster.wait_until("refusing the first", |cluster| first.has_exited(cluster));
     assert_eq!(first.count_lines_with(REFUSAL), 1);
 
-    // The operator continues with the second copy.
+    // Each copy has served some hosts, so the operator copies the second's bundles again.
     cluster.switch_deployment(copy);
-    cluster.copy_bundle("a2");
+    HOST_NAMES.into_iter().for_each(|host| _ = cluster.copy_bundle(host));
     second.restart(&mut cluster);
     cluster.wait_until("deleting", |cluster| {
+        assert!(!second.has_exited(cluster), "the second controller has stopped");
         cluster.list_nodes_with_data("b1").len() == cluster.list_current_nodes("b1").len()
     });
     finish_run(cluster, workload);
