@@ -98,6 +98,8 @@ pub(crate) struct Applier {
     flush_schedule: FlushSchedule,
     unflushed_log_bytes: u64,
     unflushed_store_bytes: u64,
+    /// `unflushed_store_bytes` after the previous batch.
+    previous_store_bytes: u64,
     /// At most one task.
     running_flush: JoinSet<io::Result<()>>,
 }
@@ -121,6 +123,7 @@ impl Applier {
             settings,
             unflushed_log_bytes: 0,
             unflushed_store_bytes: 0,
+            previous_store_bytes: 0,
             running_flush: JoinSet::new(),
         }
     }
@@ -205,7 +208,13 @@ impl Applier {
 
     async fn flush_if_due(&mut self, applied_id: LogId) -> io::Result<()> {
         let unflushed_bytes = self.unflushed_log_bytes.max(self.unflushed_store_bytes);
-        if !self.flush_schedule.is_due(unflushed_bytes) {
+        let previous_bytes =
+            std::mem::replace(&mut self.previous_store_bytes, self.unflushed_store_bytes);
+        // The store shrinks when temporary rows are deleted, as when a chain's staged epochs become a
+        // block. A flush then writes the fewest of them. See `journal/disk-writes.md`.
+        let is_cheap = self.unflushed_store_bytes < previous_bytes
+            && self.flush_schedule.is_nearly_due(unflushed_bytes.max(previous_bytes));
+        if !is_cheap && !self.flush_schedule.is_due(unflushed_bytes) {
             return Ok(());
         }
         if let Some(result) = self.running_flush.try_join_next() {
@@ -227,6 +236,7 @@ impl Applier {
         };
         let job = self.host.run_blocking(freeze).await;
         (self.unflushed_log_bytes, self.unflushed_store_bytes) = (0, 0);
+        self.previous_store_bytes = 0;
         self.flush_schedule = FlushSchedule::draw(&self.host, &self.settings);
 
         let (host, log, flushed) = (self.host.clone(), self.log.clone(), self.flushed.clone());

@@ -17,6 +17,8 @@ const MAX_BACKLOG_THRESHOLDS: u64 = 48;
 pub(crate) struct FlushSchedule {
     threshold_bytes: u64,
     earliest_at: Instant,
+    /// A quarter of the interval before `earliest_at`.
+    early_at: Instant,
 }
 
 impl FlushSchedule {
@@ -29,6 +31,7 @@ impl FlushSchedule {
         Self {
             threshold_bytes: add_jitter(settings.flush_interval_bytes),
             earliest_at: Instant::now() + interval,
+            early_at: Instant::now() + interval * 3 / 4,
         }
     }
 
@@ -36,6 +39,12 @@ impl FlushSchedule {
         let threshold_count = unflushed_bytes / self.threshold_bytes;
         threshold_count >= MAX_DEFERRED_THRESHOLDS
             || threshold_count >= 1 && Instant::now() >= self.earliest_at
+    }
+
+    /// Returns whether a flush is nearly due with `unflushed_bytes`.
+    pub fn is_nearly_due(&self, unflushed_bytes: u64) -> bool {
+        unflushed_bytes >= self.threshold_bytes - self.threshold_bytes / 3
+            && Instant::now() >= self.early_at
     }
 
     pub fn is_backlog_full(&self, unflushed_bytes: u64) -> bool {

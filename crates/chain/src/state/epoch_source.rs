@@ -12,6 +12,7 @@ use buttonwood_protocol::{
 };
 use buttonwood_storage::{ArchiveReader, StorageError, StoreView, decode_value};
 
+use super::archived_epoch::unpack_record;
 use super::history::{BlockLocation, EpochBlock};
 use super::tables::{self, EpochLocation};
 use super::{ArchivedEpoch, Epoch, EpochItems, ItemReader, report_read_failure};
@@ -145,7 +146,7 @@ impl EpochSource {
             }
         };
         let certificate = certificate.ok_or_else(|| report_missing_row("certificate", height))?;
-        Ok(Contents::Record(record, certificate))
+        Ok(Contents::Record(unpack_record(record), certificate))
     }
 
     /// The epochs must be certified.

@@ -95,7 +95,7 @@ impl PackedValue<4> for ClaimRun {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct EpochLocation {
-    /// An encoded `EpochRecord`.
+    /// An encoded `EpochRecord`, or its packed form.
     pub record: RecordLocation,
     /// An encoded `EpochLayout`.
     pub layout: RecordLocation,

@@ -49,7 +49,7 @@ impl TestChain {
     }
 
     /// Applies an epoch with `count` claims, each after a gap, and as many operations of each kind.
-    /// Every second epoch stores the certificates of those before it.
+    /// The 401st withdrawal has three outputs. Every second epoch stores the certificates of those before it.
     pub fn apply_epoch(&mut self, count: u16) -> Arc<Epoch> {
         let header = self.machine.get_header().clone();
         let height = header.height.next().0;
@@ -64,8 +64,14 @@ impl TestChain {
                 (ChainId(1 + u32::from(item % 2)), ClaimMode::Automatic);
             let (index, cap) = ((height as u32) << 16 | u32::from(item), Amount(1 << 40));
             let output = Output { destination, recipient, token, amount, claim_mode };
+            let mut outputs = vec![output];
+            if item == 400 {
+                let (claim_mode, amount) = (ClaimMode::Manual, Amount(9));
+                outputs.insert(0, Output { destination: ChainId(2), claim_mode, amount, ..output });
+                outputs.push(Output { recipient: Address([7; 20]), ..output });
+            }
             [
-                Action::Withdraw { outputs: vec![output] },
+                Action::Withdraw { outputs },
                 Action::Transfer { recipient, token, amount },
                 Action::Issue {
                     recipient,

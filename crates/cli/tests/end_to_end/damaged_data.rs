@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use buttonwood_audit::audit_chain;
 use buttonwood_client::generate_transfer_id;
 use buttonwood_deployment::list_replicas;
-use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
+use buttonwood_protocol::{Address, ChainId, ClaimMode, GroupId, NodeId, Output};
 
 use crate::curl::{is_ready, sum_series};
 use crate::harness::{Network, TIMEOUT, wait_until, withdraw_unchecked};
@@ -84,9 +84,12 @@ async fn an_audit_passes_without_an_exit_although_every_replicas_archive_is_corr
     const CORRUPT_BYTE_COUNT: u64 = 20;
     const SPACING_BYTES: u64 = 800;
     let network = start_flushed_network().await;
-    // These fill a block, which moves the epochs so far to the archive.
+    // These fill a block, which moves the epochs so far to the archive. A block keeps equal outputs
+    // once, so each has its own recipient.
     for _ in 0..7 {
-        let outputs = vec![network.build_output(1, ClaimMode::Automatic); 1_000];
+        let output = network.build_output(1, ClaimMode::Automatic);
+        let build_output = |_| Output { recipient: Address(rand::random()), ..output };
+        let outputs = Vec::from_iter((0..1_000).map(build_output));
         withdraw_unchecked(&network.client, &network.alice, ChainId(0), outputs).await;
     }
     settle_transfers(&network, 30).await;

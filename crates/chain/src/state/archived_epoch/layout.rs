@@ -6,7 +6,9 @@ use buttonwood_protocol::{
 };
 use buttonwood_storage::Store;
 
+use super::packing::{erase_payments, pack_pages, unpack_record};
 use crate::state::Epoch;
+use crate::state::history::HistoryForm;
 use crate::state::tables::{self, EpochLocation};
 
 /// The layout holds each Merkle log's nodes of this level, so a proof rehashes one *group* of leaves.
@@ -17,7 +19,8 @@ const LENGTH_BYTES: usize = 4;
 pub const WITHDRAWAL_BYTES: usize = 85;
 pub const CLAIMED_EXIT_BYTES: usize = 97;
 
-/// Offsets count from the start of the encoded `EpochRecord`.
+/// Offsets count from the start of the encoded `EpochRecord`. The layout of a packed record is followed
+/// by the `Vec<u32>` of its page offsets.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct EpochLayout {
     pub timestamp_ms: u64,
@@ -71,6 +74,8 @@ pub struct EncodedOperations {
     pub bytes: Vec<u8>,
     /// As in the layout, but with offsets in `bytes`.
     groups: Vec<(u32, u32)>,
+    /// The offset and the output count of each operation that has outputs.
+    withdrawing: Vec<(u32, u32)>,
 }
 
 impl EncodedOperations {
@@ -78,14 +83,17 @@ impl EncodedOperations {
         let mut bytes = Vec::with_capacity(measure_encoding(&operations));
         bytes.extend((operations.len() as u32).to_le_bytes());
         let (mut groups, mut output_count) = (Vec::new(), 0);
+        let mut withdrawing = Vec::with_capacity(operations.len());
         for group in operations.chunks(GROUP_SIZE as usize) {
             groups.push((bytes.len() as u32, output_count));
             for signed in group {
+                let count = signed.operation.get_outputs().len() as u32;
+                withdrawing.extend((count > 0).then_some((bytes.len() as u32, count)));
                 signed.serialize(&mut bytes).expect("an operation can be encoded in memory");
-                output_count += signed.operation.get_outputs().len() as u32;
+                output_count += count;
             }
         }
-        Self { bytes, groups }
+        Self { bytes, groups, withdrawing }
     }
 }
 
@@ -95,9 +103,10 @@ pub fn archive_epoch(
     epoch: &Epoch,
     witness: &Witness,
     operations: EncodedOperations,
+    form: HistoryForm,
 ) {
     let (executed, input) = (&*epoch.executed, &witness.input);
-    let bytes = [&epoch.witness[..], &operations.bytes].concat();
+    let mut bytes = [&epoch.witness[..], &operations.bytes].concat();
     let mut operation_groups = operations.groups;
     operation_groups.iter_mut().for_each(|(offset, _)| *offset += epoch.witness.len() as u32);
     let withdrawals_offset = epoch.witness.len()
@@ -121,9 +130,21 @@ pub fn archive_epoch(
         credit_group_roots: executed.claim_log.get_level(GROUP_LEVEL).to_vec(),
         operation_group_roots: epoch.batch.operation_log.get_level(GROUP_LEVEL).to_vec(),
     };
+    let mut layout = encode(&layout);
+    if form == HistoryForm::Compact {
+        for (offset, count) in operations.withdrawing {
+            erase_payments(&mut bytes[epoch.witness.len() + offset as usize..], count as usize);
+        }
+        let page_offsets;
+        (bytes, page_offsets) = pack_pages(&bytes);
+        layout.extend(encode(&page_offsets));
+        debug_assert!(
+            unpack_record(bytes.clone()) == [&epoch.witness[..], &operations.bytes].concat()
+        );
+    }
     let location = EpochLocation {
         record: store.append_record(&bytes),
-        layout: store.append_record(&encode(&layout)),
+        layout: store.append_record(&layout),
         first_position,
         exit_count: executed.header.exit_count,
         operation_count: epoch.batch.content_hashes.len() as u32,

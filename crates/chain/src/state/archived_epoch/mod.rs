@@ -1,6 +1,8 @@
 //! Reads one item, receipt or proof of an archived epoch without the rest.
 
 mod layout;
+mod packing;
+mod record_reader;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,10 +17,12 @@ use buttonwood_protocol::{
     Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt, Position, ReceiptLog,
     SignedOperation, TransferKind, Withdrawal, hash_exits,
 };
-use buttonwood_storage::ArchiveReader;
 
 use self::layout::{CLAIMED_EXIT_BYTES, EpochLayout, GROUP_LEVEL, GROUP_SIZE, WITHDRAWAL_BYTES};
 pub(super) use self::layout::{EncodedOperations, archive_epoch};
+use self::packing::restore_payments;
+pub(super) use self::packing::unpack_record;
+use self::record_reader::RecordReader;
 use super::tables::{EpochLocation, decode_value};
 use super::{ArchivedSource, EpochReader, ItemReader, ProvenKind, report_read_failure};
 
@@ -47,7 +51,7 @@ fn prove_leaves(
 }
 
 pub struct ArchivedEpoch {
-    archive: ArchiveReader,
+    record: RecordReader,
     chain: ChainId,
     location: EpochLocation,
     layout: EpochLayout,
@@ -76,22 +80,22 @@ impl ItemReader for ArchivedEpoch {
     }
 
     fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError> {
-        Ok(self.read_operation_group(index)?.swap_remove((index % GROUP_SIZE) as usize))
+        Ok(self.read_operations(index..index + 1)?.remove(0))
     }
 }
 
 impl ArchivedEpoch {
     pub(super) fn open(source: ArchivedSource) -> Result<Self, ApiError> {
         let ArchivedSource { archive, chain, location, certificate, .. } = source;
-        let layout =
-            decode_value(&archive.try_read_record(location.layout).map_err(report_read_failure)?);
+        let (record, layout) =
+            RecordReader::open(archive, &location).map_err(report_read_failure)?;
         let is_over_quota =
             certificate.is_some_and(|certificate| certificate.inclusion.is_over_quota);
-        Ok(Self { archive, chain, location, layout, is_over_quota })
+        Ok(Self { record, chain, location, layout, is_over_quota })
     }
 
     fn read_bytes(&self, range: Range<usize>) -> Result<Vec<u8>, ApiError> {
-        self.archive.try_read_range(self.location.record, range).map_err(report_read_failure)
+        self.record.read_range(range).map_err(report_read_failure)
     }
 
     fn read_exits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
@@ -128,10 +132,40 @@ impl ArchivedEpoch {
         Ok(credits.into_iter().map(build_credit).collect())
     }
 
-    /// Reads the group that holds the operation at `index`.
-    fn read_operation_group(&self, index: u32) -> Result<Vec<SignedOperation>, ApiError> {
+    /// Reads the operations at `indexes`, which are in one group.
+    fn read_operations(&self, indexes: Range<u32>) -> Result<Vec<SignedOperation>, ApiError> {
+        let mut first_output =
+            self.layout.operation_groups[(indexes.start / GROUP_SIZE) as usize].1 as usize;
+        let group = find_group(indexes.start, self.location.operation_count);
+        let mut results = Vec::with_capacity(indexes.len());
+        for (index, signed) in group.zip(self.read_stored_group(indexes.start)?) {
+            let outputs = first_output..first_output + signed.operation.get_outputs().len();
+            first_output = outputs.end;
+            if indexes.contains(&index) {
+                results.push(self.complete_operation(signed, &self.layout.exit_indexes[outputs]));
+            }
+        }
+        results.into_iter().collect()
+    }
+
+    /// Tries every read even after a failure, so that one download from the object store serves all.
+    fn complete_operation(
+        &self,
+        mut signed: SignedOperation,
+        exit_indexes: &[u32],
+    ) -> Result<SignedOperation, ApiError> {
+        if self.record.is_packed() {
+            let exits = Vec::from_iter(exit_indexes.iter().map(|index| self.read_exit(*index)));
+            let exits = exits.into_iter().collect::<Result<Vec<_>, _>>()?;
+            restore_payments(&mut signed, exits.iter().map(|exit| exit.payment));
+        }
+        Ok(signed)
+    }
+
+    /// Reads the group that holds the operation at `index`. A packed record lacks its payments.
+    fn read_stored_group(&self, index: u32) -> Result<Vec<SignedOperation>, ApiError> {
         let groups = &self.layout.operation_groups[(index / GROUP_SIZE) as usize..];
-        let end = groups.get(1).map_or(self.location.record.get_length(), |next| next.0 as usize);
+        let end = groups.get(1).map_or(usize::MAX, |next| next.0 as usize);
         let bytes = self.read_bytes(groups[0].0 as usize..end)?;
         let mut remaining = &bytes[..];
         let operations = find_group(index, self.location.operation_count)
@@ -169,7 +203,7 @@ impl EpochReader for ArchivedEpoch {
         let hash_group = |group: Range<u32>| {
             let (hashes, leaves) = match kind {
                 ProvenKind::Operations => {
-                    let batch = LedgerBatch::new(&self.read_operation_group(group.start)?);
+                    let batch = LedgerBatch::new(&self.read_operations(group.clone())?);
                     (batch.content_hashes, batch.operation_log.get_leaves().to_vec())
                 }
                 ProvenKind::Credits => {
@@ -200,7 +234,7 @@ impl EpochReader for ArchivedEpoch {
         index: u32,
         certificate: Arc<Certificate>,
     ) -> Result<OperationReceipt, ApiError> {
-        let (layout, group) = (&self.layout, self.read_operation_group(index)?);
+        let (layout, group) = (&self.layout, self.read_stored_group(index)?);
         let (earlier, rest) = group.split_at((index % GROUP_SIZE) as usize);
         let count_outputs = |signed: &SignedOperation| signed.operation.get_outputs().len();
         let first_output = layout.operation_groups[(index / GROUP_SIZE) as usize].1 as usize
@@ -208,7 +242,12 @@ impl EpochReader for ArchivedEpoch {
         let exit_indexes = &layout.exit_indexes[first_output..][..count_outputs(&rest[0])];
         let inclusion = if exit_indexes.is_empty() {
             let count = self.location.operation_count;
-            let hash_group = |_| Ok(LedgerBatch::new(&group).operation_log.get_leaves().to_vec());
+            let hash_group = |group| {
+                Ok(LedgerBatch::new(&self.read_operations(group)?)
+                    .operation_log
+                    .get_leaves()
+                    .to_vec())
+            };
             OperationInclusion::Ledger {
                 content_hash: rest[0].compute_content_hash(),
                 index,

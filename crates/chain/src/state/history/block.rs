@@ -10,12 +10,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::compute_root_from_proof;
 use buttonwood_merkle::map::{MerkleMap, PrunedMap};
 use buttonwood_protocol::{
-    Certificate, CertifiedEpoch, ChainId, CheckpointClaims, CheckpointInclusion, EpochInput,
-    EpochRecord, ExecutedEpoch, Hash, Height, LedgerBatch, NoSource, PrunedState, RegistryVersion,
-    SignedCheckpoint, SignedOperation, SourceClaims, Witness, assign_positions, encode,
-    hash_checkpoint_leaf,
+    Certificate, CertifiedEpoch, ChainId, Checkpoint, CheckpointClaims, CheckpointInclusion,
+    EpochInput, EpochRecord, ExecutedEpoch, Hash, Height, LedgerBatch, NoSource, PrunedState,
+    RegistryVersion, SignedCheckpoint, SignedOperation, SourceClaims, Witness, assign_positions,
+    encode, hash_checkpoint_leaf,
 };
 
+use super::repeats::{remove_repeats, restore_repeats};
 use super::zero_runs::{pack_zero_runs, unpack_zero_runs};
 use crate::state::EpochItems;
 
@@ -25,7 +26,7 @@ const IS_VERIFIED: &str = "a block is verified before it is stored";
 type RegeneratedEpoch = (CertifiedEpoch, ExecutedEpoch, LedgerBatch);
 
 /// Each root that a proof implies is zero: a checkpoint's `headers_root`, and a source's
-/// `epoch_exit_root`.
+/// `epoch_exit_root`. So is the `previous_hash` of a checkpoint whose predecessor is earlier in the list.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct EpochBlock {
     /// The part of the state before the first epoch that any epoch reads.
@@ -60,24 +61,40 @@ struct CompactInclusion {
     retirement_proof: Vec<Hash>,
 }
 
-/// Returns checkpoint `index` with the `headers_root` that `leaves` and `proof` imply.
-fn restore_checkpoint(
-    checkpoints: &[SignedCheckpoint],
-    index: u32,
-    leaves: &[(u64, Hash)],
-    proof: &[Hash],
-) -> Option<SignedCheckpoint> {
-    let mut signed = checkpoints[index as usize];
-    let root = compute_root_from_proof(signed.checkpoint.header_count.into(), leaves, proof);
-    signed.checkpoint.headers_root = root.ok()?;
-    Some(signed)
+/// A block's checkpoints during its execution, which uses them first in the order of their list.
+struct CheckpointRestorer {
+    checkpoints: Vec<SignedCheckpoint>,
+    /// By sequence, those restored so far.
+    restored: BTreeMap<u64, Checkpoint>,
+}
+
+impl CheckpointRestorer {
+    /// Returns checkpoint `index` with the `headers_root` that `leaves` and `proof` imply.
+    fn restore_checkpoint(
+        &mut self,
+        index: u32,
+        leaves: &[(u64, Hash)],
+        proof: &[Hash],
+    ) -> Option<SignedCheckpoint> {
+        let stored = &mut self.checkpoints[index as usize];
+        if stored.checkpoint.previous_hash == Hash::default()
+            && let Some(previous) = self.restored.get(&stored.checkpoint.sequence.wrapping_sub(1))
+        {
+            stored.checkpoint.previous_hash = previous.compute_hash();
+        }
+        let mut signed = *stored;
+        let root = compute_root_from_proof(signed.checkpoint.header_count.into(), leaves, proof);
+        signed.checkpoint.headers_root = root.ok()?;
+        self.restored.insert(signed.checkpoint.sequence, signed.checkpoint);
+        Some(signed)
+    }
 }
 
 impl CompactClaims {
     fn restore_roots(
         self,
         chain: ChainId,
-        checkpoints: &[SignedCheckpoint],
+        checkpoints: &mut CheckpointRestorer,
     ) -> Option<CheckpointClaims> {
         let Self { checkpoint_index, mut sources, header_proof } = self;
         let header_leaves = Option::<Vec<_>>::from_iter(sources.iter_mut().map(|claims| {
@@ -93,7 +110,7 @@ impl CompactClaims {
             Some((claims.leaf_index.into(), leaf))
         }))?;
         let checkpoint =
-            restore_checkpoint(checkpoints, checkpoint_index, &header_leaves, &header_proof)?;
+            checkpoints.restore_checkpoint(checkpoint_index, &header_leaves, &header_proof)?;
         Some(CheckpointClaims { checkpoint, sources, header_proof })
     }
 }
@@ -105,7 +122,7 @@ impl EpochBlock {
         let header = &epochs[0].certificate.header;
         let (chain, first_height) = (header.chain, header.height);
         let originals = Vec::from_iter(epochs.iter().map(|epoch| Some(encode(epoch))));
-        let bytes = Self::from_epochs(epochs).map(|block| pack_zero_runs(&encode(&block)));
+        let bytes = Self::from_epochs(epochs).map(Self::into_bytes);
         let verified = bytes.filter(|bytes| {
             let epochs = Self::try_from_bytes(bytes).and_then(Self::try_regenerate_epochs);
             epochs.is_some_and(|epochs| epochs.map(|epoch| Some(encode(&epoch?.0))).eq(originals))
@@ -116,7 +133,6 @@ impl EpochBlock {
         verified
     }
 
-    /// This hashes nothing.
     fn from_epochs(epochs: Vec<CertifiedEpoch>) -> Option<Self> {
         let states = Vec::from_iter(epochs.iter().map(|epoch| &epoch.record.witness.previous));
         let merge_maps = |get_map: fn(&PrunedState) -> &PrunedMap| {
@@ -129,16 +145,23 @@ impl EpochBlock {
             nullifiers: merge_maps(|state| &state.nullifiers)?,
             exit_cursors: merge_maps(|state| &state.exit_cursors)?,
         };
-        let (mut checkpoints, mut indexes_by_sequence) = (Vec::new(), BTreeMap::new());
-        let mut add_checkpoint = |mut signed: SignedCheckpoint| {
-            signed.checkpoint.headers_root = Hash::default();
-            let index = indexes_by_sequence.entry(signed.checkpoint.sequence).or_insert(usize::MAX);
+        let (mut checkpoints, mut added) =
+            (Vec::new(), BTreeMap::<_, (SignedCheckpoint, _)>::new());
+        let mut add_checkpoint = |signed: SignedCheckpoint| {
+            let Checkpoint { sequence, previous_hash, .. } = signed.checkpoint;
             // A forged checkpoint shares its sequence with another.
-            if checkpoints.get(*index) != Some(&signed) {
-                *index = checkpoints.len();
-                checkpoints.push(signed);
+            if let Some((_, index)) = added.get(&sequence).filter(|known| known.0 == signed) {
+                return *index;
             }
-            *index as u32
+            let (mut stored, index) = (signed, checkpoints.len() as u32);
+            stored.checkpoint.headers_root = Hash::default();
+            let previous = added.get(&sequence.wrapping_sub(1));
+            if previous.is_some_and(|known| known.0.checkpoint.compute_hash() == previous_hash) {
+                stored.checkpoint.previous_hash = Hash::default();
+            }
+            checkpoints.push(stored);
+            added.insert(sequence, (signed, index));
+            index
         };
         let compact_epoch = |CertifiedEpoch { certificate, record }| {
             let EpochInput { timestamp_ms, registry_version, stored_height, claims, .. } =
@@ -188,7 +211,40 @@ impl EpochBlock {
     }
 
     fn try_from_bytes(bytes: &[u8]) -> Option<Self> {
-        borsh::from_slice(&unpack_zero_runs(bytes)?).ok()
+        let mut block: Self =
+            borsh::from_slice(&restore_repeats(&unpack_zero_runs(bytes)?)?).ok()?;
+        block.toggle_common_bits();
+        Some(block)
+    }
+
+    fn into_bytes(mut self) -> Vec<u8> {
+        self.toggle_common_bits();
+        let bytes = remove_repeats(&encode(&self));
+        let mut packed = Vec::with_capacity(bytes.len());
+        pack_zero_runs(&bytes, &mut packed);
+        packed
+    }
+
+    /// XORs times, heights and positions with a nearby one, which zeroes their high bytes. It is its own
+    /// inverse.
+    fn toggle_common_bits(&mut self) {
+        let (time_ms, height) = (self.previous.header.timestamp_ms, self.previous.header.height);
+        let first_sequence = self.checkpoints.first().map_or(0, |it| it.checkpoint.sequence);
+        for SignedCheckpoint { checkpoint, .. } in self.checkpoints.iter_mut().skip(1) {
+            checkpoint.sequence ^= first_sequence;
+            checkpoint.time_ms ^= time_ms;
+        }
+        for epoch in &mut self.epochs {
+            epoch.timestamp_ms ^= time_ms;
+            epoch.stored_height.0 ^= height.0;
+            epoch.operations.iter_mut().for_each(|it| it.operation.valid_until_ms ^= time_ms);
+            for claims in epoch.claims.iter_mut().flat_map(|claims| &mut claims.sources) {
+                for exit in &mut claims.exits {
+                    exit.position.0 ^= claims.source.first_position.0;
+                    exit.range_start.0 ^= claims.source.first_position.0;
+                }
+            }
+        }
     }
 
     /// Executes the epochs of a stored block.
@@ -198,6 +254,7 @@ impl EpochBlock {
 
     fn try_regenerate_epochs(self) -> Option<impl Iterator<Item = Option<RegeneratedEpoch>>> {
         let Self { previous, checkpoints, epochs } = self;
+        let mut checkpoints = CheckpointRestorer { checkpoints, restored: BTreeMap::new() };
         let (chain, mut state) = (previous.header.chain, previous.open_state().ok()?);
         Some(epochs.into_iter().map(move |epoch| {
             let mut batch = LedgerBatch::new(&epoch.operations);
@@ -208,7 +265,7 @@ impl EpochBlock {
                 stored_height: epoch.stored_height,
                 ledger_hash: batch.compute_ledger_hash(),
                 claims: claims
-                    .map(|claims| claims.restore_roots(chain, &checkpoints))
+                    .map(|claims| claims.restore_roots(chain, &mut checkpoints))
                     .collect::<Option<_>>()?,
                 token_operations: std::mem::take(&mut batch.token_operations),
                 withdrawals: std::mem::take(&mut batch.withdrawals),
@@ -222,8 +279,7 @@ impl EpochBlock {
                 retirement_proof,
             } = epoch.inclusion;
             let leaf = hash_checkpoint_leaf(&executed.header.compute_hash(), is_over_quota);
-            let checkpoint = restore_checkpoint(
-                &checkpoints,
+            let checkpoint = checkpoints.restore_checkpoint(
                 checkpoint_index,
                 &[(leaf_index.into(), leaf)],
                 &proof,

@@ -11,7 +11,7 @@ use std::thread::JoinHandle;
 use buttonwood_protocol::{Certificate, CertifiedEpoch, EpochRecord, Height, encode};
 use buttonwood_storage::{Store, decode_value};
 
-use super::{BlockExtent, BlockLocation, EpochBlock};
+use super::{BlockExtent, BlockLocation, EpochBlock, HistoryForm};
 use crate::state::Epoch;
 use crate::state::archived_epoch::{EncodedOperations, archive_epoch};
 use crate::state::tables::{BLOCKS, CERTIFICATES, STAGED_CERTIFICATES, STAGED_RECORDS};
@@ -96,6 +96,7 @@ fn archive_whole_epoch(store: &mut Store, (certificate, record): &StagedEpoch) {
         &Epoch::from_archive(record),
         &witness,
         EncodedOperations::new(&operations),
+        HistoryForm::Whole,
     );
     let location = store.append_record(&encode(certificate));
     CERTIFICATES.put(store, &certificate.header.height, &location);

@@ -1,12 +1,13 @@
 //! Writes a chain's history, and removes its newest end.
 //!
 //! A small epoch is *staged* in table rows. Once enough of them are certified, they are *compacted*
-//! into one immutable block of the archive. A large epoch is *archived* whole, so that its items can
+//! into one immutable block of the archive. A large epoch is *archived* alone, so that its items can
 //! be read singly. Every decision follows from the log alone, so all replicas write the same archive.
 
 mod block;
 mod compaction;
 mod migration;
+mod repeats;
 #[cfg(test)]
 mod tests;
 mod zero_runs;
@@ -18,8 +19,9 @@ use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store, dec
 pub use self::block::EpochBlock;
 pub use self::compaction::Compactor;
 pub use self::migration::{MigrationProgress, MigrationStep};
+pub(super) use self::zero_runs::{pack_zero_runs, unpack_zero_runs};
 use super::Epoch;
-use super::archived_epoch::{EncodedOperations, archive_epoch};
+use super::archived_epoch::{EncodedOperations, archive_epoch, unpack_record};
 use super::tables::{
     BLOCKS, CERTIFICATES, EPOCHS, PACKED_EXIT_EPOCHS, STAGED_CERTIFICATES, STAGED_RECORDS,
 };
@@ -92,7 +94,7 @@ pub fn append_epoch(
     if form == HistoryForm::Compact && parts[0].len() + parts[1].len() <= MAX_STAGED_RECORD_BYTES {
         STAGED_RECORDS.put(store, &height, &parts.concat());
     } else {
-        archive_epoch(store, epoch, witness, operations);
+        archive_epoch(store, epoch, witness, operations, form);
     }
     if let Some(exit) = epoch.executed.exits.last() {
         PACKED_EXIT_EPOCHS.insert_row(store, (), exit.position, &height);
@@ -143,7 +145,7 @@ fn stage_certificate(
 pub fn read_unstored_record(store: &Store, height: Height) -> Vec<u8> {
     STAGED_RECORDS.get(store, &height).unwrap_or_else(|| {
         let location = EPOCHS.get(store, &height).expect("the epoch is applied");
-        store.get_archive().read_record(location.record)
+        unpack_record(store.get_archive().read_record(location.record))
     })
 }
 

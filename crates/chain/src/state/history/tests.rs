@@ -1,13 +1,16 @@
 //! History reads the same in each of its forms.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use buttonwood_protocol::{ChainId, ExecutedEpoch};
+use buttonwood_protocol::{ChainId, ExecutedEpoch, TransferKind};
 use buttonwood_replication::StateMachine;
 
 use super::*;
 use crate::state::testing::TestChain;
-use crate::state::{ChainMachine, Command, EpochEntry, EpochSource, ItemReader};
+use crate::state::{
+    ChainMachine, Command, EpochEntry, EpochReader, EpochSource, ItemReader, ProvenKind,
+};
 
 const LARGE_HEIGHT: u64 = 150;
 
@@ -59,6 +62,36 @@ fn every_record_certificate_and_item_is_regenerated_exactly() {
 }
 
 #[test]
+fn a_large_epoch_gives_the_same_receipts_in_both_forms_and_is_smaller_when_packed() {
+    let record_lengths = [HistoryForm::Whole, HistoryForm::Compact].map(|form| {
+        let mut chain = TestChain::new();
+        chain.form = form;
+        let expected = chain.apply_epoch(401);
+        chain.apply_epoch(0);
+        let EpochSource::Archived(source) = locate_epoch(&chain, Height(1)) else {
+            panic!("the epoch is not large")
+        };
+        let (record_length, epoch) = (source.location.record.get_length(), source.open().unwrap());
+        let certificate = Arc::new(chain.certificates[0].clone());
+        let indexes = Vec::from_iter((0..1_600).step_by(13).chain(1_600..1_604));
+        let read_answers = |epoch: &dyn EpochReader| {
+            let receipts = indexes.iter().map(|index| {
+                let receipt = epoch.build_operation_receipt(*index, certificate.clone());
+                let claim = epoch.build_claim_receipt(index / 4, certificate.clone());
+                (receipt.unwrap(), claim.unwrap(), epoch.get_content_hash(*index).unwrap())
+            });
+            let batch =
+                epoch.build_batch_receipt(ProvenKind::Operations, &indexes, certificate.clone());
+            let exits = epoch.list_transfers(TransferKind::Exits, certificate.clone());
+            encode(&(Vec::from_iter(receipts), batch.unwrap(), exits.unwrap()))
+        };
+        assert!(read_answers(&epoch) == read_answers(&*expected));
+        record_length
+    });
+    assert!(record_lengths[1] < record_lengths[0] * 4 / 5, "{record_lengths:?}");
+}
+
+#[test]
 fn rewinding_through_blocks_restores_the_staged_rows() {
     let mut chain = TestChain::new();
     chain.apply_epoch(0);
@@ -74,13 +107,15 @@ fn rewinding_through_blocks_restores_the_staged_rows() {
 
 /// Replicas repair each other by offset, so no release may write other bytes for the same log.
 #[test]
-fn the_bytes_of_a_block_are_frozen() {
+fn the_bytes_of_blocks_and_packed_epochs_are_frozen() {
     let mut chain = TestChain::new();
     build_history(&mut chain);
     let locations = BLOCKS.list_after(&chain.store, None, usize::MAX);
-    let blocks = locations.iter().flat_map(|it| chain.store.get_archive().read_record(it.record));
+    let large = EPOCHS.get(&chain.store, &Height(LARGE_HEIGHT)).unwrap();
+    let records = locations.iter().map(|it| it.record).chain([large.record, large.layout]);
+    let blocks = records.flat_map(|record| chain.store.get_archive().read_record(record));
     let hash = buttonwood_merkle::hash_parts(&[&Vec::from_iter(blocks)]);
-    assert_eq!(u64::from_be_bytes(*hash.first_chunk().unwrap()), 819400499486796370);
+    assert_eq!(u64::from_be_bytes(*hash.first_chunk().unwrap()), 2858853288243209540);
 }
 
 #[test]
