@@ -1,13 +1,19 @@
 //! Reads stored checkpoints and the logs of retired keys, without the state's lock.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 
-use buttonwood_merkle::log::{compute_subtree_hash, list_proof_subtrees};
+use buttonwood_merkle::log::{compute_root, compute_subtree_hash, list_proof_subtrees};
 use buttonwood_messages::aggregator::{AggregatorError, RETIREMENT_RANGE_LEAVES, RetirementRange};
-use buttonwood_protocol::{CheckpointInclusion, Hash, SignedCheckpoint, decode};
-use buttonwood_storage::StoreView;
+use buttonwood_protocol::{
+    CheckpointInclusion, Hash, SignedCheckpoint, hash_retired_checkpoint_leaf,
+};
+use buttonwood_storage::{StorageError, StoreView};
 
 use super::chain_entry::CertifiedHeader;
+use super::checkpoint_log::read_checkpoints;
+use super::key_log::MIN_STORED_LEVEL;
 use super::tables::Key;
 
 /// A read may wait for the disk. It fails with a retriable error until corrupt data has been repaired.
@@ -73,11 +79,24 @@ impl CheckpointReader {
         if let Some(signed) = unarchived.find(|signed| signed.checkpoint.sequence == sequence) {
             return Ok(*signed);
         }
-        let location = Key::Checkpoint { sequence }.try_read_value(&self.store);
-        let location = location.map_err(report_read_failure)?;
-        let location = location.expect("every checkpoint before the latest is archived");
-        let bytes = self.store.get_archive().try_read_record(location);
-        Ok(decode(&bytes.map_err(report_read_failure)?).expect("the record is a checkpoint"))
+        Ok(read_checkpoints(&self.store, sequence).map_err(report_read_failure)?[0])
+    }
+
+    /// Returns the leaves at `indexes` of a retired key's `log`.
+    fn read_leaves(
+        &self,
+        log: &Range<u64>,
+        indexes: Range<u64>,
+    ) -> Result<Vec<Hash>, StorageError> {
+        let (mut leaves, count) = (Vec::new(), (indexes.end - indexes.start) as usize);
+        while leaves.len() < count {
+            let checkpoints =
+                read_checkpoints(&self.store, log.start + indexes.start + leaves.len() as u64)?;
+            let hashes = checkpoints.iter().map(|signed| signed.checkpoint.compute_hash());
+            let hashes = hashes.take(count - leaves.len());
+            leaves.extend(hashes.map(|hash| hash_retired_checkpoint_leaf(&hash)));
+        }
+        Ok(leaves)
     }
 
     pub fn read_retirement_proof(&self, sequence: u64) -> Result<Vec<Hash>, AggregatorError> {
@@ -89,13 +108,7 @@ impl CheckpointReader {
         let log = self.find_retired_log(sequence)?;
         let start = (sequence - log.start) / RETIREMENT_RANGE_LEAVES * RETIREMENT_RANGE_LEAVES;
         let end = (start + RETIREMENT_RANGE_LEAVES).min(log.end - log.start);
-        let [start_key, end_key] = [start, end].map(|index| Key::LogSubtree {
-            first_sequence: log.start,
-            level: 0,
-            index,
-        });
-        let leaves = start_key.scan_values(end_key, &self.store).map_err(report_read_failure)?;
-        assert_eq!(leaves.len() as u64, end - start, "every leaf of a key's log is stored");
+        let leaves = self.read_leaves(&log, start..end).map_err(report_read_failure)?;
         let mut left_hashes = self.read_multiproof(&log, &Vec::from_iter(start..end))?;
         // One perfect subtree precedes the range for each set bit of its start.
         let right_hashes = left_hashes.split_off(start.count_ones() as usize);
@@ -116,14 +129,28 @@ impl CheckpointReader {
         indexes: &[u64],
     ) -> Result<Vec<Hash>, AggregatorError> {
         let subtrees = list_proof_subtrees(log.end - log.start, indexes);
-        let mut failure = None;
+        let (mut failure, mut groups) = (None, BTreeMap::new());
+        let mut read_subtree = |level, index: u64| {
+            if level >= MIN_STORED_LEVEL {
+                let key = Key::LogSubtree { first_sequence: log.start, level, index };
+                return Ok(key.try_read_value(&self.store)?.expect("the subtree is stored"));
+            }
+            let (start, group_size) = (index << level, 1 << MIN_STORED_LEVEL);
+            let group_start = start - start % group_size;
+            let group_end = (group_start + group_size).min(log.end - log.start);
+            let leaves = match groups.entry(group_start) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    entry.insert(self.read_leaves(log, group_start..group_end)?)
+                }
+            };
+            Ok(compute_root(&leaves[(start - group_start) as usize..][..1 << level]))
+        };
         let mut read_hash = |level, index| {
-            let key = Key::LogSubtree { first_sequence: log.start, level, index };
-            let hash = key.try_read_value(&self.store).unwrap_or_else(|error| {
+            read_subtree(level, index).unwrap_or_else(|error: StorageError| {
                 failure = Some(error);
-                Some(Hash::default())
-            });
-            hash.expect("every perfect subtree of a key's log is stored")
+                Hash::default()
+            })
         };
         let subtrees = subtrees.expect("the indexes are in the log").into_iter();
         let proof = subtrees.map(|subtree| compute_subtree_hash(subtree, &mut read_hash)).collect();

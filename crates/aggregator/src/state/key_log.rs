@@ -8,6 +8,9 @@ use buttonwood_storage::Store;
 
 use super::tables::Key;
 
+/// A lower subtree is computed from its checkpoints.
+pub const MIN_STORED_LEVEL: u32 = 6;
+
 #[derive(Debug, PartialEq, Eq)]
 pub struct KeyLogs {
     /// The checkpoint sequences of each retired key, oldest first.
@@ -18,7 +21,7 @@ pub struct KeyLogs {
 
 fn read_subtree(store: &Store, first_sequence: u64, level: u32, index: u64) -> Hash {
     let key = Key::LogSubtree { first_sequence, level, index };
-    key.read_value(store).expect("every perfect subtree of a key's log is stored")
+    key.read_value(store).expect("release 0.1.0 stored every perfect subtree of a key's log")
 }
 
 impl KeyLogs {
@@ -33,8 +36,13 @@ impl KeyLogs {
         let levels = (0..u64::BITS).rev().filter(|level| size >> level & 1 == 1);
         let peaks =
             levels.map(|level| read_subtree(store, first_sequence, level, (size >> level) - 1));
-        logs.frontier = Frontier::from_peaks(size, peaks.collect()).expect("one peak a set bit");
+        let peaks = Key::LogPeaks.read_value(store).unwrap_or_else(|| peaks.collect());
+        logs.frontier = Frontier::from_peaks(size, peaks).expect("one peak a set bit");
         logs
+    }
+
+    pub fn save_peaks(&self, store: &mut Store) {
+        Key::LogPeaks.write_value(store, &self.frontier.get_peaks());
     }
 
     /// Returns the size and root of the current key's log.
@@ -45,7 +53,7 @@ impl KeyLogs {
     pub fn append_checkpoint(&mut self, store: &mut Store, checkpoint_hash: &Hash) {
         let (first_sequence, leaf_index) = (self.get_first_sequence(), self.frontier.get_size());
         let subtrees = self.frontier.append(hash_retired_checkpoint_leaf(checkpoint_hash));
-        for (level, hash) in (0..).zip(subtrees) {
+        for (level, hash) in (0..).zip(subtrees).skip(MIN_STORED_LEVEL as usize) {
             let index = leaf_index >> level;
             Key::LogSubtree { first_sequence, level, index }.write_value(store, &hash);
         }

@@ -2,6 +2,7 @@
 
 mod activity;
 mod chain_entry;
+mod checkpoint_log;
 mod checkpoint_reader;
 mod key_log;
 mod proposal;
@@ -18,7 +19,7 @@ use buttonwood_messages::aggregator::{AggregatorError, TransferCounts};
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::{
     ChainId, Checkpoint, EpochHeader, Genesis, Hash, Registry, RegistryChange, RegistryEntry,
-    RegistryVersion, Signature, SignedCheckpoint, SignedHeader, encode, hash_checkpoint_leaf,
+    RegistryVersion, Signature, SignedCheckpoint, SignedHeader, hash_checkpoint_leaf,
     hash_network_leaf,
 };
 use buttonwood_storage::Store;
@@ -85,6 +86,7 @@ impl AggregatorState {
             Key::LatestCheckpoint.write_value(store, latest);
             Key::EarlierCheckpoints.write_value(store, &earlier);
         }
+        self.key_logs.save_peaks(store);
         for chain in std::mem::take(&mut self.unsaved_chains) {
             Key::Chain(chain).write_value(store, &self.chains[chain.0 as usize]);
         }
@@ -185,7 +187,7 @@ impl AggregatorState {
         let headers_log = self.certify_headers(proposal.headers, sequence, time_ms);
         // After the headers, which are checked against the latest checkpoint's time.
         for (signed_sequence, signature) in proposal.signatures {
-            self.archive_checkpoint(store, signed_sequence, signature);
+            self.archive_checkpoint(store, signed_sequence, signature, proposal.is_serial);
         }
         if let Some(entry) = proposal.registry_entry {
             self.apply_registry_entry(store, entry, time_ms);
@@ -205,13 +207,21 @@ impl AggregatorState {
         true
     }
 
-    fn archive_checkpoint(&mut self, store: &mut Store, sequence: u64, signature: Signature) {
+    fn archive_checkpoint(
+        &mut self,
+        store: &mut Store,
+        sequence: u64,
+        signature: Signature,
+        is_serial: bool,
+    ) {
         if let Some(&checkpoint) = self.unarchived_checkpoints.front()
             && checkpoint.sequence == sequence
         {
-            let location =
-                store.append_record(&encode(&SignedCheckpoint { checkpoint, signature }));
-            Key::Checkpoint { sequence }.write_value(store, &location);
+            let signed = SignedCheckpoint { checkpoint, signature };
+            match is_serial {
+                true => checkpoint_log::archive_alone(store, &signed),
+                false => checkpoint_log::stage_checkpoint(store, &signed),
+            }
             self.unarchived_checkpoints.pop_front();
         }
     }

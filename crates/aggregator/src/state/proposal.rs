@@ -23,6 +23,9 @@ pub struct Proposal {
     pub headers: Vec<SignedHeader>,
     /// Applied after the headers.
     pub registry_entry: Option<RegistryEntry>,
+    /// Whether this was a [`SerialProposal`], which another replica may have applied with that release.
+    #[borsh(skip)]
+    pub is_serial: bool,
 }
 
 /// The entry of release 0.1.0, which had one proposal in flight.
@@ -51,6 +54,7 @@ impl Proposal {
             equivocations: serial.equivocations,
             headers: serial.headers,
             registry_entry: serial.registry_entry,
+            is_serial: true,
         };
         let proposal = match command.strip_prefix(&[COMMAND_TAG]) {
             Some(proposal) => decode(proposal),

@@ -8,9 +8,10 @@ use buttonwood_storage::{StorageError, Store, StoreView};
 pub enum Key {
     /// The latest `Checkpoint`, unsigned.
     LatestCheckpoint,
-    /// The `RecordLocation` of an earlier `SignedCheckpoint`.
+    /// The `RecordLocation` of a `SignedCheckpoint` that an entry of release 0.1.0 archived.
     Checkpoint { sequence: u64 },
     /// The hash of a perfect subtree in the log of the key that signs from `first_sequence` on.
+    /// Only those from `MIN_STORED_LEVEL` on are certain to be stored.
     LogSubtree { first_sequence: u64, level: u32, index: u64 },
     /// A `RegistryEntry`.
     RegistryEntry(RegistryVersion),
@@ -20,6 +21,12 @@ pub enum Key {
     Recovery,
     /// The `Vec<Checkpoint>` before the latest that are not archived yet.
     EarlierCheckpoints,
+    /// A `SignedCheckpoint` that is in no block yet.
+    StagedCheckpoint { sequence: u64 },
+    /// The `RecordLocation` of a `CheckpointBlock`.
+    CheckpointBlock { last_sequence: u64 },
+    /// The `Vec<Hash>` of the peaks of the current key's log. Absent in the data of release 0.1.0.
+    LogPeaks,
 }
 
 impl Key {
@@ -35,6 +42,9 @@ impl Key {
             Self::Chain(chain) => encode(&(5u8, chain.0.to_be_bytes())),
             Self::Recovery => vec![6],
             Self::EarlierCheckpoints => vec![7],
+            Self::StagedCheckpoint { sequence } => encode(&(20u8, sequence.to_be_bytes())),
+            Self::CheckpointBlock { last_sequence } => encode(&(21u8, last_sequence.to_be_bytes())),
+            Self::LogPeaks => vec![22],
         }
     }
 
@@ -54,14 +64,8 @@ impl Key {
         Ok(store.get(&self.to_bytes())?.map(|bytes| self.decode_value(&bytes)))
     }
 
-    /// Returns the values from this key up to `end_exclusive`.
-    pub fn scan_values<T: BorshDeserialize>(
-        self,
-        end_exclusive: Self,
-        store: &StoreView,
-    ) -> Result<Vec<T>, StorageError> {
-        let entries = store.scan(&self.to_bytes(), &end_exclusive.to_bytes(), usize::MAX)?;
-        Ok(entries.iter().map(|(_, bytes)| self.decode_value(bytes)).collect())
+    pub fn delete_value(self, store: &mut Store) {
+        store.delete(&self.to_bytes());
     }
 
     pub fn write_value(self, store: &mut Store, value: &impl BorshSerialize) {

@@ -175,3 +175,34 @@ fn an_old_certificate_is_read_outside_the_round() {
     let Decision::ReadInclusions(headers, _) = decision else { panic!("{decision:?}") };
     assert_eq!(leader.build_view().reader.read_inclusions(&headers), Ok(vec![original]));
 }
+
+#[test]
+fn checkpoints_of_both_releases_are_read_back_and_proven_and_blocks_are_smaller() {
+    let mut leader = Leader::new();
+    let mut checkpoints = vec![leader.build_view().checkpoint];
+    let mut archive_lengths = Vec::new();
+    for (count, is_serial) in [(100, true), (28, false), (128, false), (30, false)] {
+        for _ in 0..count {
+            leader.time_ms += 30;
+            leader.commit_proposal(Proposal { is_serial, ..Proposal::default() });
+            checkpoints.push(leader.build_view().checkpoint);
+        }
+        leader.reload_state();
+        archive_lengths.push(leader.store.get_flushed_snapshot().get_archive_prefix().get_length());
+    }
+    assert_eq!(archive_lengths[0], 100 * (8 + encode(&checkpoints[0]).len() as u64));
+    assert!(archive_lengths[2] - archive_lengths[1] < 128 * 135, "{archive_lengths:?}");
+
+    let pinned_root = leader.state.compute_key_log_root().1;
+    leader.commit_change(build_rotation(NEXT_AGGREGATOR_SEED));
+    let reader = leader.build_view().reader;
+    let hashes = checkpoints.iter().map(|signed| signed.checkpoint.compute_hash());
+    let log = MerkleLog::new(
+        hashes.map(|hash| buttonwood_protocol::hash_retired_checkpoint_leaf(&hash)).collect(),
+    );
+    assert_eq!(log.get_root(), pinned_root);
+    for (index, signed) in (0..).zip(&checkpoints) {
+        assert_eq!(reader.lacks_checkpoint(signed), Ok(false));
+        assert_eq!(reader.read_retirement_proof(index + 1), Ok(log.prove(&[index]).unwrap()));
+    }
+}
