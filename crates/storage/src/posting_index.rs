@@ -88,8 +88,25 @@ fn get_bucket(tag: u32) -> u32 {
     tag >> (u32::BITS - BUCKET_BITS)
 }
 
+/// A stable radix sort.
+fn sort_by_tag(mut postings: Vec<Posting>) -> Vec<Posting> {
+    let mut sorted = postings.clone();
+    for byte_index in (0..size_of::<u32>()).rev() {
+        let mut offsets = [0; 257];
+        postings.iter().for_each(|it| offsets[usize::from(it.0[byte_index]) + 1] += 1);
+        (1..offsets.len()).for_each(|index| offsets[index] += offsets[index - 1]);
+        for posting in &postings {
+            let offset = &mut offsets[usize::from(posting.0[byte_index])];
+            sorted[*offset] = *posting;
+            *offset += 1;
+        }
+        std::mem::swap(&mut postings, &mut sorted);
+    }
+    postings
+}
+
 fn encode_postings(postings: &[Posting]) -> Vec<u8> {
-    postings.iter().flat_map(|posting| posting.0).collect()
+    Vec::from_iter(postings.iter().map(|posting| posting.0)).into_flattened()
 }
 
 fn decode_postings(row: &[u8]) -> impl DoubleEndedIterator<Item = Posting> {
@@ -224,9 +241,9 @@ impl PostingIndex {
     }
 
     fn write_batch(&mut self, store: &mut Store, storage: PostingStorage) {
-        let mut postings = self.take_partial_batch(store);
+        let postings = self.take_partial_batch(store);
         let last_item = postings.last().expect("the batch is full").get_item();
-        postings.sort_by_key(|posting| posting.get_tag());
+        let postings = sort_by_tag(postings);
         let mut row = Vec::new();
         for bucket in postings
             .chunk_by(|left, right| get_bucket(left.get_tag()) == get_bucket(right.get_tag()))

@@ -13,15 +13,15 @@ use super::{
 };
 use crate::error::Result;
 use crate::packed_rows::{pack_rows, unpack_rows};
-use crate::{RecordLocation, Store, StoreView, decode_value};
+use crate::{Key, RecordLocation, Store, StoreView, Value, decode_value};
 
 /// A page covers an eighth of the earlier batches, within these bounds. So a search reads few pages,
 /// and the tables hold a small share of a short history, and at most 50 MB of a long one.
 const MIN_PAGE_BATCHES: u64 = 8;
 const MAX_PAGE_BATCHES: u64 = 256;
 const HISTORY_DIVISOR: u64 = 8;
-/// Above `MAX_PAGE_BATCHES`, so that the rows of release 0.1.0 move too.
-const MAX_PAGE_ROWS: usize = 512;
+/// Bounds the rows that move with one batch. It exceeds a batch's, so those of release 0.1.0 move too.
+const MAX_MOVED_ROWS: usize = 4 << BUCKET_BITS;
 /// Items are packed as two columns, because their high and low bits may be unrelated fields.
 const LOW_ITEM_BITS: u32 = 22;
 
@@ -51,7 +51,7 @@ struct PagingProgress {
 impl BucketContents {
     /// Appends the record of these contents, which are not empty and end at or below `last_item`.
     pub fn append_record(mut self, store: &mut Store, last_item: u64) -> ArchivedPostings {
-        self.postings.sort_by_key(|posting| posting.get_item());
+        self.postings.sort_unstable_by_key(|posting| (posting.get_item(), posting.get_tag()));
         let first_items = self.own_records.iter().map(|(_, own)| own.first_item);
         let first_item = first_items.chain(self.postings.first().map(|it| it.get_item())).min();
         let mut bytes = encode(&self.own_records);
@@ -91,6 +91,10 @@ impl ArchivedPostings {
     }
 }
 
+fn decode_bucket(key: &[u8]) -> u32 {
+    u32::from_be_bytes(*key[2..].first_chunk().expect("a bucket follows the prefix and the kind"))
+}
+
 impl PostingIndex {
     /// Counts a batch that was just written, and writes the pages that are due.
     pub(super) fn write_due_pages(&self, store: &mut Store) {
@@ -100,20 +104,29 @@ impl PostingIndex {
         progress.batch_count += 1;
         let page_batches =
             (progress.batch_count / HISTORY_DIVISOR).clamp(MIN_PAGE_BATCHES, MAX_PAGE_BATCHES);
-        for _ in 0..(1 << BUCKET_BITS) / page_batches {
-            self.write_page(store, progress.next_bucket);
-            progress.next_bucket = (progress.next_bucket + 1) % (1 << BUCKET_BITS);
+        let end_bucket =
+            (progress.next_bucket + (1 << BUCKET_BITS) / page_batches as u32).min(1 << BUCKET_BITS);
+        // One scan for all buckets, because starting one costs as much as reading 100 rows.
+        let [start, end] =
+            [progress.next_bucket, end_bucket].map(|it| self.build_key(RowKind::Bucket, it, 0));
+        let rows = store.scan(&start, &end, MAX_MOVED_ROWS);
+        for rows in rows.chunk_by(|left, right| decode_bucket(&left.0) == decode_bucket(&right.0)) {
+            self.write_page(store, rows);
         }
+        progress.next_bucket = match rows.get(MAX_MOVED_ROWS - 1) {
+            Some((last_key, _)) => decode_bucket(last_key),
+            None => end_bucket % (1 << BUCKET_BITS),
+        };
         store.put(&key, &encode(&progress));
     }
 
-    fn write_page(&self, store: &mut Store, bucket: u32) {
-        let [start, end] = [0, u64::MAX].map(|item| self.build_key(RowKind::Bucket, bucket, item));
-        let (mut contents, mut page_last_item) = (BucketContents::default(), None);
-        for (key, row) in store.scan(&start, &end, MAX_PAGE_ROWS) {
-            let last_item = *page_last_item.insert(read_trailing_number(&key));
-            store.delete(&key);
-            for posting in decode_postings(&row) {
+    /// `rows` are the first ones of one bucket, and there is at least one.
+    fn write_page(&self, store: &mut Store, rows: &[(Key, Value)]) {
+        let (mut contents, mut last_item) = (BucketContents::default(), 0);
+        for (key, row) in rows {
+            last_item = read_trailing_number(key);
+            store.delete(key);
+            for posting in decode_postings(row) {
                 if posting.get_item() != OWN_ROW_MARKER {
                     contents.postings.push(posting);
                     continue;
@@ -126,10 +139,11 @@ impl PostingIndex {
                 contents.own_records.push((tag, own));
             }
         }
-        if let Some(last_item) = page_last_item {
-            let page = contents.append_record(store, last_item);
-            store.put(&self.build_key(RowKind::Page, bucket, last_item), &encode(&page));
-        }
+        let page = contents.append_record(store, last_item);
+        store.put(
+            &self.build_key(RowKind::Page, decode_bucket(&rows[0].0), last_item),
+            &encode(&page),
+        );
     }
 
     pub(super) fn read_own_row(

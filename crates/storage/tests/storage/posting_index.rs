@@ -196,3 +196,29 @@ fn archived_pages_keep_the_tables_bounded_and_searches_exact_across_truncations(
     // All postings would take 6 MB. The rows of 8 batches take 1.7 MB.
     assert!(table_bytes < 1_300_000, "the tables hold {table_bytes} bytes");
 }
+
+#[test]
+fn the_rows_of_the_first_release_move_to_the_archive_a_few_at_a_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open_native_store(directory.path());
+    let mut index = PostingIndex::load(&store, PREFIX);
+    let (old_count, item_count) = (40 << 14, 64 << 14);
+    for item in 0..item_count {
+        let storage = if item < old_count {
+            PostingStorage::Tables
+        } else {
+            PostingStorage::TablesAndArchive
+        };
+        index.add_item(&mut store, storage, item, &[&select_skewed_key(item)]);
+    }
+    // The rows of buckets, and of frequent keys.
+    let row_count = store.scan(&[PREFIX, 0], &[PREFIX, 2], usize::MAX).len();
+    assert!(row_count < 10 << 10, "{row_count} rows are left");
+    for key in (0..20u32).map(u32::to_be_bytes) {
+        let expected = (0..item_count).filter(|item| select_skewed_key(*item) == key);
+        let (items, direction) = (0..u64::MAX, Direction::Ascending);
+        let query =
+            PostingQuery { key: &key, items, direction, max_count: 900, is_selected: &|_| true };
+        assert_eq!(search_to_end(&index, &store, query).0, Vec::from_iter(expected));
+    }
+}
