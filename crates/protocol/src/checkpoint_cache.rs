@@ -42,11 +42,12 @@ impl CheckpointCache {
         }
     }
 
-    fn contains_entry(&self, entry: &Entry) -> bool {
+    pub(crate) fn contains_entry(&self, entry: &Entry) -> bool {
         self.generations.lock().iter().any(|generation| generation.contains(entry))
     }
 
-    fn insert_entry(&self, entry: Entry) {
+    /// The verification that `entry` stands for must have succeeded.
+    pub(crate) fn insert_entry(&self, entry: Entry) {
         let mut generations = self.generations.lock();
         if generations[0].len() >= GENERATION_SIZE {
             generations.swap(0, 1);

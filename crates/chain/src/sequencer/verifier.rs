@@ -18,6 +18,8 @@ use super::retirement::{RetirementCache, lacks_retirement_proof};
 const SIGNATURE_COST: Duration = Duration::from_micros(15);
 const EXIT_PROOF_COST: Duration = Duration::from_nanos(500);
 
+type HashedJob = Job<CheckedOperation, ClaimBundle>;
+
 pub struct Verifier<'a> {
     pub chain: ChainId,
     pub registry: &'a Registry,
@@ -45,27 +47,12 @@ pub fn estimate_chunk_cost(jobs: &[Job]) -> Duration {
 impl Verifier<'_> {
     /// `random_seed` must be unpredictable to the signers.
     pub fn verify_chunk(&self, jobs: Vec<Job>, random_seed: [u8; 32]) -> VerifiedChunk {
+        let mut jobs = Vec::from_iter(jobs.into_iter().map(|job| self.hash_operations(job)));
+        self.check_signatures(&mut jobs, random_seed);
         let mut chunk = VerifiedChunk::default();
         for job in jobs {
             match job {
-                Job::Operations(OperationJob {
-                    client,
-                    received_at,
-                    operations,
-                    decisions,
-                    reply,
-                }) => {
-                    let operations =
-                        Vec::from_iter(operations.map(|signed| self.hash_operation(signed)))
-                            .into_iter();
-                    chunk.jobs.push(Job::Operations(OperationJob {
-                        client,
-                        received_at,
-                        operations,
-                        decisions,
-                        reply,
-                    }));
-                }
+                Job::Operations(job) => chunk.jobs.push(Job::Operations(job)),
                 Job::Claims(ClaimJob { bundle, origin }) => {
                     match self.verify_claims(bundle, &origin) {
                         Ok(bundle) => chunk.jobs.push(Job::Claims(ClaimJob { bundle, origin })),
@@ -74,8 +61,19 @@ impl Verifier<'_> {
                 }
             }
         }
-        self.check_signatures(&mut chunk.jobs, random_seed);
         chunk
+    }
+
+    fn hash_operations(&self, job: Job) -> HashedJob {
+        match job {
+            Job::Operations(OperationJob { client, received_at, operations, decisions, reply }) => {
+                let operations =
+                    Vec::from_iter(operations.map(|signed| self.hash_operation(signed)))
+                        .into_iter();
+                Job::Operations(OperationJob { client, received_at, operations, decisions, reply })
+            }
+            Job::Claims(job) => Job::Claims(job),
+        }
     }
 
     fn hash_operation(&self, signed: SignedOperation) -> CheckedOperation {
@@ -84,12 +82,21 @@ impl Verifier<'_> {
         Ok(VerifiedOperation { hashes: signed.compute_hashes(), signed, applied_location: None })
     }
 
-    /// Replaces each operation with an invalid signature by its error.
-    fn check_signatures(&self, jobs: &mut [VerifiedJob], random_seed: [u8; 32]) {
+    /// Replaces each operation with an invalid signature by its error. The checkpoints of relayed claims
+    /// share the batch, and are cached if they are valid.
+    fn check_signatures(&self, jobs: &mut [HashedJob], random_seed: [u8; 32]) {
         let network = self.registry.get_network();
-        let (mut operations, mut checks) = (Vec::new(), Vec::new());
+        let (mut operations, mut checks, mut checkpoints) = (Vec::new(), Vec::new(), Vec::new());
         for job in jobs {
-            let Job::Operations(job) = job else { continue };
+            let job = match job {
+                Job::Operations(job) => job,
+                Job::Claims(ClaimJob { bundle, origin: ClaimOrigin::Relayer { .. } }) => {
+                    checkpoints.push(&bundle.inclusion.checkpoint);
+                    continue;
+                }
+                // A client could otherwise have its forged checkpoints fail the batches of others.
+                Job::Claims(_) => continue,
+            };
             for operation in job.operations.as_mut_slice() {
                 let Ok(VerifiedOperation { signed, hashes, .. }) = operation else { continue };
                 let check = signed.build_check_from_hash(network, &hashes.content_hash);
@@ -97,7 +104,13 @@ impl Verifier<'_> {
                 operations.push(operation);
             }
         }
-        let results = self.wallet_verifier.verify_signatures(&checks, random_seed);
+        let results = self.wallet_verifier.verify_with_checkpoints(
+            checks,
+            checkpoints,
+            self.registry,
+            self.checkpoint_cache,
+            random_seed,
+        );
         for (operation, is_valid) in operations.into_iter().zip(results) {
             if !is_valid {
                 let message = format!(

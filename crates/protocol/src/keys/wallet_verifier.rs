@@ -2,6 +2,7 @@
 //!
 //! A batch can only confirm signatures. Each rejection is that of `ed25519-zebra` on one signature.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -10,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::{SignatureCheck, verify_batch};
+use crate::{CheckpointCache, Registry, SignedCheckpoint};
 
 /// Clients that share a slot are isolated together.
 const CLIENT_SLOT_COUNT: usize = 1_021;
@@ -19,6 +21,8 @@ const ISOLATED_BATCH_COUNT: u8 = 100;
 const MIN_BATCH_SIZE: usize = 3;
 /// A failed batch is split into this many.
 const SPLIT_COUNT: usize = 8;
+/// Checkpoints count as one client, so that a forged one soon fails no batch of the wallets.
+const CHECKPOINT_CLIENT: u64 = u64::MAX;
 
 pub struct WalletVerifier {
     /// By client slot, the number of batches for which it is still isolated.
@@ -71,6 +75,35 @@ impl WalletVerifier {
         self.verify_in_batches(checks, |batch| confirm_batch(batch, random.random()))
     }
 
+    /// [`Self::verify_signatures`], which also adds the valid ones of `checkpoints` to `cache`. A
+    /// signature costs a third as much in a batch as alone.
+    pub fn verify_with_checkpoints<'a>(
+        &self,
+        mut checks: Vec<(u64, SignatureCheck)>,
+        checkpoints: impl IntoIterator<Item = &'a SignedCheckpoint>,
+        registry: &Registry,
+        cache: &CheckpointCache,
+        random_seed: [u8; 32],
+    ) -> Vec<bool> {
+        let checkpoints = BTreeMap::from_iter(
+            checkpoints.into_iter().map(|signed| (signed.checkpoint.sequence, signed)),
+        );
+        let (wallet_count, mut entries) = (checks.len(), Vec::new());
+        for (entry, check) in checkpoints.values().map(|signed| signed.build_check(registry)) {
+            if !cache.contains_entry(&entry) {
+                entries.push(entry);
+                checks.push((CHECKPOINT_CLIENT, check));
+            }
+        }
+        let mut results = self.verify_signatures(&checks, random_seed);
+        for (entry, is_valid) in entries.into_iter().zip(results.drain(wallet_count..)) {
+            if is_valid {
+                cache.insert_entry(entry);
+            }
+        }
+        results
+    }
+
     fn verify_in_batches(
         &self,
         checks: &[(u64, SignatureCheck)],
@@ -107,7 +140,8 @@ impl WalletVerifier {
 mod tests {
     use super::super::{Domain, Statement};
     use super::*;
-    use crate::{NetworkId, PublicKey, SecretKey, Signature};
+    use crate::testing::TestNetwork;
+    use crate::{Amount, NetworkId, Position, PublicKey, SecretKey, Signature};
 
     /// The checks come from ten clients in turn.
     fn build_checks(count: u8, is_valid: impl Fn(u8) -> bool) -> Vec<(u64, SignatureCheck)> {
@@ -129,6 +163,27 @@ mod tests {
             let results = verifier.verify_signatures(&build_checks(count, is_valid), [count; 32]);
             assert_eq!(results, Vec::from_iter((0..count).map(is_valid)));
         }
+    }
+
+    #[test]
+    fn only_valid_checkpoints_of_a_batch_are_cached() {
+        let mut network = TestNetwork::new(1, Amount(1), Position(0));
+        let header = network.states[0].get_header().clone();
+        let mut checkpoints = [(); 3].map(|()| network.certify_headers(&[&header])[0].checkpoint);
+        checkpoints[1].checkpoint.time_ms += 1;
+        let (registry, cache) = (&network.registry, CheckpointCache::default());
+        let checks = build_checks(4, |index| index != 2);
+        let results = WalletVerifier::default().verify_with_checkpoints(
+            checks,
+            &checkpoints,
+            registry,
+            &cache,
+            [0; 32],
+        );
+        assert_eq!(results, [true, true, false, true]);
+        let is_cached =
+            |signed: SignedCheckpoint| cache.contains_entry(&signed.build_check(registry).0);
+        assert_eq!(checkpoints.map(is_cached), [true, false, true]);
     }
 
     #[test]
