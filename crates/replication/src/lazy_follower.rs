@@ -13,8 +13,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::types::LogId;
 
 /// A commit is late after twice the average time, within these limits.
-const MIN_COMMIT_TIMEOUT: Duration = Duration::from_millis(3);
+const MIN_COMMIT_TIMEOUT: Duration = Duration::from_millis(10);
 const MAX_COMMIT_TIMEOUT: Duration = Duration::from_millis(25);
+/// How long both followers are eager after a late commit or a large entry.
+const SUSPENSION_TIME: Duration = Duration::from_millis(150);
 /// The weight of a new sample in the average is the inverse of this.
 const AVERAGE_SAMPLE_COUNT: u32 = 8;
 /// From this size on, an entry's bytes cost more than its message and sync, so batching gains little.
@@ -32,6 +34,8 @@ struct State {
     eager_follower: Option<u8>,
     highest_accepted_id: Option<LogId>,
     suspended_until: Option<Instant>,
+    /// A proposal from this time on releases the waiting batch, so that both share their wake-ups.
+    early_release_time: Option<Instant>,
     average_commit_time: Duration,
 }
 
@@ -49,6 +53,7 @@ impl LazyFollower {
                 && state.suspended_until.is_none_or(|time| time <= now)
         };
         if is_lazy && now < sent_at + self.interval {
+            self.state.lock().early_release_time = Some(sent_at + self.interval * 3 / 4);
             _ = timeout_at(sent_at + self.interval, released).await;
         }
     }
@@ -63,9 +68,9 @@ impl LazyFollower {
         }
     }
 
-    /// Makes both followers eager for one interval.
+    /// Makes both followers eager for [`SUSPENSION_TIME`].
     pub fn suspend_batching(&self) {
-        self.state.lock().suspended_until = Some(Instant::now() + self.interval);
+        self.state.lock().suspended_until = Some(Instant::now() + SUSPENSION_TIME);
         self.released.notify_waiters();
     }
 
@@ -80,6 +85,9 @@ impl LazyFollower {
             return proposal.await;
         }
         let (started_at, mut proposal) = (Instant::now(), pin!(proposal));
+        if self.state.lock().early_release_time.take_if(|time| *time <= started_at).is_some() {
+            self.released.notify_waiters();
+        }
         let limit = (2 * self.state.lock().average_commit_time)
             .clamp(MIN_COMMIT_TIMEOUT, MAX_COMMIT_TIMEOUT);
         let output = match timeout(limit, &mut proposal).await {

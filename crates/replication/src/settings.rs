@@ -35,9 +35,8 @@ pub struct ReplicationSettings {
     /// The leader sends small entries to the slower follower at most this often, unless a commit is
     /// late. 0 sends each to both at once. See `journal/replication-cost.md`.
     pub lazy_follower_interval_ms: u16,
-    /// Writes the log through io_uring instead of a thread, where the kernel allows it. That saved 9% of
-    /// the replicas' CPU. It is off because it nearly doubled the p99 in two of three runs on a busy
-    /// machine. Turn it on where CPU matters more, after measuring. See `journal/replication-cost.md`.
+    /// Writes small batches of the log through io_uring instead of a thread, where the kernel allows it.
+    /// See `journal/replica-cost.md`.
     pub use_io_uring: bool,
     /// The rate at which all replicas with one host address together verify their stored data. A
     /// replica exceeds its share to verify its archive once a week.
@@ -56,8 +55,8 @@ impl Default for ReplicationSettings {
             min_flush_interval_ms: 10_000,
             retained_log_bytes: 64 << 20,
             follower_apply_interval_ms: 500,
-            lazy_follower_interval_ms: 150,
-            use_io_uring: false,
+            lazy_follower_interval_ms: 500,
+            use_io_uring: true,
             scan_bytes_per_second: 8 << 20,
             preferred_leader: None,
         }

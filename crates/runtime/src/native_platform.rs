@@ -1,8 +1,10 @@
 //! The operating system's sockets, clock, randomness and threads.
 
 use std::cell::RefCell;
+use std::fs::File;
 use std::io;
 use std::net::IpAddr;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use procfs_core::FromRead;
@@ -27,11 +29,16 @@ thread_local! {
     /// With the time of its last sample.
     static CONGESTION: RefCell<(CongestionEstimator, Instant)> =
         RefCell::new((CongestionEstimator::new(), Instant::now()));
+    /// It stays open, because opening it takes several times as long as reading it.
+    static SCHEDSTAT: Option<File> = File::open("/proc/thread-self/schedstat").ok();
 }
 
 /// Returns `None` on a system other than Linux, where timeouts never grow.
 fn read_run_queue_counters() -> Option<RunQueueCounters> {
-    let counters = Schedstat::from_file("/proc/thread-self/schedstat").ok()?;
+    // Three decimal 64-bit numbers with their separators.
+    let mut line = [0; 64];
+    let length = SCHEDSTAT.with(|file| file.as_ref()?.read_at(&mut line, 0).ok())?;
+    let counters = Schedstat::from_read(&line[..length]).ok()?;
     Some(RunQueueCounters { wait_ns: counters.run_delay, wakeup_count: counters.pcount })
 }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
-use io_uring::{IoUring, opcode, types};
+use io_uring::{IoUring, Probe, opcode, types};
 use rustix::fs::{FlockOperation, flock};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -17,6 +17,12 @@ impl WriteRing {
     /// Fails where the kernel refuses io_uring. It needs a runtime with an IO driver.
     pub fn create() -> io::Result<Self> {
         let ring = IoUring::new(1)?;
+        // Before Linux 5.6, a ring supports neither this probe nor `opcode::Write`.
+        let mut probe = Probe::new();
+        ring.submitter().register_probe(&mut probe)?;
+        if !probe.is_supported(opcode::Write::CODE) {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         // SAFETY: `ring` owns its descriptor, and nothing replaces `ring`.
         #[allow(unsafe_code)]
         let registered = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) };

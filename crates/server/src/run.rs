@@ -29,8 +29,9 @@ use crate::{DeploymentError, LoadedNode, LogQueue, NodeConfig};
 const MAX_WORKER_THREADS: usize = 4;
 /// Blocking threads wait for the disk as well as compute, so a small machine needs this many too.
 const MIN_BLOCKING_THREAD_LIMIT: usize = 8;
-/// Tokio starts blocking threads on demand, and ends one that has been idle for this long.
-const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(2);
+/// Tokio starts blocking threads on demand, and ends one that has been idle for this long, which is more
+/// than the time between an idle chain's epochs.
+const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(4);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

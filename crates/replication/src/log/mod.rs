@@ -148,7 +148,7 @@ impl Log {
     pub fn enable_write_ring(&self) {
         if self.0.host.get_file_system().is_native() {
             let ring = WriteRing::create().inspect_err(
-                |error| tracing::warn!(%error, "io_uring is unavailable; a thread writes the log"),
+                |error| tracing::info!(%error, "io_uring is unavailable; a thread writes the log"),
             );
             self.lock_state().write_ring = ring.ok();
         }

@@ -179,11 +179,15 @@ impl Appender {
     }
 
     /// Returns whether the file's length and modification time are as the last append left them.
-    pub fn is_file_unchanged(&self) -> bool {
+    fn is_file_unchanged(&self) -> bool {
         self.segment.file.get_status().is_ok_and(|status| status == self.status)
     }
 
-    /// [`Self::append_records`] for an unchanged file, without a blocking thread. The open file keeps
+    pub fn can_use_ring(&self) -> bool {
+        self.segment.file.get_descriptor().is_some() && self.is_file_unchanged()
+    }
+
+    /// [`Self::append_records`] after [`Self::can_use_ring`], without a blocking thread. The open file keeps
     /// its path's entries in memory, so checking the path does not wait for the disk.
     pub async fn append_through_ring(
         &mut self,

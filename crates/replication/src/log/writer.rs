@@ -21,7 +21,10 @@ const SEGMENT_LIFETIME: Duration = Duration::from_secs(10);
 /// From this average batch size on, writing zeros costs the disk more than the metadata that it saves.
 const MIN_SPARSE_BATCH_BYTES: u64 = 16 << 10;
 /// A larger batch is encoded and written on a blocking thread even with a write ring.
-const MAX_RING_BATCH_BYTES: u64 = 256 << 10;
+const MAX_RING_BATCH_BYTES: u64 = 64 << 10;
+/// After a slower sync, a blocking thread writes the next batch. A submission to the ring updates the
+/// file's modification time on Raft's thread, and that can wait for a slow disk's journal.
+const MAX_RING_SYNC_DURATION: Duration = Duration::from_millis(50);
 /// Purged segments wait to be recycled up to this total. The rest are deleted.
 const MAX_SPARE_BYTES: u64 = 4 << 20;
 
@@ -118,9 +121,10 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
                 batch.records.insert(0, Record::HardState(Box::new(log.get_hard_state())));
             }
             let (records, file_system) = (batch.records, pool.host.get_file_system().clone());
-            let ring = log.lock_state().write_ring.take_if(|_| {
-                batch.size_bytes <= MAX_RING_BATCH_BYTES && appender.is_file_unchanged()
-            });
+            let suits_ring = batch.size_bytes <= MAX_RING_BATCH_BYTES
+                && log.estimate_sync_duration() <= MAX_RING_SYNC_DURATION;
+            let ring =
+                log.lock_state().write_ring.take_if(|_| suits_ring && appender.can_use_ring());
             let write = async {
                 let Some(ring) = ring else {
                     let write = move || {
