@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use crate::ReplicationSettings;
 use crate::flush_schedule::FlushSchedule;
 use crate::log::Log;
-use crate::raft_types::{RaftLogId, Types, build_stored_membership};
+use crate::raft_types::{RaftEntry, RaftLogId, Types, build_stored_membership};
 use crate::state::{LockedState, SharedState};
 use crate::types::{Entry, LogId, Payload, get_next_index};
 
@@ -176,12 +176,15 @@ impl Applier {
         self.flushed.send_replace(flushed);
     }
 
-    /// Applies `entries` in one blocking job, because any read of the state may wait for the disk.
+    /// Applies `entries` in one blocking job, unless they are one command that the machine applies inline.
     async fn apply_entries(&mut self, entries: Vec<EntryResponder<Types>>) -> io::Result<()> {
         let Some(last_id) = entries.last().map(|(entry, _)| entry.log_id.into()) else {
             return Ok(());
         };
         let mut state = self.state.lock_state().await;
+        let is_inline = matches!(&entries[..], [(RaftEntry { payload: EntryPayload::Normal(command), .. }, _)]
+            if state.can_apply_inline(&command.0))
+            && state.get_store().try_defer_writes();
         let apply = move || {
             let (mut log_bytes, mut replies) = (0, Vec::new());
             for (entry, responder) in entries {
@@ -193,9 +196,13 @@ impl Applier {
                 };
                 replies.extend(responder.map(|responder| (responder, output)));
             }
+            if is_inline {
+                state.get_store().end_write_deferral();
+            }
             (log_bytes, state.get_store().get_unflushed_bytes() as u64, replies)
         };
-        let (log_bytes, store_bytes, replies) = self.host.run_blocking(apply).await;
+        let (log_bytes, store_bytes, replies) =
+            if is_inline { apply() } else { self.host.run_blocking(apply).await };
         replies.into_iter().for_each(|(responder, output)| responder.send(output));
         (self.applied_id, self.unflushed_store_bytes) = (Some(last_id), store_bytes);
         self.unflushed_log_bytes += log_bytes;

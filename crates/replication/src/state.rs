@@ -15,6 +15,12 @@ pub trait StateMachine: Send + Sized + 'static {
     /// Applies the next committed command. It must be deterministic.
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output;
 
+    /// Returns whether applying `command` next is short. It then runs on Raft's thread, with the
+    /// store's writes deferred, which saves two wake-ups.
+    fn can_apply_inline(&self, _command: &[u8]) -> bool {
+        false
+    }
+
     /// Writes to `store` the state that the machine has kept only in memory.
     fn prepare_flush(&mut self, store: &mut Store);
 }
@@ -35,6 +41,7 @@ pub(crate) trait SharedState: Send + Sync {
 pub(crate) trait LockedState: Send {
     fn get_store(&mut self) -> &mut Store;
     fn apply_command(&mut self, command: &[u8]) -> Output;
+    fn can_apply_inline(&self, command: &[u8]) -> bool;
     fn prepare_flush(&mut self);
     /// Replaces the store, and the machine with one that is loaded from it.
     fn replace_store(&mut self, store: Store);
@@ -72,6 +79,10 @@ impl<M: StateMachine> LockedState for TypedGuard<M> {
     fn apply_command(&mut self, command: &[u8]) -> Output {
         let ReplicatedState { machine, store } = &mut *self.state;
         BlockingMutex::new(Box::new(machine.apply(store, command)))
+    }
+
+    fn can_apply_inline(&self, command: &[u8]) -> bool {
+        self.state.machine.can_apply_inline(command)
     }
 
     fn prepare_flush(&mut self) {

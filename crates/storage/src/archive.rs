@@ -39,6 +39,8 @@ struct Tail {
     /// The bytes below this offset are in files, and `buffer` holds the rest.
     written_length: u64,
     buffer: Vec<u8>,
+    /// Whether `buffer` may exceed `WRITE_BUFFER_BYTES`.
+    is_write_deferred: bool,
     /// The index and file of the segment that was written last. No other segment stays open.
     segment: Option<(u64, Arc<dyn File>)>,
 }
@@ -124,10 +126,17 @@ impl Archive {
             tail.buffer.extend_from_slice(&block.build_header(payload));
             tail.buffer.extend_from_slice(payload);
         }
-        if tail.buffer.len() > WRITE_BUFFER_BYTES {
+        if tail.buffer.len() > WRITE_BUFFER_BYTES && !tail.is_write_deferred {
             self.write_buffer(&mut tail)?;
         }
         Ok(location)
+    }
+
+    /// Returns whether appends now stay in memory. That is refused while the buffer is full.
+    pub fn set_write_deferral(&self, is_deferred: bool) -> bool {
+        let mut tail = self.tail.lock();
+        tail.is_write_deferred = is_deferred && tail.buffer.len() <= WRITE_BUFFER_BYTES;
+        tail.is_write_deferred
     }
 
     /// Appends a piece of another archive's byte sequence.

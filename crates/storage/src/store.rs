@@ -222,6 +222,17 @@ impl Store {
         Arc::strong_count(&self.flush_token) > 1
     }
 
+    /// Keeps appended records in memory until [`Self::end_write_deferral`], so that no change of the store
+    /// waits for a write to the disk. Returns `false`, and does nothing, while a flush or a write is due.
+    pub fn try_defer_writes(&mut self) -> bool {
+        // A flush holds the archive's lock while it writes.
+        !self.is_flushing() && self.generation.archive.set_write_deferral(true)
+    }
+
+    pub fn end_write_deferral(&mut self) {
+        self.generation.archive.set_write_deferral(false);
+    }
+
     /// Captures all writes so far for one atomic flush, without IO. The store stays usable.
     ///
     /// # Panics

@@ -316,6 +316,16 @@ impl StateMachine for ChainMachine {
         }
     }
 
+    /// A small epoch reads little more of the tables than its execution, which has
+    /// just run on the same thread. See `journal/replica-cost.md`.
+    fn can_apply_inline(&self, command: &[u8]) -> bool {
+        !self.compactor.has_pending_block()
+            && self
+                .prepared_epochs
+                .upgrade()
+                .is_some_and(|epochs| epochs.is_next_and_small(command))
+    }
+
     fn prepare_flush(&mut self, store: &mut Store) {
         for map in self.state.get_maps() {
             map.store_changes(MAX_LOADED_MAP_NODES, |hash, node| match node {

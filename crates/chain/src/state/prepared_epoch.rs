@@ -11,6 +11,9 @@ use super::archived_epoch::EncodedOperations;
 use super::machine::OPERATION_COST;
 use super::{Command, SealedEpoch};
 
+/// About 100 operations, which take under a millisecond to apply.
+const MAX_SMALL_COMMAND_BYTES: usize = 16 << 10;
+
 /// What applying derives from an entry's operations alone.
 pub(super) type DerivedOperations = (LedgerBatch, EncodedOperations);
 
@@ -48,6 +51,12 @@ impl PreparedEpochs {
         let compressed = epoch.compressed.clone();
         self.0.lock().push_back(epoch);
         compressed
+    }
+
+    /// Returns whether `compressed` is the next proposal, and within [`MAX_SMALL_COMMAND_BYTES`].
+    pub(super) fn is_next_and_small(&self, compressed: &[u8]) -> bool {
+        compressed.len() <= MAX_SMALL_COMMAND_BYTES
+            && self.0.lock().front().is_some_and(|epoch| epoch.compressed == compressed)
     }
 
     pub(super) fn take_epoch(&self, compressed: &[u8]) -> Option<(Command, DerivedOperations)> {

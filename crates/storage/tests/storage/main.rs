@@ -9,6 +9,7 @@ mod packed_table;
 mod posting_index;
 mod scan;
 mod snapshot_parts;
+mod write_deferral;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -35,6 +35,11 @@ pub struct Compactor {
 }
 
 impl Compactor {
+    /// Returns whether a block is being built, for which one of the next certificates waits.
+    pub fn has_pending_block(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
     /// Starts to build the block of `extent`, which no later epoch joins.
     pub(super) fn start_block(&mut self, store: &Store, extent: BlockExtent) {
         let epochs = read_staged_epochs(store, extent);
