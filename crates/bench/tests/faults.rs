@@ -227,7 +227,8 @@ fn a_replacement_starts_once_when_another_fault_restarts_its_replica() {
 #[cfg_attr(not(target_os = "linux"), ignore = "start_abuse needs Linux")]
 fn abuse_by_clients_and_members_stops_no_transfer() {
     let report = run_trace(&generate_trace("abuse", 8), "adaptive");
-    assert_counts_positive(&report, "start_abuse", "request_count", 5);
+    assert_counts_positive(&report, "start_abuse", "request_count", 6);
+    assert_counts_positive(&report, "slow_name_resolution", "lookup_count", 1);
 }
 
 #[test]
@@ -257,6 +258,8 @@ fn each_shape_of_load_settles() {
 fn a_chain_with_a_sick_sequencer_meets_its_deadline() {
     let report = run_trace(&generate_trace("sick-sequencers", 15), "adaptive");
     assert_counts_positive(&report, "stall_disk", "role_change_count", 1);
+    let faults = report["faults"].as_array().unwrap();
+    assert!(faults.iter().all(|fault| fault["target_outage_ms"].is_u64()), "{faults:?}");
     // A chain that has lost its relayers still gets certificates.
     assert!(report["latency"]["worst_chain_p99_ms"].as_f64().unwrap() < 10_000.0);
 }

@@ -97,7 +97,13 @@ impl Host {
         if let Some(host) = crate::simulation::get_running_host() {
             return host;
         }
-        Self::new(Arc::new(NativePlatform), Arc::new(crate::native_file_system::NativeFileSystem))
+        Self::with_name_lookup(crate::look_up_name)
+    }
+
+    /// Returns the host of this machine, which resolves the names that it connects to with `look_up`.
+    pub fn with_name_lookup(look_up: crate::NameLookup) -> Self {
+        let file_system = Arc::new(crate::native_file_system::NativeFileSystem);
+        Self::new(Arc::new(NativePlatform(look_up)), file_system)
     }
 
     /// Returns this host with its wall clock shifted by `clock_offset_ms`.

@@ -42,6 +42,7 @@ pub use local_time::LocalTime;
 pub use locked_file::LockedFile;
 pub use parallel::{join_computations, map_computations};
 pub use rate_limiter::RateLimiter;
+pub use resolver::{NameLookup, look_up_name};
 pub use retransmission::shorten_retransmission_timeout;
 pub use shared_fetch::SharedFetch;
 pub use supervisor_memory::SupervisorMemory;

@@ -13,7 +13,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::congestion::{CongestionEstimator, RunQueueCounters, SAMPLE_INTERVAL};
-use crate::resolver::resolve_address;
+use crate::resolver::{NameLookup, resolve_address};
 use crate::{Acceptor, BoxFuture, Listener, Platform, Socket, shorten_retransmission_timeout};
 
 /// Every replica of the network may connect to one aggregator replica at the same moment.
@@ -23,7 +23,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(120)).with_interval(Duration::from_secs(10));
 
-pub(crate) struct NativePlatform;
+pub(crate) struct NativePlatform(pub NameLookup);
 
 thread_local! {
     /// With the time of its last sample.
@@ -94,7 +94,7 @@ impl Platform for NativePlatform {
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Socket>> {
         Box::pin(async move {
-            let stream = TcpStream::connect(&*resolve_address(address).await?).await?;
+            let stream = TcpStream::connect(&*resolve_address(address, self.0).await?).await?;
             // A connection to an unbound local port in the ephemeral range can connect to itself,
             // and would then keep the port's owner from binding it.
             if stream.local_addr()? == stream.peer_addr()? {

@@ -17,11 +17,22 @@ type Lookup = Arc<SetOnce<io::Result<Vec<SocketAddr>>>>;
 /// By `host:port`. Addresses come from node records, which bounds them.
 static RUNNING_LOOKUPS: Mutex<BTreeMap<String, Lookup>> = Mutex::new(BTreeMap::new());
 
+/// Resolves `host:port`, and may block its thread.
+pub type NameLookup = fn(&str) -> io::Result<Vec<SocketAddr>>;
+
+/// Asks the system's resolver.
+pub fn look_up_name(address: &str) -> io::Result<Vec<SocketAddr>> {
+    Ok(address.to_socket_addrs()?.collect())
+}
+
 /// `address` is `host:port`.
-pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+pub(crate) async fn resolve_address(
+    address: &str,
+    look_up: NameLookup,
+) -> io::Result<Vec<SocketAddr>> {
     match address.parse() {
         Ok(address) => Ok(vec![address]),
-        Err(_) => share_lookup(address, |address| Ok(address.to_socket_addrs()?.collect())).await,
+        Err(_) => share_lookup(address, look_up).await,
     }
 }
 
@@ -85,7 +96,7 @@ mod tests {
         for _ in 0..100 {
             timeout(Duration::ZERO, share_lookup("slow.test:1", look_up)).await.unwrap_err();
         }
-        let addresses = resolve_address("localhost:1").await.unwrap();
+        let addresses = resolve_address("localhost:1", look_up_name).await.unwrap();
         let (result, _) = tokio::join!(biased; share_lookup("slow.test:1", look_up), async { ANSWER.set(addresses.clone()) });
         assert_eq!((result.unwrap(), LOOKUP_COUNT.load(Ordering::Relaxed)), (addresses, 1));
     }

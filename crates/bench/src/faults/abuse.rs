@@ -5,22 +5,26 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use buttonwood_client::{ApiError, Client, RetryPolicy};
+use buttonwood_client::{ApiError, Client, RetryPolicy, TransferQuery};
 use buttonwood_messages::chain::MAX_BATCH_WALLETS;
 use buttonwood_protocol::{Address, Position};
 use buttonwood_rogue::{Forgery, forge_claim};
 use futures::future::{join_all, try_join_all};
 use tokio::io::{AsyncWriteExt, copy, copy_bidirectional, sink};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
 use super::Injection;
+use super::filler::list_filler_transfers;
 use super::partition::resolve_node;
 use super::rogue::{compute_duration, get_target_chain, record_violation};
+use crate::history::Route;
 use crate::trace::AbuseMode;
 
 /// Each has one idle connection to each replica. With port 0, the kernel's search for a free ephemeral
@@ -32,6 +36,7 @@ const CLAIMS_IN_FLIGHT: usize = 240;
 /// Makes a claim nearly as large as the API allows.
 const CLAIM_HASH_COUNT: usize = 32_000;
 const OPERATIONS_IN_FLIGHT: usize = 20_000;
+const PAYOUT_ROW_COUNT: usize = 200;
 /// After a refusal or a closed connection. Without it the client itself would use a whole core.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -195,6 +200,44 @@ impl AbusiveClient<'_> {
             sleep(RETRY_INTERVAL).await;
         }
     }
+
+    /// Pays rows to the target, which may be down. Then it asks the source which rows are paid, as a
+    /// resumed payout does, while a call for each row's status waits for the target.
+    async fn resume_payout(&self) -> anyhow::Result<()> {
+        let Injection { context, fault, load, .. } = self.injection;
+        let transfer = list_filler_transfers(load.get_trace(), get_target_chain(fault)?)?[0];
+        let (source, table) = (transfer.source, load.get_client().get_table());
+        let pay_row = async |_| {
+            let index = table.add_transfer(transfer);
+            // A task of the load, so that the history has its outcome even if the abuse ends first.
+            let (load, (sender, receiver)) = (Arc::clone(load), oneshot::channel());
+            context.load.spawn_task(async move {
+                drop(sender.send(load.get_client().withdraw(Route::Gateways, index).await));
+            });
+            receiver.await??;
+            anyhow::Ok(table.build_signed_operation(index).operation.transfer_id)
+        };
+        self.injection.add_count("request_count", PAYOUT_ROW_COUNT as u64);
+        let transfer_ids = try_join_all((0..PAYOUT_ROW_COUNT).map(pay_row)).await?;
+        let (client, sender) =
+            (&self.open_connection()?, table.get_wallets().get_address(transfer.sender));
+        let read_status = async |&transfer_id: &_| {
+            let query = TransferQuery { source, sender, transfer_id, valid_until_ms: None };
+            self.repeat_call(true, async || client.get_transfer_status(query).await).await;
+        };
+        let read_paid_rows = async || {
+            let items = client.prove_operations(source, sender, &transfer_ids).await?;
+            if items.contains(&None) {
+                record_violation(context, format!("fault {fault} found a paid row unpaid"));
+            }
+            self.injection.add_count("resumed_count", 1);
+            sleep(RETRY_INTERVAL).await;
+            Ok(())
+        };
+        let status_reads = join_all(transfer_ids.iter().map(read_status));
+        tokio::join!(status_reads, self.repeat_call(true, read_paid_rows));
+        Ok(())
+    }
 }
 
 impl Injection<'_> {
@@ -215,6 +258,7 @@ impl Injection<'_> {
             AbuseMode::LargeReads => client.send_large_reads().await,
             AbuseMode::LargeClaims => client.send_large_claims().await,
             AbuseMode::FinishedOperations => client.repeat_finished_operations().await,
+            AbuseMode::ResumedPayout => client.resume_payout().await,
         }
     }
 

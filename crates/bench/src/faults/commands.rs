@@ -1,4 +1,5 @@
-//! How the nodes start that have a wrong clock, or a disk that will fill up or stall.
+//! How the nodes start that have a wrong clock, a slow resolver, a blocked log, or a disk that will
+//! fill up or stall.
 
 use std::ffi::OsString;
 use std::io;
@@ -8,9 +9,9 @@ use buttonwood_deployment::{
     ClusterOptions, DeploymentError, LoadedNode, NodeCommand, NodeLifetime, run_node,
 };
 use buttonwood_protocol::NodeId;
-use buttonwood_runtime::Host;
 
 use super::selection::is_targeted;
+use super::slow_names::{create_host, is_resolving_node};
 use super::stalling_disk::add_stalling_disk;
 use crate::trace::{Fault, FaultAction, FaultTarget};
 
@@ -19,8 +20,12 @@ use crate::trace::{Fault, FaultAction, FaultTarget};
 const HALF_OFFSET_MULTIPLES: [i64; 3] = [2, -2, 1];
 /// Ignoring SIGXFSZ makes a write past the file-size limit fail instead of ending the process.
 const IGNORE_SIGNAL_SCRIPT: &str = r#"trap "" XFSZ; exec "$0" "$@""#;
+/// Makes standard error a full pipe that nobody reads. `dd` ends when a write would block.
+const BLOCK_LOG_SCRIPT: &str = r#"set -e; pipe=$(mktemp -u); mkfifo "$pipe"; exec 3<>"$pipe"
+LC_ALL=C dd if=/dev/zero of="$pipe" bs=4096 oflag=nonblock 2>&1 | grep -q "temporarily unavailable"
+rm "$pipe"; exec "$0" "$@" 2>&3 3>&-"#;
 
-/// The arguments of the hidden subcommand that runs a node with a wrong clock or a stalling disk.
+/// The arguments of the hidden subcommand that runs a node with a faulty clock, resolver or disk.
 #[derive(Clone, Debug, clap::Args)]
 pub struct FaultyNodeOptions {
     #[arg(long, allow_negative_numbers = true, default_value_t = 0)]
@@ -32,7 +37,7 @@ pub struct FaultyNodeOptions {
 }
 
 pub fn run_faulty_node(options: &FaultyNodeOptions) -> Result<(), DeploymentError> {
-    let host = Host::real().with_clock_offset_ms(options.clock_offset_ms);
+    let host = create_host(&options.config).with_clock_offset_ms(options.clock_offset_ms);
     let host = add_stalling_disk(host, &options.config);
     run_node(LoadedNode::load(&options.config)?, host, NodeLifetime::BoundToParent)
 }
@@ -64,13 +69,22 @@ pub(super) fn override_commands(
         let has_action = |is_match: fn(FaultAction) -> bool| {
             faults.iter().any(|fault| is_match(fault.action) && is_targeted(fault.target, node))
         };
-        if has_action(|action| matches!(action, FaultAction::StallDisk { .. })) {
+        let has_slow_names = is_resolving_node(node)
+            && faults.iter().any(|fault| fault.action == FaultAction::SlowNameResolution);
+        if has_slow_names || has_action(|action| matches!(action, FaultAction::StallDisk { .. })) {
             overrides.entry(node).or_insert_with(|| faulty_node.clone());
         }
-        if has_action(|action| matches!(action, FaultAction::FillDisk { .. })) {
+        let scripts = [
+            (
+                has_action(|action| matches!(action, FaultAction::FillDisk { .. })),
+                IGNORE_SIGNAL_SCRIPT,
+            ),
+            (has_action(|action| action == FaultAction::BlockLog), BLOCK_LOG_SCRIPT),
+        ];
+        for (_, script) in scripts.into_iter().filter(|(is_used, _)| *is_used) {
             let command = overrides.entry(node).or_insert_with(|| options.command.clone());
             let program = std::mem::replace(&mut command.program, "sh".into());
-            let prefix: [OsString; 3] = ["-c".into(), IGNORE_SIGNAL_SCRIPT.into(), program.into()];
+            let prefix: [OsString; 3] = ["-c".into(), script.into(), program.into()];
             command.arguments.splice(0..0, prefix);
         }
     }

@@ -24,6 +24,7 @@ mod rogue;
 mod selection;
 mod sick_nodes;
 mod signature_flood;
+mod slow_names;
 mod stalling_disk;
 mod window;
 
@@ -71,6 +72,7 @@ impl Harness {
         recorder: Arc<Recorder>,
     ) -> anyhow::Result<Self> {
         commands::override_commands(options, &deployment.list_nodes(), &trace.faults)?;
+        slow_names::assign_host_names(deployment, &trace.faults)?;
         Ok(Self {
             nodes: NodeControl::new(recorder, trace.list_dishonest_chains()),
             proxies: partition::start_proxies(deployment, &trace.faults)?,
@@ -190,8 +192,9 @@ impl Injection<'_> {
                 self.add_note(format!("genesis offset: the first position is {exit_count}"));
                 Ok(())
             }
-            // The nodes have started with these clocks.
-            SkewClocks { .. } => Ok(()),
+            // The nodes have started with these.
+            SkewClocks { .. } | BlockLog => Ok(()),
+            SlowNameResolution => self.slow_name_resolution().await,
             StartSpam { exits_per_minute, destination } => {
                 rogue::start_spam(self, exits_per_minute, destination).await
             }
@@ -245,6 +248,7 @@ fn get_impact(fault: &Fault) -> FaultImpact {
             | DuplicateClaims { .. }
             | ReplayAcknowledgedClaims { .. }
             | SkewClocks { .. }
+            | BlockLog
             | MeasureWindow
             | SendExpiringTransfers { .. }
             | PrefillExitTree { .. }

@@ -63,6 +63,8 @@ pub enum FaultAction {
     StartAbuse { mode: AbuseMode },
     FloodInvalidSignatures { operations_per_second: u32 },
     SpinProcesses { process_count: u32 },
+    SlowNameResolution,
+    BlockLog,
 }
 
 const DEFAULT_UNCLAIMED_PERCENT: u8 = 50;
@@ -83,7 +85,9 @@ define_choices! {
     LogDamage { TornTail, CorruptRecord }
     ClaimType { InvalidProof, ValidSpamExit }
     LostPeers { Aggregator, Checkers, Relayers, OutsideGroup }
-    AbuseMode { IdleConnections, UnreadStreams, LargeReads, LargeClaims, FinishedOperations }
+    AbuseMode {
+        IdleConnections, UnreadStreams, LargeReads, LargeClaims, FinishedOperations, ResumedPayout
+    }
     LyingMode {
         Overdraw, OverdrawOwnToken, MintPastCap, DoubleClaim, ClaimUncertifiedRoot,
         ClaimForgedCheckpoint, ClaimForeignExit, RewriteExitTree, WrongRangeStart, FutureTimestamp,
@@ -229,6 +233,8 @@ impl FaultAction {
             "spin_processes" => {
                 Self::SpinProcesses { process_count: arguments.take("process_count")?.parse()? }
             }
+            "slow_name_resolution" => Self::SlowNameResolution,
+            "block_log" => Self::BlockLog,
             "measure_window" => Self::MeasureWindow,
             "kill_follower" => Self::KillFollower,
             "replace_replica" => Self::ReplaceReplica { role: arguments.take_choice("role")? },
@@ -309,6 +315,8 @@ impl FaultAction {
             | Self::PauseSequencer { claims_in_flight: None, .. }
             | Self::KillFollower
             | Self::MeasureWindow
+            | Self::SlowNameResolution
+            | Self::BlockLog
             | Self::KillChain
             | Self::PauseChain
             | Self::KillAggregatorLeader
@@ -335,6 +343,7 @@ impl FaultAction {
             Self::PrefillExitTree { .. }
                 | Self::PrefillClaimHistory { .. }
                 | Self::SkewClocks { .. }
+                | Self::BlockLog
         )
     }
 }

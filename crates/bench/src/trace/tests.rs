@@ -49,6 +49,8 @@ const FAULT_ROWS: &str = "\
 20,start_abuse,0,5,mode=large_reads
 20,flood_invalid_signatures,all,5,operations_per_second=3
 20,spin_processes,all,5,process_count=16
+20,slow_name_resolution,1,5,
+20,block_log,aggregator,0,
 ";
 
 /// Reads the clean trace after replacing some of its files.
