@@ -18,7 +18,7 @@ use hyper::{Request, Response};
 use tokio::time::timeout;
 use tower::ServiceExt;
 
-use crate::clients::{Peer, Reservation};
+use crate::clients::{Peer, Reservation, UploadCharge};
 use crate::response_body::ResponseBody;
 use crate::service::RpcService;
 use crate::{ApiServer, explorer};
@@ -58,7 +58,8 @@ pub(crate) async fn handle_request(
     let mut reservation = Reservation::new(&client.request_bytes);
     let call = async {
         client.response_bytes.check_limit()?;
-        let response = call_rpc(server.rpc.clone(), request, &mut reservation).await?;
+        let charge = UploadCharge::new(client.clone());
+        let response = call_rpc(server.rpc.clone(), request, &mut reservation, charge).await?;
         // Calls that started together may all have large responses.
         client.response_bytes.check_limit().map(|()| response)
     };
@@ -84,6 +85,7 @@ async fn call_rpc(
     rpc: RpcService,
     request: Request<Incoming>,
     reservation: &mut Reservation,
+    mut charge: UploadCharge,
 ) -> Result<Response<ConnectRpcBody>, ApiError> {
     if request.uri().path() == SUBMIT_STREAM_PATH {
         // The RPC layer buffers one message at a time.
@@ -92,9 +94,10 @@ async fn call_rpc(
         return Ok(response);
     }
     let (head, mut incoming) = request.into_parts();
-    let body = timeout(REQUEST_BODY_TIMEOUT, read_body(&mut incoming, reservation)).await;
+    let body =
+        timeout(REQUEST_BODY_TIMEOUT, read_body(&mut incoming, reservation, &mut charge)).await;
     if matches!(body, Ok(Err(_))) {
-        tokio::spawn(timeout(REQUEST_BODY_TIMEOUT, drain_body(incoming)));
+        tokio::spawn(timeout(REQUEST_BODY_TIMEOUT, drain_body(incoming, charge)));
     }
     let body = body.map_err(|_| {
         let message = format!("the request body took more than {REQUEST_BODY_TIMEOUT:?}");
@@ -105,15 +108,24 @@ async fn call_rpc(
 }
 
 /// Closing a socket with unread bytes would reset it, and the client would lose the response.
-async fn drain_body(body: Incoming) {
-    let mut body = Limited::new(body, MAX_DRAINED_BYTES);
-    while let Some(Ok(_)) = body.frame().await {}
+async fn drain_body(body: Incoming, mut charge: UploadCharge) {
+    let (mut body, mut byte_count) = (Limited::new(body, MAX_DRAINED_BYTES), 0);
+    while let Some(Ok(frame)) = body.frame().await {
+        byte_count += frame.data_ref().map_or(0, Bytes::len) as u64;
+        // A proxy's connection is drained at any rate.
+        _ = charge.pay_for_bytes(byte_count).await;
+    }
 }
 
 /// Refuses a declared length above the limit before it reads anything.
-async fn read_body(body: &mut Incoming, reservation: &mut Reservation) -> Result<Bytes, ApiError> {
+async fn read_body(
+    body: &mut Incoming,
+    reservation: &mut Reservation,
+    charge: &mut UploadCharge,
+) -> Result<Bytes, ApiError> {
     let check_size = |byte_count| check_length("request body", byte_count, MAX_REQUEST_BYTES);
     check_size(body.size_hint().lower().try_into().unwrap_or(usize::MAX))?;
+    charge.pay_for_bytes(body.size_hint().lower()).await?;
     let mut bytes = BytesMut::new();
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| {
@@ -122,6 +134,7 @@ async fn read_body(body: &mut Incoming, reservation: &mut Reservation) -> Result
         if let Some(data) = frame.data_ref() {
             check_size(bytes.len() + data.len())?;
             reservation.try_add_bytes(data.len())?;
+            charge.pay_for_bytes((bytes.len() + data.len()) as u64).await?;
             bytes.extend_from_slice(data);
         }
     }

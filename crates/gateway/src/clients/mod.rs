@@ -1,6 +1,7 @@
 //! Identifies a client by its address, and limits its connections and its request rate.
 
 mod reservation;
+mod upload_rate;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub(crate) use self::reservation::{ByteAccount, Reservation};
+pub(crate) use self::upload_rate::UploadCharge;
 use crate::GatewaySettings;
 
 const BURST_SECONDS: u64 = 10;
@@ -37,6 +39,8 @@ pub(crate) struct Client {
     pub request_bytes: Arc<ByteAccount>,
     /// Shared by all connections of an address, local ones too.
     pub response_bytes: Arc<ByteAccount>,
+    /// Whether other clients share its connection.
+    pub is_proxied: bool,
 }
 
 pub(crate) struct Clients {
@@ -130,8 +134,12 @@ impl Clients {
         table.connection_count += 1;
         table.accepted_count += 1;
         let id = ClientId(FIRST_LOCAL_ID + table.accepted_count % (1 << CONNECTION_NUMBER_BITS));
-        let local_client =
-            Client { id, request_bytes: ByteAccount::new(&self.buffered_bytes), response_bytes };
+        let local_client = Client {
+            id,
+            request_bytes: ByteAccount::new(&self.buffered_bytes),
+            response_bytes,
+            is_proxied: false,
+        };
         Some(Peer { clients: self.clone(), address, entry_id, local_client })
     }
 
@@ -204,7 +212,12 @@ impl Peer {
             self.local_client.clone()
         } else {
             let account = &entry.buffered_bytes;
-            Client { id, request_bytes: account.clone(), response_bytes: account.clone() }
+            Client {
+                id,
+                request_bytes: account.clone(),
+                response_bytes: account.clone(),
+                is_proxied: address != self.address,
+            }
         };
         if entry.requests.try_take(1, now) || table.shared_requests.try_take(1, now) {
             return Ok(client);

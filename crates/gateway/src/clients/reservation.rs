@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_runtime::Throttle;
 use bytes::Bytes;
+
+use super::upload_rate::create_upload_throttle;
 
 /// The limit of one account. It may also hold no more than is free of the total.
 const MAX_ACCOUNT_BYTES: usize = 256 << 20;
@@ -19,12 +22,14 @@ pub(crate) struct ByteAccount {
     total_bytes: Arc<AtomicUsize>,
     /// Held while a message is formatted as text, which is slow and whose size is known only afterwards.
     pub encoder_lock: tokio::sync::Mutex<()>,
+    pub(super) upload_throttle: tokio::sync::Mutex<Throttle>,
 }
 
 impl ByteAccount {
     pub fn new(total_bytes: &Arc<AtomicUsize>) -> Arc<Self> {
         let (held_bytes, encoder_lock) = Default::default();
-        Arc::new(Self { held_bytes, total_bytes: total_bytes.clone(), encoder_lock })
+        let (total_bytes, upload_throttle) = (total_bytes.clone(), create_upload_throttle());
+        Arc::new(Self { held_bytes, total_bytes, encoder_lock, upload_throttle })
     }
 
     pub fn check_limit(&self) -> Result<(), ApiError> {
