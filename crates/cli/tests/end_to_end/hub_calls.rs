@@ -15,7 +15,7 @@ use crate::harness::{Network, check_error, withdraw_unchecked};
 /// The documented number of nonces that a gateway keeps for each chain.
 const NONCE_COUNT: u64 = 512;
 
-fn load_chain_key(network: &Network, chain: u32) -> SecretKey {
+pub fn load_chain_key(network: &Network, chain: u32) -> SecretKey {
     let node = NodeId::Replica { group: GroupId::Chain(ChainId(chain)), index: 0 };
     network.cluster.get_deployment().load_node(node).unwrap().signing_keys.remove(0)
 }

@@ -4,7 +4,10 @@ use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
-use buttonwood_client::{ApiError, ErrorCode, ReplicaScope, generate_transfer_id};
+use buttonwood_client::listings::PageRequest;
+use buttonwood_client::{
+    ApiError, ErrorCode, HubClient, ReplicaScope, RetryPolicy, generate_transfer_id,
+};
 use buttonwood_deployment::{Operator, list_replicas, raise_open_file_limit};
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ChainService, ClientRequest};
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId, Output};
@@ -15,6 +18,7 @@ use tokio::net::{TcpSocket, TcpStream};
 
 use crate::curl::{is_ready, run_curl, sum_series};
 use crate::harness::{Network, TIMEOUT, build_command, wait_until};
+use crate::hub_calls::load_chain_key;
 
 const GATEWAY: NodeId = NodeId::Gateway(0);
 
@@ -152,4 +156,34 @@ async fn node_serves_while_nobody_reads_its_standard_error() {
     let _child = command.stderr(OwnedFd::from(output)).kill_on_drop(true).spawn().unwrap();
     wait_until("the replica is ready", || is_ready(cluster, node));
     tokio::time::timeout(TIMEOUT, settle_transfer(&network)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn floods_of_hub_calls_and_searches_stop_no_transfer() {
+    let network = Network::start().await;
+    let client = network.client.with_retry_policy(RetryPolicy::none());
+    let hub = HubClient::new(client.clone(), ChainId(1), load_chain_key(&network, 1));
+    let is_refused = tokio::sync::watch::Sender::new(false);
+    let send_calls = async |_| {
+        loop {
+            let (wallet, page) = (network.alice.get_address(), PageRequest::default());
+            let (view, _) = tokio::join!(hub.get_chain_view(), client.find_wallet(wallet, &page));
+            if view.is_err_and(|error| error.code == ErrorCode::Overloaded) {
+                is_refused.send_replace(true);
+            }
+        }
+    };
+    let settle_transfers = async {
+        is_refused.subscribe().wait_for(|is_refused| *is_refused).await.unwrap();
+        let other_hub =
+            HubClient::new(network.client.clone(), ChainId(0), load_chain_key(&network, 0));
+        for _ in 0..3 {
+            settle_transfer(&network).await;
+            other_hub.get_chain_view().await.unwrap();
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all((0..32).map(send_calls)) => unreachable!(),
+        result = tokio::time::timeout(TIMEOUT, settle_transfers) => result.unwrap(),
+    }
 }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod failures;
+mod floods;
 mod healthy;
 mod isolation;
 mod lying_nodes;

@@ -4,41 +4,132 @@ use std::time::Duration;
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{
-    CALL_TIMEOUT, ChainService, ClientId, ClientRequest, ReadTransfers,
+    CALL_TIMEOUT, ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, ReadEpochs,
+    ReadTransfers, SubmitClaim, SubmitOperations,
 };
-use buttonwood_protocol::{GroupId, Height, NodeId, TransferKind};
-use buttonwood_simulation::{Cluster, Configuration};
+use buttonwood_protocol::{
+    Action, Amount, ChainId, ClaimBundle, ClaimMode, GroupId, Height, NodeId, Output,
+    SignedOperation, TransferKind,
+};
+use buttonwood_simulation::{Client, Cluster, Configuration, Target, Task, get_token};
 use buttonwood_transport::RpcClient;
 use futures::future::join_all;
 
-use crate::rotation::create_bundle;
+use crate::rotation::{create_bundle, rotate_key};
 use crate::support::*;
 
 /// In simulated time.
 const MAX_CLAIM_TIME: Duration = SECOND;
 const FLOOD_CALL_COUNT: usize = 70_000;
 
-/// Both clients call from one node, as the clients of a gateway do.
+/// Sends `requests` to the sequencer of `chain` all at once, as one client, and returns the error of
+/// each call and of each operation. All clients call from one node, as those of a gateway do.
+fn start_flood(
+    cluster: &mut Cluster,
+    chain: ChainId,
+    requests: Vec<ChainRequest>,
+) -> Task<Vec<ErrorCode>> {
+    let sequencer = cluster.wait_for_leader(GroupId::Chain(chain));
+    cluster.spawn_task(NodeId::Operator, move |client| async move {
+        let sequencer = &RpcClient::<ChainService>::new(&client.endpoint, sequencer);
+        let calls = requests.into_iter().map(async |request| {
+            let request = ClientRequest { client: ClientId(1_000), request };
+            match sequencer.call(&request, CALL_TIMEOUT).await {
+                Ok(Err(error)) => vec![error.code],
+                Ok(Ok(ChainReply::SubmitOperations(results))) => {
+                    results.into_iter().filter_map(|result| Some(result.err()?.code)).collect()
+                }
+                _ => Vec::new(),
+            }
+        });
+        join_all(calls).await.concat()
+    })
+}
+
+fn check_claim_time(cluster: &mut Cluster, bundle: ClaimBundle) {
+    let started_at = cluster.simulation.get_elapsed();
+    let receipts = cluster
+        .run_as_operator("claiming", |client| async move { client.submit_claim(bundle).await });
+    let claim_time = cluster.simulation.get_elapsed() - started_at;
+    assert!(receipts.len() == 1 && claim_time < MAX_CLAIM_TIME, "it took {claim_time:?}");
+}
+
 #[test]
 fn a_client_is_charged_before_its_calls_wait_and_delays_no_other() {
     let mut cluster = Cluster::start(Configuration::new(1));
     let bundles = [(); 3].map(|()| create_bundle(&mut cluster));
-    let sequencer = cluster.wait_for_leader(GroupId::Chain(DESTINATION));
-    let flood = cluster.spawn_task(NodeId::Operator, move |client| async move {
-        let sequencer = RpcClient::<ChainService>::new(&client.endpoint, sequencer);
-        let call = ReadTransfers { kind: TransferKind::Exits, from_height: Height(1 << 40) };
-        let request = ClientRequest { client: ClientId(1_000), request: call.into() };
-        let calls = (0..FLOOD_CALL_COUNT).map(|_| sequencer.call(&request, CALL_TIMEOUT));
-        let mut replies = join_all(calls).await.into_iter().flatten();
-        replies.any(|reply| reply.is_err_and(|error| error.code == ErrorCode::Overloaded))
-    });
+    let call = ReadTransfers { kind: TransferKind::Exits, from_height: Height(1 << 40) };
+    let flood = start_flood(&mut cluster, DESTINATION, vec![call.into(); FLOOD_CALL_COUNT]);
     cluster.simulation.run_for(2 * SECOND);
-    for bundle in bundles {
-        let started_at = cluster.simulation.get_elapsed();
-        let receipts = cluster
-            .run_as_operator("claiming", |client| async move { client.submit_claim(bundle).await });
-        let claim_time = cluster.simulation.get_elapsed() - started_at;
-        assert!(receipts.len() == 1 && claim_time < MAX_CLAIM_TIME, "it took {claim_time:?}");
-    }
-    assert!(cluster.wait_for_task("ending the flood", flood), "no call was refused");
+    bundles.into_iter().for_each(|bundle| check_claim_time(&mut cluster, bundle));
+    let codes = cluster.wait_for_task("ending the flood", flood);
+    assert!(codes.contains(&ErrorCode::Overloaded), "no call was refused");
+}
+
+#[test]
+fn a_client_that_fills_the_queue_for_large_replies_delays_no_other() {
+    let mut cluster = Cluster::start(Configuration::new(1));
+    let bundle = create_bundle(&mut cluster);
+    let call = ReadEpochs { from_height: Height(1), max_count: 1 };
+    let flood = start_flood(&mut cluster, DESTINATION, vec![call.clone().into(); 5_000]);
+    let read = cluster.spawn_task(NodeId::Operator, |client| async move {
+        client.call_chain(DESTINATION, Target::Leader, call).await.map(|epochs| epochs.len())
+    });
+    check_claim_time(&mut cluster, bundle);
+    assert_eq!(cluster.wait_for_task("reading an epoch", read), Ok(1));
+    let codes = cluster.wait_for_task("ending the flood", flood);
+    assert!(codes.contains(&ErrorCode::Overloaded), "no call was refused");
+}
+
+#[test]
+fn a_flood_of_claims_that_need_fetches_from_the_aggregator_delays_no_other_client() {
+    let mut cluster = Cluster::start(Configuration::new(1));
+    let bundle = create_bundle(&mut cluster);
+    rotate_key(&mut cluster);
+    // The destination learns of the rotation.
+    let new_bundle = create_bundle(&mut cluster);
+    check_claim_time(&mut cluster, new_bundle);
+    let mut unknown_version = bundle.clone();
+    unknown_version.inclusion.checkpoint.checkpoint.registry_version.0 += 1_000;
+    let claims = [unknown_version, bundle.clone()].map(|bundle| SubmitClaim { bundle }.into());
+    let flood =
+        start_flood(&mut cluster, DESTINATION, claims.into_iter().cycle().take(4_000).collect());
+    check_claim_time(&mut cluster, bundle);
+    let codes = cluster.wait_for_task("ending the flood", flood);
+    assert!(codes.contains(&ErrorCode::UnknownRegistryVersion), "{codes:?}");
+}
+
+/// Its refusal needs a long-lived record.
+fn sign_overdraft(client: &Client) -> SignedOperation {
+    let output = Output {
+        destination: DESTINATION,
+        recipient: client.get_wallet(1),
+        token: get_token(SOURCE),
+        amount: Amount(1 << 100),
+        claim_mode: ClaimMode::Manual,
+    };
+    client.sign_action(SOURCE, 1, u64::MAX, Action::Withdraw { outputs: vec![output] })
+}
+
+#[test]
+fn a_client_that_takes_its_share_of_the_refusal_records_leaves_others_theirs() {
+    let mut cluster = Cluster::start(Configuration::new(1));
+    let requests = cluster.run_as_operator("signing", |client| async move {
+        let sign_batch = || (0..1_000).map(|_| sign_overdraft(&client)).collect();
+        Vec::from_iter((0..21).map(|_| SubmitOperations { operations: sign_batch() }.into()))
+    });
+    let flood = start_flood(&mut cluster, SOURCE, requests);
+    let bundle = create_bundle(&mut cluster);
+    check_claim_time(&mut cluster, bundle);
+    let codes = cluster.wait_for_task("ending the flood", flood);
+    let count_errors = |code| codes.iter().filter(|found| **found == code).count();
+    let counts = [ErrorCode::InsufficientBalance, ErrorCode::Overloaded].map(count_errors);
+    assert_eq!(counts, [20_000, 1_000]);
+
+    let results = cluster.run_as_operator("overdrawing", |client| async move {
+        let call = SubmitOperations { operations: vec![sign_overdraft(&client)] };
+        client.call_chain(SOURCE, Target::Leader, call).await.unwrap()
+    });
+    assert_eq!(results[0].as_ref().unwrap_err().code, ErrorCode::InsufficientBalance);
+    assert!(measure_withdrawal_ms(&mut cluster, 1) < MAX_CLAIM_TIME.as_millis() as u64);
 }

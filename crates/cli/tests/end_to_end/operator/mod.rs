@@ -3,6 +3,7 @@
 mod admission;
 mod devnet;
 mod forged_records;
+mod interruptions;
 mod placement;
 mod registry;
 mod repairs;

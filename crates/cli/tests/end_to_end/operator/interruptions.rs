@@ -1,0 +1,92 @@
+//! With one host dead, each operator command is killed again and again, and then completes.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::harness::build_command;
+use crate::hosts::{HOSTS, Hosts, Load, get_wallet};
+
+const DEAD_HOST: &str = "b1";
+/// Each attempt runs a third longer than the previous one, so that kills fall on different steps.
+const FIRST_KILL_DELAY: Duration = Duration::from_millis(4);
+const MAX_KILL_DELAY: Duration = Duration::from_millis(500);
+
+impl Hosts {
+    /// Kills the command at growing delays, and returns the report of the attempt that ends by itself.
+    #[track_caller]
+    fn run_with_kills(&self, arguments: &str) -> Value {
+        let mut delay = FIRST_KILL_DELAY;
+        while delay < MAX_KILL_DELAY {
+            let mut command = build_command(self.directory.path(), &format!("--json {arguments}"));
+            let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+            std::thread::sleep(delay);
+            child.kill().unwrap();
+            let output = child.wait_with_output().unwrap();
+            let report = String::from_utf8_lossy(&output.stdout);
+            match output.status.code() {
+                None => delay = delay * 4 / 3,
+                Some(0) => return serde_json::from_str(&report).unwrap(),
+                Some(code) => panic!("`{arguments}` exited with {code} after a kill: {report}"),
+            }
+        }
+        self.run(arguments).expect_json()
+    }
+
+    fn get_registry_version(&self) -> u64 {
+        self.run_operator("registry").expect_json()["registry_version"].as_u64().unwrap()
+    }
+
+    #[track_caller]
+    fn apply_change_with_kills(&self, arguments: &str) {
+        let expected = self.get_registry_version() + 1;
+        let report = self.run_with_kills(&format!("operator --deployment deployment {arguments}"));
+        assert_eq!(report["registry_version"], expected, "{arguments}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killed_commands_complete_when_they_are_repeated_beside_a_dead_host() {
+    let mut hosts = Hosts::start();
+    let client = hosts.connect_client().await;
+    let load = Load::start(&client);
+    hosts.run("deploy wait").expect_json();
+    hosts.kill_host(DEAD_HOST);
+
+    for change in ["pause-chain 1", "resume-chain 1", "set-quota 2 --exits-per-second 5000"] {
+        hosts.apply_change_with_kills(change);
+    }
+    let authority = get_wallet(3).get_address();
+    let replicas = [20, 21, 22].map(|index| {
+        let [node_port, public_port] = [0, 1].map(|offset| hosts.first_port + offset);
+        format!("--replica 127.0.0.{index}:{node_port},127.0.0.{index}:{public_port}")
+    });
+    hosts
+        .run(&format!("member request --token-authority {authority} {}", replicas.join(" ")))
+        .expect_json();
+    hosts.apply_change_with_kills("admit-chain member/request.toml --output-file admission.bin");
+    hosts.run_with_kills("operator --deployment deployment close-chain 4");
+
+    for holder in ["chain-0", "aggregator"] {
+        let report = hosts.run_with_kills(&format!(
+            "add-key {holder} --key-file {holder}.key --deployment deployment"
+        ));
+        HOSTS.into_iter().for_each(|host| hosts.update_bundle(host));
+        let key = report["public_key"].as_str().unwrap();
+        hosts.apply_change_with_kills(&format!("rotate-key {holder} --public-key {key} --force"));
+    }
+    // A repeat after the last step is another rotation, so the number of versions is not fixed.
+    let old_key = hosts.run_operator("registry").expect_json()["operator_key"].take();
+    let report = hosts.run_with_kills("operator --deployment deployment rotate-key operator");
+    assert!(old_key.is_string() && report["public_key"] != old_key, "{report}");
+
+    hosts.run_with_kills(
+        "deploy replace-host b1 --name b2 --address 127.0.0.9 --listen-address 127.0.0.9",
+    );
+    hosts.start_new_host("b2");
+    for host in HOSTS.into_iter().filter(|host| *host != DEAD_HOST).chain(["b2"]) {
+        hosts.run(&format!("deploy wait --host {host}")).expect_json();
+    }
+    load.stop_and_check_balances(&client).await;
+}
