@@ -23,6 +23,11 @@ const LISTEN_BACKLOG: u32 = 4096;
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(120)).with_interval(Duration::from_secs(10));
 
+/// What the kernel queues for a peer beyond its receive window. Otherwise each connection that is not
+/// read takes up to 4 MiB of memory, which no limit counts, and the work to produce them.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+
 pub(crate) struct NativePlatform(pub NameLookup);
 
 thread_local! {
@@ -45,6 +50,8 @@ fn read_run_queue_counters() -> Option<RunQueueCounters> {
 fn configure_stream(stream: TcpStream) -> io::Result<Socket> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    #[cfg(target_os = "linux")]
+    SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     shorten_retransmission_timeout(&stream);
     Ok(Box::new(stream))
 }
@@ -131,5 +138,17 @@ mod tests {
         let duplicate = SockRef::from(&stream).try_clone().unwrap();
         let _socket = configure_stream(stream).unwrap();
         assert!(duplicate.keepalive().unwrap());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn kernel_queues_little_for_a_peer_that_does_not_read() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        SockRef::from(&listener).set_recv_buffer_size(64 << 10).unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let duplicate = SockRef::from(&stream).try_clone().unwrap();
+        let _socket = configure_stream(stream).unwrap();
+        let byte_count: usize = std::iter::from_fn(|| duplicate.send(&[0; 4_096]).ok()).sum();
+        assert!((64 << 10..512 << 10).contains(&byte_count), "byte_count={byte_count}");
     }
 }
