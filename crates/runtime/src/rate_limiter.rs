@@ -42,6 +42,12 @@ impl RateLimiter {
         self.updated_at = self.updated_at.max(now);
     }
 
+    /// Adds `count` tokens, up to the burst.
+    pub fn add_tokens(&mut self, count: u64, now: Instant) {
+        self.nanotokens = self.get_nanotokens(now).saturating_add(to_nanotokens(count));
+        self.updated_at = self.updated_at.max(now);
+    }
+
     fn get_nanotokens(&self, now: Instant) -> u128 {
         let elapsed_ns = now.saturating_duration_since(self.updated_at).as_nanos();
         let refill = elapsed_ns.saturating_mul(self.rate_per_second.into());

@@ -46,6 +46,7 @@ use self::call_gate::CallGate;
 use self::confirmed_time::ConfirmedTime;
 use self::core::{Event, MAX_UNCERTIFIED_EPOCHS};
 use self::invalid_request_limiter::InvalidRequestLimiter;
+pub use self::invalid_request_limiter::Prepayment;
 use self::shell::Shell;
 use crate::epoch_store::EpochStore;
 
@@ -176,11 +177,6 @@ impl Sequencer {
                 }
                 None => ApiError::new(ErrorCode::Overloaded, message),
             });
-        }
-        if !self.invalid_request_limiter.lock().admits_client(client, tokio::time::Instant::now()) {
-            let message =
-                format!("this client has sent too many invalid or repeated requests to chain {id}");
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
         self.shell.handle_event(Event::Requested(client, job));
         Ok(())

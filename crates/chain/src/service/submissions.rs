@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Call;
-use crate::sequencer::{ClaimJob, ClaimOrigin, Job, OperationJob};
+use crate::sequencer::{ClaimJob, ClaimOrigin, Job, OperationJob, Prepayment};
 use crate::state::EpochReader;
 use crate::state::tables::{self, ItemLocation};
 
@@ -48,12 +48,13 @@ impl Call<'_> {
         let output_count =
             operations.iter().map(|signed| signed.operation.get_outputs().len()).sum();
         check_length("outputs", output_count, MAX_BATCH_OUTPUTS)?;
+        let prepayment = self.admit_items(operations.len())?;
         self.fetch_destinations(&operations).await?;
         self.sequencer.renew_time().await;
         let (job, decisions) = OperationJob::new(self.client, operations, received_at);
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let decisions = decisions.await.map_err(report_dropped_job)??;
-        self.charge_invalid_items(decisions.results.len(), decisions.executed_count);
+        self.charge_invalid_items(prepayment, decisions.executed_count);
         self.confirm_resubmission(&decisions.results, decisions.executed_count).await?;
 
         self.sequencer.wait_until_certified(decisions.required_height).await;
@@ -91,6 +92,7 @@ impl Call<'_> {
         SubmitClaim { mut bundle }: SubmitClaim,
     ) -> Result<Vec<Result<ClaimReceipt, ApiError>>, ApiError> {
         check_length("exits", bundle.exits.len(), MAX_BUNDLE_EXITS)?;
+        let prepayment = self.admit_items(bundle.exits.len())?;
         // If the version stays unknown, verification answers with a retriable error.
         let registry_version = bundle.inclusion.get_checkpoint().registry_version;
         self.sequencer.chain.context.registry.fetch_version(registry_version).await;
@@ -102,7 +104,7 @@ impl Call<'_> {
         self.sequencer.submit_job(self.client, Job::Claims(job))?;
         let decisions = decisions.await.map_err(report_dropped_job)?;
         let credited_count = decisions.as_ref().map_or(0, |decisions| decisions.credited_count);
-        self.charge_invalid_items(exits.len().max(1), credited_count);
+        self.charge_invalid_items(prepayment, credited_count);
 
         let decisions = decisions?.results;
         self.confirm_resubmission(&decisions, credited_count).await?;
@@ -192,8 +194,19 @@ impl Call<'_> {
         Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
-    fn charge_invalid_items(&self, item_count: usize, useful_count: usize) {
+    fn admit_items(&self, item_count: usize) -> Result<Prepayment, ApiError> {
         let mut limiter = self.sequencer.invalid_request_limiter.lock();
-        limiter.charge_request(self.client, item_count, useful_count, Instant::now());
+        limiter.admit_call(self.client, item_count, Instant::now()).ok_or_else(|| {
+            let chain = self.sequencer.chain.id;
+            let message = format!(
+                "this client has sent too many invalid or repeated requests to chain {chain}"
+            );
+            ApiError::new(ErrorCode::Overloaded, message)
+        })
+    }
+
+    fn charge_invalid_items(&self, prepayment: Prepayment, useful_count: usize) {
+        let mut limiter = self.sequencer.invalid_request_limiter.lock();
+        limiter.charge_call(prepayment, useful_count, Instant::now());
     }
 }

@@ -133,3 +133,23 @@ fn a_client_that_takes_its_share_of_the_refusal_records_leaves_others_theirs() {
     assert_eq!(results[0].as_ref().unwrap_err().code, ErrorCode::InsufficientBalance);
     assert!(measure_withdrawal_ms(&mut cluster, 1) < MAX_CLAIM_TIME.as_millis() as u64);
 }
+
+#[test]
+fn a_client_that_repeats_finished_operations_is_refused_before_they_are_checked() {
+    let mut cluster = Cluster::start(Configuration::new(1));
+    let call = cluster.run_as_operator("withdrawing", |client| async move {
+        let operations = vec![sign_withdrawal(&client, 1, ClaimMode::Manual); 1_000];
+        client.submit_operations(operations[..1].to_vec()).await;
+        SubmitOperations { operations }
+    });
+    // A new sequencer expects retries.
+    cluster.simulation.run_for(10 * SECOND);
+    let flood = start_flood(&mut cluster, SOURCE, vec![call.clone().into(); 12]);
+    cluster.wait_for_task("using up the allowance", flood);
+    let flood = start_flood(&mut cluster, SOURCE, vec![call.into(); 20]);
+    let bundle = create_bundle(&mut cluster);
+    check_claim_time(&mut cluster, bundle);
+    let codes = cluster.wait_for_task("ending the flood", flood);
+    let refusal_count = codes.iter().filter(|code| **code == ErrorCode::Overloaded).count();
+    assert!(refusal_count >= 17, "{refusal_count} of 20 calls were refused");
+}
