@@ -77,8 +77,8 @@ A recovery retires the aggregator's key, so each checkpoint that an exported epo
 these singly, 10 ms apart (`MIN_FETCH_INTERVAL`). That cause was found in the code, not with a profile. The limit is per chain, so
 the export now runs 48 chains at a time. 64 would exceed the 61 pages that a gateway's default `max_items_per_client` admits.
 
-The wait still grows with the history, after every rotation. A call that returns an aligned range of leaves with their shared path
-would remove most of it, and is not built.
+A chain now fetches an aligned range of 256 leaves with their shared path, and builds each proof from it. So one fetch serves 256
+neighbouring checkpoints. [The gain](abuse.md#retirement-proofs) was measured separately.
 
 ## Open question
 
