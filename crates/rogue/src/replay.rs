@@ -9,13 +9,20 @@ use buttonwood_protocol::{
     ExecutedEpoch, Exit, Gap, Hash, Height, NodeId, Position, PrunedState, Witness,
 };
 use foldhash::HashMap;
+use futures::future::select_ok;
 
+/// A node record does not say whether its public port serves TLS, so both schemes are tried.
 pub(crate) async fn connect_to_gateways(node: &LoadedNode) -> Result<Client, ApiError> {
     let records = node.records.iter().map(|signed| &signed.record);
     let gateways = records.filter(|record| matches!(record.node, NodeId::Gateway(_)));
-    let urls = Vec::from_iter(gateways.filter_map(|record| record.public_address.clone()));
+    let addresses = Vec::from_iter(gateways.filter_map(|record| record.public_address.clone()));
     let expected_network = Some(node.config.network);
-    Client::connect(&urls, ClientSettings { expected_network, ..Default::default() }).await
+    let connect = |scheme| {
+        let urls = Vec::from_iter(addresses.iter().map(|address| format!("{scheme}://{address}")));
+        let settings = ClientSettings { expected_network, ..Default::default() };
+        Box::pin(async move { Client::connect(&urls, settings).await })
+    };
+    Ok(select_ok(["http", "https"].map(connect)).await?.0)
 }
 
 /// Returns the next page of the epochs after `header`, up to `last_height`.
