@@ -37,6 +37,11 @@ impl FairSemaphore {
         receiver.await.ok()
     }
 
+    /// Returns whether `party` holds a permit or waits for one.
+    pub fn has_jobs(&self, party: u64) -> bool {
+        self.0.lock().has_jobs(party)
+    }
+
     fn deliver_permits(&self) {
         loop {
             let Some((job, sender)) = self.0.lock().start_job() else { return };

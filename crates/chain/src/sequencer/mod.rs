@@ -158,10 +158,10 @@ impl Sequencer {
         }
     }
 
-    pub async fn wait_until_certified(&self, height: Height) {
+    pub async fn wait_until_certified(&self, client: ClientId, height: Height) {
         if self.epochs.get_certified_height() < height {
             self.epochs.wait_until_certified(height).await;
-            self.call_gate.wait_for_turn().await;
+            self.call_gate.wait_for_turn(client).await;
         }
     }
 

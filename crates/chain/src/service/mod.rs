@@ -30,7 +30,7 @@ pub struct Call<'a> {
 impl Call<'_> {
     pub async fn answer_request(&self, request: ChainRequest) -> Result<ChainReply, ApiError> {
         use {ChainReply as Reply, ChainRequest as Request};
-        self.sequencer.call_gate.wait_for_turn().await;
+        self.sequencer.call_gate.wait_for_turn(self.client).await;
         match request {
             Request::SubmitOperations(call) => {
                 self.submit_operations(call).await.map(Reply::SubmitOperations)

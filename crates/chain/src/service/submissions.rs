@@ -57,8 +57,8 @@ impl Call<'_> {
         self.charge_invalid_items(prepayment, decisions.executed_count);
         self.confirm_resubmission(&decisions.results, decisions.executed_count).await?;
 
-        self.sequencer.wait_until_certified(decisions.required_height).await;
-        self.sequencer.call_gate.wait_for_turn().await;
+        self.sequencer.wait_until_certified(self.client, decisions.required_height).await;
+        self.sequencer.call_gate.wait_for_turn(self.client).await;
         self.build_receipts(decisions.results, |epoch, certificate, index, (transfer_id, hashes)| {
             if epoch.get_content_hash(index)? == hashes.content_hash {
                 return epoch.build_operation_receipt(index, certificate);
@@ -108,7 +108,7 @@ impl Call<'_> {
 
         let decisions = decisions?.results;
         self.confirm_resubmission(&decisions, credited_count).await?;
-        self.sequencer.call_gate.wait_for_turn().await;
+        self.sequencer.call_gate.wait_for_turn(self.client).await;
         let locations = self.epochs.read_snapshot(self.client, exits.len(), move |state| {
             let mut locations = Vec::with_capacity(exits.len());
             for (decision, exit) in decisions.into_iter().zip(exits) {
@@ -122,7 +122,7 @@ impl Call<'_> {
         let is_spent_range = |error: &ApiError| error.code == ErrorCode::InvalidProof;
         if locations.iter().any(|location| location.as_ref().is_err_and(is_spent_range)) {
             // An uncertified epoch that has spent the range may yet be abandoned.
-            self.sequencer.wait_until_certified(height).await;
+            self.sequencer.wait_until_certified(self.client, height).await;
         }
         self.build_receipts(locations, |epoch, certificate, index, exit| {
             let receipt = epoch.build_claim_receipt(index, certificate)?;

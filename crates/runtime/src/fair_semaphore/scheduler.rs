@@ -93,6 +93,10 @@ impl<T> Scheduler<T> {
         }
     }
 
+    pub fn has_jobs(&self, party: u64) -> bool {
+        self.parties.contains_key(&party)
+    }
+
     fn has_capacity(&self, job: Job) -> bool {
         let load = self.parties.get(&job.party);
         let party_cost = load.map_or(0, |load| load.cost) + job.cost;
