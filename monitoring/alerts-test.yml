@@ -194,6 +194,27 @@ tests:
           - exp_labels: { severity: warning, instance: e }
             exp_annotations: { summary: e cannot use its new TLS files. }
 
+  - name: a failing object store alerts once for the network, and a damaged object at once
+    interval: 1m
+    input_series:
+      - { series: 'buttonwood_object_store_is_failing{instance="a"}', values: 1x6 }
+      - { series: 'buttonwood_object_store_is_failing{instance="b"}', values: 1x6 }
+      - { series: 'buttonwood_object_store_damaged_objects{instance="a"}', values: 0 1 }
+    alert_rule_test:
+      - { alertname: ObjectStoreFailing, eval_time: 4m }
+      - { alertname: ObjectStoreDamaged, eval_time: 0m }
+      - alertname: ObjectStoreFailing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Replicas cannot write or read the object store, so their disks fill and old history is unavailable.
+      - alertname: ObjectStoreDamaged
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: a has found an object of its history missing or altered; its log names it. }
+
   - name: lasting damage and a repair during the start both alert
     interval: 1m
     input_series:

@@ -115,6 +115,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has damaged data that it has not repaired; its /readyz names it."
 
+      - alert: ObjectStoreFailing
+        expr: max by (job) (buttonwood_object_store_is_failing) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Replicas cannot write or read the object store, so their disks fill and old history is unavailable.
+
+      - alert: ObjectStoreDamaged
+        expr: buttonwood_object_store_damaged_objects > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found an object of its history missing or altered; its log names it."
+
       # A repair during the start precedes the first scrape, so the counter need not increase.
       - alert: StorageRepaired
         expr: >-

@@ -44,6 +44,12 @@ install_tool python=3.12 "install_debian_packages python3 python3-venv" \
 install_tool nodejs=22 install_debian_node \
   node -e 'process.exit(+(process.version.localeCompare("v20.19.3", "en", { numeric: true }) < 0))'
 
+refuse_debian_seaweedfs() {
+  echo "Debian has no SeaweedFS: install micromamba, or put SeaweedFS's weed on the PATH" >&2
+  return 1
+}
+install_tool seaweedfs refuse_debian_seaweedfs weed version
+
 scripts/install-node-tools
 
 # conda-forge has no Chromium. Playwright's own build needs no root.

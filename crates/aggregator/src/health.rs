@@ -32,6 +32,15 @@ impl Aggregator {
         }
         let kind = NetworkProblemKind::TimeLag;
         problems.extend(self.find_time_problem().map(|cause| NetworkProblem { kind, cause }));
+        // The replica's own description names the store's address.
+        if self.replica.get_status().cold.problem.is_some() {
+            let cause =
+                "the aggregator cannot write or read its object store; its log names the object";
+            problems.push(NetworkProblem {
+                kind: NetworkProblemKind::StoreFails,
+                cause: cause.to_owned(),
+            });
+        }
         problems
     }
 }

@@ -79,6 +79,14 @@ impl StateMachine for AggregatorState {
     fn prepare_flush(&mut self, store: &mut Store) {
         self.save_state(store);
     }
+
+    fn find_offload_limit(&self, _: &Store) -> u64 {
+        u64::MAX
+    }
+
+    fn prepare_offload(&mut self, store: &mut Store, end_offset: u64) {
+        self.retain_unstored_checkpoints(store, end_offset);
+    }
 }
 
 impl StateMachine for Machine {
@@ -106,5 +114,13 @@ impl StateMachine for Machine {
 
     fn prepare_flush(&mut self, store: &mut Store) {
         self.state.save_state(store);
+    }
+
+    fn find_offload_limit(&self, store: &Store) -> u64 {
+        self.state.find_offload_limit(store)
+    }
+
+    fn prepare_offload(&mut self, store: &mut Store, end_offset: u64) {
+        self.state.prepare_offload(store, end_offset);
     }
 }

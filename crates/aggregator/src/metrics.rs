@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use buttonwood_messages::health::NetworkProblemKind::{
-    AggregatorHalted, AggregatorRestored, CheckpointsStopped, TimeLag,
+    AggregatorHalted, AggregatorRestored, CheckpointsStopped, StoreFails, TimeLag,
 };
 use buttonwood_metrics::{Monitored, Scrape, build_label};
 use buttonwood_protocol::ChainId;
@@ -105,8 +105,8 @@ impl Monitored for AggregatorHandle {
         Box::pin(async {
             self.0.replica.get_status().check_readiness()?;
             let mut problems = self.0.list_problems().await.into_iter();
-            // Transfers settle while the time is wrong.
-            let problem = problems.find(|problem| problem.kind != TimeLag);
+            // Transfers settle while the time is wrong or the object store fails.
+            let problem = problems.find(|problem| ![TimeLag, StoreFails].contains(&problem.kind));
             problem.map_or(Ok(()), |problem| Err(problem.cause))
         })
     }

@@ -18,7 +18,7 @@ use crate::clock_service::ReplicaClocks;
 use crate::pipeline::Pipeline;
 use crate::round::{Decision, decide_submission, decide_update, plan_proposal};
 use crate::service::Aggregator;
-use crate::state::{AggregatorState, Proposal};
+use crate::state::{AggregatorState, CheckpointReader, Proposal};
 use crate::submission::VerifiedSubmission;
 use crate::time_report::TimeReport;
 
@@ -264,8 +264,9 @@ impl Proposer {
                             (aggregator.context.get_host().clone(), view.reader.clone());
                         // The chain's header rate and its requests in flight bound these tasks.
                         tokio::spawn(async move {
-                            let read = host.run_blocking(move || reader.read_inclusions(&headers));
-                            let result = read.await;
+                            let read =
+                                move |reader: &CheckpointReader| reader.read_inclusions(&headers);
+                            let result = reader.run_read(&host, read).await;
                             drop(reply.send(
                                 result.map(|inclusions| Certifications { inclusions, quota }),
                             ));

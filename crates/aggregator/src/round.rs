@@ -108,11 +108,13 @@ pub fn decide_submission(
     }));
     if let Some(first) = certified.first() {
         let quota = view.get_quota_level(entry);
-        if first.sequence + RECENT_CHECKPOINT_COUNT < view.checkpoint.checkpoint.sequence {
-            return Decision::ReadInclusions(certified.into_iter().cloned().collect(), quota);
+        // A recent checkpoint's retirement proof may need the object store, so a failed read is repeated.
+        if first.sequence + RECENT_CHECKPOINT_COUNT >= view.checkpoint.checkpoint.sequence
+            && let Ok(inclusions) = view.reader.read_inclusions(certified.iter().copied())
+        {
+            return Decision::Reply(Ok(Certifications { inclusions, quota }));
         }
-        let inclusions = view.reader.read_inclusions(certified);
-        return Decision::Reply(inclusions.map(|inclusions| Certifications { inclusions, quota }));
+        return Decision::ReadInclusions(certified.into_iter().cloned().collect(), quota);
     }
     let version = view.state.get_registry().get_version();
     if verified.registry_version != version {

@@ -370,6 +370,6 @@ impl Aggregator {
     ) -> Result<T, AggregatorError> {
         let plan = |view: StateView| plan(&view).map(|(units, read)| (units, (read, view.reader)));
         let (read, reader) = self.run_charged_read(caller, plan).await?;
-        self.context.get_host().run_blocking(move || read(&reader)).await
+        reader.run_read(self.context.get_host(), read).await
     }
 }

@@ -30,6 +30,7 @@ pub enum ProblemKind {
     DiskFull,
     NoRelayer,
     OverQuota,
+    StoreFails,
     Degraded,
     AtQuota,
     Paused,
@@ -50,6 +51,7 @@ impl ProblemKind {
             Self::DiskFull => "disk_full",
             Self::NoRelayer => "no_relayer",
             Self::OverQuota => "over_quota",
+            Self::StoreFails => "store_fails",
             Self::Degraded => "degraded",
             Self::AtQuota => "at_quota",
             Self::Paused => "paused",
@@ -107,7 +109,14 @@ impl NetworkHealth {
         let disk = disk.map(|cause| {
             (ProblemKind::DiskFull, format!("it takes no operations or claims: {cause}"))
         });
-        let problems = [equivocation, progress, disk, relayer, self.diagnose_quota(chain), pause];
+        let store =
+            self.survey.chains_with_failing_store.contains(&chain.header.chain).then(|| {
+                let cause =
+                    "its sequencer cannot write or read its object store; its log names the object";
+                (ProblemKind::StoreFails, cause.to_owned())
+            });
+        let problems =
+            [equivocation, progress, disk, relayer, store, self.diagnose_quota(chain), pause];
         let problems = problems.into_iter().flatten();
         let mut problems =
             Vec::from_iter(problems.map(|(kind, cause)| ChainProblem { kind, cause }));

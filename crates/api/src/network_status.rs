@@ -138,6 +138,7 @@ impl From<&NetworkHealth> for proto::GetNetworkStatusResponse {
                 .collect(),
             unreachable_chains: list_ids(&survey.unreachable_chains),
             chains_without_relayer: list_ids(&survey.chains_without_relayer),
+            chains_with_failing_store: list_ids(&survey.chains_with_failing_store),
         }
     }
 }
@@ -162,6 +163,7 @@ impl TryFrom<proto::GetNetworkStatusResponse> for NetworkHealth {
             undelivered_exits: exits.collect::<Result<_, _>>()?,
             unreachable_chains: list_chains(response.unreachable_chains),
             chains_without_relayer: list_chains(response.chains_without_relayer),
+            chains_with_failing_store: list_chains(response.chains_with_failing_store),
         };
         Ok(Self { status: NetworkStatus { checkpoint, chains, problems }, replicas, survey })
     }

@@ -53,6 +53,7 @@ pub async fn build_delivery_report(sequencer: &Sequencer) -> DeliveryReport {
         cursors: cursors.collect(),
         policy_version: current.version,
         lacks_relayer: chain.metrics.delivery.get_relayer_outage() > Some(MAX_RELAYER_OUTAGE),
+        is_object_store_failing: chain.replica.get_status().cold.problem.is_some(),
         exit_ends,
         held_ranges,
     }

@@ -3,6 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
+use buttonwood_deployment::object_store::ColdError;
 use buttonwood_deployment::{
     BackupError, Deployment, LoadedNode, NetworkBackup, NetworkBackupReport, RestoreOutcome,
 };
@@ -48,6 +49,13 @@ fn convert_backup_error(error: BackupError) -> Failure {
         BackupError::NotReplica(_) => (FailureClass::Usage, "INVALID_ARGUMENT"),
         BackupError::Exists(_) => (FailureClass::Usage, "DATA_EXISTS"),
         BackupError::Unavailable { .. } => (FailureClass::Retriable, "NOT_READY"),
+        BackupError::ObjectStore(ColdError::NotConfigured) => {
+            (FailureClass::Configuration, "CONFIG_MISSING_KEY")
+        }
+        BackupError::ObjectStore(ColdError::Altered(_)) => {
+            (FailureClass::Verification, "BACKUP_INVALID")
+        }
+        BackupError::ObjectStore(_) => (FailureClass::Retriable, "NOT_READY"),
         BackupError::Foreign { .. } => (FailureClass::Configuration, "CONFIG_FOREIGN_DATA"),
         BackupError::Invalid(_) => (FailureClass::Verification, "BACKUP_INVALID"),
     };

@@ -120,6 +120,7 @@ pub fn generate_files(
         {
             settings.replication.preferred_leader.get_or_insert(get_preferred_leader(chain));
         }
+        config.object_store = spec.object_store.as_ref().and_then(|store| store.build_config(node));
         let host_root = layout::get_host_root(root, host.as_deref());
         config.validate(&get_node_directory(&host_root, node).join(layout::CONFIG_FILE))?;
         records.push(sign_record(node, addresses.address, addresses.public_address, &credential));
@@ -155,7 +156,7 @@ pub fn generate_files(
         create_file(&bundle.join(layout::NODE_RECORDS_FILE), &records, PUBLIC_MODE)?;
         create_file(&bundle.join(layout::GENESIS_FILE), &genesis, PUBLIC_MODE)
     })?;
-    nodes.par_iter().try_for_each(|node| write_node(root, node, &keys))?;
+    nodes.par_iter().try_for_each(|node| write_node(root, node, &keys, &spec))?;
     for host_root in bundles.into_iter().chain([root]) {
         let node_directory = get_node_directory(host_root, NodeId::Gateway(0));
         let genesis_file = host_root.join(layout::GENESIS_FILE);
@@ -233,6 +234,7 @@ pub(crate) fn build_config(
             .then(|| PathBuf::from(layout::DATA_DIRECTORY)),
         log_filter: None,
         address_overrides: BTreeMap::new(),
+        object_store: None,
         chain: node.get_chain().map(|_| settings.chain.clone()),
         aggregator: is_aggregator.then(|| settings.build_aggregator_settings()),
         checker: matches!(node, NodeId::Checker(_)).then(|| settings.checker.clone()),
@@ -247,6 +249,7 @@ fn write_node(
     root: &Path,
     node: &GeneratedNode,
     keys: &SigningKeys,
+    spec: &NetworkSpec,
 ) -> Result<(), DeploymentError> {
     if let Some(chain) = node.config.node.get_chain().filter(|_| node.host_root != root) {
         let [original, link] =
@@ -259,6 +262,9 @@ fn write_node(
     create_file(&directory.join(layout::CONFIG_FILE), text.as_bytes(), PUBLIC_MODE)?;
     if let Some(key) = keys.get_node_key(node.config.node) {
         create_key_file(&directory.join(layout::SIGNING_KEY_FILE), key)?;
+    }
+    if let Some(store) = &spec.object_store {
+        store.write_credential(node.config.node, &directory)?;
     }
     create_key_file(&directory.join(layout::CREDENTIAL_FILE), &node.credential)
 }

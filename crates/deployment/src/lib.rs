@@ -14,6 +14,7 @@ mod loopback_ports;
 mod member;
 mod network_backup;
 mod network_health;
+mod object_store_spec;
 mod operator;
 mod placement;
 mod prometheus_targets;
@@ -39,6 +40,7 @@ pub use member::{
 };
 pub use network_backup::{NetworkBackup, NetworkBackupReport, RestoreOutcome};
 pub use network_health::NodeHealth;
+pub use object_store_spec::ObjectStoreSpec;
 pub use operator::Operator;
 pub use placement::{ControllerOptions, NodeMove, TopologyPlan, apply_topology, run_controller};
 pub use spec::{ChainSpec, NetworkSpec, RoleSettings};

@@ -13,7 +13,7 @@ use buttonwood_protocol::{
 use buttonwood_relayer::RelayerSettings;
 use serde::Deserialize;
 
-use crate::SigningKeys;
+use crate::{ObjectStoreSpec, SigningKeys};
 
 /// Every pool survives the loss of one node.
 const MIN_POOL_SIZE: usize = 2;
@@ -94,6 +94,7 @@ pub struct NetworkSpec {
     pub gateway_count: u16,
     pub attestation_threshold: u8,
     pub settings: RoleSettings,
+    pub object_store: Option<ObjectStoreSpec>,
     /// One for each checker and chain. `None` generates them.
     pub signing_keys: Option<SigningKeys>,
 }
@@ -113,6 +114,7 @@ impl NetworkSpec {
             gateway_count: compute_pool_size(CHAINS_PER_GATEWAY),
             attestation_threshold: 1,
             settings: RoleSettings::default(),
+            object_store: None,
             signing_keys: None,
             chains,
         }

@@ -33,6 +33,7 @@ pub enum NetworkProblemKind {
     TimeLag,
     ExitsUndelivered,
     ChainsUnreachable,
+    StoreFails,
     /// A kind that a later release has added.
     Other,
 }
@@ -48,6 +49,7 @@ pub struct DeliveryReport {
     pub cursors: Vec<Position>,
     pub policy_version: u64,
     pub lacks_relayer: bool,
+    pub is_object_store_failing: bool,
     /// By destination, a position at or after which no automatic exit within quota is more than a
     /// few seconds old. [`Gap::OPEN_END`] if the sequencer does not know one.
     pub exit_ends: Vec<Position>,
@@ -72,6 +74,7 @@ pub struct DeliverySurvey {
     pub undelivered_exits: Vec<UndeliveredExit>,
     pub unreachable_chains: Vec<ChainId>,
     pub chains_without_relayer: Vec<ChainId>,
+    pub chains_with_failing_store: Vec<ChainId>,
 }
 
 impl DeliverySurvey {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{GroupId, NodeId};
 use buttonwood_runtime::BoxFuture;
+use buttonwood_storage::ColdStatus;
 use buttonwood_transport::{Endpoint, RpcClient, Service, TransportError, serve_rpc};
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::Mutex;
@@ -41,6 +42,7 @@ pub struct ReplicaStatus {
     /// Since the process started.
     pub repair_counts: BTreeMap<StoragePart, u64>,
     pub scanned_bytes: u64,
+    pub cold: Box<ColdStatus>,
 }
 
 /// With `FOR_MEMBER`, the same calls from a replica of the same chain, in place of the operator.
@@ -223,5 +225,6 @@ pub(crate) fn get_status(context: &ReplicaContext) -> ReplicaStatus {
         damage: context.storage_health.describe_damage(),
         repair_counts: context.storage_health.get_repair_counts(),
         scanned_bytes: context.storage_health.get_scanned_bytes(),
+        cold: Box::new(context.flushed.borrow().snapshot.get_cold_tier().get_status()),
     }
 }

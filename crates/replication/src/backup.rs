@@ -2,6 +2,7 @@
 //! makes up for it.
 
 mod import;
+mod objects;
 mod replay;
 mod server;
 
@@ -13,7 +14,9 @@ use buttonwood_storage::{MAX_SNAPSHOT_PARTS, MAX_VALUE_BYTES, SnapshotParts};
 use buttonwood_transport::{Endpoint, Receiver, Sender, Service};
 use tokio::time::timeout;
 
-pub use self::import::{RESTORE_MARKER_FILE, import_backup};
+pub use self::import::{ImportedBackup, RESTORE_MARKER_FILE, import_backup};
+pub use self::objects::ObjectClient;
+pub(crate) use self::objects::serve_objects;
 pub use self::replay::{has_log_entries, replay_log};
 pub(crate) use self::server::serve_backups;
 use crate::MAX_COMMAND_BYTES;

@@ -25,6 +25,7 @@ mod log_adapter;
 mod messages;
 mod metrics;
 mod network;
+mod offload;
 mod peers;
 mod pre_vote_block;
 mod purge;
@@ -44,8 +45,8 @@ mod watermark;
 
 pub use admin::{ReplicaStatus, get_replica_status, initialize_group};
 pub use backup::{
-    BackupChunk, BackupStream, MAX_BACKUP_CHUNK_BYTES, RESTORE_MARKER_FILE, has_log_entries,
-    import_backup, replay_log,
+    BackupChunk, BackupStream, ImportedBackup, MAX_BACKUP_CHUNK_BYTES, ObjectClient,
+    RESTORE_MARKER_FILE, has_log_entries, import_backup, replay_log,
 };
 pub use error::{AdminError, NotLeader, ReplicationError};
 pub use leader_fitness::{LeaderCheck, LeaderNeed, MAX_LEADER_CHECK_TIME};

@@ -55,6 +55,24 @@ impl ReplicaStatus {
         scrape.add_labeled_counter("buttonwood_storage_repairs", help, &repairs);
         let help = "Bytes that the background scan has verified";
         scrape.add_total("buttonwood_storage_scanned_bytes", help, self.scanned_bytes as f64);
+        self.collect_object_store_metrics(scrape);
+    }
+
+    fn collect_object_store_metrics(&self, scrape: &mut Scrape) {
+        let cold = &self.cold;
+        let gauges = [
+            ("bytes", "The group's history in the object store", cold.totals.byte_count),
+            ("segments", "The objects in the group's manifest", cold.totals.segment_count),
+            ("damaged_objects", "Objects found missing or altered", cold.damaged_object_count),
+            ("is_failing", "1 while uploads or reads fail", cold.problem.is_some().into()),
+        ];
+        for (name, help, value) in gauges {
+            scrape.add_gauge(&format!("buttonwood_object_store_{name}"), help, value as f64);
+        }
+        let help = "Ranged reads of the object store";
+        scrape.add_total("buttonwood_object_store_reads", help, cold.read_count as f64);
+        let help = "Ranged reads, uploads and verifications of uploads that failed";
+        scrape.add_total("buttonwood_object_store_failures", help, cold.failure_count as f64);
     }
 
     /// A replica is ready while it leads, or has caught up and follows a leader, and its disk is sound.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use buttonwood_protocol::REPLICA_COUNT;
+use buttonwood_storage::MAX_SEGMENT_BYTES;
 use openraft::{Config, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,10 @@ pub struct ReplicationSettings {
     /// The rate at which all replicas with one host address together verify their stored data. A
     /// replica exceeds its share to verify its archive once a week.
     pub scan_bytes_per_second: u64,
+    /// With an object store, history moves there once it is this old.
+    pub offload_delay_ms: u32,
+    /// And once there is this much of it, which bounds the number of objects of a quiet group.
+    pub min_segment_bytes: u64,
     /// The index of the replica that leads whenever it is healthy. Next in line are the following
     /// indexes, in cyclic order. `None` leaves leadership where an election puts it.
     pub preferred_leader: Option<u8>,
@@ -58,6 +63,8 @@ impl Default for ReplicationSettings {
             lazy_follower_interval_ms: 500,
             use_io_uring: true,
             scan_bytes_per_second: 8 << 20,
+            offload_delay_ms: 300_000,
+            min_segment_bytes: 1 << 20,
             preferred_leader: None,
         }
     }
@@ -80,6 +87,9 @@ impl ReplicationSettings {
             "flush_interval_bytes is 0, expected at least 1".to_owned()
         } else if self.scan_bytes_per_second == 0 {
             "scan_bytes_per_second is 0, expected at least 1".to_owned()
+        } else if !(1..=MAX_SEGMENT_BYTES).contains(&self.min_segment_bytes) {
+            let found = self.min_segment_bytes;
+            format!("min_segment_bytes is {found}, expected 1 to {MAX_SEGMENT_BYTES}")
         } else if let Some(index) = self.preferred_leader.filter(|index| *index >= REPLICA_COUNT) {
             format!("preferred_leader is {index}, expected less than {REPLICA_COUNT}")
         } else {
@@ -94,6 +104,10 @@ impl ReplicationSettings {
 
     pub(crate) fn get_election_timeout(&self) -> Duration {
         Duration::from_millis(self.election_timeout_ms)
+    }
+
+    pub(crate) fn get_offload_delay(&self) -> Duration {
+        Duration::from_millis(self.offload_delay_ms.into())
     }
 
     /// Requires settings that passed `validate`.

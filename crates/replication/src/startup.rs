@@ -18,6 +18,7 @@ use crate::leader_placement::follow_leader_preference;
 use crate::log_adapter::LogStorage;
 use crate::messages::{ControlRequest, ProbeResponse, Response};
 use crate::network::Network;
+use crate::offload::offload_history;
 use crate::peers::{PeerError, Peers};
 use crate::purge::purge_after_flushes;
 use crate::raft_types::{Raft, Runtime};
@@ -43,6 +44,9 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
     let mut tasks = JoinSet::new();
     tasks.spawn(scan_storage(context.clone()));
     tasks.spawn(rebuild_damaged_state(context.clone()));
+    if context.peers.endpoint.get_host().get_object_store().is_some() {
+        tasks.spawn(offload_history(context.clone()));
+    }
     tasks.spawn(replace_silent_leaders(context.clone()));
     let (task_context, task_raft) = (context.clone(), raft.clone());
     tasks.spawn(async move { hand_over_when_impaired(&task_context, &task_raft).await });

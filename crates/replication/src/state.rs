@@ -7,6 +7,7 @@ use buttonwood_storage::Store;
 use parking_lot::Mutex as BlockingMutex;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
+use crate::offload::{apply_segment, decode_command};
 use crate::raft_types::Output;
 
 pub trait StateMachine: Send + Sized + 'static {
@@ -23,11 +24,32 @@ pub trait StateMachine: Send + Sized + 'static {
 
     /// Writes to `store` the state that the machine has kept only in memory.
     fn prepare_flush(&mut self, store: &mut Store);
+
+    /// Returns the offset below which the archive may move to the object store. Loading and applying
+    /// must never read a record there. It must be deterministic.
+    fn find_offload_limit(&self, _store: &Store) -> u64 {
+        0
+    }
+
+    /// Is called, as part of applying, before the archive below `_end_offset` stops being local.
+    fn prepare_offload(&mut self, _store: &mut Store, _end_offset: u64) {}
 }
 
 pub struct ReplicatedState<M> {
     pub machine: M,
     pub store: Store,
+}
+
+impl<M: StateMachine> ReplicatedState<M> {
+    /// Returns `None` for a command that is this crate's own.
+    pub(crate) fn apply_command(&mut self, command: &[u8]) -> Option<M::Output> {
+        let Self { machine, store } = self;
+        let Some(segment) = decode_command(command) else {
+            return Some(machine.apply(store, command));
+        };
+        apply_segment(machine, store, &segment);
+        None
+    }
 }
 
 pub(crate) type Loader<M> = Arc<dyn Fn(&mut Store) -> M + Send + Sync>;
@@ -42,6 +64,7 @@ pub(crate) trait LockedState: Send {
     fn get_store(&mut self) -> &mut Store;
     fn apply_command(&mut self, command: &[u8]) -> Output;
     fn can_apply_inline(&self, command: &[u8]) -> bool;
+    fn find_offload_limit(&self) -> u64;
     fn prepare_flush(&mut self);
     /// Replaces the store, and the machine with one that is loaded from it.
     fn replace_store(&mut self, store: Store);
@@ -77,8 +100,14 @@ impl<M: StateMachine> LockedState for TypedGuard<M> {
     }
 
     fn apply_command(&mut self, command: &[u8]) -> Output {
-        let ReplicatedState { machine, store } = &mut *self.state;
-        BlockingMutex::new(Box::new(machine.apply(store, command)))
+        BlockingMutex::new(match self.state.apply_command(command) {
+            Some(output) => Box::new(output),
+            None => Box::new(()),
+        })
+    }
+
+    fn find_offload_limit(&self) -> u64 {
+        self.state.machine.find_offload_limit(&self.state.store)
     }
 
     fn can_apply_inline(&self, command: &[u8]) -> bool {

@@ -21,6 +21,8 @@ pub struct FileStatus {
     /// The device and inode numbers, which no other file has while this one is open.
     pub id: (u64, u64),
     pub length: u64,
+    /// At most `length`. A hole takes no disk space.
+    pub allocated_bytes: u64,
     pub modified_at: Option<SystemTime>,
 }
 
@@ -52,6 +54,10 @@ pub trait File: Send + Sync {
     /// Waits for the writes that a process which has ended left in a `WriteRing`.
     fn wait_for_orphaned_writes(&self) -> io::Result<()> {
         Ok(())
+    }
+    /// Frees the disk space below `end_offset`, which then reads as zeros. The length stays.
+    fn deallocate_before(&self, _end_offset: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
     /// Hints that the synced bytes below `end_offset` need not stay in the page cache.
     fn evict_from_cache(&self, _end_offset: NonZeroU64) -> io::Result<()> {

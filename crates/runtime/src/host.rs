@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::blocking_drop::allow_blocking;
 use crate::native_platform::NativePlatform;
-use crate::{File, FileSystem, LocalTime};
+use crate::{File, FileSystem, LocalTime, ObjectStore};
 
 /// A hand-off to a blocking thread and back costs two wake-ups, so cheaper work runs inline.
 const MAX_INLINE_COMPUTATION: Duration = Duration::from_micros(500);
@@ -82,12 +82,19 @@ pub struct Host {
     platform: Arc<dyn Platform>,
     file_system: Arc<dyn FileSystem>,
     supervisor_memory: Option<Arc<dyn File>>,
+    object_store: Option<Arc<dyn ObjectStore>>,
     clock_offset_ms: i64,
 }
 
 impl Host {
     pub fn new(platform: Arc<dyn Platform>, file_system: Arc<dyn FileSystem>) -> Self {
-        Self { platform, file_system, supervisor_memory: None, clock_offset_ms: 0 }
+        Self {
+            platform,
+            file_system,
+            supervisor_memory: None,
+            object_store: None,
+            clock_offset_ms: 0,
+        }
     }
 
     /// Returns the host of the machine that this process runs on. That of a simulated process is
@@ -124,6 +131,14 @@ impl Host {
     /// Access to it does not block.
     pub fn get_supervisor_memory(&self) -> Option<&Arc<dyn File>> {
         self.supervisor_memory.as_ref()
+    }
+
+    pub fn with_object_store(self, object_store: Option<Arc<dyn ObjectStore>>) -> Self {
+        Self { object_store, ..self }
+    }
+
+    pub fn get_object_store(&self) -> Option<&Arc<dyn ObjectStore>> {
+        self.object_store.as_ref()
     }
 
     pub fn get_platform(&self) -> &Arc<dyn Platform> {

@@ -17,6 +17,7 @@ mod local_time;
 mod locked_file;
 mod native_file_system;
 mod native_platform;
+mod object_store;
 mod parallel;
 mod rate_limiter;
 mod resolver;
@@ -40,6 +41,7 @@ pub use file_system::{
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
 pub use local_time::LocalTime;
 pub use locked_file::LockedFile;
+pub use object_store::ObjectStore;
 pub use parallel::{join_computations, map_computations};
 pub use rate_limiter::RateLimiter;
 pub use resolver::{NameLookup, look_up_name};

@@ -75,6 +75,13 @@ impl File for NativeFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn deallocate_before(&self, end_offset: u64) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(fallocate(&self.file, flags, 0, end_offset)?)
+    }
+
+    #[cfg(target_os = "linux")]
     fn evict_from_cache(&self, end_offset: std::num::NonZeroU64) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, Some(end_offset), rustix::fs::Advice::DontNeed)?)
     }
@@ -82,7 +89,14 @@ impl File for NativeFile {
 
 fn convert_metadata(metadata: fs::Metadata) -> FileStatus {
     let id = (metadata.dev(), metadata.ino());
-    FileStatus { id, length: metadata.len(), modified_at: metadata.modified().ok() }
+    // `st_blocks` counts units of 512 bytes on every file system.
+    let allocated_bytes = metadata.len().min(metadata.blocks() * 512);
+    FileStatus {
+        id,
+        length: metadata.len(),
+        allocated_bytes,
+        modified_at: metadata.modified().ok(),
+    }
 }
 
 fn build_open_options() -> fs::OpenOptions {

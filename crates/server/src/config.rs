@@ -16,6 +16,7 @@ use tracing_subscriber::filter::Targets;
 
 use crate::addresses::{has_public_api, parse_port};
 use crate::files::{PUBLIC_MODE, read_toml_file, replace_file};
+use crate::object_store::ObjectStoreConfig;
 use crate::{ConfigError, ConfigErrorCode, DeploymentError, read_text_file};
 
 /// Paths are relative to the directory of the file. `docs/configuration.md` describes each key.
@@ -43,6 +44,8 @@ pub struct NodeConfig {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[serde(with = "As::<BTreeMap<DisplayFromStr, Same>>")]
     pub address_overrides: BTreeMap<NodeId, String>,
+    /// Without it a replica keeps all history on its own disk.
+    pub object_store: Option<ObjectStoreConfig>,
     pub chain: Option<ChainSettings>,
     pub aggregator: Option<AggregatorSettings>,
     pub checker: Option<CheckerSettings>,
@@ -80,6 +83,8 @@ impl NodeConfig {
             check_value(&format!("address_overrides.{peer}"), Some(check_address(address)))?;
         }
         check_value("log_filter", Some(self.parse_log_filter().map(drop)))?;
+        let location = self.object_store.as_ref().map(ObjectStoreConfig::get_location);
+        check_value("object_store", location.map(|location| location.validate()))?;
         check_value("chain", self.chain.as_ref().map(ChainSettings::validate))?;
         check_value("aggregator", self.aggregator.as_ref().map(AggregatorSettings::validate))?;
         check_value("checker", self.checker.as_ref().map(CheckerSettings::validate))?;
@@ -107,6 +112,7 @@ impl NodeConfig {
             ("data_directory", self.data_directory.is_some(), is_replica),
         ];
         let optional_keys = [
+            ("object_store", self.object_store.is_some(), is_replica),
             ("chain", self.chain.is_some(), is_chain),
             ("aggregator", self.aggregator.is_some(), is_aggregator),
             ("checker", self.checker.is_some(), is_checker),

@@ -35,6 +35,7 @@ pub const ROOT_FROM_NODE_DIRECTORY: &str = "../..";
 pub const CONFIG_FILE: &str = "node.toml";
 pub const CREDENTIAL_FILE: &str = "credential.key";
 pub const SIGNING_KEY_FILE: &str = "signing.key";
+pub const OBJECT_STORE_CREDENTIAL_FILE: &str = "object-store.key";
 pub const DATA_DIRECTORY: &str = "data";
 pub const LOG_FILE: &str = "node.log";
 /// A supervisor restarts a node when the controller changes this file.

@@ -17,6 +17,7 @@ pub mod membership_files;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod memory_release;
 mod monitoring;
+pub mod object_store;
 mod preferred_leader;
 mod run;
 

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use buttonwood_gateway::{ApiStartError, GatewaySettings};
 use buttonwood_node::{Keyring, NodeContext, start_announcements, start_membership_sync};
@@ -21,6 +22,7 @@ use crate::layout::get_added_key_file;
 use crate::membership_files::{
     LEARNED_FILE, get_registry_path, read_learned, read_registry, write_learned,
 };
+use crate::object_store::{S3Store, read_credential_file};
 use crate::{ConfigError, ConfigErrorCode, NodeConfig, read_key_file};
 
 #[derive(Clone)]
@@ -30,6 +32,7 @@ pub struct LoadedNode {
     pub records: Vec<SignedNodeRecord>,
     pub credential: SecretKey,
     pub signing_keys: Vec<SecretKey>,
+    object_store: Option<Arc<S3Store>>,
     registry: Registry,
     own_record: SignedNodeRecord,
     file: ConfigFile,
@@ -160,7 +163,14 @@ impl LoadedNode {
             return Err(file.build_error(KeyMismatch, "credential_file", cause));
         }
         let signing_keys = file.read_signing_keys(&config)?;
+        let object_store = config.object_store.as_ref().map(|store| {
+            let key = "object_store.credential_file";
+            let credential =
+                file.read_named_file(key, &store.credential_file, read_credential_file);
+            credential.map(|credential| Arc::new(S3Store::new(store.get_location(), credential)))
+        });
         let loaded = Self {
+            object_store: object_store.transpose()?,
             config,
             genesis,
             registry,
@@ -174,6 +184,14 @@ impl LoadedNode {
         loaded.check_signing_keys()?;
         loaded.check_chain_genesis_file()?;
         Ok(loaded)
+    }
+
+    /// Returns `host` with the object store of the configuration, if that has one.
+    pub fn attach_object_store(&self, host: Host) -> Host {
+        match self.object_store.clone() {
+            Some(store) => host.with_object_store(Some(store)),
+            None => host,
+        }
     }
 
     /// Resolves the path of something that the node writes.

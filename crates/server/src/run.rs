@@ -146,6 +146,7 @@ fn bind_to_parent(runtime: &Runtime) -> io::Result<()> {
 
 /// Starts `node` on the current runtime.
 pub async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, DeploymentError> {
+    let host = node.attach_object_store(host);
     let (config, context) = (&node.config, node.create_context(host.clone()).await?);
     let keys = node.build_keyring();
     node.start_membership_sync(&context, keys.clone());

@@ -9,7 +9,7 @@ use buttonwood_messages::ErrorCode;
 use buttonwood_protocol::{GroupId, NodeId, NodeRecord, REPLICA_COUNT, SignedNodeRecord};
 use buttonwood_replication::initialize_group;
 use buttonwood_runtime::BoxFuture;
-use buttonwood_runtime::simulation::{MachineId, ProcessStatus, Simulation};
+use buttonwood_runtime::simulation::{MachineId, ProcessStatus, SimulatedObjectStore, Simulation};
 use buttonwood_transport::testing::list_replicas;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
@@ -63,6 +63,8 @@ impl<T> Task<T> {
 
 pub struct Cluster {
     pub simulation: Simulation,
+    /// Unused unless the configuration has one. Each group's prefix is its name and a slash.
+    pub object_store: SimulatedObjectStore,
     pub(crate) network: Arc<Network>,
     pub(crate) history: Arc<Mutex<History>>,
     pub(crate) observations: Arc<Mutex<Observations>>,
@@ -88,6 +90,7 @@ impl Cluster {
         let network = Arc::new(generate_network(&mut simulation, configuration));
         let mut cluster = Self {
             simulation,
+            object_store: SimulatedObjectStore::default(),
             network,
             history: Arc::default(),
             observations,
@@ -141,8 +144,14 @@ impl Cluster {
                 continue;
             }
             let config_path = self.network.files.install_bundle(node, &name);
-            let program =
-                NodeProgram { record, config_path, stop: Arc::new(Notify::new()), reload: None };
+            let object_store = self.get_object_store(node);
+            let program = NodeProgram {
+                record,
+                config_path,
+                object_store,
+                stop: Arc::new(Notify::new()),
+                reload: None,
+            };
             let machine = match (CLIENTS.contains(&node), program.clone()) {
                 (true, program) => self.add_client(node, Some(program)),
                 (false, program) => {
@@ -152,6 +161,11 @@ impl Cluster {
             self.programs.insert(machine, program);
             self.machines.insert(node, machine);
         }
+    }
+
+    pub(crate) fn get_object_store(&self, node: NodeId) -> Option<SimulatedObjectStore> {
+        let group = node.get_group().filter(|_| self.network.configuration.has_object_store)?;
+        Some(self.object_store.clone().with_prefix(format!("{group}/")))
     }
 
     /// Copies its bundle to `machine` again, unless the bundle is that of its replacement by now.

@@ -1,5 +1,7 @@
 //! The size and settings of one simulated network.
 
+use std::time::Duration;
+
 use buttonwood_aggregator::AggregatorSettings;
 use buttonwood_chain::{ChainSettings, EpochCadence};
 use buttonwood_protocol::{Position, Quota};
@@ -25,6 +27,9 @@ pub struct Configuration {
     pub has_bursts: bool,
     /// Whether the nodes share hosts whose supervisors follow a controller. Otherwise each has its own.
     pub has_controller: bool,
+    pub has_object_store: bool,
+    /// How long the workload runs before the first fault, so that the chains have old history.
+    pub warm_up_duration: Duration,
     /// Prints faults and the nodes' log events up to this level.
     pub log_level: Option<tracing::Level>,
 }
@@ -52,12 +57,36 @@ impl Configuration {
             first_position: Position(0),
             has_bursts: false,
             has_controller: false,
+            has_object_store: false,
+            warm_up_duration: Duration::ZERO,
             log_level: None,
         }
     }
 
-    /// Draws every setting from `seed`.
+    /// Adds an object store, to which history moves within a second.
+    pub fn with_object_store(mut self) -> Self {
+        let chains = self.chains.iter_mut().map(|chain| &mut chain.replication);
+        for settings in chains.chain([&mut self.aggregator.replication]) {
+            (settings.offload_delay_ms, settings.min_segment_bytes) = (500, 512);
+        }
+        Self { has_object_store: true, ..self }
+    }
+
+    /// Draws every setting from `seed`. A third of the seeds have an object store, and half of those
+    /// have a history of more than two blocks.
     pub fn draw(seed: u64) -> Self {
+        let configuration = Self::draw_without_object_store(seed);
+        match seed % 6 {
+            2 => configuration.with_object_store(),
+            5 => Self {
+                warm_up_duration: Duration::from_secs(35),
+                ..configuration.with_object_store()
+            },
+            _ => configuration,
+        }
+    }
+
+    fn draw_without_object_store(seed: u64) -> Self {
         let random = &mut Random::seed_from_u64(!seed);
         let has_bursts = random.random_ratio(1, 25);
         let small_quota = Quota { exits_per_second: 8, burst_seconds: 2 };
@@ -88,6 +117,8 @@ impl Configuration {
             first_position: Position(choose(random, &[0, 0, u64::from(u32::MAX) - 20])),
             has_bursts,
             has_controller: false,
+            has_object_store: false,
+            warm_up_duration: Duration::ZERO,
             log_level: None,
         }
     }

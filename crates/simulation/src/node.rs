@@ -6,6 +6,7 @@ use std::sync::Arc;
 use buttonwood_deployment::{LoadedNode, RunningRole, start_role, watch_preferred_leader};
 use buttonwood_protocol::SignedNodeRecord;
 use buttonwood_runtime::Host;
+use buttonwood_runtime::simulation::SimulatedObjectStore;
 use buttonwood_transport::Endpoint;
 use futures::stream;
 use tokio::sync::Notify;
@@ -19,6 +20,7 @@ pub(crate) struct NodeProgram {
     pub record: SignedNodeRecord,
     /// In the machine's copy of its bundle.
     pub config_path: PathBuf,
+    pub object_store: Option<SimulatedObjectStore>,
     /// Asks the node for a planned stop.
     pub stop: Arc<Notify>,
     /// On a host with a controller: asks the node to read its preferred leader again.
@@ -40,6 +42,8 @@ impl NodeProgram {
     }
 
     pub async fn run(self, host: Host) {
+        let host =
+            host.with_object_store(self.object_store.clone().map(|store| Arc::new(store) as _));
         let node = self.load_node();
         let path = node.get_preferred_leader_path();
         let role = start_role(node, host.clone()).await;

@@ -24,8 +24,12 @@ pub struct Report {
 /// # Panics
 /// If a node panics, the healed network does not settle, or a check fails.
 pub fn run_seed(configuration: Configuration) -> Report {
+    let warm_up_duration = configuration.warm_up_duration;
     let mut cluster = Cluster::start(configuration);
     let workload = Workload::start(&cluster);
+    if !warm_up_duration.is_zero() {
+        cluster.simulation.run_for(warm_up_duration);
+    }
     let (mut has_accurate_time, mut may_time_lag) = (true, false);
     if cluster.network.configuration.has_controller {
         inject_host_faults(&mut cluster);
@@ -47,6 +51,10 @@ pub fn run_seed(configuration: Configuration) -> Report {
     let mut counters = cluster.get_counters();
     counters.add_count("run: simulated seconds", cluster.simulation.get_elapsed().as_secs());
     count_outcome(&outcome, &mut counters);
+    for name in cluster.object_store.lock_objects().keys() {
+        let owner = if name.starts_with("chain") { "chains" } else { "the aggregator" };
+        counters.add_count(format!("run: objects of {owner}"), 1);
+    }
     Report { trace_hash: hasher.finish(), counters }
 }
 

@@ -8,6 +8,7 @@ mod start;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use buttonwood_runtime::{File, FileSystem};
@@ -31,6 +32,8 @@ pub(crate) struct Archive {
     segment_bytes: u64,
     tail: Mutex<Tail>,
     pinned_starts: Mutex<Vec<Weak<u64>>>,
+    /// The start up to which this process has freed disk space.
+    freed_start: AtomicU64,
 }
 
 #[derive(Default)]
@@ -64,6 +67,7 @@ impl Archive {
             directory,
             segment_bytes,
             pinned_starts: Mutex::default(),
+            freed_start: AtomicU64::new(0),
             tail: Mutex::default(),
         }
     }
@@ -172,19 +176,25 @@ impl Archive {
         Ok(())
     }
 
-    pub fn read_record(&self, location: RecordLocation) -> Result<Vec<u8>> {
-        self.read_range(location, 0..location.get_length())
+    /// Reads `offsets`, at which blocks start and end, and marks an unreadable block for repair.
+    pub fn read_block_bytes(&self, offsets: Range<u64>) -> Result<Vec<u8>> {
+        self.read_bytes(offsets.start, (offsets.end - offsets.start) as usize)
+            .map_err(|error| self.report_failed_read(offsets.start, error))
     }
 
-    /// Reads `range` of a record's payload, and verifies the blocks that hold it.
-    pub fn read_range(&self, location: RecordLocation, range: Range<usize>) -> Result<Vec<u8>> {
+    /// Returns `range` of a record's payload, and verifies the blocks that hold it, which `read_blocks`
+    /// returns for their offsets.
+    pub fn read_range_with(
+        &self,
+        location: RecordLocation,
+        range: Range<usize>,
+        read_blocks: impl FnOnce(Range<u64>) -> Result<Vec<u8>>,
+    ) -> Result<Vec<u8>> {
         assert!(range.end <= location.get_length(), "range {range:?} exceeds {location:?}");
         let blocks = location.list_blocks(range.clone());
         let start = blocks.clone().next().map_or(0, |block| block.offset);
         let end = blocks.clone().last().map_or(0, |block| block.get_end_offset());
-        let mut bytes = self
-            .read_bytes(start, (end - start) as usize)
-            .map_err(|error| self.report_failed_read(start, error))?;
+        let mut bytes = read_blocks(start..end)?;
         let mut length = 0;
         for block in blocks {
             let payload_index = (block.offset - start) as usize + HEADER_BYTES;
@@ -325,6 +335,16 @@ mod tests {
     use buttonwood_runtime::simulation::SimulatedDisk;
 
     use super::*;
+
+    impl Archive {
+        fn read_record(&self, location: RecordLocation) -> Result<Vec<u8>> {
+            self.read_range(location, 0..location.get_length())
+        }
+
+        fn read_range(&self, location: RecordLocation, range: Range<usize>) -> Result<Vec<u8>> {
+            self.read_range_with(location, range, |offsets| self.read_block_bytes(offsets))
+        }
+    }
 
     fn open_archive(disk: &SimulatedDisk, length: u64) -> Result<Archive> {
         let archive = Archive::new(Arc::new(disk.clone()), Path::new("/"), 100);

@@ -15,6 +15,12 @@ pub enum StorageError {
     Corrupt { path: PathBuf, cause: String },
     #[error("invalid snapshot: {0}")]
     InvalidSnapshot(String),
+    #[error("the record is in the object store, and has not been fetched")]
+    NotFetched,
+    #[error("the archive has discarded offset {offset}")]
+    Discarded { offset: u64 },
+    #[error(transparent)]
+    Cold(#[from] crate::ColdError),
 }
 
 impl StorageError {

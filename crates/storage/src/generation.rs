@@ -17,7 +17,7 @@ use crate::data_directory::{create_directory_durably, restore_file};
 use crate::error::{IoContext, Result, StorageError};
 use crate::id_index::{MANIFEST_KEY, RunFiles};
 use crate::tables::{Batch, TableView, Tables, build_empty_view, open_tables};
-use crate::{DataDirectory, StoreSettings, StoreSnapshot};
+use crate::{ColdTier, DataDirectory, StoreSettings, StoreSnapshot};
 
 const STATE_DIRECTORY: &str = "state";
 const CURRENT_FILE: &str = "current";
@@ -35,6 +35,7 @@ pub(crate) struct StateDirectory {
     path: PathBuf,
     settings: StoreSettings,
     catalog: Mutex<Catalog>,
+    pub cold_tier: Arc<ColdTier>,
 }
 
 struct Catalog {
@@ -64,7 +65,9 @@ impl StateDirectory {
         let generations: BTreeMap<_, _> = numbers.map(|number| (number, Weak::new())).collect();
         let next_number = generations.keys().max().map_or(1, |highest| highest + 1);
         let catalog = Mutex::new(Catalog { current_number: None, next_number, generations });
-        Ok(Arc::new(Self { data_directory: data_directory.clone(), path, settings, catalog }))
+        let cold_tier = ColdTier::new(data_directory.get_host().clone());
+        let data_directory = data_directory.clone();
+        Ok(Arc::new(Self { data_directory, path, settings, catalog, cold_tier }))
     }
 
     /// Opens the current generation at its last flush, and removes all others.
@@ -167,14 +170,14 @@ fn parse_generation_name(name: &str) -> Option<u64> {
 }
 
 impl Generation {
-    /// Sums the lengths of its files. One that a compaction removes meanwhile counts as empty.
+    /// Sums the lengths of its files, without their holes. One that a compaction removes meanwhile counts as empty.
     pub fn measure_stored_bytes(&self) -> u64 {
         fn sum_lengths(file_system: &dyn FileSystem, path: &Path) -> u64 {
             match file_system.list(path) {
                 Ok(names) => {
                     names.iter().map(|name| sum_lengths(file_system, &path.join(name))).sum()
                 }
-                Err(_) => file_system.get_status(path).map_or(0, |status| status.length),
+                Err(_) => file_system.get_status(path).map_or(0, |status| status.allocated_bytes),
             }
         }
         sum_lengths(&**self.parent.get_file_system(), &self.path)

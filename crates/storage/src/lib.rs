@@ -16,6 +16,8 @@
 
 mod archive;
 mod archive_prefix;
+mod archive_reader;
+mod cold;
 mod damage;
 mod data_directory;
 mod direction;
@@ -36,6 +38,8 @@ mod view;
 
 pub use archive::ArchiveRepairer;
 pub use archive_prefix::{ArchivePrefix, PrefixSummary};
+pub use archive_reader::ArchiveReader;
+pub use cold::{ColdError, ColdSegment, ColdStatus, ColdTier, ColdTotals, MAX_SEGMENT_BYTES};
 pub use damage::Damage;
 pub use data_directory::{DataDirectory, DirectoryIdentity, FORMAT_VERSION};
 pub use direction::Direction;
@@ -48,7 +52,7 @@ pub use snapshot::{
     ImportedSnapshot, MAX_SNAPSHOT_PARTS, SnapshotExporter, SnapshotImporter, SnapshotPart,
     SnapshotParts, StoreSnapshot,
 };
-pub use store::{ArchiveReader, DamagedStore, FlushJob, Store, StoreSettings};
+pub use store::{DamagedStore, FlushJob, Store, StoreSettings};
 pub use table::{KeyBuffer, OrderedKey, Table, decode_value};
 pub use table_scan::TableScan;
 pub use view::StoreView;

@@ -29,6 +29,16 @@ impl RecordLocation {
         self.length as usize
     }
 
+    /// Returns the offset in the archive at which the record starts.
+    pub fn get_offset(self) -> u64 {
+        self.offset
+    }
+
+    pub(crate) fn get_end_offset(self) -> u64 {
+        let block_count = self.get_length().div_ceil(BLOCK_BYTES).max(1);
+        self.offset + (self.get_length() + block_count * HEADER_BYTES) as u64
+    }
+
     /// Lists the blocks that hold `range` of the payload, which is within it: at least one.
     pub(crate) fn list_blocks(self, range: Range<usize>) -> impl Iterator<Item = Block> + Clone {
         let last_index = range.end.saturating_sub(1) / BLOCK_BYTES;

@@ -7,13 +7,12 @@ use buttonwood_protocol::{Address, TransferId};
 use itertools::Itertools;
 use parking_lot::RwLock;
 
-use crate::archive::ArchiveStart;
 use crate::error::{Result, StorageError};
 use crate::generation::{ARCHIVE_LENGTH_KEY, ARCHIVE_START_KEY, Generation, StateDirectory};
 use crate::id_index::{FingerprintKey, MANIFEST_KEY, RecentIds};
 use crate::overlay::Overlay;
 use crate::{
-    DataDirectory, Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordLocation,
+    ArchiveReader, DataDirectory, Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordLocation,
     SnapshotImporter, StoreSnapshot, StoreView, Value,
 };
 
@@ -104,6 +103,7 @@ impl Store {
     pub(crate) fn from_generation(generation: Arc<Generation>) -> Self {
         let archive_start = generation.get_tracker().get_archive_start();
         let flushed = generation.get_snapshot(archive_start..generation.archive.get_length());
+        flushed.publish_cold_totals();
         let fingerprint_key = flushed.id_runs.key;
         let layers = LowerLayers { frozen: None, frozen_ids: RecentIds::default(), flushed };
         let (lower_layers, flush_token) = (Arc::new(RwLock::new(layers)), Arc::new(()));
@@ -184,7 +184,14 @@ impl Store {
     pub fn get_view(&self) -> StoreView {
         let LowerLayers { frozen, frozen_ids, flushed } = self.lower_layers.read().clone();
         let (overlay, recent_ids) = (self.overlay.clone(), self.recent_ids.clone());
-        StoreView { overlay, frozen: frozen.unwrap_or_default(), recent_ids, frozen_ids, flushed }
+        StoreView {
+            overlay,
+            frozen: frozen.unwrap_or_default(),
+            recent_ids,
+            frozen_ids,
+            flushed,
+            shared_archive: None,
+        }
     }
 
     /// For a read of a view without which the state cannot advance. Panics on a failure.
@@ -199,11 +206,20 @@ impl Store {
         self.generation.get_tracker().stop_on_failure(self.generation.archive.append_record(bytes))
     }
 
-    /// Gives up the records before the one at `location`. Their whole segments are removed once a flush
+    /// Gives up the records before the one at `location`. Their disk space is freed once a flush
     /// has made this durable, and no earlier snapshot, view or reader is left.
     pub fn discard_archive_before(&mut self, location: RecordLocation) {
-        self.archive_start = self.archive_start.max(location.offset);
+        self.advance_archive_start(location.offset);
+    }
+
+    pub(crate) fn advance_archive_start(&mut self, offset: u64) {
+        self.archive_start = self.archive_start.max(offset);
         self.put(ARCHIVE_START_KEY, &self.archive_start.to_le_bytes());
+    }
+
+    /// Returns the part of the archive that is in files after the next flush.
+    pub fn get_local_offsets(&self) -> Range<u64> {
+        self.archive_start..self.generation.archive.get_length()
     }
 
     /// The reader sees every record of this store, later ones included. After a snapshot replaces
@@ -341,39 +357,8 @@ impl FlushJob {
         compact(&generation)?;
         let flushed = publish_tables();
         generation.id_files.lock().remove_obsolete_files()?;
-        generation.archive.remove_unpinned_segments()?;
+        generation.archive.free_unpinned_bytes()?;
         generation.parent.remove_unused_generations()?;
         Ok(flushed)
-    }
-}
-
-/// Reads archive records, flushed or not, from any thread and without the `Store`.
-#[derive(Clone)]
-pub struct ArchiveReader {
-    generation: Arc<Generation>,
-    _start: ArchiveStart,
-}
-
-impl StoreSnapshot {
-    pub(crate) fn get_archive(&self) -> ArchiveReader {
-        ArchiveReader { generation: self.generation.clone(), _start: self.archive_start.clone() }
-    }
-}
-
-impl ArchiveReader {
-    /// Returns the record's bytes. A corrupt block is reported as the store's damage, so the read
-    /// can succeed once a replica has repaired it.
-    pub fn try_read_record(&self, location: RecordLocation) -> Result<Vec<u8>> {
-        self.generation.archive.read_record(location)
-    }
-
-    /// Likewise returns `range` of the record's bytes, at a cost that follows the range.
-    pub fn try_read_range(&self, location: RecordLocation, range: Range<usize>) -> Result<Vec<u8>> {
-        self.generation.archive.read_range(location, range)
-    }
-
-    /// For a record without which the state cannot be loaded or advanced. Panics on a failure.
-    pub fn read_record(&self, location: RecordLocation) -> Vec<u8> {
-        self.generation.get_tracker().stop_on_failure(self.try_read_record(location))
     }
 }

@@ -20,6 +20,7 @@ pub struct StoreView {
     pub(crate) recent_ids: RecentIds,
     pub(crate) frozen_ids: RecentIds,
     pub(crate) flushed: StoreSnapshot,
+    pub(crate) shared_archive: Option<Box<ArchiveReader>>,
 }
 
 impl StoreView {
@@ -77,7 +78,13 @@ impl StoreView {
     }
 
     pub fn get_archive(&self) -> ArchiveReader {
-        self.flushed.get_archive()
+        self.shared_archive.as_deref().map_or_else(|| self.flushed.get_archive(), Clone::clone)
+    }
+
+    /// Returns a reader of which [`Self::get_archive`] returns clones from now on, so that a repeated
+    /// read of this view finds the pages that the reader has fetched.
+    pub fn share_archive(&mut self) -> ArchiveReader {
+        ArchiveReader::clone(self.shared_archive.insert(Box::new(self.flushed.get_archive())))
     }
 }
 

@@ -85,6 +85,21 @@ pub fn stage_checkpoint(store: &mut Store, signed: &SignedCheckpoint) {
     keys.for_each(|key| key.delete_value(store));
 }
 
+/// Stages checkpoint `sequence` again, for good, if its record starts below `end_offset`.
+pub fn retain_checkpoint(store: &mut Store, sequence: u64, end_offset: u64) {
+    let block =
+        Key::CheckpointBlock { last_sequence: sequence.next_multiple_of(BLOCK_CHECKPOINTS) };
+    let location =
+        Key::Checkpoint { sequence }.read_value(store).or_else(|| block.read_value(store));
+    // A record that is not local any more was staged before an earlier segment moved.
+    if location
+        .is_some_and(|it: RecordLocation| store.is_record_local(it) && it.get_offset() < end_offset)
+    {
+        let signed = store.stop_on_failure(read_checkpoints(&store.get_view(), sequence))[0];
+        Key::StagedCheckpoint { sequence }.write_value(store, &signed);
+    }
+}
+
 /// Returns stored checkpoint `sequence`, followed by the later ones that are in its record.
 pub fn read_checkpoints(
     view: &StoreView,

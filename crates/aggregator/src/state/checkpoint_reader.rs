@@ -9,6 +9,7 @@ use buttonwood_messages::aggregator::{AggregatorError, RETIREMENT_RANGE_LEAVES, 
 use buttonwood_protocol::{
     CheckpointInclusion, Hash, SignedCheckpoint, hash_retired_checkpoint_leaf,
 };
+use buttonwood_runtime::Host;
 use buttonwood_storage::{StorageError, StoreView};
 
 use super::chain_entry::CertifiedHeader;
@@ -27,21 +28,40 @@ pub struct CheckpointReader {
 
 /// The part of a call that runs on a blocking thread.
 pub trait StoredRead<T>:
-    FnOnce(&CheckpointReader) -> Result<T, AggregatorError> + Send + 'static
+    FnOnce(&CheckpointReader) -> Result<T, AggregatorError> + Clone + Send + 'static
 {
 }
 
 impl<T, F> StoredRead<T> for F where
-    F: FnOnce(&CheckpointReader) -> Result<T, AggregatorError> + Send + 'static
+    F: FnOnce(&CheckpointReader) -> Result<T, AggregatorError> + Clone + Send + 'static
 {
 }
 
-fn report_read_failure(error: impl std::fmt::Display) -> AggregatorError {
-    tracing::warn!(%error, "cannot read a stored checkpoint or key log");
+fn report_read_failure(error: StorageError) -> AggregatorError {
+    if !matches!(error, StorageError::NotFetched) {
+        tracing::warn!(%error, "cannot read a stored checkpoint or key log");
+    }
     AggregatorError::Overloaded
 }
 
 impl CheckpointReader {
+    /// Runs `read` on a blocking thread, and again after each download from the object store.
+    pub async fn run_read<T: Send + 'static>(
+        mut self,
+        host: &Host,
+        read: impl StoredRead<T>,
+    ) -> Result<T, AggregatorError> {
+        let archive = self.store.share_archive();
+        loop {
+            let (reader, read) = (self.clone(), read.clone());
+            let result = host.run_blocking(move || read(&reader)).await;
+            let fetched = archive.fetch_missing_pages(()).await;
+            if !fetched.map_err(|error| report_read_failure(error.into()))? {
+                return result;
+            }
+        }
+    }
+
     pub fn read_inclusions<'a>(
         &self,
         headers: impl IntoIterator<Item = &'a CertifiedHeader>,

@@ -92,6 +92,14 @@ impl AggregatorState {
         }
     }
 
+    /// Keeps local the checkpoints of the certificates that chains have yet to store, so that a chain
+    /// which resumes after a long stop needs no object store. The archive below `end_offset` moves there.
+    pub fn retain_unstored_checkpoints(&self, store: &mut Store, end_offset: u64) {
+        for certified in self.chains.iter().flat_map(|entry| &entry.unstored) {
+            checkpoint_log::retain_checkpoint(store, certified.sequence, end_offset);
+        }
+    }
+
     pub fn get_registry(&self) -> &Arc<Registry> {
         &self.registry
     }

@@ -21,7 +21,7 @@ pub enum Key {
     Recovery,
     /// The `Vec<Checkpoint>` before the latest that are not archived yet.
     EarlierCheckpoints,
-    /// A `SignedCheckpoint` that is in no block yet.
+    /// A `SignedCheckpoint` that is in no block yet, or that stays local for a chain that has stopped.
     StagedCheckpoint { sequence: u64 },
     /// The `RecordLocation` of a `CheckpointBlock`.
     CheckpointBlock { last_sequence: u64 },

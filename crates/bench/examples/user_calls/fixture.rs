@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 
 use buttonwood_client::{Client, ClientSettings, Wallet, generate_transfer_id};
 use buttonwood_deployment::{
-    ChainSpec, ClusterOptions, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
-    generate_network,
+    ChainSpec, ClusterOptions, LocalCluster, LoopbackPorts, NetworkSpec, ObjectStoreSpec,
+    PortRange, generate_network,
 };
 use buttonwood_protocol::{
-    Action, Address, Allocation, Amount, ChainId, ClaimMode, Operation, OperationReceipt, Output,
-    SignedOperation, TokenId,
+    Action, Address, Allocation, Amount, ChainId, ClaimMode, GroupId, Operation, OperationReceipt,
+    Output, SignedOperation, TokenId, list_replicas,
 };
+use buttonwood_replication::{get_replica_status, measure_stored_bytes};
 use futures::{StreamExt, TryStreamExt};
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -25,6 +26,9 @@ const MAX_IN_FLIGHT: usize = 20_000;
 const MAX_SAMPLES: usize = 200;
 /// The share of transfers that stay unclaimed.
 const MANUAL_PROBABILITY: f64 = 0.1;
+const OFFLOAD_DELAY_MS: u32 = 2_000;
+/// A chain keeps its last 128 epochs, and their blocks, on its replicas.
+const AGING_EPOCH_COUNT: usize = 140;
 
 pub struct Sample {
     pub signed: SignedOperation,
@@ -60,19 +64,23 @@ impl Fixture {
         executable: PathBuf,
         transfer_count: usize,
         skipped_rows: Vec<String>,
+        object_store: Option<PathBuf>,
     ) -> anyhow::Result<Self> {
         let senders = Vec::from_iter((0..SENDER_COUNT).map(|_| Wallet::generate()));
         let mut chains = vec![ChainSpec::new(senders[0].get_address(), Vec::new()); 3];
-        let amount = Amount(transfer_count as u128);
+        let amount = Amount((transfer_count + AGING_EPOCH_COUNT) as u128);
         let allocate =
             |wallet: &Wallet| Allocation { wallet: wallet.get_address(), token: TOKEN, amount };
         chains[0].allocations.extend(senders.iter().map(allocate));
         chains[0].quota.exits_per_second = 1_000_000;
         let (directory, mut ports) =
             (tempfile::tempdir()?, LoopbackPorts::new(PortRange::Temporary));
-        let deployment = generate_network(directory.path(), NetworkSpec::new(chains), |node| {
-            ports.allocate_node_addresses(node)
-        })?;
+        let mut spec = NetworkSpec::new(chains);
+        spec.object_store =
+            object_store.as_ref().map(|path| ObjectStoreSpec::read(path, 3)).transpose()?;
+        spec.settings.chain.replication.offload_delay_ms = OFFLOAD_DELAY_MS;
+        let deployment =
+            generate_network(directory.path(), spec, |node| ports.allocate_node_addresses(node))?;
         let urls = deployment.list_gateway_urls();
         let cluster =
             LocalCluster::start(deployment, ports, ClusterOptions::new(executable)).await?;
@@ -80,7 +88,33 @@ impl Fixture {
         let mut fixture =
             Self { cluster, client, samples: Vec::new(), transfer_count, skipped_rows, directory };
         fixture.send_transfers(&senders).await?;
+        if object_store.is_some() {
+            fixture.offload_history(&senders[0]).await?;
+        }
         Ok(fixture)
+    }
+
+    /// Adds epochs without exits until the transfers' epochs are old, and flushes once they have moved.
+    async fn offload_history(&self, wallet: &Wallet) -> anyhow::Result<()> {
+        let (client, operator) = (&self.client, self.cluster.get_operator().get_endpoint());
+        for _ in 0..AGING_EPOCH_COUNT {
+            let action =
+                Action::Transfer { recipient: Address([2; 20]), token: TOKEN, amount: Amount(1) };
+            client
+                .submit(wallet.sign_action(client, SOURCE, generate_transfer_id(), action).await?)
+                .await?;
+        }
+        tokio::time::sleep(3 * Duration::from_millis(OFFLOAD_DELAY_MS.into())).await;
+        for replica in list_replicas(GroupId::Chain(SOURCE)) {
+            let local_bytes = measure_stored_bytes(operator, replica).await?;
+            let cold_bytes = get_replica_status(operator, replica).await?.cold.totals.byte_count;
+            println!(
+                "{replica}: {} MB in the object store, {} MB local",
+                cold_bytes / 1_000_000,
+                local_bytes / 1_000_000
+            );
+        }
+        Ok(())
     }
 
     async fn send_transfers(&mut self, senders: &[Wallet]) -> anyhow::Result<()> {

@@ -22,12 +22,17 @@ struct Arguments {
     /// Leave out the rows whose name contains this
     #[arg(long)]
     skip: Vec<String>,
+    /// Moves the history to the store that `scripts/start-object-store` describes in this file
+    #[arg(long)]
+    object_store: Option<PathBuf>,
 }
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let Arguments { executable, transfer_count, skip } = Arguments::parse();
-    let fixture = Fixture::start(executable.canonicalize()?, transfer_count as usize, skip).await?;
+    let Arguments { executable, transfer_count, skip, object_store } = Arguments::parse();
+    let fixture =
+        Fixture::start(executable.canonicalize()?, transfer_count as usize, skip, object_store)
+            .await?;
     calls::time_calls(&fixture).await?;
     bulk::time_replay(&fixture).await?;
     bulk::time_export_and_audit(&fixture).await?;

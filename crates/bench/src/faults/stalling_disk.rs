@@ -55,6 +55,7 @@ impl File for Stalling<dyn File> {
         write_at(offset: u64, bytes: &[u8]) -> io::Result<()>;
         get_status() -> io::Result<FileStatus>;
         set_length(length: u64) -> io::Result<()>;
+        deallocate_before(end_offset: u64) -> io::Result<()>;
         evict_from_cache(end_offset: NonZeroU64) -> io::Result<()>;
     }
 }

@@ -5,6 +5,7 @@ mod faults;
 mod hosts;
 mod html;
 mod latency;
+mod quarters;
 mod tables;
 mod timeline;
 mod windows;
@@ -21,6 +22,7 @@ use crate::faults::UNSYNCED_WRITES_DROPPED;
 use crate::usage::{HostUsage, LOAD_GENERATOR_ROLE, ResourceUsage};
 use faults::{FaultSummary, summarize_faults};
 use latency::{Latency, Percentiles};
+use quarters::{Quarter, compute_quarters};
 use timeline::{Interval, compute_intervals};
 use windows::Windows;
 
@@ -32,8 +34,10 @@ pub struct RunMeasurements {
     pub cluster_start_seconds: f64,
     /// The Raft terms that began in the aggregator and the honest chains. `None` in a local run.
     pub election_count: Option<u64>,
-    /// The growth of their stores and archives. `None` if a replica did not answer.
+    /// The growth of their stores, archives and objects. `None` if a replica did not answer.
     pub disk_bytes_stored: Option<u64>,
+    /// That of their objects alone.
+    pub object_bytes_stored: Option<u64>,
     /// The sums over `hosts`.
     #[serde(flatten)]
     pub resources: ResourceUsage,
@@ -67,6 +71,7 @@ pub struct Report {
     error_counts: BTreeMap<&'static str, u64>,
     #[serde(flatten)]
     measurements: RunMeasurements,
+    quarters: Vec<Quarter>,
     latency: LatencySummary,
 }
 
@@ -181,6 +186,7 @@ impl Report {
                 .iter()
                 .map(|(code, count)| (code.get_name(), *count))
                 .collect(),
+            quarters: compute_quarters(facts, &measurements.resources.resource_samples),
             measurements,
             latency: LatencySummary::compute(facts),
         }
@@ -256,8 +262,12 @@ impl fmt::Display for Report {
                 .measurements
                 .disk_bytes_stored
                 .map(|bytes| format!(", {} stored", divide(bytes)));
-            writeln!(formatter, "{}", stored.unwrap_or_default())?;
+            let objects = self.measurements.object_bytes_stored.filter(|bytes| *bytes > 0);
+            let objects =
+                objects.map(|bytes| format!(", {} of them in the object store", divide(bytes)));
+            writeln!(formatter, "{}{}", stored.unwrap_or_default(), objects.unwrap_or_default())?;
         }
+        quarters::write_summary(formatter, &self.quarters)?;
         if self.has_generator_fallen_behind {
             writeln!(
                 formatter,

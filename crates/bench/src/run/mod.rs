@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use buttonwood_deployment::{
-    ClusterOptions, Deployment, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
-    generate_network,
+    ClusterOptions, Deployment, LocalCluster, LoopbackPorts, NetworkSpec, ObjectStoreSpec,
+    PortRange, generate_network,
 };
 use buttonwood_protocol::ChainId;
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,7 +23,7 @@ use crate::history::{Cadence, Event, Recorder, Setup, get_history_file_name};
 use crate::load::{Load, RecordingClient, Shard, TransferTable, Wallets, read_final_state};
 use crate::report::{Report, RunMeasurements, write_outputs};
 use crate::trace::Trace;
-use crate::usage::{HostMonitor, ResourceUsage, sum_stored_bytes};
+use crate::usage::{HostMonitor, ResourceUsage, StoredBytes, sum_stored_bytes};
 use remote::{Coordinator, RunPlan};
 pub use remote::{
     JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, join_run, mark_fault,
@@ -58,8 +58,14 @@ pub struct RunOptions {
     /// Keeps the nodes' data and logs after the run.
     #[arg(long)]
     pub keep_data: bool,
+    /// A file with a topology's `object_store` table, such as `scripts/start-object-store` writes.
+    #[arg(long)]
+    pub object_store: Option<PathBuf>,
+    /// The age at which history moves to the object store [default: the replicas']
+    #[arg(long, requires = "object_store")]
+    pub offload_delay_ms: Option<u32>,
     /// Uses this network on other hosts, which `prepare` wrote, instead of starting one.
-    #[arg(long, conflicts_with_all = ["attestation_threshold", "keep_data", "data_directory"])]
+    #[arg(long, conflicts_with_all = ["attestation_threshold", "keep_data", "data_directory", "object_store"])]
     pub deployment: Option<PathBuf>,
     /// The `host:port` at which `join`, `monitor` and `mark-fault` reach this run.
     #[arg(long, requires = "deployment")]
@@ -209,10 +215,19 @@ impl Run<'_> {
         let mut spec = NetworkSpec::new(network::build_chains(&self.trace, wallets));
         spec.attestation_threshold = attestation_threshold;
         network::apply_settings(&mut spec, &self.trace, epoch_cadence);
+        let read_store = |path| ObjectStoreSpec::read(path, spec.chains.len());
+        spec.object_store = self.options.object_store.as_deref().map(read_store).transpose()?;
+        if let Some(delay_ms) = self.options.offload_delay_ms {
+            spec.settings.chain.replication.offload_delay_ms = delay_ms;
+            spec.settings.aggregator.replication.offload_delay_ms = delay_ms;
+        }
         let deployment =
             generate_network(disk.get_root(), spec, |node| ports.allocate_node_addresses(node))?;
         let mut changed_settings =
             network::list_changed_settings(&self.trace, &deployment, epoch_cadence);
+        changed_settings.extend(
+            self.options.offload_delay_ms.map(|delay_ms| format!("offload_delay_ms={delay_ms}")),
+        );
         if rustix::fs::statfs(disk.get_parent())
             .is_ok_and(|info| i128::from(info.f_type) == TMPFS_MAGIC)
         {
@@ -339,13 +354,15 @@ impl Run<'_> {
         hosts.extend(coordinator.collect_results(&options.output_directory).await?);
         let mut resources = ResourceUsage::default();
         hosts.iter().for_each(|host| resources.add_usage(&host.resources));
+        let compute_growth = |get_bytes: fn(StoredBytes) -> u64| {
+            Some(get_bytes(stored_bytes?).saturating_sub(get_bytes(initial_stored_bytes?)))
+        };
         Ok(RunMeasurements {
             changed_settings,
             cluster_start_seconds,
             election_count,
-            disk_bytes_stored: stored_bytes
-                .zip(initial_stored_bytes)
-                .map(|(last, first)| last.saturating_sub(first)),
+            disk_bytes_stored: compute_growth(|bytes| bytes.total),
+            object_bytes_stored: compute_growth(|bytes| bytes.in_object_store),
             resources,
             hosts,
         })

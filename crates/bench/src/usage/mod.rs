@@ -1,5 +1,6 @@
 //! What processes, roles and machines use of CPU, memory and disk.
 
+mod data_directory;
 mod host;
 mod process;
 mod roles;
@@ -7,5 +8,5 @@ mod storage;
 
 pub use host::{HostMonitor, HostUsage};
 pub use process::{ProcessCounters, read_cpu_ticks, read_pss_bytes};
-pub use roles::{LOAD_GENERATOR_ROLE, ResourceUsage};
-pub use storage::sum_stored_bytes;
+pub use roles::{LOAD_GENERATOR_ROLE, ResourceSample, ResourceUsage, SAMPLE_PERIOD_SECONDS};
+pub use storage::{StoredBytes, sum_stored_bytes};

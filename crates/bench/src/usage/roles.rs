@@ -5,19 +5,21 @@
 
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
+use std::path::PathBuf;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use serde::Serialize;
 
+use super::data_directory::{find_data_directory, measure_allocated_bytes};
 use super::{ProcessCounters, read_pss_bytes};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// Reading PSS walks a process's page tables, so only one sample in this many does.
-const SAMPLES_PER_PSS_SAMPLE: u64 = 15;
+/// Reading PSS walks a process's page tables, so it and the data directories are read only this often.
+pub const SAMPLE_PERIOD_SECONDS: u64 = 15;
 pub const LOAD_GENERATOR_ROLE: &str = "load_generator";
 
 type ByRole<T> = BTreeMap<String, T>;
@@ -29,6 +31,18 @@ pub struct ResourceUsage {
     pub peak_rss_bytes: ByRole<u64>,
     pub peak_pss_bytes: ByRole<u64>,
     /// By the nodes, without the load generator.
+    pub disk_bytes_written: u64,
+    /// One after each `SAMPLE_PERIOD_SECONDS`.
+    pub resource_samples: Vec<ResourceSample>,
+}
+
+/// The sums over the nodes.
+#[derive(Clone, Copy, Debug, Default, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct ResourceSample {
+    /// The replicas' data directories, with their Raft logs.
+    pub local_disk_bytes: u64,
+    pub pss_bytes: u64,
+    /// Since the previous sample.
     pub disk_bytes_written: u64,
 }
 
@@ -43,6 +57,16 @@ impl ResourceUsage {
         add_values(&mut self.peak_rss_bytes, &other.peak_rss_bytes);
         add_values(&mut self.peak_pss_bytes, &other.peak_pss_bytes);
         self.disk_bytes_written += other.disk_bytes_written;
+        // A sample that some machine lacks would understate the sums.
+        if self.resource_samples.is_empty() {
+            self.resource_samples.resize(other.resource_samples.len(), ResourceSample::default());
+        }
+        self.resource_samples.truncate(other.resource_samples.len());
+        for (sum, sample) in self.resource_samples.iter_mut().zip(&other.resource_samples) {
+            sum.local_disk_bytes += sample.local_disk_bytes;
+            sum.pss_bytes += sample.pss_bytes;
+            sum.disk_bytes_written += sample.disk_bytes_written;
+        }
     }
 
     pub fn remove_role(&mut self, role: &str) {
@@ -58,6 +82,7 @@ struct Sampler {
     /// By process id and start time.
     previous_counters: BTreeMap<(u32, u64), ProcessCounters>,
     sample_count: u64,
+    data_directories: BTreeMap<NodeId, PathBuf>,
     /// In ascending order.
     honest_chains: Vec<ChainId>,
 }
@@ -83,9 +108,31 @@ fn raise_peaks(peaks: &mut ByRole<u64>, sums: ByRole<u64>) {
 }
 
 impl Sampler {
-    fn take_sample(&mut self, processes: Vec<(NodeId, u32)>, reads_pss: bool) {
-        let nodes =
-            processes.into_iter().map(|(node, id)| (get_role(node, &self.honest_chains), id));
+    /// Ends a period with [`Self::take_sample`].
+    fn record_period(&mut self, processes: &[(NodeId, u32)]) {
+        let pss_bytes = self.take_sample(processes, true);
+        for &(node, process_id) in processes.iter().filter(|(node, _)| node.get_group().is_some()) {
+            if !self.data_directories.contains_key(&node) {
+                self.data_directories
+                    .extend(find_data_directory(process_id).map(|path| (node, path)));
+            }
+        }
+        let samples = &mut self.usage.resource_samples;
+        let earlier_bytes: u64 = samples.iter().map(|sample| sample.disk_bytes_written).sum();
+        samples.push(ResourceSample {
+            local_disk_bytes: self
+                .data_directories
+                .values()
+                .map(|path| measure_allocated_bytes(path))
+                .sum(),
+            pss_bytes,
+            disk_bytes_written: self.usage.disk_bytes_written - earlier_bytes,
+        });
+    }
+
+    /// Returns the nodes' PSS, or 0 unless `reads_pss`.
+    fn take_sample(&mut self, processes: &[(NodeId, u32)], reads_pss: bool) -> u64 {
+        let nodes = processes.iter().map(|(node, id)| (get_role(*node, &self.honest_chains), *id));
         let (mut rss_bytes, mut pss_bytes) = (ByRole::default(), ByRole::default());
         for (role, process_id) in nodes.chain([(LOAD_GENERATOR_ROLE, std::process::id())]) {
             let Some(counters) = ProcessCounters::read(process_id) else { continue };
@@ -105,9 +152,12 @@ impl Sampler {
                     read_pss_bytes(process_id).unwrap_or(0);
             }
         }
+        let nodes = pss_bytes.iter().filter(|(role, _)| *role != LOAD_GENERATOR_ROLE);
+        let node_pss_bytes = nodes.map(|(_, bytes)| bytes).sum();
         raise_peaks(&mut self.usage.peak_rss_bytes, rss_bytes);
         raise_peaks(&mut self.usage.peak_pss_bytes, pss_bytes);
         self.sample_count += 1;
+        node_pss_bytes
     }
 }
 
@@ -124,16 +174,19 @@ impl ResourceMonitor {
         honest_chains: Vec<ChainId>,
     ) -> Self {
         let mut sampler = Sampler { honest_chains, ..Sampler::default() };
-        sampler.take_sample(list_processes(), false);
+        sampler.take_sample(&list_processes(), false);
+        let started_at = Instant::now();
         let (running, receiver) = channel();
         let thread = std::thread::spawn(move || {
             while receiver.recv_timeout(SAMPLE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                sampler.take_sample(
-                    list_processes(),
-                    sampler.sample_count.is_multiple_of(SAMPLES_PER_PSS_SAMPLE),
-                );
+                let period_count = started_at.elapsed().as_secs() / SAMPLE_PERIOD_SECONDS;
+                if period_count > sampler.usage.resource_samples.len() as u64 {
+                    sampler.record_period(&list_processes());
+                } else {
+                    sampler.take_sample(&list_processes(), false);
+                }
             }
-            sampler.take_sample(list_processes(), true);
+            sampler.take_sample(&list_processes(), true);
             for seconds in sampler.usage.cpu_seconds.values_mut() {
                 *seconds = (*seconds * 100.0).round() / 100.0;
             }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use buttonwood_deployment::{Operator, list_replicas};
-use buttonwood_protocol::{ChainId, GroupId};
-use buttonwood_replication::{AdminError, measure_stored_bytes};
+use buttonwood_protocol::{ChainId, GroupId, REPLICA_COUNT};
+use buttonwood_replication::{AdminError, get_replica_status, measure_stored_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -14,13 +14,28 @@ const MAX_CONCURRENT_REPLICAS: usize = 16;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Sums the stores and archives of the aggregator and `chains`, if every replica answers.
-pub async fn sum_stored_bytes(operator: &Operator, chains: &[ChainId]) -> Option<u64> {
+#[derive(Clone, Copy)]
+pub struct StoredBytes {
+    /// The replicas' stores and archives, and the objects.
+    pub total: u64,
+    /// Each object counts once.
+    pub in_object_store: u64,
+}
+
+/// Sums what the aggregator and `chains` store, if every replica answers.
+pub async fn sum_stored_bytes(operator: &Operator, chains: &[ChainId]) -> Option<StoredBytes> {
     let endpoint = operator.get_endpoint();
     let measure_replica = |replica| async move {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
-            match measure_stored_bytes(endpoint, replica).await {
+            let measure = async {
+                let local_bytes = measure_stored_bytes(endpoint, replica).await?;
+                Ok((
+                    local_bytes,
+                    get_replica_status(endpoint, replica).await?.cold.totals.byte_count,
+                ))
+            };
+            match measure.await {
                 Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
                 result => return result,
             }
@@ -28,9 +43,13 @@ pub async fn sum_stored_bytes(operator: &Operator, chains: &[ChainId]) -> Option
     };
     let groups = chains.iter().copied().map(GroupId::Chain).chain([GroupId::Aggregator]);
     let sizes = stream::iter(groups.flat_map(list_replicas)).map(measure_replica);
-    let sizes: Result<Vec<u64>, AdminError> =
-        sizes.buffer_unordered(MAX_CONCURRENT_REPLICAS).try_collect().await;
+    let sizes: Result<Vec<(u64, u64)>, AdminError> =
+        sizes.buffered(MAX_CONCURRENT_REPLICAS).try_collect().await;
     let sizes =
         sizes.inspect_err(|error| eprintln!("warning: disk_bytes_stored is unknown: {error}"));
-    Some(sizes.ok()?.into_iter().sum())
+    let sizes = sizes.ok()?;
+    let groups = sizes.chunks(REPLICA_COUNT.into());
+    let in_object_store = groups.filter_map(|group| group.iter().map(|size| size.1).max()).sum();
+    let local_bytes: u64 = sizes.iter().map(|size| size.0).sum();
+    Some(StoredBytes { total: local_bytes + in_object_store, in_object_store })
 }

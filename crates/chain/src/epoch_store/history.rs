@@ -7,10 +7,11 @@ use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::listing::EpochSummary;
 use buttonwood_protocol::{Certificate, CertifiedEpoch, Hash, Height};
+use buttonwood_runtime::FairLockGuard;
 use futures::future::try_join_all;
 
 use super::caches::find_epoch;
-use super::{EpochStore, MAX_READ_LOOKUPS};
+use super::{EpochStore, LOOKUP_COST, MAX_READ_LOOKUPS, acquire_permit};
 use crate::sequencer::lacks_retirement_proof;
 use crate::state::{
     ArchivedSource, Epoch, EpochReader, EpochSource, ItemReader, LoadedEpoch, report_read_failure,
@@ -37,15 +38,19 @@ impl EpochStore {
         client: ClientId,
         height: Height,
         item_count: usize,
-        read: impl FnOnce(&dyn EpochReader, Arc<Certificate>) -> Result<T, ApiError> + Send + 'static,
+        read: impl FnOnce(&dyn EpochReader, Arc<Certificate>) -> Result<T, ApiError>
+        + Clone
+        + Send
+        + 'static,
     ) -> Result<T, ApiError> {
         let (epoch, certificate) = self.open_epoch(client, height, true).await?;
         let certificate = self.complete_certificate(client, certificate).await?;
         match epoch {
             OpenEpoch::Loaded(epoch) => read(&*epoch, certificate),
             OpenEpoch::Archived(source) => {
-                let cost = source.estimate_cost(item_count);
-                self.run_work(client, cost, move || read(&source.open()?, certificate)).await
+                let (cost, archive) = (source.estimate_cost(item_count), source.get_archive());
+                let read = move || read(&source.open()?, certificate);
+                Box::pin(self.read_archive(client, cost, archive, read)).await
             }
         }
     }
@@ -101,8 +106,20 @@ impl EpochStore {
         })
     }
 
+    /// Waits for the permit of a page of whole epochs that starts at `height`.
+    pub async fn acquire_page_permit(
+        &self,
+        client: ClientId,
+        height: Height,
+    ) -> Result<FairLockGuard, ApiError> {
+        let is_cold = self.locate_epoch(client, height).await?.get_cold_archive().is_some();
+        let bulk_reads =
+            if is_cold { &self.get_cold_read_limits().pages } else { &self.bulk_reads };
+        acquire_permit(bulk_reads, client).await
+    }
+
     /// Returns the certified epoch at `height`, and those after it that are stored with it. They have
-    /// no retirement proofs.
+    /// no retirement proofs. It prefetches the next ones from the object store.
     pub async fn read_records(
         &self,
         client: ClientId,
@@ -110,12 +127,13 @@ impl EpochStore {
     ) -> Result<Vec<CertifiedEpoch>, ApiError> {
         let source = self.locate_epoch(client, height).await?;
         let cost = source.estimate_load_cost();
-        let read = move || {
+        source.get_cold_archive().inspect(|archive| archive.enable_read_ahead());
+        let read = move |source: EpochSource| {
             let mut epochs = source.read_records().map_err(report_read_failure)?;
             epochs.retain(|epoch| epoch.certificate.header.height >= height);
             Ok(epochs)
         };
-        self.run_work(client, cost, read).await
+        self.read_source(client, cost, source, read).await
     }
 
     /// Calls `read` on each of `items`, with the certified epoch at its height. Each epoch is read
@@ -142,7 +160,8 @@ impl EpochStore {
             let mut reads = Vec::new();
             for (source, items) in groups.await? {
                 let cost = source.estimate_item_cost(items.len());
-                reads.push(self.run_work(client, cost, move || source.read_items(&items, read)));
+                let read_items = move |source: EpochSource| source.read_items(&items, read);
+                reads.push(self.read_source(client, cost, source, read_items));
             }
             outputs.extend(try_join_all(reads).await?.into_iter().flatten());
         }
@@ -185,7 +204,14 @@ impl EpochStore {
     ) -> Result<(OpenEpoch, Arc<Certificate>), ApiError> {
         let source = match self.locate_epoch(client, height).await? {
             EpochSource::Archived(source) if is_partial => {
-                let certificate = source.get_certificate().map_err(report_read_failure)?;
+                let certificate = match source.get_certificate() {
+                    Some(certificate) => certificate,
+                    None => {
+                        let (archive, source) = (source.get_archive(), source.clone());
+                        let read = move || source.read_certificate().map_err(report_read_failure);
+                        self.read_archive(client, LOOKUP_COST, archive, read).await?
+                    }
+                };
                 return Ok((OpenEpoch::Archived(source), certificate));
             }
             source => source,
@@ -199,8 +225,8 @@ impl EpochStore {
             caches.join_load(client, source.get_heights())
         };
         let epochs = load.get_or_try_init(|| async {
-            let load = move || source.load_epochs().map_err(report_read_failure);
-            let epochs = Arc::<[_]>::from(self.run_work(client, cost, load).await?);
+            let load = |source: EpochSource| source.load_epochs().map_err(report_read_failure);
+            let epochs = Arc::<[_]>::from(self.read_source(client, cost, source, load).await?);
             self.caches.lock().add_old_epochs(first_height, epochs.clone());
             Ok::<_, ApiError>(epochs)
         });

@@ -3,12 +3,13 @@
 //! retriable.
 
 mod caches;
+mod cold_reads;
 mod exit_history;
 mod history;
 mod migration;
 mod queue;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use buttonwood_messages::chain::ClientId;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::caches::Caches;
+use self::cold_reads::ColdReadLimits;
 use self::queue::ReadQueue;
 use crate::sequencer::{Certification, Chain};
 use crate::state::{ChainMachine, ChainSnapshot, report_read_failure};
@@ -44,6 +46,7 @@ pub struct EpochStore {
     refusal: watch::Receiver<Option<String>>,
     queue: ReadQueue<ChainSnapshot>,
     bulk_reads: FairSemaphore,
+    cold_read_limits: OnceLock<Box<ColdReadLimits>>,
     caches: Mutex<Caches>,
 }
 
@@ -65,7 +68,16 @@ impl EpochStore {
         });
         let (bulk_reads, caches) =
             (FairSemaphore::new(BULK_READ_LIMITS), Mutex::new(Caches::new()));
-        Arc::new(Self { chain, certification, refusal, queue, bulk_reads, caches })
+        let cold_read_limits = OnceLock::new();
+        Arc::new(Self {
+            chain,
+            certification,
+            refusal,
+            queue,
+            bulk_reads,
+            cold_read_limits,
+            caches,
+        })
     }
 
     pub fn get_certification(&self) -> watch::Ref<'_, Certification> {
@@ -135,8 +147,15 @@ impl EpochStore {
     }
 
     pub async fn acquire_bulk_permit(&self, client: ClientId) -> Result<FairLockGuard, ApiError> {
-        let message = "this client has too many large reads waiting at the chain";
-        let guard = self.bulk_reads.acquire_permit(client.0, 1).await;
-        guard.ok_or_else(|| ApiError::new(ErrorCode::Overloaded, message))
+        acquire_permit(&self.bulk_reads, client).await
     }
+}
+
+async fn acquire_permit(
+    bulk_reads: &FairSemaphore,
+    client: ClientId,
+) -> Result<FairLockGuard, ApiError> {
+    let message = "this client has too many large reads waiting at the chain";
+    let guard = bulk_reads.acquire_permit(client.0, 1).await;
+    guard.ok_or_else(|| ApiError::new(ErrorCode::Overloaded, message))
 }

@@ -7,7 +7,6 @@ use buttonwood_messages::recovery::{GetRecoveryStatus, ReportCheckpoint};
 use buttonwood_protocol::{Height, RegistryVersion};
 
 use super::{Chain, Interruption};
-use crate::state::Command;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -55,22 +54,23 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
         return Ok(());
     }
     let loss_version = fetch_loss_version(chain, view).await?;
+    let report_failure =
+        |error| Interruption::Conflict(format!("cannot read the epochs after the cut: {error}"));
     let (cut_height, mut result) = (view.header.height, Ok(()));
     loop {
         let state = chain.replica.lock_state().await;
-        let is_lost =
-            state.machine.read_header(&state.store, cut_height.next()).is_some_and(|next| {
-                next.registry_version < loss_version
-                    && next.previous_hash == view.header.compute_hash()
-            });
+        let next = state.machine.fetch_header(&state.store, cut_height.next());
+        let step = state.machine.plan_rewind(&state.store, cut_height);
+        let height = state.machine.get_header().height;
+        drop(state);
+        let is_lost = Box::pin(next).await.map_err(report_failure)?.is_some_and(|next| {
+            next.registry_version < loss_version && next.previous_hash == view.header.compute_hash()
+        });
         if !is_lost {
             return result;
         }
-        let command = Command::Rewind(state.machine.plan_rewind(&state.store, cut_height));
-        let height = state.machine.get_header().height;
-        drop(state);
         tracing::warn!(chain = %chain.id, %height, %cut_height, "discarding lost epochs");
-        chain.replica.propose(command.compress()).await?;
+        chain.replica.propose(Box::pin(step).await.map_err(report_failure)?.compress()).await?;
         result = Err(Interruption::Conflict(format!("the chain returned to height {cut_height}")));
     }
 }
@@ -78,9 +78,9 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
 /// Shows the aggregator the stored certificate at `height`, so that it halts if it has lost it.
 pub async fn report_certificate(chain: &Chain, height: Height) {
     let state = chain.replica.lock_state().await;
-    let certificate = state.machine.read_certificate(&state.store, height);
+    let certificate = state.machine.fetch_certificate(&state.store, height);
     drop(state);
-    if let Some(certificate) = certificate {
+    if let Ok(Some(certificate)) = Box::pin(certificate).await {
         let checkpoint = certificate.inclusion.checkpoint;
         // A halted chain repeats its recovery, and with it this call.
         _ = chain.context.aggregator.call(ReportCheckpoint { checkpoint }).await;

@@ -108,7 +108,7 @@ impl Call<'_> {
         self.epochs.wait_until_certified(request.from_height).await;
         let (mut epochs, mut byte_count) = (Vec::new(), 0);
         let (mut proof_count, mut records) = (0, Vec::new().into_iter());
-        let _guard = self.epochs.acquire_bulk_permit(self.client).await?;
+        let _guard = self.epochs.acquire_page_permit(self.client, request.from_height).await?;
         for height in
             self.list_page_heights(request.from_height).take(request.max_count.max(1) as usize)
         {
@@ -186,8 +186,10 @@ impl Call<'_> {
             let message = format!("chunk index {index} is not below the chunk count {chunk_count}");
             ApiError::new(ErrorCode::NotFound, message)
         })?;
-        let read = move || archive.try_read_record(location).map_err(report_read_failure);
-        let bytes = self.epochs.run_work(self.client, GENESIS_CHUNK_COST, read).await?.into();
-        Ok(GenesisChunk { chunk_count, bytes })
+        let reader = archive.clone();
+        let read = move || reader.try_read_record(location).map_err(report_read_failure);
+        let bytes =
+            self.epochs.read_archive(self.client, GENESIS_CHUNK_COST, archive, read).await?;
+        Ok(GenesisChunk { chunk_count, bytes: bytes.into() })
     }
 }

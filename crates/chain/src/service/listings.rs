@@ -14,7 +14,7 @@ use super::Call;
 use super::exports::MAX_PAGE_RETIREMENT_PROOFS;
 use crate::state::operation_index::list_sender_candidates;
 use crate::state::tables::ViewedNodes;
-use crate::state::{ChainMachine, ChainSnapshot, report_read_failure};
+use crate::state::{ChainMachine, ChainSnapshot, EpochSource, report_read_failure};
 
 fn list_holdings(
     tree: &mut BalanceTree,
@@ -55,9 +55,10 @@ impl Call<'_> {
         let mut items = Vec::new();
         for (source, locations) in groups {
             let (height, cost) = (locations[0].0, source.estimate_item_cost(locations.len()));
-            let read =
-                move || source.read_items(&locations, |epoch, index| epoch.read_operation(index));
-            for signed in self.epochs.run_work(self.client, cost, read).await? {
+            let read = move |source: EpochSource| {
+                source.read_items(&locations, |epoch, index| epoch.read_operation(index))
+            };
+            for signed in self.epochs.read_source(self.client, cost, source, read).await? {
                 let sender = signed.compute_sender();
                 if signed.operation.transfer_id == transfer_id && Some(sender) > after {
                     items.push((sender, height));

@@ -24,10 +24,14 @@ impl Call<'_> {
         let Some((ItemLocation { height, index }, source)) = located.await? else {
             return Ok(None);
         };
-        let operations =
-            self.epochs.run_work(self.client, source.estimate_item_cost(1), move || {
+        let operations = self.epochs.read_source(
+            self.client,
+            source.estimate_item_cost(1),
+            source,
+            move |source| {
                 source.read_items(&[(height, index)], |epoch, index| epoch.read_operation(index))
-            });
+            },
+        );
         Ok(operations.await?.pop().map(|signed| signed.operation.action))
     }
 
@@ -41,9 +45,10 @@ impl Call<'_> {
         let chains = Vec::from_iter((0..chain_count).map(ChainId));
         let mut destinations = Vec::new();
         for chunk in chains.chunks(MAX_READ_LOOKUPS).map(<[_]>::to_vec) {
-            let positions = self.epochs.read_snapshot(self.client, chunk.len(), move |state| {
-                state.wallet_index.find_latest_exits(&state.view, &chunk, recipient)
-            });
+            let positions =
+                self.epochs.read_archived_snapshot(self.client, chunk.len(), move |state| {
+                    state.wallet_index.find_latest_exits(&state.view, &chunk, recipient)
+                });
             let mut positions = positions.await?;
             positions.retain(|position| *position < end);
             let exits = self

@@ -146,7 +146,7 @@ impl Call<'_> {
 
     /// Calls `build_receipt` for each located item, with its certified epoch and its index there.
     /// A large call asks for all of its epochs at once, so that concurrent calls share their loads.
-    async fn build_receipts<I: Send + 'static, R: Send + 'static>(
+    async fn build_receipts<I: Clone + Send + 'static, R: Send + 'static>(
         &self,
         items: Vec<Result<(ItemLocation, I), ApiError>>,
         build_receipt: BuildReceipt<I, R>,

@@ -181,7 +181,8 @@ impl Call<'_> {
             let (search, range) = (search.clone(), (range.clone(), direction));
             let count = max_count.max(1) - found.items.len();
             let read = move |state: &Arc<ChainSnapshot>| search(state, range, count);
-            let matches = self.epochs.read_snapshot(self.client, MAX_READ_LOOKUPS, read).await?;
+            let matches =
+                self.epochs.read_archived_snapshot(self.client, MAX_READ_LOOKUPS, read).await?;
             found.items.extend(matches.items);
             found.stopped_at = matches.stopped_at;
             if found.stopped_at.is_none() || found.items.len() >= max_count.max(1) {

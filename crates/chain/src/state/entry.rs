@@ -10,7 +10,7 @@ use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
 
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
-use super::{Abandonment, MigrationStep, RefusalChanges, Rewind};
+use super::{Abandonment, MigrationStep, Recall, RefusalChanges, Rewind};
 
 const IS_COMPRESSED: &str = "a checksummed command has the format in which it was proposed";
 
@@ -24,6 +24,7 @@ pub enum Command {
     Abandon(Abandonment),
     Rewind(Rewind),
     Migrate(MigrationStep),
+    Recall(Recall),
 }
 
 impl Command {

@@ -12,8 +12,12 @@ use buttonwood_protocol::{
 use super::Epoch;
 
 /// Returns the retriable error for a failed read of stored data, which the replica then repairs.
-pub fn report_read_failure(error: impl std::fmt::Display) -> ApiError {
-    tracing::warn!(%error, "a read of stored data failed");
+pub fn report_read_failure(error: impl std::error::Error + 'static) -> ApiError {
+    // After `NotFetched`, the epoch store downloads what is missing and repeats the read.
+    let storage_error = (&error as &dyn std::error::Error).downcast_ref();
+    if !matches!(storage_error, Some(buttonwood_storage::StorageError::NotFetched)) {
+        tracing::warn!(%error, "a read of stored data failed");
+    }
     ApiError::new(
         ErrorCode::Unavailable,
         "the sequencer is repairing the stored data that this call needs",

@@ -10,7 +10,7 @@ use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
     Certificate, CertifiedEpoch, ChainId, EpochRecord, ExecutedEpoch, Height,
 };
-use buttonwood_storage::{ArchiveReader, StorageError, StoreView, decode_value};
+use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, StoreView, decode_value};
 
 use super::archived_epoch::unpack_record;
 use super::history::{BlockLocation, EpochBlock};
@@ -27,6 +27,7 @@ const ITEM_COST_DIVISOR: u32 = 4;
 
 pub type LoadedEpoch = (Arc<Epoch>, Arc<Certificate>);
 
+#[derive(Clone)]
 pub enum EpochSource {
     Archived(ArchivedSource),
     Staged { height: Height, record: Vec<u8>, certificate: Option<Arc<Certificate>> },
@@ -39,12 +40,15 @@ enum Contents {
 }
 
 /// One epoch whose items can be read singly.
+#[derive(Clone)]
 pub struct ArchivedSource {
     pub location: EpochLocation,
     pub(super) archive: ArchiveReader,
     pub(super) chain: ChainId,
-    /// `None` while the epoch is uncertified.
-    pub(super) certificate: Option<Arc<Certificate>>,
+    /// `None` while the epoch is uncertified, or its certificate is unread.
+    certificate: Option<Arc<Certificate>>,
+    /// Of a certificate that is unread, because it may be in the object store.
+    cold_certificate: Option<RecordLocation>,
     height: Height,
 }
 
@@ -54,8 +58,23 @@ fn report_missing_row(subject: &str, height: Height) -> StorageError {
 }
 
 impl ArchivedSource {
-    pub fn get_certificate(&self) -> Result<Arc<Certificate>, StorageError> {
-        self.certificate.clone().ok_or_else(|| report_missing_row("certificate", self.height))
+    /// Returns the certificate if that takes no read.
+    pub fn get_certificate(&self) -> Option<Arc<Certificate>> {
+        self.certificate.clone()
+    }
+
+    /// Returns `None` while the epoch is uncertified.
+    pub(super) fn find_certificate(&self) -> Result<Option<Arc<Certificate>>, StorageError> {
+        let Some(location) = self.cold_certificate else { return Ok(self.get_certificate()) };
+        Ok(Some(decode_value(&self.archive.try_read_record(location)?)))
+    }
+
+    pub fn read_certificate(&self) -> Result<Arc<Certificate>, StorageError> {
+        self.find_certificate()?.ok_or_else(|| report_missing_row("certificate", self.height))
+    }
+
+    pub fn get_archive(&self) -> ArchiveReader {
+        self.archive.clone()
     }
 
     /// Returns the cost of opening the epoch and reading `item_count` of its items.
@@ -89,11 +108,29 @@ impl EpochSource {
             let location = location.ok_or_else(|| report_missing_row("epoch", height))?;
             return Ok(Self::Compacted { archive, location });
         };
-        let certificate = match tables::CERTIFICATES.read(view, &height)? {
-            Some(location) => Some(decode_value(&archive.try_read_record(location)?)),
-            None => unstored_certificate,
+        let (certificate, cold_certificate) = match tables::CERTIFICATES.read(view, &height)? {
+            Some(location) if archive.is_record_cold(location) => (None, Some(location)),
+            Some(location) => (Some(decode_value(&archive.try_read_record(location)?)), None),
+            None => (unstored_certificate, None),
         };
-        Ok(Self::Archived(ArchivedSource { location, archive, chain, certificate, height }))
+        let source =
+            ArchivedSource { location, archive, chain, certificate, cold_certificate, height };
+        Ok(Self::Archived(source))
+    }
+
+    /// Returns the reader that this source and its clones use, if a read may need the object store.
+    pub fn get_cold_archive(&self) -> Option<&ArchiveReader> {
+        match self {
+            Self::Archived(ArchivedSource { archive, location, cold_certificate, .. }) => {
+                let records = [location.record, location.layout];
+                let is_cold = records.into_iter().any(|record| archive.is_record_cold(record));
+                (is_cold || cold_certificate.is_some()).then_some(archive)
+            }
+            Self::Staged { .. } => None,
+            Self::Compacted { archive, location } => {
+                archive.is_record_cold(location.record).then_some(archive)
+            }
+        }
     }
 
     pub fn get_heights(&self) -> RangeInclusive<Height> {
@@ -137,8 +174,11 @@ impl EpochSource {
 
     fn read_contents(self) -> Result<Contents, StorageError> {
         let (height, record, certificate) = match self {
-            Self::Archived(ArchivedSource { location, archive, certificate, height, .. }) => {
-                (height, archive.try_read_record(location.record)?, certificate)
+            Self::Archived(source) => {
+                // Both reads come before a failure, so that one download serves both.
+                let record = source.archive.try_read_record(source.location.record);
+                let certificate = source.find_certificate()?;
+                (source.height, record?, certificate)
             }
             Self::Staged { height, record, certificate } => (height, record, certificate),
             Self::Compacted { archive, location } => {

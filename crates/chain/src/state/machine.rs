@@ -306,6 +306,10 @@ impl StateMachine for ChainMachine {
                 step.apply_to(store, &mut self.genesis_chunks);
                 None
             }
+            Command::Recall(recall) => {
+                recall.apply_to(store);
+                None
+            }
             Command::SetPolicy(next) => {
                 if self.policy.borrow().version.checked_add(1) == Some(next.version) {
                     tables::POLICY.put(store, &(), &next);
@@ -324,6 +328,10 @@ impl StateMachine for ChainMachine {
                 .prepared_epochs
                 .upgrade()
                 .is_some_and(|epochs| epochs.is_next_and_small(command))
+    }
+
+    fn find_offload_limit(&self, store: &Store) -> u64 {
+        history::find_offload_limit(store, self.get_header().height)
     }
 
     fn prepare_flush(&mut self, store: &mut Store) {

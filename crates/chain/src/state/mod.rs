@@ -25,7 +25,7 @@ pub use entry::{Command, EpochEntry, RunId, SealedEpoch, SequencerRun};
 pub use epoch::Epoch;
 pub use epoch_reader::{EpochItems, EpochReader, ItemReader, ProvenKind, report_read_failure};
 pub use epoch_source::{ArchivedSource, EpochSource, LoadedEpoch};
-pub use history::MigrationStep;
+pub use history::{MigrationStep, Recall};
 pub use ledger::{DraftLedger, LedgerWrites};
 pub use machine::{Abandonment, ChainMachine, Rewind, check_backup_holds_header};
 pub use prepared_epoch::{PreparedEpoch, PreparedEpochs};

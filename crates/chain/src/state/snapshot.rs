@@ -7,6 +7,7 @@ use buttonwood_storage::{RecordLocation, StorageError, StoreView};
 
 use super::{Epoch, EpochSource, State, WalletIndex, tables};
 
+#[derive(Clone)]
 pub struct ChainSnapshot {
     pub view: StoreView,
     pub height: Height,

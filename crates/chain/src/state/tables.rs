@@ -93,7 +93,7 @@ impl PackedValue<4> for ClaimRun {
     }
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct EpochLocation {
     /// An encoded `EpochRecord`, or its packed form.
     pub record: RecordLocation,

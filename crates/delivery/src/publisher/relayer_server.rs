@@ -1,15 +1,19 @@
 //! Serves one relayer. Its look-ups and budgets are its own and outlive its connections, so it can
 //! neither delay another relayer nor gain by reconnecting.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use buttonwood_protocol::{ChainId, NodeId, measure_encoding};
 use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Receiver, Sender, TransportError};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::state::PublisherState;
+use super::state::{Lookup, PublisherState};
 use super::{Channel, MAX_UNKNOWN_DESTINATIONS, Publisher};
 use crate::shared_state::SharedState;
 use crate::wire::{Publication, PublisherRequest};
@@ -19,6 +23,9 @@ use crate::{DeliveryPath, ExitHistory};
 const CATCH_UP_BUDGET_US: u64 = 500_000;
 const RESCAN_BUDGET_US: u64 = 100_000;
 const MIN_LOOKUP_COST_US: u64 = 50;
+/// A look-up that takes longer, as for an object store that is down, is repeated in the background,
+/// where it delays no other.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The requests of one relayer, a second and in a burst.
 const REQUEST_BUDGET_BYTES: u64 = 4 << 20;
@@ -106,7 +113,8 @@ impl RelayerServer<'_> {
         }
     }
 
-    /// Runs one look-up at a time, for at most `budget_us` a second.
+    /// Runs one look-up at a time, for at most `budget_us` a second. At most one deferred look-up of each
+    /// destination goes on beside it.
     async fn run_lookups(
         &self,
         history: &impl ExitHistory,
@@ -115,21 +123,38 @@ impl RelayerServer<'_> {
     ) -> Infallible {
         let (Self { state, relayer, .. }, mut throttle) =
             (self, Throttle::new(budget_us, budget_us));
-        let relayer = *relayer;
-        loop {
-            state.wait_until(move |state| state.may_need_lookup(relayer, path)).await;
-            let started_at = Instant::now();
-            let Some(lookup) = state.modify(|state| state.take_lookup(relayer, path, started_at))
-            else {
-                continue;
-            };
+        let (relayer, deferred_destinations) = (*relayer, &Mutex::new(BTreeSet::new()));
+        let (deferred_sender, deferred) = futures::channel::mpsc::unbounded();
+        let run_lookup = |lookup: Lookup| async move {
             let found = history.find_epoch(lookup.destination, lookup.gap).await;
             state.modify(|state| state.complete_lookup(lookup, found, Instant::now()));
-            throttle
-                .charge_cost(MIN_LOOKUP_COST_US.max(started_at.elapsed().as_micros() as u64))
-                .await;
-            // The history may answer without waiting, and new epochs come first.
-            tokio::task::yield_now().await;
-        }
+            deferred_destinations.lock().remove(&lookup.destination);
+        };
+        let start_lookups = async {
+            loop {
+                state.wait_until(move |state| state.may_need_lookup(relayer, path)).await;
+                let started_at = Instant::now();
+                let Some(lookup) =
+                    state.modify(|state| state.take_lookup(relayer, path, started_at))
+                else {
+                    continue;
+                };
+                // A new connection's table does not know the deferred look-ups of the previous one.
+                let is_deferred = deferred_destinations.lock().contains(&lookup.destination);
+                if is_deferred || timeout(LOOKUP_TIMEOUT, run_lookup(lookup)).await.is_err() {
+                    state.modify(|state| state.defer_lookup(lookup, Instant::now()));
+                    if deferred_destinations.lock().insert(lookup.destination) {
+                        _ = deferred_sender.unbounded_send(lookup);
+                    }
+                }
+                throttle
+                    .charge_cost(MIN_LOOKUP_COST_US.max(started_at.elapsed().as_micros() as u64))
+                    .await;
+                // The history may answer without waiting, and new epochs come first.
+                tokio::task::yield_now().await;
+            }
+        };
+        let run_deferred = deferred.for_each_concurrent(None, run_lookup).boxed();
+        futures::future::join(start_lookups, run_deferred).await.0
     }
 }

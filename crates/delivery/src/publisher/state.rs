@@ -206,11 +206,25 @@ impl PublisherState {
         Some(Lookup { destination, gap, relayer, path, lag_count: self.lag_count, started_at: now })
     }
 
+    /// Lets other destinations' look-ups run while `lookup` goes on. Its time so far is all that it is charged.
+    pub fn defer_lookup(&mut self, lookup: Lookup, now: Instant) {
+        if let Some(connection) = self.connections.get_mut(&lookup.relayer) {
+            let table = &mut connection.tables[lookup.path as usize];
+            table.charge_lookup(lookup.destination, now - lookup.started_at);
+            table.waiting.insert(lookup.destination);
+        }
+    }
+
     /// The subscription may have been replaced, and epochs published, since `lookup` was taken.
     pub fn complete_lookup(&mut self, lookup: Lookup, found: Option<CertifiedExits>, now: Instant) {
         let Lookup { destination, gap: Gap { start: from, end }, relayer, path, .. } = lookup;
         if let Some(connection) = self.connections.get_mut(&relayer) {
-            connection.tables[path as usize].charge_lookup(destination, now - lookup.started_at);
+            let table = &mut connection.tables[path as usize];
+            if table.waiting.remove(&destination) {
+                table.behind.insert(destination);
+            } else {
+                table.charge_lookup(destination, now - lookup.started_at);
+            }
         }
         let Some(certified) = found else {
             if end != Gap::OPEN_END {

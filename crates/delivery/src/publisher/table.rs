@@ -24,6 +24,8 @@ pub(super) struct SubscriptionTable {
     pub entries: BTreeMap<ChainId, (Arc<ExitFilter>, Subscription)>,
     /// The destinations that may need a look-up. They take turns, starting after `last_destination`.
     pub behind: BTreeSet<ChainId>,
+    /// The destinations whose look-up goes on in the background. They get no other meanwhile.
+    pub waiting: BTreeSet<ChainId>,
     last_destination: ChainId,
     /// The turns that each destination has yet to skip. They outlive its subscription.
     skipped_turns: BTreeMap<ChainId, u16>,
@@ -103,6 +105,10 @@ impl SubscriptionTable {
         index: &ExitIndex,
         now: Instant,
     ) -> Option<Gap> {
+        if self.waiting.contains(&destination) {
+            self.behind.remove(&destination);
+            return None;
+        }
         if let Some((filter, subscription)) = self.entries.get_mut(&destination) {
             while let Some(end) =
                 index.find_empty_range_end(destination, filter, subscription.get_position())

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{Instant, sleep};
 
-use super::manifest::{BackupFiles, BackupManifest, get_group_path};
+use super::manifest::{BackupFiles, BackupManifest, ObjectSource, get_group_path};
 use super::{NetworkBackup, NetworkBackupReport};
 use crate::backup::{BackupBase, BackupError, copy_replica, has_files, read_backup_base};
 use crate::error::{IoContext, refuse_spec};
@@ -164,11 +164,15 @@ impl BackupRun {
 
     async fn copy_aggregator(&self) -> Result<Hash, BackupError> {
         let may_end = || self.pending_chains.lock().is_empty();
-        try_replicas(async |attempt| self.copy_group(GroupId::Aggregator, attempt, may_end).await)
-            .await?;
+        let source = try_replicas(async |attempt| {
+            self.copy_group(GroupId::Aggregator, attempt, may_end).await
+        })
+        .await?;
         _ = self.is_cut_fixed.set(());
-        let (hash, cut) =
-            self.files.verify_aggregator(self.deployment.get_genesis().clone(), None).await?;
+        let (hash, cut) = self
+            .files
+            .verify_aggregator(self.deployment.get_genesis().clone(), None, source)
+            .await?;
         _ = self.cut.set(cut);
         Ok(hash)
     }
@@ -176,13 +180,14 @@ impl BackupRun {
     /// An attempt that starts after the cut is as good: a restored chain discards what follows it.
     async fn copy_chain(&self, chain: ChainId) -> Result<Hash, BackupError> {
         try_replicas(async |attempt| {
-            self.copy_group(GroupId::Chain(chain), attempt, || self.is_cut_fixed.initialized())
+            let source = self
+                .copy_group(GroupId::Chain(chain), attempt, || self.is_cut_fixed.initialized())
                 .await?;
             let cut = self.cut.wait().await.chains.get(chain.0 as usize).cloned();
             let cut =
                 cut.ok_or_else(|| BackupError::Invalid(format!("the cut lacks chain {chain}")))?;
             self.copy_genesis(chain).await?;
-            self.files.verify_chain(cut, None).await
+            self.files.verify_chain(cut, None, source).await
         })
         .await
     }
@@ -206,7 +211,7 @@ impl BackupRun {
         group: GroupId,
         attempt: usize,
         may_end: impl Fn() -> bool,
-    ) -> Result<(), BackupError> {
+    ) -> Result<ObjectSource<'_>, BackupError> {
         let mut replicas = self.query_replicas(group).await?;
         // Followers first, to spare the leader.
         replicas.sort_by_key(|(_, status)| match status.role {
@@ -242,7 +247,8 @@ impl BackupRun {
             copy_replica(&self.endpoint, replica, &path, Some(base), get_min_last_index).await?;
         copy.file.persist(&path).with_path("create", &path)?;
         self.reused_bytes.lock().insert(group, copy.reused_bytes);
-        Ok(())
+        let (endpoint, base_directory) = (&self.endpoint, self.base_directory.as_deref());
+        Ok(ObjectSource::Replica { endpoint, replica, base_directory })
     }
 
     /// Returns an empty base if the earlier backup lacks the group, or one of its files is damaged.

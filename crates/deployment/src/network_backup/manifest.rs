@@ -6,6 +6,7 @@
 //! chain-N.backup        reaches at least the chain's header in the cut
 //! chain-N-genesis.bin
 //! GROUP.parts/          the immutable parts of that group's state, some linked from an earlier backup
+//! objects/GROUP/        its history in the object store, likewise
 //! ```
 
 use std::collections::BTreeMap;
@@ -18,10 +19,11 @@ use buttonwood_protocol::{
     ChainGenesis, ChainId, Checkpoint, Genesis, GroupId, Hash, NetworkId, NodeId,
 };
 use buttonwood_storage::{DataDirectory, DirectoryIdentity};
+use buttonwood_transport::Endpoint;
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
-use crate::backup::{BackupError, run_isolated, unpack_backup};
+use crate::backup::{BackupError, ObjectDirectory, run_isolated, unpack_backup};
 use crate::files::{BACKUP_MANIFEST, CHAIN_GENESIS, PUBLIC_MODE, replace_file};
 use crate::{ConfigErrorCode, DeploymentError};
 
@@ -61,6 +63,17 @@ pub(super) struct BackupFiles {
     trial_slots: Semaphore,
 }
 
+/// Where a trial restore gets the group's objects.
+pub(super) enum ObjectSource<'a> {
+    /// The backup should have them. Each is read and verified.
+    Backup,
+    Replica {
+        endpoint: &'a Endpoint,
+        replica: NodeId,
+        base_directory: Option<&'a Path>,
+    },
+}
+
 impl BackupFiles {
     pub fn new(directory: &Path, network: NetworkId, scratch_directory: &Path) -> Self {
         Self {
@@ -80,6 +93,7 @@ impl BackupFiles {
         &self,
         group: GroupId,
         expected_hash: Option<Hash>,
+        source: ObjectSource<'_>,
         inspect: impl AsyncFnOnce(&DataDirectory) -> Result<T, String> + Send + 'static,
     ) -> Result<(Hash, T), BackupError> {
         let _slot = self.trial_slots.acquire().await;
@@ -90,9 +104,23 @@ impl BackupFiles {
         }
         let identity =
             DirectoryIdentity { network: self.network, node: NodeId::Replica { group, index: 0 } };
+        let trial =
+            run_isolated(async move || unpack_backup(&path, identity, &parent).await).await?;
+        trial.summary.check_hash(expected_hash)?;
+        match source {
+            ObjectSource::Backup => trial.objects.verify_objects(&trial.cold_segments).await?,
+            ObjectSource::Replica { endpoint, replica, base_directory } => {
+                let base = base_directory
+                    .map(|base| ObjectDirectory::new(&get_group_path(base, group), group));
+                trial
+                    .objects
+                    .copy_objects(&trial.cold_segments, base.as_ref(), endpoint, replica)
+                    .await?
+            }
+        }
         run_isolated(async move || {
-            let trial = unpack_backup(&path, identity, &parent).await?;
-            trial.summary.check_hash(expected_hash)?;
+            // The closure takes the temporary directory too, which has to outlive the inspection.
+            let trial = &trial;
             let value = inspect(&trial.data_directory).await.map_err(BackupError::Invalid)?;
             Ok((trial.summary.hash, value))
         })
@@ -103,15 +131,17 @@ impl BackupFiles {
         &self,
         genesis: Genesis,
         expected_hash: Option<Hash>,
+        source: ObjectSource<'_>,
     ) -> Result<(Hash, Cut), BackupError> {
         let inspect = async move |directory: &DataDirectory| read_cut(directory, &genesis).await;
-        self.try_restore(GroupId::Aggregator, expected_hash, inspect).await
+        self.try_restore(GroupId::Aggregator, expected_hash, source, inspect).await
     }
 
     pub async fn verify_chain(
         &self,
         ChainCut { first_header, header }: ChainCut,
         expected_hash: Option<Hash>,
+        source: ObjectSource<'_>,
     ) -> Result<Hash, BackupError> {
         let (group, network) = (GroupId::Chain(header.chain), self.network);
         let genesis_path = self.get_genesis_path(header.chain);
@@ -123,7 +153,7 @@ impl BackupFiles {
             }
             check_backup_holds_header(directory, &genesis, &header).await
         };
-        Ok(self.try_restore(group, expected_hash, inspect).await?.0)
+        Ok(self.try_restore(group, expected_hash, source, inspect).await?.0)
     }
 }
 
@@ -187,7 +217,7 @@ impl NetworkBackup {
         let files =
             &BackupFiles::new(&self.directory, genesis.compute_network_id(), scratch_directory);
         let hash = file_hashes.get(&GroupId::Aggregator).copied();
-        let (_, cut) = files.verify_aggregator(genesis.clone(), hash).await?;
+        let (_, cut) = files.verify_aggregator(genesis.clone(), hash, ObjectSource::Backup).await?;
         if cut.checkpoint != self.manifest.cut {
             let cause = "the aggregator's file does not end at the manifest's cut";
             return Err(BackupError::Invalid(cause.to_owned()));
@@ -195,7 +225,14 @@ impl NetworkBackup {
         let checks = cut.chains.into_iter().map(|chain_cut| async move {
             let chain = chain_cut.header.chain;
             let hash = *file_hashes.get(&GroupId::Chain(chain))?;
-            Some((chain, files.verify_chain(chain_cut, Some(hash)).await.err()?.to_string()))
+            Some((
+                chain,
+                files
+                    .verify_chain(chain_cut, Some(hash), ObjectSource::Backup)
+                    .await
+                    .err()?
+                    .to_string(),
+            ))
         });
         Ok(self.manifest.build_report(join_all(checks).await.into_iter().flatten().collect()))
     }

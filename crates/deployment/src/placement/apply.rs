@@ -10,9 +10,7 @@ use super::assignment::renew_generation;
 use super::bundle_server::BundleServer;
 use super::{PlacementEditor, TopologyPlan};
 use crate::files::remove_path;
-use crate::{
-    Deployment, DeploymentError, HostReport, NodeConfig, Operator, RegistryAdmin, Topology, layout,
-};
+use crate::{Deployment, DeploymentError, HostReport, Operator, RegistryAdmin, Topology, layout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -187,11 +185,7 @@ impl Application<'_> {
         for host in deployment.list_hosts() {
             let mut configs = Vec::new();
             for node in deployment.list_host_nodes(&host)? {
-                configs.extend(
-                    self.plan
-                        .settings
-                        .apply_to(&NodeConfig::read(&deployment.get_config_path(node))?)?,
-                );
+                configs.extend(self.plan.settings.apply_to(&deployment, node)?);
             }
             if configs.is_empty() {
                 continue;
@@ -209,7 +203,11 @@ impl Application<'_> {
                 configs.len()
             ));
             for config in configs {
-                renew_generation(&deployment.get_node_directory(config.node))?;
+                let directory = deployment.get_node_directory(config.node);
+                renew_generation(&directory)?;
+                if let Some(store) = &self.plan.settings.object_store {
+                    store.write_credential(config.node, &directory)?;
+                }
                 deployment.edit_config(config.node, |current| *current = config)?;
             }
             self.distribute_bundles().await?;

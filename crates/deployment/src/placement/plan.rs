@@ -10,7 +10,7 @@ use super::{Hosting, Placement};
 use crate::error::refuse_spec;
 use crate::replacement::is_at_host;
 use crate::topology::Replanner;
-use crate::{Deployment, DeploymentError, HostSpec, NodeConfig, Topology};
+use crate::{Deployment, DeploymentError, HostSpec, Topology};
 
 #[derive(Clone, Debug)]
 pub struct NodeMove {
@@ -65,12 +65,14 @@ impl TopologyPlan {
         let removed_nodes = resize_pools(deployment, &registry, topology, &mut nodes);
         let previous_settings =
             placement.map(|placement| placement.hosting.settings).unwrap_or_default();
-        let settings = SettingsChange::new(&previous_settings, &hosting.settings)?;
+        let settings = SettingsChange::new(
+            &previous_settings,
+            &hosting.settings,
+            topology.spec.object_store.clone(),
+        )?;
         let mut restarted_nodes = Vec::new();
         for (&node, _) in nodes.iter().filter(|(_, host)| host.is_some()) {
-            let changed =
-                settings.apply_to(&NodeConfig::read(&deployment.get_config_path(node))?)?;
-            if let Some(config) = changed {
+            if let Some(config) = settings.apply_to(deployment, node)? {
                 config.validate(&deployment.get_config_path(node))?;
                 restarted_nodes.push(node);
             }

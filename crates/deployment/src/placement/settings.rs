@@ -1,19 +1,27 @@
-//! Applies a topology's `settings` to a node's configuration. No IO.
+//! Applies a topology's `settings` and `object_store` to a node's configuration.
 
+use buttonwood_protocol::NodeId;
 use toml::{Table, Value};
 
 use crate::error::refuse_spec;
-use crate::{DeploymentError, HostRole, NodeConfig};
+use crate::{Deployment, DeploymentError, HostRole, NodeConfig, ObjectStoreSpec};
 
 pub(super) struct SettingsChange {
     previous: Table,
     next: Table,
+    /// `None` leaves each replica's as it is, because history may be there.
+    pub object_store: Option<ObjectStoreSpec>,
 }
 
 impl SettingsChange {
-    /// Each argument is a topology's `settings` table.
-    pub fn new(previous: &str, next: &str) -> Result<Self, DeploymentError> {
+    /// `previous` and `next` are a topology's `settings` tables.
+    pub fn new(
+        previous: &str,
+        next: &str,
+        object_store: Option<ObjectStoreSpec>,
+    ) -> Result<Self, DeploymentError> {
         Ok(Self {
+            object_store,
             previous: previous.parse().map_err(refuse_spec)?,
             next: next.parse().map_err(refuse_spec)?,
         })
@@ -27,8 +35,14 @@ impl SettingsChange {
     }
 
     /// Sets the keys that the next topology names, and removes those that only the previous one did.
-    /// Every other key keeps its value. Returns `None` if that changes nothing.
-    pub fn apply_to(&self, config: &NodeConfig) -> Result<Option<NodeConfig>, DeploymentError> {
+    /// Every other key keeps its value. Returns `None` if that changes nothing, and the node needs
+    /// no new credential for the object store. It writes nothing.
+    pub fn apply_to(
+        &self,
+        deployment: &Deployment,
+        node: NodeId,
+    ) -> Result<Option<NodeConfig>, DeploymentError> {
+        let config = NodeConfig::read(&deployment.get_config_path(node))?;
         let (text, role) =
             (config.to_toml().map_err(refuse_spec)?, HostRole::from_node(config.node).get_name());
         let mut table: Table = text.parse().map_err(refuse_spec)?;
@@ -37,8 +51,13 @@ impl SettingsChange {
         });
         remove_keys(&mut table, &previous);
         overlay_table(&mut table, &next);
-        let changed: NodeConfig = table.try_into().map_err(refuse_spec)?;
-        Ok((changed.to_toml().map_err(refuse_spec)? != text).then_some(changed))
+        let mut changed: NodeConfig = table.try_into().map_err(refuse_spec)?;
+        let (store, directory) = (self.object_store.as_ref(), deployment.get_node_directory(node));
+        changed.object_store =
+            store.and_then(|store| store.build_config(node)).or(config.object_store);
+        let is_changed = changed.to_toml().map_err(refuse_spec)? != text
+            || store.is_some_and(|store| store.has_new_credential(node, &directory));
+        Ok(is_changed.then_some(changed))
     }
 }
 

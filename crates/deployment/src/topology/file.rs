@@ -13,6 +13,7 @@ use toml::{Table, Value};
 use super::allocations_file::read_allocations;
 use crate::addresses::parse_port;
 use crate::files::{generate_key, read_toml_file};
+use crate::object_store_spec::ObjectStoreTable;
 use crate::{
     ChainSpec, ConfigError, ConfigErrorCode, HostSpec, NetworkSpec, RoleSettings, Topology,
 };
@@ -37,6 +38,7 @@ struct TopologyFile {
     attestation_threshold: Option<u8>,
     #[serde(default)]
     settings: RoleSettings,
+    object_store: Option<ObjectStoreTable>,
     controller_address: Option<String>,
     #[serde(default)]
     hosted_members: Vec<PathBuf>,
@@ -138,6 +140,8 @@ impl Topology {
         topology.token_authority_key = file.token_authority.is_none().then_some(key);
         let spec = &mut topology.spec;
         spec.settings = file.settings;
+        spec.object_store =
+            file.object_store.map(|table| table.read_credentials(path, chain_count)).transpose()?;
         let mut tokens = TokenList::default();
         for (&token, table) in &file.tokens {
             let (symbol, decimals) = (table.symbol.clone(), table.decimals);

@@ -70,6 +70,9 @@ impl Gateway {
             match report {
                 Some(report) => {
                     survey.chains_without_relayer.extend(report.lacks_relayer.then_some(chain));
+                    survey
+                        .chains_with_failing_store
+                        .extend(report.is_object_store_failing.then_some(chain));
                     reports.insert(chain, report);
                 }
                 None => survey.unreachable_chains.push(chain),

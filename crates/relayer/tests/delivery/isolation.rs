@@ -98,3 +98,21 @@ fn greedy_relayer_takes_no_lookup_from_another() {
 fn destination_with_costly_lookups_gets_only_its_share_of_the_time() {
     check_catch_up(Cluster::new(), SUBSCRIPTION_TIMEOUT);
 }
+
+#[test]
+fn lookup_that_waits_for_an_object_store_delays_no_other_destination() {
+    let mut cluster = Cluster::new();
+    for destination in [OTHER_CHAIN, DESTINATION] {
+        cluster.get_chain(destination).leader.send_replace(None);
+        (0..30).for_each(|_| cluster.publish_epoch(SOURCE, vec![build_withdrawal(destination, 5)]));
+    }
+    let outage = Duration::from_secs(20);
+    cluster.get_chain(SOURCE).lock_state().lookup_durations.insert(ChainId(OTHER_CHAIN), outage);
+    cluster.start_remaining_nodes();
+    cluster.get_chain(OTHER_CHAIN).leader.send_replace(Some(0));
+    cluster.simulation.run_for(Duration::from_secs(2));
+    cluster.get_chain(DESTINATION).leader.send_replace(Some(0));
+    cluster.wait_for_credits(DESTINATION, 30, SUBSCRIPTION_TIMEOUT);
+    cluster.get_chain(SOURCE).lock_state().lookup_durations.clear();
+    cluster.wait_for_credits(OTHER_CHAIN, 30, outage);
+}

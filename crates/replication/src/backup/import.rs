@@ -1,25 +1,32 @@
 //! Builds a data directory from the chunks of a backup.
 
-use buttonwood_storage::{DataDirectory, Store};
+use buttonwood_storage::{ColdSegment, DataDirectory, Store};
 use tokio::task::JoinSet;
 
 use super::{BackupChunk, Content};
 use crate::applier::{APPLIED_ID_KEY, decode_applied_id};
 use crate::context::LOG_DIRECTORY;
 use crate::log::Log;
-use crate::types::{Entry, get_next_index};
+use crate::offload::decode_command;
+use crate::types::{Entry, Payload, get_next_index};
 
 /// Marks a data directory that was built from a backup. A role that acts on the mark removes it.
 pub const RESTORE_MARKER_FILE: &str = "restored";
 /// Bounds the entries that wait in memory for the log's writer.
 const MAX_UNSYNCED_BYTES: usize = 1 << 20;
 
+pub struct ImportedBackup {
+    pub last_log_index: u64,
+    /// Those of the state's manifest, and those that the log may add to it.
+    pub cold_segments: Vec<ColdSegment>,
+}
+
 /// Fills the empty `directory` with the chunks of `read_chunk`, checking their order and the
-/// store's checksums. Returns the index of the last log entry. It blocks its runtime.
+/// store's checksums. It blocks its runtime.
 pub async fn import_backup(
     directory: &DataDirectory,
     mut read_chunk: impl FnMut() -> Result<BackupChunk, String>,
-) -> Result<u64, String> {
+) -> Result<ImportedBackup, String> {
     fn describe_error(error: impl ToString) -> String {
         error.to_string()
     }
@@ -34,7 +41,7 @@ pub async fn import_backup(
     let mut tasks = JoinSet::new();
     tasks.spawn(writer);
     let mut next_index = get_next_index(flushed_id);
-    let mut unsynced_bytes = 0;
+    let (mut unsynced_bytes, mut logged_segments) = (0, Vec::new());
     let last_index = loop {
         match read_chunk()?.0 {
             Content::Entries(entries)
@@ -45,6 +52,10 @@ pub async fn import_backup(
             {
                 next_index += entries.len() as u64;
                 unsynced_bytes += entries.iter().map(Entry::get_size_bytes).sum::<usize>();
+                logged_segments.extend(entries.iter().filter_map(|entry| match &entry.payload {
+                    Payload::Command(command) => decode_command(command),
+                    _ => None,
+                }));
                 log.append_entries(entries, || {});
                 if unsynced_bytes >= MAX_UNSYNCED_BYTES {
                     unsynced_bytes = 0;
@@ -63,10 +74,12 @@ pub async fn import_backup(
     if decode_applied_id(imported.get(APPLIED_ID_KEY)) != flushed_id {
         return Err("the state does not end where the log starts".to_owned());
     }
-    drop(imported.commit());
+    let cold_segments = imported.commit().get_flushed_snapshot().list_cold_segments();
+    let mut cold_segments = cold_segments.map_err(describe_error)?;
+    cold_segments.append(&mut logged_segments);
     tasks.shutdown().await;
     let marker_path = directory.get_path().join(RESTORE_MARKER_FILE);
     let file_system = directory.get_host().get_file_system();
     file_system.write_file_atomically(&marker_path, &[]).map_err(describe_error)?;
-    Ok(last_index)
+    Ok(ImportedBackup { last_log_index: last_index, cold_segments })
 }

@@ -36,18 +36,19 @@ pub async fn replay_log<M: StateMachine>(
     load: impl FnOnce(&mut Store) -> M,
 ) -> Result<ReplicatedState<M>, ReplicationError> {
     let (mut store, log, mut index) = open_for_reading(directory).await?;
-    let (mut machine, end_index) = (load(&mut store), get_next_index(log.get_last_id()));
+    let mut state = ReplicatedState { machine: load(&mut store), store };
+    let end_index = get_next_index(log.get_last_id());
     while index < end_index {
         for entry in log.read_entries(index..end_index, CHUNK_BYTES).await {
             index += 1;
             if let Payload::Command(command) = entry.payload {
-                machine.apply(&mut store, &command);
+                state.apply_command(&command);
             }
         }
-        if store.get_unflushed_bytes() >= MAX_UNFLUSHED_BYTES {
-            machine.prepare_flush(&mut store);
-            store.freeze().try_run()?;
+        if state.store.get_unflushed_bytes() >= MAX_UNFLUSHED_BYTES {
+            state.machine.prepare_flush(&mut state.store);
+            state.store.freeze().try_run()?;
         }
     }
-    Ok(ReplicatedState { machine, store })
+    Ok(state)
 }

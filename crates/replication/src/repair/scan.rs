@@ -142,19 +142,21 @@ async fn scan_archive(context: &ReplicaContext) -> io::Result<()> {
         report_failure(saved.map_err(io::Error::other));
         offset
     };
+    let get_start = || context.get_flushed_snapshot().get_archive_prefix().get_start();
+    let start_offset = get_start();
     let end_offset = context.get_flushed_snapshot().get_archive_prefix().get_length();
-    let mut saved_offset = 0;
-    if end_offset > SAVE_INTERVAL_BYTES {
+    let (local_bytes, mut saved_offset) = (end_offset.saturating_sub(start_offset), 0);
+    if local_bytes > SAVE_INTERVAL_BYTES {
         let repairer = get_repairer();
         saved_offset = context.run_blocking(move || repairer.load_scan_offset()).await;
     }
     let mut offset = saved_offset;
     while offset < end_offset {
-        offset = offset.max(context.get_flushed_snapshot().get_archive_prefix().get_start());
+        offset = offset.max(get_start());
         let repairer = get_repairer();
         let valid_end =
             context.run_blocking(move || repairer.scan_blocks(offset, STEP_BYTES)).await;
-        charge_bytes(context, valid_end - offset, end_offset / MAX_ARCHIVE_PASS_SECONDS).await;
+        charge_bytes(context, valid_end - offset, local_bytes / MAX_ARCHIVE_PASS_SECONDS).await;
         if valid_end > offset {
             offset = valid_end;
         } else {
@@ -165,7 +167,7 @@ async fn scan_archive(context: &ReplicaContext) -> io::Result<()> {
             let next_offset = context.run_blocking(move || repairer.find_next_block(offset)).await;
             offset = next_offset.unwrap_or(end_offset);
         }
-        if offset - saved_offset >= SAVE_INTERVAL_BYTES {
+        if offset.saturating_sub(saved_offset.max(start_offset)) >= SAVE_INTERVAL_BYTES {
             saved_offset = save_offset(offset).await;
         }
     }

@@ -9,7 +9,9 @@ use buttonwood_replication::{
     AdminError, NotLeader, Replica, ReplicaStatus, ReplicationSettings, Role, get_replica_status,
     initialize_group,
 };
-use buttonwood_runtime::simulation::{MachineId, ProcessStatus, Simulation, SimulationSettings};
+use buttonwood_runtime::simulation::{
+    MachineId, ProcessStatus, SimulatedObjectStore, Simulation, SimulationSettings,
+};
 use buttonwood_storage::{DataDirectory, DirectoryIdentity};
 use buttonwood_transport::Endpoint;
 use buttonwood_transport::testing::TestNetwork;
@@ -17,7 +19,7 @@ use futures::FutureExt;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use crate::history::{History, build_command, load_history, read_ids};
+use crate::history::{History, build_command, fetch_ids, load_history};
 
 pub const GROUP: GroupId = GroupId::Aggregator;
 /// Simulated time.
@@ -33,6 +35,8 @@ pub struct Cluster {
     /// The id of each acknowledged command, by position.
     pub acknowledged: Arc<Mutex<BTreeMap<u64, u64>>>,
     pub initialization_check: Arc<Mutex<Result<(), String>>>,
+    /// By replica index, the store that its next start gets.
+    pub object_stores: Arc<Mutex<[Option<SimulatedObjectStore>; 3]>>,
     replicas: Vec<Slot<Replica<History>>>,
     operator: Slot<Endpoint>,
     network: TestNetwork,
@@ -67,6 +71,7 @@ impl Cluster {
             machines: Vec::new(),
             acknowledged: Arc::default(),
             initialization_check: Arc::new(Mutex::new(Ok(()))),
+            object_stores: Arc::default(),
             replicas: Vec::new(),
             operator: Slot::default(),
             network: network.clone(),
@@ -109,7 +114,10 @@ impl Cluster {
         self.replicas.push(slot.clone());
         let check = self.initialization_check.clone();
         let inputs = (self.network.clone(), self.settings.clone(), slot, check);
+        let object_stores = self.object_stores.clone();
         self.machines.push(self.simulation.add_machine(node.to_string(), move |host| {
+            let store = object_stores.lock().unwrap()[index].clone();
+            let host = host.with_object_store(store.map(|store| Arc::new(store) as _));
             let (network, settings, slot, check) = inputs.clone();
             *slot.lock().unwrap() = None;
             async move {
@@ -228,8 +236,7 @@ impl Cluster {
 
     pub fn read_history(&mut self, machine: usize) -> Vec<u64> {
         self.wait_until(|cluster| cluster.get_role(machine).is_some());
-        let read =
-            |replica: Replica<History>| async move { read_ids(&*replica.lock_state().await) };
+        let read = |replica: Replica<History>| async move { fetch_ids(&replica).await.unwrap() };
         let task = self.spawn_on_replica(machine, read);
         self.wait_for_task(task)
     }

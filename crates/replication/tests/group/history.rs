@@ -1,8 +1,8 @@
 //! A state machine that archives every command. A command starts with a `u64` id.
 
 use buttonwood_protocol::{decode, encode};
-use buttonwood_replication::{ReplicatedState, StateMachine};
-use buttonwood_storage::{StorageError, Store};
+use buttonwood_replication::{Replica, ReplicatedState, StateMachine};
+use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store};
 use bytes::Bytes;
 
 const COUNT_KEY: &[u8] = b"count";
@@ -32,14 +32,33 @@ pub fn read_ids(state: &ReplicatedState<History>) -> Vec<u64> {
 }
 
 pub fn try_read_ids(state: &ReplicatedState<History>) -> Result<Vec<u64>, StorageError> {
-    let read_id = |position| {
-        let location = decode(&state.store.get(&build_key(position)).unwrap()).unwrap();
-        let command = state.store.get_archive().try_read_record(location)?;
+    read_records(&state.store.get_archive(), &list_locations(state))
+}
+
+/// As [`try_read_ids`], for an archive that may be in the object store.
+pub async fn fetch_ids(replica: &Replica<History>) -> Result<Vec<u64>, StorageError> {
+    let state = replica.lock_state().await;
+    let (archive, locations) = (state.store.get_archive(), list_locations(&state));
+    drop(state);
+    archive.fetch_and_read(|| read_records(&archive, &locations)).await
+}
+
+fn list_locations(state: &ReplicatedState<History>) -> Vec<RecordLocation> {
+    let read_location = |position| decode(&state.store.get(&build_key(position)).unwrap()).unwrap();
+    (0..state.machine.command_count).map(read_location).collect()
+}
+
+fn read_records(
+    archive: &ArchiveReader,
+    locations: &[RecordLocation],
+) -> Result<Vec<u64>, StorageError> {
+    let read_id = |location: &RecordLocation| {
+        let command = archive.try_read_record(*location)?;
         let id = decode(&command[..8]).unwrap();
         assert!(command == build_command(id, command.len()));
         Ok(id)
     };
-    (0..state.machine.command_count).map(read_id).collect()
+    locations.iter().map(read_id).collect()
 }
 
 impl StateMachine for History {
@@ -51,6 +70,10 @@ impl StateMachine for History {
         store.put(&build_key(self.command_count), &encode(&location));
         self.command_count += 1;
         self.command_count - 1
+    }
+
+    fn find_offload_limit(&self, _: &Store) -> u64 {
+        u64::MAX
     }
 
     fn prepare_flush(&mut self, store: &mut Store) {

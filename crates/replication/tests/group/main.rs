@@ -6,6 +6,7 @@ mod history;
 mod leader_placement;
 mod leadership;
 mod loopback;
+mod object_store;
 mod random_faults;
 mod repairs;
 mod restart_gate;

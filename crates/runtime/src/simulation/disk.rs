@@ -339,7 +339,12 @@ impl File for SimulatedFile {
 
     fn get_status(&self) -> io::Result<FileStatus> {
         let length = self.disk.0.lock().get_file(self.inode)?.get_visible().len() as u64;
-        Ok(FileStatus { id: (0, self.inode as u64), length, modified_at: None })
+        let id = (0, self.inode as u64);
+        Ok(FileStatus { id, length, allocated_bytes: length, modified_at: None })
+    }
+
+    fn deallocate_before(&self, end_offset: u64) -> io::Result<()> {
+        self.write_at(0, &vec![0; end_offset.min(self.get_length()?) as usize])
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

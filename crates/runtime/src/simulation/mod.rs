@@ -10,6 +10,7 @@
 mod disk;
 mod inode;
 mod network;
+mod object_store;
 mod platform;
 mod process;
 mod running;
@@ -19,6 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+pub use self::object_store::{ObjectStoreFault, SimulatedObjectStore};
 pub use disk::SimulatedDisk;
 use network::Network;
 use parking_lot::Mutex;

@@ -3,18 +3,19 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Hash, NetworkId, NodeId};
-use buttonwood_replication::{BackupChunk, BackupStream, import_backup};
+use buttonwood_replication::{BackupChunk, BackupStream, ImportedBackup, import_backup};
 use buttonwood_runtime::Host;
-use buttonwood_storage::{DataDirectory, DirectoryIdentity, FORMAT_VERSION};
+use buttonwood_storage::{ColdSegment, DataDirectory, DirectoryIdentity, FORMAT_VERSION};
 use buttonwood_transport::Endpoint;
 use tempfile::{NamedTempFile, TempDir};
 
-use super::BackupError;
 use super::frames::{FrameReader, FrameWriter};
 use super::part_files::{BackupBase, PartChunks, PartWriter};
+use super::{BackupError, ObjectDirectory};
 use crate::error::IoContext;
 use crate::files::get_parent;
 
@@ -135,6 +136,9 @@ pub struct UnpackedBackup {
     pub summary: BackupSummary,
     pub data_directory: DataDirectory,
     pub temporary_directory: TempDir,
+    /// The objects that the directory needs, and where the backup should have them.
+    pub cold_segments: Vec<ColdSegment>,
+    pub objects: ObjectDirectory,
 }
 
 /// Reads the header, which must be of the group of `identity`. Returns the replica that it names.
@@ -169,7 +173,10 @@ pub async fn unpack_backup(
     let temporary_directory =
         TempDir::with_prefix_in(".restore-", parent).with_path("write in", parent)?;
 
-    let opened = DataDirectory::open(&Host::real(), temporary_directory.path(), identity);
+    let objects =
+        ObjectDirectory::new(path, node.get_group().ok_or(BackupError::NotReplica(node))?);
+    let host = Host::real().with_object_store(Some(Arc::new(objects.clone())));
+    let opened = DataDirectory::open(&host, temporary_directory.path(), identity);
     let data_directory = opened.map_err(io::Error::other).with_path("write in", parent)?;
     let mut part_chunks = PartChunks::new(path, Default::default());
     let read_chunk = || {
@@ -182,8 +189,9 @@ pub async fn unpack_backup(
         Ok(BackupChunk::from_state(parts.build_first_chunk()))
     };
     let imported = import_backup(&data_directory, read_chunk).await;
-    let last_log_index = imported.map_err(BackupError::Invalid)?;
+    let ImportedBackup { last_log_index, cold_segments } =
+        imported.map_err(BackupError::Invalid)?;
     reader.check_end().map_err(BackupError::Invalid)?;
     let summary = BackupSummary { node, last_log_index, hash: reader.hash };
-    Ok(UnpackedBackup { summary, data_directory, temporary_directory })
+    Ok(UnpackedBackup { summary, data_directory, temporary_directory, cold_segments, objects })
 }

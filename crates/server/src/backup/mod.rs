@@ -2,6 +2,7 @@
 
 mod file;
 mod frames;
+mod objects;
 mod part_files;
 mod replica;
 
@@ -11,6 +12,7 @@ pub use self::file::{
     BackupSummary, ReplicaCopy, copy_replica, read_backup_base, run_isolated, unpack_backup,
 };
 pub use self::frames::BACKUP_MAGIC;
+pub use self::objects::ObjectDirectory;
 pub use self::part_files::BackupBase;
 pub use self::replica::has_files;
 use crate::DeploymentError;
@@ -27,6 +29,8 @@ pub enum BackupError {
     Foreign { found: String, expected: String },
     #[error("the backup cannot be restored: {0}")]
     Invalid(String),
+    #[error("cannot restore the backup's objects: {0}")]
+    ObjectStore(#[from] buttonwood_storage::ColdError),
     #[error(transparent)]
     Local(#[from] DeploymentError),
 }

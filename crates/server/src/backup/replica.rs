@@ -7,7 +7,7 @@ use buttonwood_protocol::Hash;
 use buttonwood_runtime::Host;
 use buttonwood_storage::DirectoryIdentity;
 
-use super::file::{copy_replica, run_isolated, unpack_backup};
+use super::file::{UnpackedBackup, copy_replica, run_isolated, unpack_backup};
 use super::{BackupError, BackupSummary};
 use crate::LoadedNode;
 use crate::error::IoContext;
@@ -36,8 +36,12 @@ impl LoadedNode {
         let endpoint = self.create_local_client(Host::real());
         let file =
             copy_replica(&endpoint, self.config.node, path, None, async |_| Ok(0)).await?.file;
+        let (file_path, identity) = (file.path().to_owned(), self.get_identity());
+        let unpack =
+            async move || unpack_backup(&file_path, identity, get_parent(&file_path)).await;
+        let trial = run_isolated(unpack).await?;
+        trial.objects.copy_objects(&trial.cold_segments, None, &endpoint, self.config.node).await?;
         endpoint.close().await;
-        let trial = unpack_backup(file.path(), self.get_identity(), get_parent(path)).await?;
         file.persist_noclobber(path).with_path("create", path)?;
         sync_parent_directory(path)?;
         Ok(trial.summary)
@@ -51,32 +55,54 @@ impl LoadedNode {
         let file =
             copy_replica(&endpoint, self.config.node, &target, None, async |_| Ok(0)).await?.file;
         endpoint.close().await;
-        run_isolated(async move || self.restore_backup(file.path(), None).await.map(drop)).await
+        // The objects stay where they are.
+        run_isolated(async move || {
+            install_backup(self.unpack_beside(file.path(), &target).await?, &target).map(drop)
+        })
+        .await
     }
 
     /// Creates the replica's data directory, which must be absent or empty, from a backup of any
-    /// replica of its group. A failure leaves the directory as it was. It blocks its runtime.
+    /// replica of its group, and uploads the objects that the replica's store lacks. A failure leaves the
+    /// directory as it was. It blocks its runtime.
     pub async fn restore_backup(
         &self,
         path: &Path,
         expected_hash: Option<Hash>,
     ) -> Result<BackupSummary, BackupError> {
         let target = self.get_data_path()?;
-        if has_files(&target) {
+        let unpacked = self.unpack_beside(path, &target).await?;
+        unpacked.summary.check_hash(expected_hash)?;
+        // First, because the replica frees its copies as it replays the log.
+        let host = self.attach_object_store(Host::real());
+        unpacked.objects.restore_objects(&unpacked.cold_segments, host).await?;
+        install_backup(unpacked, &target)
+    }
+
+    async fn unpack_beside(
+        &self,
+        path: &Path,
+        target: &Path,
+    ) -> Result<UnpackedBackup, BackupError> {
+        if has_files(target) {
             return Err(BackupError::Exists(format!(
                 "the data directory {} is not empty; stop the node and move the directory away",
                 target.display()
             )));
         }
-        let parent = get_parent(&target);
-        create_directory(parent)?;
-        let mut unpacked = unpack_backup(path, self.get_identity(), parent).await?;
-        unpacked.summary.check_hash(expected_hash)?;
-        drop(unpacked.data_directory);
-        // This fails if the node has started meanwhile: it replaces only an empty directory.
-        fs::rename(unpacked.temporary_directory.path(), &target).with_path("create", &target)?;
-        unpacked.temporary_directory.disable_cleanup(true);
-        sync_parent_directory(&target)?;
-        Ok(unpacked.summary)
+        create_directory(get_parent(target))?;
+        unpack_backup(path, self.get_identity(), get_parent(target)).await
     }
+}
+
+fn install_backup(
+    mut unpacked: UnpackedBackup,
+    target: &Path,
+) -> Result<BackupSummary, BackupError> {
+    drop(unpacked.data_directory);
+    // This fails if the node has started meanwhile: it replaces only an empty directory.
+    fs::rename(unpacked.temporary_directory.path(), target).with_path("create", target)?;
+    unpacked.temporary_directory.disable_cleanup(true);
+    sync_parent_directory(target)?;
+    Ok(unpacked.summary)
 }

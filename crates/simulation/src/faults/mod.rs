@@ -3,6 +3,7 @@
 mod delays;
 mod disks;
 mod forgery;
+mod object_store;
 mod operator;
 mod partitions;
 mod processes;
@@ -114,6 +115,9 @@ impl<'a> FaultInjector<'a> {
                 return;
             }
             self.take_backup();
+            if self.cluster.network.configuration.has_object_store && self.random.random_bool(0.4) {
+                self.impair_object_store();
+            }
             let (name, _, inject) = choose(&mut self.random, &faults);
             self.record_fault(name);
             inject(self);

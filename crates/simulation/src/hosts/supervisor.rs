@@ -198,8 +198,13 @@ impl Cluster {
         }
         let record = self.read_record(name, node);
         let config_path = layout::get_node_directory(&host.bundle, node).join(layout::CONFIG_FILE);
-        let program =
-            NodeProgram { record, config_path, stop: Arc::default(), reload: Some(Arc::default()) };
+        let program = NodeProgram {
+            record,
+            config_path,
+            object_store: self.get_object_store(node),
+            stop: Arc::default(),
+            reload: Some(Arc::default()),
+        };
         let own_program = program.clone();
         let run = move |host| own_program.clone().run(host);
         let machine = self.simulation.add_machine(format!("{node}@{name}"), run);

@@ -17,7 +17,7 @@ use crate::support::*;
 /// More than the epochs of one block.
 const EPOCH_COUNT: u64 = 140;
 
-fn read_answers(
+pub fn read_answers(
     cluster: &mut Cluster,
     signed: SignedOperation,
     receipt: OperationReceipt,
@@ -53,7 +53,7 @@ fn read_answers(
     })
 }
 
-fn settle_until_height(cluster: &mut Cluster, height: u64) {
+pub fn settle_until_height(cluster: &mut Cluster, height: u64) {
     while [SOURCE, DESTINATION]
         .iter()
         .any(|chain| read_certified_height(cluster, *chain).0 < height)

@@ -6,6 +6,7 @@ mod compaction;
 mod final_errors;
 mod floods;
 mod full_disks;
+mod object_store;
 mod operator;
 mod partitions;
 mod pipeline;

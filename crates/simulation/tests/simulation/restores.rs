@@ -20,19 +20,19 @@ use crate::final_errors::{sign_again, sign_token_operations, submit_operation};
 use crate::support::*;
 use crate::time::{list_aggregator_machines, set_clock_offsets};
 
-fn copy_disks(cluster: &Cluster, group: GroupId) -> Vec<SimulatedDisk> {
+pub fn copy_disks(cluster: &Cluster, group: GroupId) -> Vec<SimulatedDisk> {
     let machines = cluster.list_machines(&list_replicas(group));
     machines.into_iter().map(|machine| cluster.simulation.get_disk(machine).copy()).collect()
 }
 
-fn write_restore_marker(backup: &SimulatedDisk) {
+pub fn write_restore_marker(backup: &SimulatedDisk) {
     let files = backup.list_files(Path::new("/")).unwrap();
     let (identity_path, _) = files.iter().find(|(path, _)| path.ends_with("identity")).unwrap();
     backup.write_file_atomically(&identity_path.with_file_name(RESTORE_MARKER_FILE), &[]).unwrap();
 }
 
 /// Restarts `group` on `disks`, and returns the disks that it had.
-fn swap_disks(
+pub fn swap_disks(
     cluster: &mut Cluster,
     group: GroupId,
     disks: &[SimulatedDisk],

@@ -24,6 +24,8 @@ fn run_seeds(seeds: Range<u64>) {
         "error: NOT_SEQUENCER",
         "error: TRANSFER_ID_CONFLICT",
         "run: credits",
+        "run: objects of chains",
+        "fault: object store",
     ] {
         assert!(totals.get_count(name) > 0, "counter {name:?} is 0 in {totals:#?}");
     }

@@ -6,11 +6,13 @@
 //! Segments are opened by path, as the next start would: an open file outlives its deletion.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use buttonwood_protocol::{decode, encode};
 
 use super::Archive;
+use crate::StoreSnapshot;
 use crate::error::{IoContext, Result, StorageError};
 use crate::generation::Generation;
 use crate::record::{BLOCK_BYTES, HEADER_BYTES, split_valid_block};
@@ -89,6 +91,31 @@ impl Archive {
             *open_file = file;
         }
         Ok(())
+    }
+}
+
+impl StoreSnapshot {
+    /// Returns the length of the store's archive, with the records after this flush.
+    pub fn get_current_archive_length(&self) -> u64 {
+        self.generation.archive.get_length()
+    }
+
+    /// Returns the whole blocks from the one at `offsets.start` up to at most `offsets.end`, flushed or
+    /// not, and verified. A corrupt one is marked for repair. Blocks.
+    pub fn read_local_blocks(&self, offsets: Range<u64>) -> Result<Vec<u8>> {
+        let (archive, start) = (&self.generation.archive, offsets.start);
+        if start < *self.archive_start {
+            return Err(StorageError::Discarded { offset: start });
+        }
+        let mut bytes =
+            archive.read_block_bytes(start..offsets.end.min(archive.get_length()).max(start))?;
+        let valid_length: usize =
+            iterate_valid_blocks(start, &bytes).map(|(_, block)| block.len()).sum();
+        if bytes.len() - valid_length >= MAX_BLOCK_BYTES {
+            return Err(archive.report_corrupt_block(start + valid_length as u64));
+        }
+        bytes.truncate(valid_length);
+        Ok(bytes)
     }
 }
 

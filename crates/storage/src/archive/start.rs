@@ -1,5 +1,6 @@
-//! Removes the oldest segments of an archive, once nothing refers to their records. No offset changes.
+//! Frees the oldest part of an archive, once nothing reads it from the files. No offset changes.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use super::Archive;
@@ -18,13 +19,26 @@ impl Archive {
         start
     }
 
-    /// A crash may bring a removed file back, and a later call removes it again.
-    pub fn remove_unpinned_segments(&self) -> Result<()> {
+    /// Removes the files below the lowest pinned start, and punches a hole up to it in the last file.
+    /// A crash may undo either, and the next process repeats it.
+    pub fn free_unpinned_bytes(&self) -> Result<()> {
         let start = self.pinned_starts.lock().iter().filter_map(Weak::upgrade).min();
-        match start.map_or(0, |start| *start / self.segment_bytes) {
-            0 => Ok(()),
-            first_index => self.retain_segments(first_index..u64::MAX).map(drop),
+        let start = start.map_or(0, |start| *start);
+        if self.freed_start.fetch_max(start, Ordering::Relaxed) >= start {
+            return Ok(());
         }
+        let first_index = start / self.segment_bytes;
+        self.retain_segments(first_index..u64::MAX)?;
+        // Another generation may share a full file, and have a lower start. One that links this file
+        // later has a base, whose start is pinned.
+        if self.get_length() / self.segment_bytes == first_index {
+            let end_offset = start % self.segment_bytes;
+            // Where the file system cannot do this, the space is freed with the whole file.
+            _ = self.use_segment(&None, first_index, "deallocate", |file| {
+                file.deallocate_before(end_offset)
+            });
+        }
+        Ok(())
     }
 
     /// Returns how many of the first `length` bytes are in the last of their segments.

@@ -86,11 +86,12 @@ impl ItemReader for ArchivedEpoch {
 
 impl ArchivedEpoch {
     pub(super) fn open(source: ArchivedSource) -> Result<Self, ApiError> {
-        let ArchivedSource { archive, chain, location, certificate, .. } = source;
+        let certificate = source.find_certificate();
+        let ArchivedSource { archive, chain, location, .. } = source;
         let (record, layout) =
             RecordReader::open(archive, &location).map_err(report_read_failure)?;
         let is_over_quota =
-            certificate.is_some_and(|certificate| certificate.inclusion.is_over_quota);
+            certificate.map_err(report_read_failure)?.is_some_and(|it| it.inclusion.is_over_quota);
         Ok(Self { record, chain, location, layout, is_over_quota })
     }
 

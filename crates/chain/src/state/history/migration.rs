@@ -51,6 +51,11 @@ pub(super) fn begin_migration(store: &mut Store, last_height: Height) {
     }
 }
 
+/// Returns whether nothing is left to migrate, which then stays so.
+pub(super) fn is_migrated(store: &Store) -> bool {
+    MIGRATION.get(store, &()).is_some_and(|progress| progress.next_height > progress.last_height)
+}
+
 /// An epoch that replaces a removed one is not at the start of the archive.
 pub(super) fn exclude_epoch(store: &mut Store, height: Height) {
     if height == Height(1) {

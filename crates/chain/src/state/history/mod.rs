@@ -7,6 +7,7 @@
 mod block;
 mod compaction;
 mod migration;
+mod recall;
 mod repeats;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store, dec
 pub use self::block::EpochBlock;
 pub use self::compaction::Compactor;
 pub use self::migration::{MigrationProgress, MigrationStep};
+pub use self::recall::{Recall, RecallPlan, find_offload_limit};
 pub(super) use self::zero_runs::{pack_zero_runs, unpack_zero_runs};
 use super::Epoch;
 use super::archived_epoch::{EncodedOperations, archive_epoch, unpack_record};
@@ -49,7 +51,7 @@ pub struct BlockExtent {
     pub record_bytes: u32,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct BlockLocation {
     pub record: RecordLocation,
     pub extent: BlockExtent,

@@ -3,10 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Certificate, ChainGenesis, EpochHeader, Hash, Height};
 use buttonwood_replication::{ReplicatedState, replay_log};
-use buttonwood_storage::{DataDirectory, Store};
+use buttonwood_storage::{DataDirectory, StorageError, Store};
 
 use super::ChainMachine;
-use crate::state::EpochSource;
+use crate::state::history::RecallPlan;
+use crate::state::{Command, EpochSource};
 
 /// Bounds the time and memory of one [`Rewind`], unless a single epoch is larger.
 const MAX_REWIND_BYTES: usize = 8 << 20;
@@ -20,13 +21,21 @@ pub struct Rewind {
 }
 
 impl ChainMachine {
-    /// Returns `None` unless the certificate at `height` is stored.
-    pub fn read_certificate(&self, store: &Store, height: Height) -> Option<Certificate> {
-        if !(Height(1)..=self.get_header().stored_height).contains(&height) {
-            return None;
+    /// The future needs no lock. It returns `None` unless the certificate at `height` is stored.
+    pub fn fetch_certificate(
+        &self,
+        store: &Store,
+        height: Height,
+    ) -> impl Future<Output = Result<Option<Certificate>, StorageError>> + use<> {
+        let is_stored = (Height(1)..=self.get_header().stored_height).contains(&height);
+        let source = is_stored.then(|| (self.locate_epoch(store, height), store.get_archive()));
+        async move {
+            let Some((source, archive)) = source else { return Ok(None) };
+            let archive = source.get_cold_archive().unwrap_or(&archive);
+            let epochs = archive.fetch_and_read(|| source.clone().read_records()).await?;
+            let mut certificates = epochs.into_iter().map(|epoch| epoch.certificate);
+            Ok(certificates.find(|it| it.header.height == height))
         }
-        let epochs = store.stop_on_failure(self.locate_epoch(store, height).read_records());
-        epochs.into_iter().map(|epoch| epoch.certificate).find(|it| it.header.height == height)
     }
 
     fn locate_epoch(&self, store: &Store, height: Height) -> EpochSource {
@@ -34,26 +43,45 @@ impl ChainMachine {
         store.stop_on_failure(EpochSource::locate(&store.get_view(), chain, height, None))
     }
 
-    /// Returns `None` for height 0, and above the current height.
-    pub fn read_header(&self, store: &Store, height: Height) -> Option<EpochHeader> {
+    /// The future needs no lock. It returns `None` for height 0, and above the current height.
+    pub fn fetch_header(
+        &self,
+        store: &Store,
+        height: Height,
+    ) -> impl Future<Output = Result<Option<EpochHeader>, StorageError>> + use<> {
         let mut unstored = self.unstored_epochs.iter().map(|epoch| epoch.get_header());
         let unstored = unstored.find(|header| header.height == height).cloned();
-        unstored.or_else(|| Some(self.read_certificate(store, height)?.header))
+        let certificate = self.fetch_certificate(store, height);
+        async move { Ok(unstored.or(certificate.await?.map(|it| it.header))) }
     }
 
-    /// Returns the next step towards `target_height`.
-    pub fn plan_rewind(&self, store: &Store, target_height: Height) -> Rewind {
+    /// The future needs no lock. It returns the next step towards `target_height`.
+    pub fn plan_rewind(
+        &self,
+        store: &Store,
+        target_height: Height,
+    ) -> impl Future<Output = Result<Command, StorageError>> + use<> {
         let (mut height, mut byte_count) = (self.get_header().height, 0);
         while height > target_height && byte_count < MAX_REWIND_BYTES {
             let source = self.locate_epoch(store, height);
             byte_count += source.get_record_bytes();
             height = target_height.max(Height(source.get_first_height().0 - 1));
         }
-        Rewind { header_hash: self.header_hash, height }
+        let recall = RecallPlan::new(store, self.get_header().height, height);
+        let rewind = Rewind { header_hash: self.header_hash, height };
+        async move {
+            match recall {
+                Some(plan) => plan.fetch_records().await.map(Command::Recall),
+                None => Ok(Command::Rewind(rewind)),
+            }
+        }
     }
 
     pub(super) fn apply_rewind(&mut self, store: &mut Store, rewind: &Rewind) {
-        if rewind.header_hash == self.header_hash {
+        // A segment may have entered the manifest since the step was planned.
+        if rewind.header_hash == self.header_hash
+            && RecallPlan::new(store, self.get_header().height, rewind.height).is_none()
+        {
             self.rewind_to(store, rewind.height, drop);
         }
     }
@@ -72,6 +100,9 @@ pub async fn check_backup_holds_header(
     let ReplicatedState { mut machine, mut store } =
         replay_log(directory, load).await.map_err(|error| error.to_string())?;
     let last_height = machine.get_header().height;
+    while let Some(plan) = RecallPlan::new(&store, last_height, header.height) {
+        plan.fetch_records().await.map_err(|error| error.to_string())?.apply_to(&mut store);
+    }
     machine.rewind_to(&mut store, header.height, drop);
     if machine.get_header() != header {
         return Err(format!(

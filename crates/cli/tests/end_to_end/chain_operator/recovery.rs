@@ -41,7 +41,7 @@ impl Network {
         }
     }
 
-    fn lose_disks(&self, replicas: impl IntoIterator<Item = NodeId>) {
+    pub(super) fn lose_disks(&self, replicas: impl IntoIterator<Item = NodeId>) {
         let replicas = Vec::from_iter(replicas);
         self.cluster.kill_nodes(&replicas).unwrap();
         for node in replicas {
@@ -64,7 +64,7 @@ impl Network {
         assert!(command.status().unwrap().success());
     }
 
-    async fn withdraw_manually(&self, amount: u128) -> OperationReceipt {
+    pub(super) async fn withdraw_manually(&self, amount: u128) -> OperationReceipt {
         let outputs = vec![self.build_output(amount, ClaimMode::Manual)];
         self.client
             .withdraw(&self.alice, ChainId(0), generate_transfer_id(), outputs)
@@ -84,7 +84,7 @@ impl Network {
         format!("--public-key {}", report["public_key"].as_str().unwrap())
     }
 
-    fn accept_loss(&self) -> Value {
+    pub(super) fn accept_loss(&self) -> Value {
         self.run_operator(&format!("accept-loss {}", self.add_aggregator_key())).expect_json()
     }
 
@@ -93,7 +93,7 @@ impl Network {
         assert_eq!(error.code, ErrorCode::UncertifiedProof, "{error}");
     }
 
-    fn check_supply(&self) {
+    pub(super) fn check_supply(&self) {
         self.run("export --all-chains --output-directory exports").expect_json();
         let report = self.run("reconcile exports --deployment .").expect_json();
         assert_eq!(report["result"], "balanced", "{report}");

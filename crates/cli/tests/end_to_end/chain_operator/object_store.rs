@@ -1,0 +1,240 @@
+//! A network whose history moves to a real SeaweedFS, which stops, alters an object and loses all.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use buttonwood_client::{ErrorCode, GetClaimProof, RetryPolicy};
+use buttonwood_deployment::object_store::{S3Location, S3Store, read_credential_file};
+use buttonwood_deployment::{LoopbackPorts, ObjectStoreSpec, PortRange};
+use buttonwood_protocol::{ChainId, GroupId, OperationReceipt, list_replicas};
+use buttonwood_replication::get_replica_status;
+use buttonwood_runtime::ObjectStore;
+use tempfile::TempDir;
+
+use super::{Payments, get_replica};
+use crate::harness::{Network, TIMEOUT, wait_until};
+
+const START_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/start-object-store");
+
+struct SeaweedFs {
+    process: Option<Child>,
+    /// The first is that of S3, and the third that of the filer.
+    addresses: Vec<String>,
+    directory: TempDir,
+    _ports: LoopbackPorts,
+}
+
+impl SeaweedFs {
+    fn start() -> Self {
+        let mut ports = LoopbackPorts::new(PortRange::Temporary);
+        let addresses = (0..8).map(|_| ports.allocate_address().unwrap()).collect();
+        let directory = tempfile::tempdir().unwrap();
+        let mut server = Self { process: None, addresses, directory, _ports: ports };
+        server.start_process();
+        server
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn start_process(&mut self) {
+        let (table_path, log_path) = (self.get_path("object-store.toml"), self.get_path("log"));
+        _ = fs::remove_file(&table_path);
+        let ports = self.addresses.iter().map(|address| address.rsplit_once(':').unwrap().1);
+        let mut command = Command::new(START_SCRIPT);
+        command.arg(self.directory.path()).args(["2", "127.0.0.1"]).args(ports);
+        let process =
+            self.process.insert(command.stderr(File::create(&log_path).unwrap()).spawn().unwrap());
+        wait_until("SeaweedFS accepts requests", || {
+            assert_eq!(
+                process.try_wait().unwrap(),
+                None,
+                "{}",
+                fs::read_to_string(&log_path).unwrap()
+            );
+            table_path.exists()
+        });
+    }
+
+    fn kill_process(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            _ = process.kill();
+            _ = process.wait();
+        }
+    }
+
+    fn connect(&self, credential_group: &str, prefix_group: &str) -> S3Store {
+        let location = S3Location {
+            endpoint: format!("http://{}", self.addresses[0]),
+            region: "us-east-1".to_owned(),
+            bucket: "history".to_owned(),
+            prefix: format!("network/{prefix_group}"),
+        };
+        let path = self.get_path(&format!("credentials/{credential_group}.toml"));
+        S3Store::new(location, read_credential_file(&path).unwrap())
+    }
+
+    /// Replaces an object of chain 0, as the store's administrator can.
+    fn overwrite_object(&self, name: &str, source: &Path) {
+        let url = format!("http://{}/buckets/history/network/chain-0/{name}", self.addresses[2]);
+        let mut command = Command::new("curl");
+        command
+            .args(["--silent", "--fail", "--noproxy", "*", "--upload-file"])
+            .arg(source)
+            .arg(url);
+        assert!(command.output().unwrap().status.success());
+    }
+}
+
+impl Drop for SeaweedFs {
+    fn drop(&mut self) {
+        self.kill_process();
+    }
+}
+
+#[tokio::test]
+async fn objects_are_create_only_and_a_credential_covers_one_prefix() {
+    let server = SeaweedFs::start();
+    let (own, foreign) =
+        (server.connect("chain-0", "chain-0"), server.connect("chain-1", "chain-0"));
+    for contents in ["original", "replaced"] {
+        own.create_object("name", contents.into()).await.unwrap();
+    }
+    assert_eq!(own.read_range("name", 1..5).await.unwrap(), "rigi");
+    assert_eq!(own.read_range("name", 1..9).await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    assert_eq!(own.read_range("other", 0..1).await.unwrap_err().kind(), ErrorKind::NotFound);
+    let read_error = foreign.read_range("name", 0..1).await.unwrap_err();
+    for error in [read_error, foreign.create_object("other", "a".into()).await.unwrap_err()] {
+        assert!(error.to_string().contains("403"), "{error}");
+    }
+}
+
+impl Network {
+    /// Returns the bytes in the manifest of `group`, as its first replica knows them.
+    async fn read_cold_bytes(&self, group: GroupId) -> u64 {
+        let (operator, replica) =
+            (self.cluster.get_operator(), list_replicas(group).next().unwrap());
+        get_replica_status(operator.get_endpoint(), replica)
+            .await
+            .map_or(0, |it| it.cold.totals.byte_count)
+    }
+
+    /// Returns an export of the first epochs of chain 0.
+    fn export_first_epochs(&self, name: &str) -> Vec<u8> {
+        self.run(&format!("export --chain 0 --to-height 20 --output-file {name}")).expect_json();
+        fs::read(self.directory.path().join(name)).unwrap()
+    }
+
+    /// Asks once for the claim proof of `receipt`, until the call fails with `cause`.
+    async fn wait_for_proof_failure(&self, receipt: &OperationReceipt, cause: &str) {
+        let position = receipt.get_exits()[0].position;
+        let request = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+        let (client, started_at) =
+            (self.client.with_retry_policy(RetryPolicy::none()), std::time::Instant::now());
+        loop {
+            match client.get_claim_proof(ChainId(0), request.clone()).await {
+                Err(error) if error.message.contains(cause) => {
+                    return assert_eq!(error.code, ErrorCode::Unavailable);
+                }
+                Err(error) => assert!(error.is_retriable(), "{error}"),
+                Ok(_) => {}
+            }
+            assert!(started_at.elapsed() < TIMEOUT, "no call has failed with {cause:?}");
+            // Longer than the sequencer's caches keep what is read.
+            tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+        }
+    }
+
+    fn has_store_problem(&self) -> bool {
+        self.run("status --chain 0").stdout.contains("store_fails")
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_history_survives_an_outage_an_altered_object_and_the_loss_of_everything() {
+    let mut server = SeaweedFs::start();
+    let network = Network::start_with_spec(|spec| {
+        spec.object_store =
+            Some(ObjectStoreSpec::read(&server.get_path("object-store.toml"), 2).unwrap());
+        spec.settings.chain.seal_delay_ms = 1;
+        for settings in
+            [&mut spec.settings.chain.replication, &mut spec.settings.aggregator.replication]
+        {
+            (settings.offload_delay_ms, settings.min_segment_bytes) = (500, 16 << 10);
+            (settings.flush_interval_bytes, settings.min_flush_interval_ms) = (64 << 10, 0);
+        }
+    });
+    let (network, chain) = (network.await, GroupId::Chain(ChainId(0)));
+    let receipt = network.withdraw_manually(7).await;
+    let payments = Payments::start(&network);
+    let get_height =
+        || network.run("certificate --chain 0").expect_json()["height"].as_u64().unwrap();
+    wait_until("chain 0 has 20 epochs", || get_height() >= 20);
+    let expected_export = network.export_first_epochs("local");
+    wait_until("every replica has freed the start of its archive", || {
+        (0..3).all(|index| {
+            let directory =
+                network.cluster.get_deployment().get_data_directory(get_replica(0, index));
+            let archive = fs::metadata(directory.join("state/generation-0/archive-00000000"));
+            archive.is_ok_and(|archive| archive.blocks() * 512 + (32 << 10) < archive.len())
+        })
+    });
+    assert!(network.export_first_epochs("cold") == expected_export);
+
+    server.kill_process();
+    let height = get_height();
+    network.wait_for_proof_failure(&receipt, "the object store is unavailable").await;
+    wait_until("status shows the outage", || network.has_store_problem());
+    wait_until("transfers settle without the store", || get_height() > height + 20);
+    let cold_bytes = network.read_cold_bytes(chain).await;
+    server.start_process();
+    wait_until("the problem has ended", || !network.has_store_problem());
+    while network.read_cold_bytes(chain).await <= cold_bytes {
+        assert!(get_height() < height + 10_000, "no further segment has moved");
+    }
+    let paid = payments.stop().await;
+
+    network.run("deploy backup --deployment . --output-directory backup").expect_json();
+    let objects = network.directory.path().join("backup/objects/chain-0");
+    let paths = fs::read_dir(&objects).unwrap().map(|entry| entry.unwrap().path());
+    // The genesis may be an object of its own.
+    let path = paths.filter(|path| path.metadata().unwrap().len() > 4096).min().unwrap();
+    let (name, original) = (path.file_name().unwrap().to_str().unwrap(), fs::read(&path).unwrap());
+    fs::write(&path, Vec::from_iter(original.iter().map(|byte| byte ^ 1))).unwrap();
+    let report = network.run("deploy verify-backup backup").expect_error(
+        6,
+        "BACKUP_INVALID",
+        "1 of the chains",
+    );
+    assert!(report.to_string().contains(&format!("{name} is damaged")), "{report}");
+    server.overwrite_object(name, &path);
+    network
+        .wait_for_proof_failure(&receipt, &format!("{name} in the object store does not have"))
+        .await;
+    fs::write(&path, original).unwrap();
+    network.run("deploy verify-backup backup").expect_json();
+
+    let groups = [GroupId::Aggregator, chain, GroupId::Chain(ChainId(1))];
+    network.lose_disks(groups.into_iter().flat_map(list_replicas));
+    server.kill_process();
+    fs::remove_dir_all(server.get_path("data")).unwrap();
+    let restore = "host restore --bundle . --data-directory nodes backup";
+    network.run(restore).expect_error(4, "NOT_READY", "object store");
+    server.start_process();
+    network.run(restore).expect_json();
+    groups
+        .into_iter()
+        .flat_map(list_replicas)
+        .for_each(|node| network.cluster.start_node(node).unwrap());
+    network.accept_loss();
+    let position = receipt.get_exits()[0].position;
+    let request = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+    let proof = network.client.get_claim_proof(ChainId(0), request).await.unwrap();
+    network.client.claim(&proof.bundle).await.unwrap();
+    network.check_balances(paid + 7, paid + 7).await;
+    network.check_supply();
+}

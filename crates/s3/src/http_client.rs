@@ -1,0 +1,69 @@
+//! The HTTP transport for `object_store`, on the `hyper` and `rustls` that the executable has anyway.
+//! It follows no redirect and uses no proxy, so it reaches only the configured endpoint.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http_body_util::BodyExt;
+use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::{Client, connect};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
+    HttpResponse, HttpResponseBody, HttpService,
+};
+use rustls::{ClientConfig, RootCertStore};
+
+/// Below the 20 s after which S3 closes an idle connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_IDLE_CONNECTIONS: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct HyperClient(Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>);
+
+impl HyperClient {
+    /// With `uses_tls`, it reads the system's root certificates.
+    #[expect(deprecated, reason = "the post-quantum provider is a large C library")]
+    pub fn new(uses_tls: bool) -> io::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        if uses_tls {
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        }
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let tls = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .map_err(io::Error::other)?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let mut tcp = connect::HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        let client = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
+            .build(HttpsConnector::from((tcp, tls)));
+        Ok(Self(client))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for HyperClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let response = self.0.request(request).await.map_err(|error| {
+            let kind =
+                if error.is_connect() { HttpErrorKind::Connect } else { HttpErrorKind::Request };
+            HttpError::new(kind, error)
+        })?;
+        let convert_error = |error| HttpError::new(HttpErrorKind::Interrupted, error);
+        Ok(response.map(|body| HttpResponseBody::new(body.map_err(convert_error))))
+    }
+}
+
+impl HttpConnector for HyperClient {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}

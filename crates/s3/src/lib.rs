@@ -1,0 +1,132 @@
+//! [`S3Store`]: the [`ObjectStore`] on an S3-compatible server.
+//!
+//! It uses only the credential that it is given: no environment variable, profile or instance metadata.
+
+mod http_client;
+mod settings;
+
+use std::error::Error;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use buttonwood_runtime::{BoxFuture, ObjectStore};
+use bytes::Bytes;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::path::Path;
+use object_store::{
+    ObjectStore as _, ObjectStoreExt, PutMode, RetryConfig, StaticCredentialProvider,
+};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::OnceCell;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::http_client::HyperClient;
+pub use self::settings::{S3Credential, S3Location};
+
+/// Covers a pooled connection that the server has closed. Callers retry anything longer.
+const MAX_RETRIES: usize = 2;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server's error page may be long.
+const MAX_ERROR_CHARACTERS: usize = 600;
+
+/// One thread, from the first request on, so that TLS and request signing never run on Raft's.
+static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(1).thread_name("object-store").enable_all().build()
+});
+
+pub struct S3Store(Arc<Connection>);
+
+struct Connection {
+    location: S3Location,
+    credential: S3Credential,
+    client: OnceCell<AmazonS3>,
+}
+
+impl S3Store {
+    /// Does no IO. Both arguments have passed their `validate`.
+    pub fn new(location: S3Location, credential: S3Credential) -> Self {
+        Self(Arc::new(Connection { location, credential, client: OnceCell::new() }))
+    }
+
+    fn run_request<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
+        &self,
+        name: &str,
+        request: impl FnOnce(AmazonS3, Path) -> F + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<T>> {
+        let connection = self.0.clone();
+        let path = Path::from(format!("{}/{name}", connection.location.prefix));
+        let send_request = async move {
+            let client = connection.client.get_or_try_init(async || connection.build_client());
+            request(client.await?.clone(), path).await.map_err(convert_error)
+        };
+        Box::pin(async move {
+            let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
+            AbortOnDropHandle::new(runtime.spawn(send_request)).await?
+        })
+    }
+}
+
+impl Connection {
+    fn build_client(&self) -> io::Result<AmazonS3> {
+        let S3Location { endpoint, region, bucket, .. } = &self.location;
+        let S3Credential { access_key_id, secret_access_key } = self.credential.clone();
+        let credential =
+            AwsCredential { key_id: access_key_id, secret_key: secret_access_key, token: None };
+        let retry = RetryConfig {
+            max_retries: MAX_RETRIES,
+            retry_timeout: RETRY_TIMEOUT,
+            ..RetryConfig::default()
+        };
+        let uses_tls = !endpoint.to_ascii_lowercase().starts_with("http:");
+        AmazonS3Builder::new()
+            .with_endpoint(endpoint)
+            .with_region(region)
+            .with_bucket_name(bucket)
+            .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+            .with_http_connector(HyperClient::new(uses_tls)?)
+            .with_retry(retry)
+            .build()
+            .map_err(convert_error)
+    }
+}
+
+fn convert_error(error: object_store::Error) -> io::Error {
+    let kind = match error {
+        object_store::Error::NotFound { .. } => ErrorKind::NotFound,
+        _ => ErrorKind::Other,
+    };
+    let mut message = String::from_iter(error.to_string().chars().take(MAX_ERROR_CHARACTERS));
+    // `hyper` leaves the operating system's error out of its own message.
+    let causes = std::iter::successors(error.source(), |cause| (*cause).source());
+    if let Some(cause) = causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).last() {
+        message += &format!(": {cause}");
+    }
+    io::Error::new(kind, message)
+}
+
+impl ObjectStore for S3Store {
+    fn create_object(&self, name: &str, contents: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        self.run_request(name, async move |client, path| {
+            match client.put_opts(&path, contents.into(), PutMode::Create.into()).await {
+                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                Err(error) => Err(error),
+            }
+        })
+    }
+
+    fn read_range(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
+        let length = range.end - range.start;
+        let read =
+            self.run_request(name, async move |client, path| client.get_range(&path, range).await);
+        Box::pin(async move {
+            let bytes = read.await?;
+            if bytes.len() as u64 == length {
+                Ok(bytes)
+            } else {
+                Err(ErrorKind::UnexpectedEof.into())
+            }
+        })
+    }
+}

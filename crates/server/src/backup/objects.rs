@@ -1,0 +1,160 @@
+//! [`ObjectDirectory`]: a backup's copy of the history that a group has in its object store.
+//!
+//! Each object is the file `objects/GROUP/NAME` beside the backup's file, with the name that it has in
+//! the store. Objects never change, so backups in one directory share them.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_replication::ObjectClient;
+use buttonwood_runtime::{Backoff, BoxFuture, Host, ObjectStore};
+use buttonwood_storage::{ColdError, ColdSegment, ColdTier};
+use buttonwood_transport::Endpoint;
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use tokio::time::sleep;
+
+use super::BackupError;
+use crate::error::IoContext;
+use crate::files::{
+    SECRET_MODE, create_directory, get_parent, replace_file, sync_parent_directory,
+};
+
+const OBJECTS_DIRECTORY: &str = "objects";
+/// Each takes up to 8 MiB of memory.
+const MAX_CONCURRENT_OBJECTS: usize = 4;
+const MAX_RESTORE_ATTEMPTS: usize = 6;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct ObjectDirectory(PathBuf);
+
+async fn process_segments<'a, F: Future<Output = Result<(), BackupError>>>(
+    segments: &'a [ColdSegment],
+    process: impl FnMut(&'a ColdSegment) -> F,
+) -> Result<(), BackupError> {
+    stream::iter(segments.iter().map(Ok))
+        .try_for_each_concurrent(MAX_CONCURRENT_OBJECTS, process)
+        .await
+}
+
+impl ObjectDirectory {
+    /// Returns the directory of the backup of `group` whose file is at `backup_path`.
+    pub fn new(backup_path: &Path, group: GroupId) -> Self {
+        Self(get_parent(backup_path).join(OBJECTS_DIRECTORY).join(group.to_string()))
+    }
+
+    fn get_path(&self, segment: &ColdSegment) -> PathBuf {
+        self.0.join(segment.get_object_name())
+    }
+
+    /// A file was verified before it got its name, so only [`Self::verify_objects`] reads it again.
+    fn has_object(&self, segment: &ColdSegment) -> bool {
+        fs::metadata(self.get_path(segment)).is_ok_and(|file| file.len() == segment.get_length())
+    }
+
+    /// Durably adds the missing objects of `segments`: as links to the files of `base` where that is
+    /// possible, and otherwise from the store of `replica`.
+    pub async fn copy_objects(
+        &self,
+        segments: &[ColdSegment],
+        base: Option<&Self>,
+        endpoint: &Endpoint,
+        replica: NodeId,
+    ) -> Result<(), BackupError> {
+        let Some(first) = segments.first() else { return Ok(()) };
+        create_directory(&self.0)?;
+        let client = &ObjectClient::new(endpoint, replica);
+        let copy_object = |segment| async move {
+            let path = self.get_path(segment);
+            let link_base = |base: &Self| {
+                base.has_object(segment) && fs::hard_link(base.get_path(segment), &path).is_ok()
+            };
+            if self.has_object(segment) || base.is_some_and(link_base) {
+                return Ok(());
+            }
+            let bytes = client.fetch_object(segment).await;
+            let bytes = bytes.map_err(|cause| BackupError::Unavailable { node: replica, cause })?;
+            let write = move || replace_file(&path, &bytes, SECRET_MODE);
+            Ok(endpoint.get_host().run_blocking(write).await?)
+        };
+        process_segments(segments, copy_object).await?;
+        let entries = [&self.get_path(first), &self.0, get_parent(&self.0)];
+        Ok(entries.into_iter().try_for_each(sync_parent_directory)?)
+    }
+
+    async fn read_object(&self, segment: &ColdSegment) -> Result<Bytes, BackupError> {
+        let (path, segment) = (self.get_path(segment), segment.clone());
+        let read = move || match fs::read(&path) {
+            Ok(bytes) if segment.has_contents(&bytes) => Ok(bytes.into()),
+            Ok(_) => Err(BackupError::Invalid(format!("{} is damaged", path.display()))),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Err(BackupError::Invalid(format!("{} is missing", path.display())))
+            }
+            Err(error) => Ok(Err(error).with_path("read", &path)?),
+        };
+        Host::real().run_blocking(read).await
+    }
+
+    pub async fn verify_objects(&self, segments: &[ColdSegment]) -> Result<(), BackupError> {
+        process_segments(segments, |segment| async { self.read_object(segment).await.map(drop) })
+            .await
+    }
+
+    /// Uploads each object of `segments` that the store of `host` lacks, and reads it back. It replaces none.
+    pub async fn restore_objects(
+        &self,
+        segments: &[ColdSegment],
+        host: Host,
+    ) -> Result<(), BackupError> {
+        let tier = &ColdTier::new(host);
+        let restore_object = |segment| async move {
+            // The group's other replicas upload the same objects meanwhile, which a store may refuse.
+            let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            for _ in 1..MAX_RESTORE_ATTEMPTS {
+                match self.restore_object(segment, tier).await {
+                    Err(BackupError::ObjectStore(
+                        ColdError::Unavailable { .. } | ColdError::Missing(_),
+                    )) => sleep(backoff.take_delay()).await,
+                    result => return result,
+                }
+            }
+            self.restore_object(segment, tier).await
+        };
+        process_segments(segments, restore_object).await
+    }
+
+    async fn restore_object(
+        &self,
+        segment: &ColdSegment,
+        tier: &ColdTier,
+    ) -> Result<(), BackupError> {
+        match tier.check_first_page(segment).await {
+            Err(ColdError::Missing(_)) => {
+                tier.upload_segment(segment, self.read_object(segment).await?).await?;
+                Ok(tier.download_segment(segment).await.map(drop)?)
+            }
+            result => Ok(result?),
+        }
+    }
+}
+
+/// For the trial restore of a backup, which blocks its runtime anyway.
+impl ObjectStore for ObjectDirectory {
+    fn create_object(&self, _: &str, _: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(std::future::ready(Err(ErrorKind::ReadOnlyFilesystem.into())))
+    }
+
+    fn read_range(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let result = File::open(self.0.join(name))
+            .and_then(|file| file.read_exact_at(&mut bytes, range.start));
+        Box::pin(std::future::ready(result.map(|()| bytes.into())))
+    }
+}

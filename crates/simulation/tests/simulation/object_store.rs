@@ -1,0 +1,258 @@
+//! Calls about history that has moved to the object store, and recoveries that need it.
+
+use buttonwood_messages::ErrorCode;
+use buttonwood_messages::chain::{
+    GetClaim, GetClaimProof, GetOperation, ReadEpochs, SubmitOperations,
+};
+use buttonwood_messages::recovery::{AcceptLoss, GetRecoveryStatus, Halt, ReportCheckpoint};
+use buttonwood_protocol::testing::derive_key;
+use buttonwood_protocol::{
+    ClaimMode, GroupId, Height, NodeId, OperationReceipt, RegistryChange, RegistryUpdate,
+    RegistryVersion, SignedOperation,
+};
+use buttonwood_replication::get_replica_status;
+use buttonwood_runtime::simulation::{Failure, ObjectStoreFault, SimulatedDisk};
+use buttonwood_simulation::{Cluster, Configuration, Target};
+use buttonwood_transport::testing::list_replicas;
+use futures::future::join_all;
+
+use crate::compaction::{read_answers, settle_until_height};
+use crate::restores::{copy_disks, swap_disks, write_restore_marker};
+use crate::support::*;
+
+/// The first block, and the 128 epochs that stay local after it.
+const COLD_HEIGHT: u64 = 275;
+/// Enough for an epoch that is archived whole.
+const LARGE_EPOCH_OPERATIONS: usize = 16;
+
+fn start_cluster(seed: u64) -> Cluster {
+    let mut configuration = Configuration::new(seed).with_object_store();
+    let chains = configuration.chains.iter_mut().map(|chain| &mut chain.replication);
+    for replication in chains.chain([&mut configuration.aggregator.replication]) {
+        (replication.min_flush_interval_ms, replication.flush_interval_bytes) = (0, 16 << 10);
+        replication.retained_log_bytes = 0;
+    }
+    Cluster::start(configuration)
+}
+
+/// Returns the last withdrawal of one call.
+fn withdraw(
+    cluster: &mut Cluster,
+    operation_count: usize,
+    output_count: usize,
+) -> (SignedOperation, OperationReceipt) {
+    cluster.run_as_operator("withdrawing", move |client| async move {
+        let sign = |_| sign_withdrawal(&client, output_count, ClaimMode::Automatic);
+        let mut operations = Vec::from_iter((0..operation_count).map(sign));
+        let receipt = client.submit_operations(operations.clone()).await.pop().unwrap();
+        (operations.pop().unwrap(), receipt)
+    })
+}
+
+/// Settles transfers until the epochs up to `height` are in the object store and on no disk.
+fn settle_until_cold(cluster: &mut Cluster, height: Height) {
+    settle_until_height(cluster, height.0 + COLD_HEIGHT);
+    cluster.simulation.run_for(2 * SECOND);
+    settle_until_height(cluster, height.0 + COLD_HEIGHT + 40);
+}
+
+fn count_cold_reads(cluster: &mut Cluster, node: NodeId) -> u64 {
+    cluster.run_as_operator("reading a status", move |client| async move {
+        get_replica_status(&client.endpoint, node).await.unwrap().cold.read_count
+    })
+}
+
+#[test]
+fn answers_about_small_and_large_cold_epochs_are_the_same_after_a_power_loss_and_a_snapshot() {
+    let mut cluster = start_cluster(1);
+    let transfers =
+        [withdraw(&mut cluster, 1, 3), withdraw(&mut cluster, LARGE_EPOCH_OPERATIONS, 256)];
+    settle_until_height(&mut cluster, 30);
+    let read_all = |cluster: &mut Cluster| {
+        transfers.clone().map(|(signed, receipt)| read_answers(cluster, signed, receipt)).concat()
+    };
+    let expected = read_all(&mut cluster);
+    settle_until_cold(&mut cluster, Height(30));
+    for chain in [SOURCE, DESTINATION] {
+        let machines = cluster.list_machines(&list_replicas(GroupId::Chain(chain)));
+        cluster.simulation.replace_disk(machines[0], &SimulatedDisk::default());
+        for machine in machines {
+            cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+            cluster.restart_machine(machine);
+        }
+    }
+    for (answer, expected) in read_all(&mut cluster).iter().zip(&expected) {
+        assert!(answer == expected, "{}", expected.0);
+    }
+
+    // The same calls fail without the objects, so those answers came from them.
+    cluster.object_store.set_fault(Some(ObjectStoreFault::HidesObjects));
+    cluster.simulation.run_for(10 * SECOND);
+    for (signed, receipt) in transfers {
+        let errors = cluster.run_as_operator("reading cold history", move |client| async move {
+            let (exit, target) = (receipt.get_exits()[0], Target::Leader);
+            let (position, from_height) = (exit.position, receipt.certificate.header.height);
+            let (sender, transfer_id) = (exit.payment.sender, exit.payment.transfer_id);
+            let proof = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+            [
+                client.call_chain(SOURCE, target, GetOperation { sender, transfer_id }).await.err(),
+                client
+                    .call_chain(SOURCE, target, SubmitOperations { operations: vec![signed] })
+                    .await
+                    .err(),
+                client.call_chain(SOURCE, target, proof).await.err(),
+                client
+                    .call_chain(SOURCE, target, ReadEpochs { from_height, max_count: 1 })
+                    .await
+                    .err(),
+                client
+                    .call_chain(DESTINATION, target, GetClaim { source: SOURCE, position })
+                    .await
+                    .err(),
+            ]
+        });
+        let names = Vec::from_iter(cluster.object_store.lock_objects().keys().cloned());
+        for error in errors.map(Option::unwrap) {
+            assert_eq!(error.code, ErrorCode::Unavailable);
+            assert!(
+                names.iter().any(|name| error.message.contains(name.split_once('/').unwrap().1)),
+                "{error}"
+            );
+        }
+    }
+    cluster.object_store.set_fault(None);
+    settle_and_check(&mut cluster);
+}
+
+#[test]
+fn calls_that_wait_for_a_silent_store_delay_no_other_call() {
+    let mut cluster = start_cluster(2);
+    let (_, receipt) = withdraw(&mut cluster, 1, 1);
+    settle_until_cold(&mut cluster, Height(1));
+    cluster.object_store.set_fault(Some(ObjectStoreFault::NeverResponds));
+    let position = receipt.get_exits()[0].position;
+    let cold_calls = cluster.spawn_task(NodeId::Operator, move |client| async move {
+        let proof = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+        let page = ReadEpochs { from_height: Height(1), max_count: 1 };
+        let proofs =
+            join_all((0..16).map(|_| client.call_chain(SOURCE, Target::Leader, proof.clone())));
+        let pages =
+            join_all((0..4).map(|_| client.call_chain(SOURCE, Target::Leader, page.clone())));
+        let (proofs, pages) = tokio::join!(proofs, pages);
+        proofs.iter().all(Result::is_err) && pages.iter().all(Result::is_err)
+    });
+    cluster.simulation.run_for(SECOND / 2);
+    // The same client, which has used up its permits for cold reads.
+    let started_at = cluster.simulation.get_elapsed();
+    let from_height = withdraw(&mut cluster, 1, 1).1.certificate.header.height;
+    cluster.run_as_operator("reading a local epoch", move |client| async move {
+        client
+            .call_chain(SOURCE, Target::Leader, ReadEpochs { from_height, max_count: 1 })
+            .await
+            .unwrap()
+    });
+    assert!(cluster.simulation.get_elapsed() - started_at < SECOND && !cold_calls.is_finished());
+    assert!(cluster.wait_for_task("the cold calls", cold_calls));
+    cluster.object_store.set_fault(None);
+    settle_and_check(&mut cluster);
+}
+
+#[test]
+fn cold_exits_reach_a_destination_that_returns_while_the_aggregator_has_no_store() {
+    let mut cluster = start_cluster(3);
+    cluster.simulation.run_for(4 * SECOND);
+    let machines = cluster.list_machines(&list_replicas(GroupId::Chain(DESTINATION)));
+    machines
+        .iter()
+        .for_each(|machine| cluster.simulation.fail_machine(*machine, Failure::PowerLoss));
+    let height = read_certified_height(&mut cluster, DESTINATION);
+    let (_, receipt) = withdraw(&mut cluster, 1, 1);
+    (0..COLD_HEIGHT + 60).for_each(|_| _ = withdraw(&mut cluster, 1, 1));
+
+    // The checkpoint of the destination's last certificate is cold by now, but stays local too.
+    cluster.object_store.set_fault(Some(ObjectStoreFault::RefusesConnections));
+    machines.into_iter().for_each(|machine| cluster.restart_machine(machine));
+    cluster.simulation.run_for(10 * SECOND);
+    assert!(read_certified_height(&mut cluster, DESTINATION) > height);
+    let position = receipt.get_exits()[0].position;
+    let claim = cluster.run_as_operator("reading the claim", move |client| async move {
+        client.retry_call(DESTINATION, GetClaim { source: SOURCE, position }).await.unwrap()
+    });
+    assert!(claim.is_none(), "the exit is cold");
+    cluster.object_store.set_fault(None);
+    assert_eq!(
+        count_credits(&settle_and_check(&mut cluster), DESTINATION) as u64,
+        COLD_HEIGHT + 61
+    );
+}
+
+#[test]
+fn a_cold_checkpoint_is_no_evidence_but_another_one_of_its_sequence_is() {
+    let mut cluster = start_cluster(4);
+    let signed = withdraw(&mut cluster, 1, 1).1.certificate.inclusion.checkpoint;
+    settle_until_height(&mut cluster, 150);
+    let leader = cluster.wait_for_leader(GroupId::Aggregator);
+    let read_count = count_cold_reads(&mut cluster, leader);
+    let halts = cluster.run_as_operator("reporting checkpoints", move |client| async move {
+        let mut conflicting = signed.checkpoint;
+        conflicting.time_ms += 1;
+        let conflicting =
+            conflicting.sign(client.endpoint.get_network_id(), &derive_key("aggregator", 0));
+        let mut halts = Vec::new();
+        for checkpoint in [signed, conflicting] {
+            client.call_aggregator(ReportCheckpoint { checkpoint }).await;
+            halts.push(client.call_aggregator(GetRecoveryStatus).await.halt);
+        }
+        halts
+    });
+    assert_eq!(
+        halts,
+        [None, Some(Halt::UnknownCheckpoint { sequence: signed.checkpoint.sequence })]
+    );
+    assert!(count_cold_reads(&mut cluster, leader) > read_count);
+}
+
+#[test]
+fn a_chain_returns_to_a_cut_in_cold_history_once_the_store_answers() {
+    let (cluster, group) = (&mut start_cluster(5), GroupId::Aggregator);
+    withdraw(cluster, LARGE_EPOCH_OPERATIONS, 256);
+    let (signed, receipt) = withdraw(cluster, 1, 3);
+    settle_until_height(cluster, 30);
+    let expected = read_answers(cluster, signed.clone(), receipt.clone());
+    let (cut_height, backups) =
+        (read_certified_height(cluster, SOURCE), copy_disks(cluster, group));
+    withdraw(cluster, LARGE_EPOCH_OPERATIONS, 256);
+    settle_until_cold(cluster, Height(cut_height.0 + 10));
+
+    cluster.object_store.set_fault(Some(ObjectStoreFault::RefusesConnections));
+    backups.iter().for_each(write_restore_marker);
+    swap_disks(cluster, group, &backups);
+    cluster.run_as_operator("accepting the loss", |client| async move {
+        assert_eq!(client.call_aggregator(GetRecoveryStatus).await.halt, Some(Halt::Restored));
+        let key = derive_key("aggregator", 1).get_public_key();
+        let (change, network) =
+            (RegistryChange::RotateAggregatorKey { key }, client.endpoint.get_network_id());
+        let update =
+            RegistryUpdate::sign(RegistryVersion(1), change, network, &derive_key("operator", 0));
+        client.call_aggregator(AcceptLoss { update }).await;
+    });
+    cluster.simulation.run_for(10 * SECOND);
+    let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));
+    let status = read_status(cluster, leader);
+    assert!(!status.is_sequencer && status.committed_height.0 > COLD_HEIGHT, "{status:?}");
+
+    cluster.object_store.set_fault(None);
+    let height = withdraw(cluster, 1, 1).1.certificate.header.height;
+    assert!(height.0 < cut_height.0 + 10, "height {height}");
+    // A restart loads the last epochs, which has to work without the store.
+    cluster.object_store.set_fault(Some(ObjectStoreFault::RefusesConnections));
+    let disks = copy_disks(cluster, GroupId::Chain(SOURCE));
+    swap_disks(cluster, GroupId::Chain(SOURCE), &disks);
+    withdraw(cluster, 1, 1);
+    cluster.object_store.set_fault(None);
+    // The certificates have gained retirement proofs.
+    let get_exits = |answers: Vec<(String, Vec<u8>)>| {
+        Vec::from_iter(answers.into_iter().filter(|(call, _)| call.starts_with("ReadExits")))
+    };
+    assert!(get_exits(read_answers(cluster, signed, receipt)) == get_exits(expected));
+}
