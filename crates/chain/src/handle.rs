@@ -78,6 +78,13 @@ impl ChainHandle {
     }
 
     pub async fn call(&self, request: ClientRequest) -> Result<ChainReply, ApiError> {
+        let mut reply = self.answer_call(request).await?;
+        reply.split_proofs();
+        Ok(reply)
+    }
+
+    /// Returns the reply in its form on the wire.
+    async fn answer_call(&self, request: ClientRequest) -> Result<ChainReply, ApiError> {
         let reply = self.route_call(request).await;
         self.chain.metrics.record_reply(&reply);
         reply
@@ -127,7 +134,7 @@ impl ChainHandle {
         let endpoint = self.chain.context.endpoint.clone();
         serve_rpc::<ChainService>(&endpoint, move |_, request| {
             let handle = self.clone();
-            async move { handle.call(request).await }
+            async move { handle.answer_call(request).await }
         })
         .await;
     }

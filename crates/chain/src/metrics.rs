@@ -5,6 +5,7 @@ use std::sync::Arc;
 use buttonwood_delivery::DeliveryMonitor;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ReplicaStatus};
+use buttonwood_messages::shared_proofs::SharedProofResults;
 use buttonwood_metrics::{Counter, DurationHistogram, LabeledCounter, Scrape, build_label};
 use buttonwood_protocol::Certificate;
 use parking_lot::Mutex;
@@ -65,7 +66,10 @@ impl ChainMetrics {
     pub fn record_reply(&self, reply: &Result<ChainReply, ApiError>) {
         let count_error = |error: &ApiError| self.errors.add_count(error.code.get_name(), 1);
         match reply {
-            Ok(ChainReply::SubmitOperations(results)) => {
+            Ok(
+                ChainReply::SubmitOperations(results)
+                | ChainReply::SharedProofs(SharedProofResults { other_results: results, .. }),
+            ) => {
                 results.iter().filter_map(|result| result.as_ref().err()).for_each(count_error);
             }
             Ok(ChainReply::SubmitClaim(results)) => {

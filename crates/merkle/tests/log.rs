@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use buttonwood_merkle::Hash;
 use buttonwood_merkle::log::{
     Frontier, GroupedLog, MerkleLog, PartialLog, ProofError, compute_root, compute_root_from_proof,
-    compute_subtree_hash, hash_leaf, hash_node, list_proof_subtrees,
+    compute_subtree_hash, hash_leaf, hash_node, list_proof_subtrees, split_multiproof,
 };
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
 use proptest::prelude::*;
@@ -97,6 +97,17 @@ proptest! {
         }
         let extended = [&proof[..], &[leaves[0]]].concat();
         prop_assert_eq!(compute_root_from_proof(size, &proven, &extended), Err(ProofError::UnusedHashes { count: 1 }));
+    }
+
+    #[test]
+    fn split_proofs_equal_direct_ones((size, indexes) in generate_indexes()) {
+        let leaves = build_leaves(size);
+        let log = MerkleLog::new(leaves.clone());
+        let (proven, proof) = (pair_with_leaves(&indexes, &leaves), log.prove(&indexes).unwrap());
+        let expected = indexes.iter().map(|index| log.prove(&[*index])).collect();
+        prop_assert_eq!(split_multiproof(size, &proven, &proof), expected);
+        let extended = [&proof[..], &[leaves[0]]].concat();
+        prop_assert_eq!(split_multiproof(size, &proven, &extended), Err(ProofError::UnusedHashes { count: 1 }));
     }
 
     #[test]

@@ -24,6 +24,7 @@ use crate::listing::{
     ListExitDestinations, ListExitPositions, ListHistory, ListSenders, ReadExits,
 };
 use crate::recovery::GetStartVersion;
+use crate::shared_proofs::SharedProofResults;
 use crate::{ApiError, ErrorCode};
 
 /// The most operations in one [`SubmitOperations`].
@@ -55,7 +56,7 @@ pub struct ClientRequest {
 }
 
 define_calls! {
-    ChainRequest, ChainReply:
+    ChainRequest, ChainReply (decoded by split_proofs from SharedProofs(SharedProofResults)):
     SubmitOperations -> #[borsh(
         serialize_with = "crate::shared_certificates::write_results",
         deserialize_with = "crate::shared_certificates::read_results"
@@ -91,6 +92,16 @@ define_calls! {
     ProveCredits -> ProvenItems,
     GetStartVersion -> RegistryVersion,
     ContinueTransfers -> Vec<EpochTransfers>,
+}
+
+impl ChainReply {
+    /// Replaces `SharedProofs` by the reply that it stands for. A malformed one has no results.
+    pub fn split_proofs(&mut self) {
+        if let Self::SharedProofs(shared) = self {
+            let results = std::mem::take(shared).into_results();
+            *self = Self::SubmitOperations(results.unwrap_or_default());
+        }
+    }
 }
 
 /// Answered with one result for each operation, when all have one.

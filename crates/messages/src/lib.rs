@@ -13,6 +13,7 @@ mod reply_limits;
 #[cfg(feature = "transport")]
 mod services;
 mod shared_certificates;
+pub mod shared_proofs;
 
 pub use call::Call;
 pub use error::{ApiError, ErrorCode, check_length};

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_merkle::log::{PartialLog, compute_root, compute_root_from_proof};
+use buttonwood_merkle::log::{PartialLog, compute_root, compute_root_from_proof, split_multiproof};
 
 use crate::ledger::{hash_ledger, hash_operation_leaf};
 use crate::{
@@ -55,6 +55,25 @@ pub enum OperationInclusion {
 }
 
 impl OperationReceipt {
+    /// Returns a receipt for each of `exits`, given their multiproof in order of position, or `None`
+    /// if that is malformed. The receipts are not verified.
+    pub fn split_multiproof(
+        certificate: &Arc<Certificate>,
+        exits: Vec<Exit>,
+        proof: &[Hash],
+    ) -> Option<impl Iterator<Item = Self>> {
+        let header = &certificate.header;
+        let leaves = exits.iter().map(|exit| {
+            Some((exit.position.0.checked_sub(header.first_position.0)?, exit.compute_leaf_hash()))
+        });
+        let leaves = leaves.collect::<Option<Vec<_>>>()?;
+        let proofs = split_multiproof(header.exit_count.into(), &leaves, proof).ok()?;
+        Some(exits.into_iter().zip(proofs).map(|(exit, proof)| Self {
+            certificate: certificate.clone(),
+            inclusion: OperationInclusion::Exits { exits: vec![exit], proof },
+        }))
+    }
+
     /// Returns a withdrawal's exits in output order, and none for another operation.
     pub fn get_exits(&self) -> &[Exit] {
         match &self.inclusion {

@@ -9,6 +9,7 @@ mod payments;
 mod policy;
 mod reads;
 mod recency;
+mod shared_proofs;
 mod submissions;
 mod wallet_history;
 
@@ -32,9 +33,7 @@ impl Call<'_> {
         use {ChainReply as Reply, ChainRequest as Request};
         self.sequencer.call_gate.wait_for_turn(self.client).await;
         match request {
-            Request::SubmitOperations(call) => {
-                self.submit_operations(call).await.map(Reply::SubmitOperations)
-            }
+            Request::SubmitOperations(call) => self.submit_operations(call).await,
             Request::SubmitClaim(call) => self.submit_claim(call).await.map(Reply::SubmitClaim),
             Request::GetOperation(call) => self.get_operation(call).await.map(Reply::GetOperation),
             Request::GetExitStatus(call) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::chain::{
-    MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS, SubmitClaim, SubmitOperations,
+    ChainReply, MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS, SubmitClaim, SubmitOperations,
 };
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
@@ -18,9 +18,9 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Call;
-use crate::sequencer::{ClaimJob, ClaimOrigin, Job, OperationJob, Prepayment};
-use crate::state::EpochReader;
+use crate::sequencer::{ClaimJob, ClaimOrigin, Job, OperationJob, Prepayment, SubmittedContent};
 use crate::state::tables::{self, ItemLocation};
+use crate::state::{Epoch, EpochReader};
 
 /// A call with up to this many items reads each from its archived epoch without rebuilding that.
 const MAX_PARTIAL_READS: usize = 8;
@@ -34,6 +34,23 @@ fn report_spent_range(exit: &Exit) -> ApiError {
     ApiError::new(ErrorCode::InvalidProof, message)
 }
 
+/// Returns the receipt of the operation at `index`, if that has the submitted content.
+pub(super) fn build_operation_receipt(
+    epoch: &dyn EpochReader,
+    certificate: Arc<Certificate>,
+    index: u32,
+    (transfer_id, hashes): SubmittedContent,
+) -> Result<OperationReceipt, ApiError> {
+    if epoch.get_content_hash(index)? == hashes.content_hash {
+        return epoch.build_operation_receipt(index, certificate);
+    }
+    let (sender, height) = (hashes.sender, certificate.header.height);
+    let message = format!(
+        "wallet {sender} used transfer id {transfer_id} for other contents at height {height}"
+    );
+    Err(ApiError::new(ErrorCode::TransferIdConflict, message))
+}
+
 fn report_dropped_job(_: oneshot::error::RecvError) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, "the sequencer stopped before it decided the request")
 }
@@ -42,7 +59,7 @@ impl Call<'_> {
     pub(super) async fn submit_operations(
         &self,
         SubmitOperations { operations }: SubmitOperations,
-    ) -> Result<Vec<Result<OperationReceipt, ApiError>>, ApiError> {
+    ) -> Result<ChainReply, ApiError> {
         let received_at = tokio::time::Instant::now();
         check_length("operations", operations.len(), MAX_BATCH_OPERATIONS)?;
         let output_count =
@@ -59,17 +76,11 @@ impl Call<'_> {
 
         self.sequencer.wait_until_certified(self.client, decisions.required_height).await;
         self.sequencer.call_gate.wait_for_turn(self.client).await;
-        self.build_receipts(decisions.results, |epoch, certificate, index, (transfer_id, hashes)| {
-            if epoch.get_content_hash(index)? == hashes.content_hash {
-                return epoch.build_operation_receipt(index, certificate);
-            }
-            let (sender, height) = (hashes.sender, certificate.header.height);
-            let message = format!(
-                "wallet {sender} used transfer id {transfer_id} for other contents at height {height}"
-            );
-            Err(ApiError::new(ErrorCode::TransferIdConflict, message))
-        })
-        .await
+        if decisions.results.len() > MAX_PARTIAL_READS {
+            return self.build_shared_proofs(decisions.results).await.map(ChainReply::SharedProofs);
+        }
+        let receipts = self.build_receipts(decisions.results, build_operation_receipt).await;
+        receipts.map(ChainReply::SubmitOperations)
     }
 
     /// Makes the cached registry recent enough to call a destination of `operations` unknown.
@@ -145,7 +156,6 @@ impl Call<'_> {
     }
 
     /// Calls `build_receipt` for each located item, with its certified epoch and its index there.
-    /// A large call asks for all of its epochs at once, so that concurrent calls share their loads.
     async fn build_receipts<I: Clone + Send + 'static, R: Send + 'static>(
         &self,
         items: Vec<Result<(ItemLocation, I), ApiError>>,
@@ -166,14 +176,35 @@ impl Call<'_> {
             }
             return Ok(results);
         }
-        let mut results = Vec::with_capacity(items.len());
+        let build = move |epoch: &Epoch, certificate: Arc<Certificate>, items: Vec<_>| {
+            Vec::from_iter(items.into_iter().map(|(order, index, item)| {
+                (order, build_receipt(epoch, certificate.clone(), index, item))
+            }))
+        };
+        let (errors, receipts) = self.map_epochs(items, RECEIPT_COST, build).await?;
+        let errors = errors.into_iter().map(|(order, error)| (order, Err(error)));
+        let mut results = Vec::from_iter(receipts.into_iter().flatten().chain(errors));
+        results.sort_by_key(|(order, _)| *order);
+        Ok(results.into_iter().map(|(_, result)| result).collect())
+    }
+
+    /// Calls `build` for each certified epoch that has some of `items`, with each one's index in
+    /// `items` and in the epoch. Also returns the errors among `items`, with their indexes. It asks
+    /// for all epochs at once, so that concurrent calls share their loads.
+    pub(super) async fn map_epochs<I: Send + 'static, R: Send + 'static>(
+        &self,
+        items: Vec<Result<(ItemLocation, I), ApiError>>,
+        item_cost: Duration,
+        build: impl Fn(&Epoch, Arc<Certificate>, Vec<(usize, u32, I)>) -> R + Copy + Send + 'static,
+    ) -> Result<(Vec<(usize, ApiError)>, Vec<R>), ApiError> {
+        let (mut errors, mut outputs) = (Vec::new(), Vec::new());
         let mut items_by_height = BTreeMap::<Height, Vec<_>>::new();
         for (order, item) in items.into_iter().enumerate() {
             match item {
                 Ok((ItemLocation { height, index }, item)) => {
                     items_by_height.entry(height).or_default().push((order, index, item));
                 }
-                Err(error) => results.push((order, Err(error))),
+                Err(error) => errors.push((order, error)),
             }
         }
         let mut loads = FuturesUnordered::new();
@@ -183,15 +214,11 @@ impl Call<'_> {
         while let Some((epoch, certificate)) = loads.try_next().await? {
             let items = items_by_height.remove(&certificate.header.height).unwrap_or_default();
             let host = self.sequencer.chain.context.get_host();
-            let built = host.run_computation(RECEIPT_COST * items.len() as u32, move || {
-                Vec::from_iter(items.into_iter().map(|(order, index, item)| {
-                    (order, build_receipt(&*epoch, certificate.clone(), index, item))
-                }))
-            });
-            results.extend(built.await);
+            let cost = item_cost * items.len() as u32;
+            outputs
+                .push(host.run_computation(cost, move || build(&epoch, certificate, items)).await);
         }
-        results.sort_by_key(|(order, _)| *order);
-        Ok(results.into_iter().map(|(_, result)| result).collect())
+        Ok((errors, outputs))
     }
 
     fn admit_items(&self, item_count: usize) -> Result<Prepayment, ApiError> {

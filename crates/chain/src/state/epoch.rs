@@ -6,7 +6,7 @@ use buttonwood_delivery::ExitLog;
 use buttonwood_protocol::{
     Certificate, ChainId, ClaimBundle, ClaimMode, ClaimReceipt, EpochHeader, EpochRecord,
     EpochTransfers, ExecutedEpoch, Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt,
-    Position, TransferKind, encode,
+    Position, SignedOperation, TransferKind, Witness, encode,
 };
 use bytes::Bytes;
 
@@ -27,18 +27,26 @@ pub struct Epoch {
 
 impl Epoch {
     pub fn new(record: &EpochRecord, executed: ExecutedEpoch, batch: LedgerBatch) -> Self {
+        Self::from_parts(&record.witness, &record.operations, executed, batch)
+    }
+
+    pub fn from_parts(
+        witness: &Witness,
+        operations: &[SignedOperation],
+        executed: ExecutedEpoch,
+        batch: LedgerBatch,
+    ) -> Self {
         let mut output_offsets = vec![0];
-        for (index, signed) in record.operations.iter().enumerate() {
+        for (index, signed) in operations.iter().enumerate() {
             output_offsets.push(output_offsets[index] + signed.operation.get_outputs().len());
         }
         let batch = LedgerBatch { withdrawals: Vec::new(), token_operations: Vec::new(), ..batch };
-        let witness = encode(&record.witness).into();
-        let claims = record.witness.input.claims.iter();
+        let claims = witness.input.claims.iter();
         let first_claimed_sequence =
             claims.map(|claims| claims.checkpoint.checkpoint.sequence).min();
         Self {
             executed: Arc::new(executed),
-            witness,
+            witness: encode(witness).into(),
             first_claimed_sequence,
             batch,
             output_offsets,
@@ -54,6 +62,12 @@ impl Epoch {
 
     pub fn get_header(&self) -> &EpochHeader {
         &self.executed.header
+    }
+
+    /// Returns the index among the exits of each output of the operation at `index`.
+    pub fn get_exit_indexes(&self, index: u32) -> &[u32] {
+        let outputs = self.output_offsets[index as usize]..self.output_offsets[index as usize + 1];
+        &self.batch.exit_indexes[outputs]
     }
 
     /// Lists each destination of an automatic exit, with the position of the last one to it.
@@ -88,8 +102,7 @@ impl Epoch {
         index: u32,
         certificate: Arc<Certificate>,
     ) -> OperationReceipt {
-        let outputs = self.output_offsets[index as usize]..self.output_offsets[index as usize + 1];
-        let exit_indexes = &self.batch.exit_indexes[outputs];
+        let exit_indexes = self.get_exit_indexes(index);
         let inclusion = if exit_indexes.is_empty() {
             OperationInclusion::Ledger {
                 content_hash: self.batch.content_hashes[index as usize],

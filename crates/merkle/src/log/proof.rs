@@ -85,3 +85,41 @@ pub fn compute_root_from_proof(
         count => Err(ProofError::UnusedHashes { count }),
     }
 }
+
+/// Returns the proof of each of `leaves` alone, given their multiproof. It compares no root.
+pub fn split_multiproof(
+    size: u64,
+    leaves: &[(u64, Hash)],
+    proof: &[Hash],
+) -> Result<Vec<Vec<Hash>>, ProofError> {
+    /// Extends `paths`, which are those of `leaves`, and returns the hash of `subtree`.
+    fn fold_subtree(
+        subtree: Range<u64>,
+        leaves: &[(u64, Hash)],
+        paths: &mut [Vec<Hash>],
+        proof: &mut std::slice::Iter<Hash>,
+    ) -> Result<Hash, ProofError> {
+        match leaves {
+            [] => proof.next().copied().ok_or(ProofError::MissingHash),
+            [(_, leaf)] if subtree.end - subtree.start == 1 => Ok(*leaf),
+            _ => {
+                let (left, right) = split_subtree(&subtree);
+                let left_count = leaves.partition_point(|(index, _)| *index < left.end);
+                let (left_paths, right_paths) = paths.split_at_mut(left_count);
+                let left = fold_subtree(left, &leaves[..left_count], left_paths, proof)?;
+                right_paths.iter_mut().for_each(|path| path.push(left));
+                let right = fold_subtree(right, &leaves[left_count..], right_paths, proof)?;
+                left_paths.iter_mut().for_each(|path| path.push(right));
+                Ok(hash_node(&left, &right))
+            }
+        }
+    }
+    check_indexes(size, leaves.iter().map(|(index, _)| *index))?;
+    let build_path = |_| Vec::with_capacity(size.ilog2() as usize + 1);
+    let (mut paths, mut proof) = (Vec::from_iter(leaves.iter().map(build_path)), proof.iter());
+    fold_subtree(0..size, leaves, &mut paths, &mut proof)?;
+    match proof.len() {
+        0 => Ok(paths),
+        count => Err(ProofError::UnusedHashes { count }),
+    }
+}
