@@ -58,7 +58,7 @@ enum Failure {
 
 pub struct AttestationCollector<'a> {
     chain: &'a Chain,
-    /// The nearby ones first.
+    /// Those on this host first, and then the nearby ones.
     checkers: Vec<RpcClient<CheckerService>>,
     /// The index of the checker to ask first, modulo their count.
     preferred_index: AtomicUsize,
@@ -76,6 +76,8 @@ impl<'a> AttestationCollector<'a> {
         for pool in &mut pools {
             let offset = chain.id.0 as usize % pool.len().max(1);
             pool.rotate_left(offset);
+            // A busy chain's witnesses are a fifth of what its sequencer sends.
+            pool.sort_by_key(|checker| !endpoint.is_on_same_host(*checker));
         }
         Self {
             chain,

@@ -18,6 +18,13 @@ impl Endpoint {
         self.0.host.partition_by_distance(nodes.into_iter().map(add_address).collect()).await
     }
 
+    /// Returns whether the address of `node` differs from this node's only in its port.
+    pub fn is_on_same_host(&self, node: NodeId) -> bool {
+        let get_host =
+            |node| Some(self.0.directory.get_address(node)?.rsplit_once(':')?.0.to_owned());
+        get_host(node).is_some_and(|host| Some(host) == get_host(self.get_node_id()))
+    }
+
     /// Opens a connection to the peer of `queue`.
     pub(crate) async fn connect(
         &self,
