@@ -16,6 +16,8 @@ use crate::state::LoadedEpoch;
 
 /// An epoch in memory takes about three times its witness.
 const MAX_CACHED_WITNESS_BYTES: usize = 16 << 20;
+/// With less, a subscriber of a chain with 350,000 credits a second falls to the archive after 0.5 s.
+const MAX_RECENT_WITNESS_BYTES: usize = 64 << 20;
 /// About 13 MB with their logs.
 const MAX_CACHED_EXITS: usize = 64 << 10;
 /// Two slots of the fixed cadence, and a margin.
@@ -49,7 +51,7 @@ pub struct Caches {
 impl Caches {
     pub fn new() -> Self {
         Self {
-            recent: EpochCache::new(MAX_CACHED_WITNESS_BYTES, |(epoch, _)| epoch.witness.len()),
+            recent: EpochCache::new(MAX_RECENT_WITNESS_BYTES, |(epoch, _)| epoch.witness.len()),
             old: EpochCache::new(MAX_CACHED_WITNESS_BYTES, |epochs| {
                 epochs.iter().map(|(epoch, _)| epoch.witness.len()).sum()
             }),

@@ -128,7 +128,7 @@ impl EpochStore {
         cost: Duration,
         work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        self.queue.run_read(client, cost, |_| work()).await
+        self.queue.run_work(client, cost, work).await
     }
 
     /// Reads a Merkle map, whose latest nodes are only in the machine. `copy_map` must not do IO.

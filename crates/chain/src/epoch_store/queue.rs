@@ -13,17 +13,21 @@ use buttonwood_runtime::{FairQueue, FairQueueLimits, Host};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 /// The most that a read in the short lane costs, and the cost at which a batch is full.
 const BATCH_COST: Duration = Duration::from_millis(1);
+const MAX_EXTRA_BATCH_COST: Duration = Duration::from_millis(100);
 /// In microseconds.
 const LANE_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 5_000_000, total_cost: 10_000_000, quantum: 200 };
 
-type ReadFunction<S> = Box<dyn FnOnce(&Arc<S>) + Send>;
+/// It gets a snapshot if its `Read` needs one.
+type ReadFunction<S> = Box<dyn FnOnce(Option<&Arc<S>>) + Send>;
 
 struct Read<S> {
     cost: Duration,
+    needs_snapshot: bool,
     run: ReadFunction<S>,
 }
 
@@ -59,15 +63,40 @@ impl<S: Send + Sync + 'static> ReadQueue<S> {
         cost: Duration,
         read: impl FnOnce(&Arc<S>) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
+        let read = |snapshot: Option<&Arc<S>>| read(snapshot.expect("the read needs a snapshot"));
+        self.queue_read(client, cost, true, read).await
+    }
+
+    /// [`Self::run_read`] without a snapshot, whose capture waits for the entry that is being applied.
+    pub async fn run_work<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        cost: Duration,
+        work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.queue_read(client, cost, false, |_| work()).await
+    }
+
+    async fn queue_read<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        cost: Duration,
+        needs_snapshot: bool,
+        read: impl FnOnce(Option<&Arc<S>>) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
         let (sender, receiver) = oneshot::channel();
-        let run = Box::new(move |snapshot: &Arc<S>| {
+        let run = Box::new(move |snapshot: Option<&Arc<S>>| {
             if !sender.is_closed() {
                 _ = sender.send(read(snapshot));
             }
         });
         let lane = &self.lanes[usize::from(cost > BATCH_COST)];
         // A refused read is dropped, which fails the receiver.
-        _ = lane.reads.lock().push(client, cost.as_micros() as u64, Read { cost, run });
+        _ = lane.reads.lock().push(
+            client,
+            cost.as_micros() as u64,
+            Read { cost, needs_snapshot, run },
+        );
         lane.has_reads.notify_one();
         let message = "this client has too many reads waiting at the chain";
         receiver.await.map_err(|_| ApiError::new(ErrorCode::Overloaded, message))?
@@ -80,21 +109,33 @@ impl<S: Send + Sync + 'static> Lane<S> {
         host: Host,
         capture_snapshot: impl Fn() -> F,
     ) {
+        let mut lock_wait = Duration::ZERO;
         loop {
-            let batch = self.take_batch();
+            let mut batch = self.take_batch(BATCH_COST);
             if batch.is_empty() {
                 self.has_reads.notified().await;
                 continue;
             }
-            let snapshot = Arc::new(capture_snapshot().await);
-            let run_batch = move || batch.into_iter().for_each(|read| (read.run)(&snapshot));
+            let mut snapshot = None;
+            if batch.iter().any(|read| read.needs_snapshot) {
+                // A busy chain holds its lock for a whole epoch. The batch grows with the last wait,
+                // so that waiting takes at most half of the lane's time.
+                batch.extend(
+                    self.take_batch(lock_wait.min(MAX_EXTRA_BATCH_COST).saturating_sub(BATCH_COST)),
+                );
+                let requested_at = Instant::now();
+                snapshot = Some(Arc::new(capture_snapshot().await));
+                lock_wait = requested_at.elapsed();
+            }
+            let run_batch =
+                move || batch.into_iter().for_each(|read| (read.run)(snapshot.as_ref()));
             host.run_blocking(run_batch).await;
         }
     }
 
-    fn take_batch(&self) -> Vec<Read<S>> {
+    fn take_batch(&self, max_cost: Duration) -> Vec<Read<S>> {
         let (mut reads, mut batch, mut cost) = (self.reads.lock(), Vec::new(), Duration::ZERO);
-        while cost < BATCH_COST
+        while cost < max_cost
             && let Some((_, read)) = reads.pop()
         {
             cost += read.cost;
@@ -126,6 +167,20 @@ mod tests {
         assert!(preceding_count.unwrap() <= 1);
         assert_eq!(flood.pop().unwrap().unwrap_err().code, ErrorCode::Overloaded);
         assert!(flood.iter().all(Result::is_ok));
+    }
+
+    #[tokio::test]
+    async fn work_needs_no_snapshot() {
+        let queue = ReadQueue::<()>::start(&Host::real(), std::future::pending);
+        assert_eq!(queue.run_work(ClientId(1), BATCH_COST, || Ok(7)).await, Ok(7));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_share_a_snapshot_for_which_the_lane_waits_long() {
+        let queue = ReadQueue::start(&Host::real(), || tokio::time::sleep(50 * BATCH_COST));
+        let started_at = Instant::now();
+        join_all((0..101).map(|_| queue.run_read(ClientId(1), BATCH_COST, |_| Ok(())))).await;
+        assert_eq!(started_at.elapsed(), 3 * 50 * BATCH_COST);
     }
 
     #[tokio::test]
