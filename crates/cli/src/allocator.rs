@@ -1,7 +1,8 @@
 //! The global allocator: the system's, until a process selects mimalloc.
 //!
 //! mimalloc needs less CPU when threads free each other's blocks, and about 2 MB more in each
-//! process. That suits a gateway, but not hundreds of quiet replicas. See `journal/memory.md`.
+//! process. That suits a gateway or a busy replica, but not hundreds of quiet replicas. See
+//! `journal/memory.md` and `journal/chain-throughput.md`.
 
 #![allow(unsafe_code, reason = "GlobalAlloc is an unsafe trait")]
 
@@ -20,7 +21,13 @@ static IS_MIMALLOC_SELECTED: AtomicBool = AtomicBool::new(false);
 struct SelectableAllocator;
 
 /// Makes mimalloc serve every later allocation. Earlier blocks stay with the system's allocator.
+/// Its heap gets transparent huge pages where the system offers them.
 pub fn select_mimalloc() {
+    IS_MIMALLOC_SELECTED.store(true, Ordering::Relaxed);
+}
+
+/// [`select_mimalloc`] for a node that may be idle.
+pub fn select_mimalloc_without_huge_pages() {
     // With huge pages an idle node takes 20 to 40 MB. The crate's `no_thp` feature would also apply
     // to the load generator when both are built together.
     // SAFETY: This option takes no pointer, and affects only how later pages are backed.
@@ -28,7 +35,7 @@ pub fn select_mimalloc() {
     unsafe {
         libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize);
     }
-    IS_MIMALLOC_SELECTED.store(true, Ordering::Relaxed);
+    select_mimalloc();
 }
 
 fn is_mimalloc_selected() -> bool {

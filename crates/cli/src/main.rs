@@ -101,8 +101,9 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
             };
             let node = LoadedNode::load_with_state(&config, state_directory)?;
             if matches!(node.config.node, NodeId::Gateway(_)) {
-                allocator::select_mimalloc();
+                allocator::select_mimalloc_without_huge_pages();
             }
+            buttonwood_runtime::set_heavy_load_handler(allocator::select_mimalloc);
             return Ok(run_node(node, Host::real(), lifetime)?);
         }
     };

@@ -9,9 +9,10 @@ use crate::ReplicationSettings;
 
 /// This many thresholds are flushed however recent the last flush is, which bounds memory and the
 /// replay after a restart.
-const MAX_DEFERRED_THRESHOLDS: u64 = 32;
-/// Applying waits for a running flush once this many thresholds have accumulated behind it.
-const MAX_BACKLOG_THRESHOLDS: u64 = 48;
+const MAX_DEFERRED_THRESHOLDS: u64 = 64;
+/// Applying waits for a running flush once this many thresholds have accumulated behind it. That
+/// is about 6 s of the busiest chain, whose flush takes up to 4 s when it compacts.
+const MAX_BACKLOG_THRESHOLDS: u64 = 160;
 
 /// Covers the time from one flush to the next.
 pub(crate) struct FlushSchedule {

@@ -25,7 +25,7 @@ pub struct ReplicationSettings {
     pub election_timeout_ms: u64,
     /// The state is flushed after about this many bytes of log or of unflushed state.
     pub flush_interval_bytes: u64,
-    /// A busy replica flushes no more often than about this, unless 32 times `flush_interval_bytes`
+    /// A busy replica flushes no more often than about this, unless 64 times `flush_interval_bytes`
     /// have accumulated. Fewer, larger flushes need less compaction.
     pub min_flush_interval_ms: u32,
     /// The most log that is kept behind the flushed state for a follower that is absent. For

@@ -36,6 +36,11 @@ impl<K: Ord + Clone, T> FairQueue<K, T> {
         Self { limits, queues, round, queued_cost: 0, item_count: 0 }
     }
 
+    /// Applies to later calls of `push`.
+    pub fn set_cost_limits(&mut self, per_key_cost: u64, total_cost: u64) {
+        self.limits = FairQueueLimits { per_key_cost, total_cost, ..self.limits };
+    }
+
     /// Queues `item`, or returns it if `key` is over its limit. An admitted item is never evicted.
     /// A `cost` of 0 counts as 1, so that the limits also bound the number of items.
     pub fn push(&mut self, key: K, cost: u64, item: T) -> Result<(), T> {

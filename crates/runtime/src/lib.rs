@@ -12,6 +12,7 @@ mod distance;
 mod fair_queue;
 mod fair_semaphore;
 mod file_system;
+mod heavy_load;
 mod host;
 mod local_time;
 mod locked_file;
@@ -38,6 +39,7 @@ pub use fair_semaphore::{FairLockGuard, FairSemaphore, FairSemaphoreLimits};
 pub use file_system::{
     DIRECT_IO_ALIGNMENT_BYTES, DiskSpace, File, FileLock, FileStatus, FileSystem,
 };
+pub use heavy_load::{report_epoch_size, set_heavy_load_handler};
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
 pub use local_time::LocalTime;
 pub use locked_file::LockedFile;

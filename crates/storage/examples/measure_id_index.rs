@@ -46,7 +46,12 @@ fn main() {
         let (sender, id) = build_key(number, has_time_prefix);
         match uses_table {
             true => ROWS.put(&mut store, &(sender, id), &(number, 0)),
-            false => store.insert_transfer_id(sender, id, number, get_time_ms(number)),
+            false => store.insert_transfer_ids_beside(
+                [(sender, id, number)].into_iter(),
+                get_time_ms(number),
+                std::time::Duration::ZERO,
+                |_| (),
+            ),
         }
         if (number + 1) % IDS_PER_FLUSH == 0 {
             store.freeze().run();

@@ -2,8 +2,10 @@
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_protocol::{Address, TransferId};
+use buttonwood_runtime::join_computations;
 use itertools::Itertools;
 use parking_lot::RwLock;
 
@@ -156,18 +158,28 @@ impl Store {
         self.write_entry(key, None);
     }
 
-    /// Adds a pair that the index lacks, for [`StoreView::find_transfer_id`]. `location` is below
-    /// `u64::MAX` and above all earlier ones. `time_ms` is when the operation executed.
-    pub fn insert_transfer_id(
+    /// Adds pairs that the index lacks, for [`StoreView::find_transfer_id`]. Each location is below
+    /// `u64::MAX` and above all earlier ones. `time_ms` is when the operations executed.
+    ///
+    /// If `estimated_cost` is high, that happens on another thread while `work` makes other changes.
+    /// `work` does not see the new pairs, and must not truncate the index or freeze the store.
+    pub fn insert_transfer_ids_beside<T>(
         &mut self,
-        sender: Address,
-        transfer_id: TransferId,
-        location: u64,
+        ids: impl ExactSizeIterator<Item = (Address, TransferId, u64)> + Send,
         time_ms: u64,
-    ) {
-        let fingerprint = self.fingerprint_key.compute_fingerprint(sender, transfer_id);
-        self.recent_ids.insert_entry(fingerprint, location, transfer_id, time_ms);
-        self.unflushed_bytes += RecentIds::ENTRY_BYTES;
+        estimated_cost: Duration,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let (key, mut recent_ids) = (self.fingerprint_key, self.recent_ids.clone());
+        self.unflushed_bytes += ids.len() * RecentIds::ENTRY_BYTES;
+        let insert_ids = || {
+            for (sender, id, location) in ids {
+                recent_ids.insert_entry(key.compute_fingerprint(sender, id), location, id, time_ms);
+            }
+        };
+        let (output, ()) = join_computations(estimated_cost, || work(self), insert_ids);
+        self.recent_ids = recent_ids;
+        output
     }
 
     /// Removes the transfer ids whose locations are `location_end` or higher.

@@ -6,6 +6,7 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::{
     ClaimBundle, Height, OperationHashes, SignedOperation, TransferId, VerifiedClaims,
 };
+use buttonwood_storage::UnflushedId;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -25,6 +26,8 @@ pub type CheckedOperation = Result<VerifiedOperation, ApiError>;
 pub struct VerifiedOperation {
     pub signed: SignedOperation,
     pub hashes: OperationHashes,
+    /// Set if the flushed ids lacked it when it was verified.
+    pub unflushed: Option<UnflushedId>,
     /// Where the applied state has its transfer id. Each execution task looks that up first.
     pub applied_location: Option<ItemLocation>,
 }

@@ -1,5 +1,6 @@
 //! The IO around the [`Core`]: its timer, the threads of its computations, and Raft.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -7,10 +8,11 @@ use std::time::Duration;
 
 use buttonwood_messages::chain::ClientId;
 use buttonwood_runtime::defer_input;
+use buttonwood_storage::IdRuns;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{FuturesOrdered, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedMutexGuard};
 use tokio::time::{Instant, sleep_until};
 
 use super::certification::Certification;
@@ -27,6 +29,8 @@ use crate::state::{
 
 /// The time to load a large table of refusals.
 const REFUSAL_LOAD_COST: Duration = Duration::from_millis(100);
+/// A shorter execution task waits for the applier instead, and gets the latest view.
+const MIN_LOCK_FREE_COST: Duration = Duration::from_millis(2);
 /// The runtime rounds a timer up to this. A thread that wakes that much later finds it expired.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -38,6 +42,10 @@ pub struct Shell {
     queued_work: Mutex<Vec<Work>>,
     has_work: Notify,
     prepared_epochs: Arc<PreparedEpochs>,
+    /// Those of the last execution task's view.
+    id_runs: Mutex<IdRuns>,
+    /// At least as recent as that view. Every task takes it, so it pins memory only briefly.
+    next_view: Mutex<Option<AppliedView>>,
 }
 
 enum Work {
@@ -64,7 +72,15 @@ impl Shell {
         let (executor, prepared_epochs) = loaded.await;
         let core =
             Mutex::new(Core::new(&chain.settings, run, certification, executor, Instant::now()));
-        Self { run, core, queued_work: Mutex::default(), has_work: Notify::new(), prepared_epochs }
+        Self {
+            run,
+            core,
+            queued_work: Mutex::default(),
+            has_work: Notify::new(),
+            prepared_epochs,
+            id_runs: Mutex::default(),
+            next_view: Mutex::default(),
+        }
     }
 
     pub fn is_pipeline_full(&self) -> bool {
@@ -155,6 +171,7 @@ impl Sequencer {
     async fn verify_chunk(&self, number: ChunkNumber, jobs: Vec<Job>) {
         let (chain, host) = (self.chain.clone(), self.chain.context.get_host());
         let (registry, random_seed) = (chain.context.registry.get(), host.get_random_seed());
+        let id_runs = self.shell.id_runs.lock().clone();
         let chunk = host.run_computation(estimate_chunk_cost(&jobs), move || {
             let Chain { id, checkpoint_cache, retirement_cache, wallet_verifier, .. } = &*chain;
             Verifier {
@@ -163,6 +180,7 @@ impl Sequencer {
                 checkpoint_cache,
                 retirement_cache,
                 wallet_verifier,
+                id_runs,
             }
             .verify_chunk(jobs, random_seed)
         });
@@ -171,19 +189,55 @@ impl Sequencer {
 
     /// It holds the state only to capture a view, so earlier epochs are applied meanwhile.
     async fn execute_jobs(self: &Arc<Self>, task: ExecutionTask) -> Result<(), Interruption> {
-        let (sequencer, mut state) = (self.clone(), self.chain.replica.lock_state().await);
-        if !state.machine.is_tip_of_run(self.shell.run) {
-            return Err(report_foreign_epoch());
+        let earlier_view = self.shell.next_view.lock().take();
+        if task.estimate_cost() >= MIN_LOCK_FREE_COST && !AppliedView::reads_maps(task.get_jobs()) {
+            return self.execute_beside_applier(task, earlier_view).await;
         }
+        let (sequencer, mut state) = (self.clone(), self.lock_own_state().await?);
         let result =
             self.chain.context.get_host().run_computation(task.estimate_cost(), move || {
                 let State { machine, store } = &mut *state;
                 let view = AppliedView::capture(machine, store, task.get_jobs());
                 drop(state);
+                *sequencer.shell.id_runs.lock() = view.get_id_runs();
                 task.run(&view, &sequencer.get_rules())
             });
         self.shell.handle_event(Event::Executed(result.await));
         Ok(())
+    }
+
+    /// A busy applier holds the state most of the time. So this runs `task` on the view that was
+    /// captured during the previous one, and meanwhile waits for the next task's.
+    async fn execute_beside_applier(
+        self: &Arc<Self>,
+        task: ExecutionTask,
+        earlier_view: Option<AppliedView>,
+    ) -> Result<(), Interruption> {
+        let capture_view = async || {
+            let State { machine, store } = &mut *self.lock_own_state().await?;
+            Ok::<_, Interruption>(AppliedView::capture(machine, store, &VecDeque::new()))
+        };
+        let view = match earlier_view {
+            Some(view) => view,
+            None => capture_view().await?,
+        };
+        *self.shell.id_runs.lock() = view.get_id_runs();
+        let (sequencer, host) = (self.clone(), self.chain.context.get_host());
+        let execution = host.run_blocking(move || task.run(&view, &sequencer.get_rules()));
+        let (result, next_view) = tokio::join!(biased; execution, capture_view());
+        *self.shell.next_view.lock() = Some(next_view?);
+        self.shell.handle_event(Event::Executed(result));
+        Ok(())
+    }
+
+    /// Fails if the state has an epoch of another sequencer since this one began.
+    async fn lock_own_state(&self) -> Result<OwnedMutexGuard<State>, Interruption> {
+        let state = self.chain.replica.lock_state().await;
+        state
+            .machine
+            .is_tip_of_run(self.shell.run)
+            .then_some(state)
+            .ok_or_else(report_foreign_epoch)
     }
 
     fn get_rules(&self) -> Rules {

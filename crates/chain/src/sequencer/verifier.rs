@@ -8,6 +8,7 @@ use buttonwood_protocol::{
     ChainId, CheckpointCache, ClaimBundle, ClaimMode, Registry, SignedOperation, VerifiedClaims,
     WalletVerifier,
 };
+use buttonwood_storage::IdRuns;
 
 use super::job::{
     CheckedOperation, ClaimJob, ClaimOrigin, Job, OperationJob, PendingReply, VerifiedJob,
@@ -26,6 +27,7 @@ pub struct Verifier<'a> {
     pub checkpoint_cache: &'a CheckpointCache,
     pub retirement_cache: &'a RetirementCache,
     pub wallet_verifier: &'a WalletVerifier,
+    pub id_runs: IdRuns,
 }
 
 #[derive(Default)]
@@ -61,7 +63,20 @@ impl Verifier<'_> {
                 }
             }
         }
+        self.search_flushed_ids(&mut chunk.jobs);
         chunk
+    }
+
+    /// Saves the ordered stage the filters' cache misses. It decides nothing.
+    fn search_flushed_ids(&self, jobs: &mut [VerifiedJob]) {
+        let search = self.id_runs.open_search();
+        for job in jobs {
+            let Job::Operations(job) = job else { continue };
+            for verified in job.operations.as_mut_slice().iter_mut().flatten() {
+                let (sender, transfer_id) = verified.get_key();
+                verified.unflushed = search(sender, transfer_id);
+            }
+        }
     }
 
     fn hash_operations(&self, job: Job) -> HashedJob {
@@ -79,7 +94,12 @@ impl Verifier<'_> {
     fn hash_operation(&self, signed: SignedOperation) -> CheckedOperation {
         // The registry can grow, so the executor decides about unknown destinations.
         signed.operation.validate(self.chain, u32::MAX)?;
-        Ok(VerifiedOperation { hashes: signed.compute_hashes(), signed, applied_location: None })
+        Ok(VerifiedOperation {
+            hashes: signed.compute_hashes(),
+            signed,
+            unflushed: None,
+            applied_location: None,
+        })
     }
 
     /// Replaces each operation with an invalid signature by its error. The checkpoints of relayed claims

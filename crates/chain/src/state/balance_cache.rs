@@ -116,6 +116,13 @@ impl BalanceCache {
         missing.map(|key| (key, read_balance(store, key))).collect()
     }
 
+    /// Brings the entries of `keys` into the processor's cache. No look-up here depends on another,
+    /// so their cache misses overlap, unlike those of the updates that follow.
+    pub fn warm_entries(&self, keys: impl Iterator<Item = Key>) {
+        let amounts = keys.filter_map(|key| self.shards[get_shard_index(key)].balances.get(&key));
+        std::hint::black_box(amounts.fold(0, |bits, amount| bits ^ amount.0));
+    }
+
     /// Replaces the prefetched rows. They must be replaced again before the store changes.
     pub fn set_prefetched(&mut self, rows: HashMap<Key, Amount>) {
         self.prefetched = rows;

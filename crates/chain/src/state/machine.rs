@@ -11,11 +11,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     Address, Amount, BalanceTree, Certificate, ChainGenesis, ChainId, ChainState,
-    CheckpointInclusion, EpochHeader, EpochInput, EpochRecord, Exit, Gap, Hash, Height, Ledger,
-    LedgerBatch, LedgerState, NullifierSet, Position, TokenId, VersionedPolicy, Witness, encode,
+    CheckpointInclusion, EpochHeader, EpochInput, Exit, Gap, Hash, Height, Ledger, LedgerBatch,
+    LedgerState, NullifierSet, Position, TokenId, VersionedPolicy, Witness, encode,
 };
 use buttonwood_replication::StateMachine;
-use buttonwood_runtime::join_computations;
+use buttonwood_runtime::{join_computations, report_epoch_size};
 use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
@@ -23,7 +23,7 @@ pub use self::abandonment::Abandonment;
 pub use self::lost_history::{Rewind, check_backup_holds_header};
 use super::archived_epoch::EncodedOperations;
 use super::history::{self, Compactor, HistoryForm};
-use super::operation_index::{has_table_operations, index_operations};
+use super::operation_index::{has_table_operations, index_operations_beside};
 use super::prepared_epoch::DerivedOperations;
 use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
 use super::{
@@ -215,37 +215,39 @@ impl ChainMachine {
         self.delivery_cursors.extend(entry.delivery_cursors);
 
         let (operations, height) = (&entry.operations, self.get_header().height.next());
-        let cost = OPERATION_COST * operations.len() as u32;
-        let mut write_ledger = || {
-            entry.ledger_changes.write_to(store);
-            index_operations(store, operations, height, entry.timestamp_ms);
-        };
-        let encode_operations = || EncodedOperations::new(operations);
-        let hash_and_encode =
-            || join_computations(cost, || LedgerBatch::new(operations), encode_operations);
-        let ((), (mut batch, encoded_operations)) = match derived {
-            Some(derived) => (write_ledger(), derived),
-            None => join_computations(cost, write_ledger, hash_and_encode),
-        };
-        let input = EpochInput {
-            timestamp_ms: entry.timestamp_ms,
-            registry_version: entry.registry_version,
-            stored_height,
-            ledger_hash: batch.compute_ledger_hash(),
-            claims: entry.claims,
-            token_operations: std::mem::take(&mut batch.token_operations),
-            withdrawals: std::mem::take(&mut batch.withdrawals),
-        };
-        let execution = self.state.execute(&input, &StoredNodes(store));
-        let (executed, previous) = execution.expect("a sequencer commits only valid epochs");
-        self.header_hash = executed.header.compute_hash();
-        self.index_credits(store, &executed.credits);
-        Arc::make_mut(&mut self.wallet_index).add_epoch(store, form, &executed, &entry.operations);
+        let epoch =
+            index_operations_beside(store, operations, (height, entry.timestamp_ms), |store| {
+                let cost = OPERATION_COST * operations.len() as u32;
+                let mut write_ledger = || entry.ledger_changes.write_to(store);
+                let encode_operations = || EncodedOperations::new(operations);
+                let hash_and_encode =
+                    || join_computations(cost, || LedgerBatch::new(operations), encode_operations);
+                let ((), (mut batch, encoded_operations)) = match derived {
+                    Some(derived) => (write_ledger(), derived),
+                    None => join_computations(cost, write_ledger, hash_and_encode),
+                };
+                let input = EpochInput {
+                    timestamp_ms: entry.timestamp_ms,
+                    registry_version: entry.registry_version,
+                    stored_height,
+                    ledger_hash: batch.compute_ledger_hash(),
+                    claims: entry.claims,
+                    token_operations: std::mem::take(&mut batch.token_operations),
+                    withdrawals: std::mem::take(&mut batch.withdrawals),
+                };
+                let execution = self.state.execute(&input, &StoredNodes(store));
+                let (executed, previous) =
+                    execution.expect("a sequencer commits only valid epochs");
+                self.header_hash = executed.header.compute_hash();
+                report_epoch_size(operations.len() + executed.credits.len());
+                self.index_credits(store, &executed.credits);
+                Arc::make_mut(&mut self.wallet_index).add_epoch(store, form, &executed, operations);
 
-        let record =
-            EpochRecord { witness: Witness::new(previous, input), operations: entry.operations };
-        let epoch = Arc::new(Epoch::new(&record, executed, batch));
-        history::append_epoch(store, &epoch, &record.witness, encoded_operations, form);
+                let witness = Witness::new(previous, input);
+                let epoch = Arc::new(Epoch::from_parts(&witness, operations, executed, batch));
+                history::append_epoch(store, &epoch, &witness, encoded_operations, form);
+                epoch
+            });
         self.unstored_epochs.push_back(epoch.clone());
         epoch
     }

@@ -4,8 +4,9 @@
 //! table [`OPERATIONS`].
 
 use buttonwood_protocol::{Address, Height, SignedOperation, TransferId};
-use buttonwood_storage::{StorageError, Store, StoreView, decode_value};
+use buttonwood_storage::{StorageError, Store, StoreView, UnflushedId, decode_value};
 
+use super::machine::OPERATION_COST;
 use super::tables::{ItemLocation, OPERATIONS, OperationKey};
 
 /// A stored location is the height, followed by this many bits of the index in the epoch.
@@ -23,16 +24,19 @@ fn decode_location(number: u64) -> ItemLocation {
     ItemLocation { height: Height(number >> OPERATION_INDEX_BITS), index }
 }
 
-pub fn index_operations(
+/// Indexes the `operations` of the epoch at `height`, while `work` makes the epoch's other changes.
+pub fn index_operations_beside<T>(
     store: &mut Store,
     operations: &[SignedOperation],
-    height: Height,
-    timestamp_ms: u64,
-) {
-    for (index, signed) in (0..).zip(operations) {
-        let (sender, transfer_id) = (signed.compute_sender(), signed.operation.transfer_id);
-        store.insert_transfer_id(sender, transfer_id, encode_location(height, index), timestamp_ms);
-    }
+    (height, timestamp_ms): (Height, u64),
+    work: impl FnOnce(&mut Store) -> T,
+) -> T {
+    let ids = operations.iter().enumerate().map(|(index, signed)| {
+        let location = encode_location(height, index as u32);
+        (signed.compute_sender(), signed.operation.transfer_id, location)
+    });
+    let cost = OPERATION_COST * operations.len() as u32;
+    store.insert_transfer_ids_beside(ids, timestamp_ms, cost, work)
 }
 
 /// Removes the operations above `height` from the id index.
@@ -48,15 +52,16 @@ pub fn has_table_operations(store: &Store) -> bool {
 pub fn find_indexed_operation(
     view: &StoreView,
     &(sender, transfer_id): &OperationKey,
+    unflushed: Option<UnflushedId>,
 ) -> Result<Option<ItemLocation>, StorageError> {
-    Ok(view.find_transfer_id(sender, transfer_id)?.map(decode_location))
+    Ok(view.find_transfer_id_with(sender, transfer_id, unflushed)?.map(decode_location))
 }
 
 pub fn find_operation(
     view: &StoreView,
     key: &OperationKey,
 ) -> Result<Option<ItemLocation>, StorageError> {
-    match find_indexed_operation(view, key)? {
+    match find_indexed_operation(view, key, None)? {
         None => OPERATIONS.read(view, key),
         location => Ok(location),
     }

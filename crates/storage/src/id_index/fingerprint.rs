@@ -38,6 +38,11 @@ impl FingerprintKey {
     }
 }
 
+/// Returns the part of `fingerprint` that depends only on the id.
+pub fn get_id_hash(fingerprint: u128) -> u64 {
+    (fingerprint >> ID_SHIFT) as u64
+}
+
 /// Of the `entries` that ascend from `start` and share its id, takes those with its sender's prefix,
 /// `count` more, and all that share the last one's prefix. It skips the locations from `end` on.
 pub fn take_senders(

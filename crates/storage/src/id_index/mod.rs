@@ -6,6 +6,7 @@
 //!
 //! The *manifest* lists the runs. It is a row of the tables, so it changes atomically with a flush.
 
+mod early_lookup;
 mod files;
 mod fingerprint;
 mod layout;
@@ -18,6 +19,7 @@ mod transfer;
 
 use buttonwood_protocol::{Address, TransferId};
 
+pub use self::early_lookup::{IdRuns, UnflushedId};
 pub(crate) use self::files::RunFiles;
 pub(crate) use self::fingerprint::FingerprintKey;
 use self::fingerprint::{Entry, take_senders};
@@ -43,12 +45,27 @@ impl StoreView {
         sender: Address,
         transfer_id: TransferId,
     ) -> Result<Option<u64>> {
+        self.find_transfer_id_with(sender, transfer_id, None)
+    }
+
+    /// [`Self::find_transfer_id`], given the result of an earlier search for the same pair.
+    pub fn find_transfer_id_with(
+        &self,
+        sender: Address,
+        transfer_id: TransferId,
+        unflushed: Option<UnflushedId>,
+    ) -> Result<Option<u64>> {
         let (runs, (layers, stored_end)) = (&self.flushed.id_runs, self.list_id_layers());
-        let fingerprint = runs.key.compute_fingerprint(sender, transfer_id);
+        let unflushed = unflushed.filter(|id| id.run_set_number == runs.number);
+        let fingerprint = unflushed
+            .map_or_else(|| runs.key.compute_fingerprint(sender, transfer_id), |id| id.fingerprint);
         for (layer, end) in layers {
             if let Some(location) = layer.find_location(fingerprint).filter(|found| *found < end) {
                 return Ok(Some(location));
             }
+        }
+        if unflushed.is_some() {
+            return Ok(None);
         }
         let result = runs.find_location(transfer_id, fingerprint, stored_end);
         self.flushed.generation.get_tracker().observe_result(result)

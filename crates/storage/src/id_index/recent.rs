@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use buttonwood_protocol::TransferId;
 use buttonwood_runtime::BlockingDrop;
+use foldhash::HashMap;
 use parking_lot::RwLock;
 
-use super::fingerprint::{Entry, take_senders};
+use super::fingerprint::{Entry, get_id_hash, take_senders};
 use super::run::IdRange;
 
 /// An id has a time prefix if that is at most a day before its execution, and a minute after it.
@@ -16,15 +17,50 @@ const PREFIX_OFFSETS_MS: RangeInclusive<i128> = -86_400_000..=60_000;
 
 #[derive(Clone, Copy)]
 struct RecentEntry {
+    fingerprint: u128,
     location: u64,
     id: TransferId,
     has_time_prefix: bool,
 }
 
+/// Most ids have one sender, so an insertion, or the look-up of a new id, costs one cache miss.
+#[derive(Default)]
+struct EntryTable {
+    /// In order of location.
+    entries: Vec<RecentEntry>,
+    /// By the hash of an id, the index in `entries` of its first sender.
+    first_senders: HashMap<u64, u32>,
+    /// By fingerprint, the index of each further sender.
+    further_senders: BTreeMap<u128, u32>,
+}
+
+impl EntryTable {
+    fn push_entry(&mut self, entry: RecentEntry) {
+        let index = u32::try_from(self.entries.len()).expect("a flush bounds the entries");
+        if *self.first_senders.entry(get_id_hash(entry.fingerprint)).or_insert(index) != index {
+            self.further_senders.insert(entry.fingerprint, index);
+        }
+        self.entries.push(entry);
+    }
+
+    fn get_entry(&self, index: u32) -> Entry {
+        let RecentEntry { fingerprint, location, .. } = self.entries[index as usize];
+        Entry { fingerprint, location }
+    }
+
+    /// Yields, in ascending order, at least the entries from `start` on that share its id.
+    fn iterate_senders(&self, start: u128) -> impl Iterator<Item = Entry> {
+        let first = self.first_senders.get(&get_id_hash(start)).map(|index| self.get_entry(*index));
+        let further = first.into_iter().flat_map(move |_| self.further_senders.range(start..));
+        let first = first.filter(|entry| entry.fingerprint >= start);
+        itertools::merge(first, further.map(|(_, index)| self.get_entry(*index)))
+    }
+}
+
 /// A clone shares the entries, and does not see later ones, because their locations are higher.
 #[derive(Clone)]
 pub(crate) struct RecentIds {
-    entries: Arc<BlockingDrop<RwLock<BTreeMap<u128, RecentEntry>>>>,
+    entries: Arc<BlockingDrop<RwLock<EntryTable>>>,
     location_end: u64,
     /// The older entries from this location on have been removed.
     pub(super) older_end: u64,
@@ -37,8 +73,8 @@ impl Default for RecentIds {
 }
 
 impl RecentIds {
-    /// The memory of one entry, in a B-tree that is 2/3 full.
-    pub const ENTRY_BYTES: usize = size_of::<(u128, RecentEntry)>() * 3 / 2;
+    /// The memory of one entry, with a slot of a hash table that is half full.
+    pub const ENTRY_BYTES: usize = size_of::<RecentEntry>() + 2 * size_of::<(u64, u32)>();
 
     pub fn has_changes(&self) -> bool {
         self.location_end > 0 || self.older_end < u64::MAX
@@ -48,43 +84,42 @@ impl RecentIds {
         assert!(location >= self.location_end, "location {location} is below an earlier one");
         let offset_ms = i128::from(id.get_time_prefix_ms()) - i128::from(time_ms);
         let has_time_prefix = PREFIX_OFFSETS_MS.contains(&offset_ms);
-        self.entries.write().insert(fingerprint, RecentEntry { location, id, has_time_prefix });
+        self.entries.write().push_entry(RecentEntry { fingerprint, location, id, has_time_prefix });
         self.location_end = location + 1;
     }
 
     /// Removes the entries from `end` on, and leaves the clones as they are.
     pub fn truncate_locations(&mut self, end: u64) {
-        let entries = self.entries.read();
-        let kept = entries.iter().filter(|(_, entry)| entry.location < end);
-        let kept = kept.map(|(fingerprint, entry)| (*fingerprint, *entry)).collect();
-        drop(entries);
+        let mut kept = EntryTable::default();
+        for entry in self.entries.read().entries.iter().take_while(|entry| entry.location < end) {
+            kept.push_entry(*entry);
+        }
         self.entries = Arc::new(BlockingDrop::new(RwLock::new(kept)));
         (self.location_end, self.older_end) = (self.location_end.min(end), self.older_end.min(end));
     }
 
     pub(super) fn find_location(&self, fingerprint: u128) -> Option<u64> {
-        let location = self.entries.read().get(&fingerprint)?.location;
-        (location < self.location_end).then_some(location)
+        let entry = self.entries.read().iterate_senders(fingerprint).next()?;
+        (entry.fingerprint == fingerprint && entry.location < self.location_end)
+            .then_some(entry.location)
     }
 
     pub(super) fn list_senders(&self, start: u128, count: usize, end: u64) -> Vec<Entry> {
-        let entries = self.entries.read();
-        let entries = entries
-            .range(start..)
-            .map(|(&fingerprint, entry)| Entry { fingerprint, location: entry.location });
-        take_senders(entries, start, count, end.min(self.location_end))
+        let table = self.entries.read();
+        take_senders(table.iterate_senders(start), start, count, end.min(self.location_end))
     }
 
     /// Returns the sorted entries of one kind of id, if there are any.
     pub(super) fn list_entries(&self, has_time_prefixes: bool) -> Option<(Vec<Entry>, IdRange)> {
         let (mut entries, mut min_id, mut max_id) =
             (Vec::new(), TransferId([u8::MAX; _]), TransferId([0; _]));
-        for (&fingerprint, entry) in self.entries.read().iter() {
+        for entry in &self.entries.read().entries {
             if entry.has_time_prefix == has_time_prefixes {
-                entries.push(Entry { fingerprint, location: entry.location });
+                entries.push(Entry { fingerprint: entry.fingerprint, location: entry.location });
                 (min_id, max_id) = (min_id.min(entry.id), max_id.max(entry.id));
             }
         }
+        entries.sort_unstable();
         (!entries.is_empty()).then_some((entries, IdRange { has_time_prefixes, min_id, max_id }))
     }
 }

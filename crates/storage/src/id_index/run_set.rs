@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{TransferId, decode, encode};
@@ -47,7 +48,11 @@ impl LiveRun {
     }
 }
 
+static NEXT_SET_NUMBER: AtomicU64 = AtomicU64::new(0);
+
 pub(crate) struct RunSet {
+    /// No other set in this process has it.
+    pub(super) number: u64,
     pub key: FingerprintKey,
     /// The smallest first.
     pub(super) runs: Vec<LiveRun>,
@@ -62,7 +67,7 @@ impl RunSet {
             let get_cache = || cache.take().unwrap_or_else(|| Arc::new(run.create_cache()));
             *cache = (cached_bytes <= MAX_CACHED_BYTES).then(get_cache);
         }
-        Self { key, runs }
+        Self { number: NEXT_SET_NUMBER.fetch_add(1, Ordering::Relaxed), key, runs }
     }
 
     pub(super) fn open(

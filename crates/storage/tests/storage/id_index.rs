@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use buttonwood_protocol::{Address, TransferId};
 use buttonwood_storage::{FlushJob, StoreView, TableScan};
@@ -32,7 +33,8 @@ fn insert_keys(store: &mut Store, model: &mut Model, numbers: impl IntoIterator<
     for number in numbers {
         let ((sender, id), location) = (build_key(number), model.len() as u64);
         model.entry(number).or_insert_with(|| {
-            store.insert_transfer_id(sender, id, location, TIME_MS);
+            let ids = [(sender, id, location)].into_iter();
+            store.insert_transfer_ids_beside(ids, TIME_MS, Duration::ZERO, |_| ());
             location
         });
     }
@@ -66,6 +68,26 @@ fn check_view(view: &StoreView, model: &Model) {
         );
         let all = view.list_transfer_id_locations(id, None, 100).unwrap();
         assert_eq!(all.len(), list_from(first).len());
+    }
+}
+
+#[test]
+fn an_early_search_hides_no_id_that_is_inserted_or_flushed_later() {
+    let (mut store, mut model) = (open_simulated_store(&SimulatedDisk::default()), Model::new());
+    insert_keys(&mut store, &mut model, 0..20);
+    store.freeze().run();
+    let (runs, keys) = (store.get_view().get_id_runs(), Vec::from_iter((0..60).map(build_key)));
+    let search = runs.open_search();
+    let results = Vec::from_iter(keys.iter().map(|(sender, id)| search(*sender, *id)));
+    assert!((0..).zip(&results).all(|(number, result)| result.is_some() == (number >= 20)));
+    insert_keys(&mut store, &mut model, 20..40);
+    for _ in 0..2 {
+        let view = store.get_view();
+        for (number, (&(sender, id), result)) in (0..).zip(keys.iter().zip(&results)) {
+            let found = view.find_transfer_id_with(sender, id, *result).unwrap();
+            assert_eq!(found, model.get(&number).copied());
+        }
+        store.freeze().run();
     }
 }
 

@@ -48,7 +48,8 @@ fn restore_store(backup: &Backup) -> Store {
 /// Adds a record and a transfer id for each of `numbers`, and flushes.
 fn add_history(store: &mut Store, numbers: std::ops::Range<u8>) -> Vec<RecordLocation> {
     let locations = Vec::from_iter(numbers.map(|number| {
-        store.insert_transfer_id(Address([1; _]), TransferId([number; _]), number.into(), 0);
+        let ids = [(Address([1; _]), TransferId([number; _]), number.into())].into_iter();
+        store.insert_transfer_ids_beside(ids, 0, std::time::Duration::ZERO, |_| ());
         store.append_record(&[number; RECORD_BYTES])
     }));
     store.freeze().run();

@@ -35,9 +35,11 @@ use super::verifier::VerifiedChunk;
 use crate::ChainSettings;
 use crate::state::SequencerRun;
 
-const MAX_CONCURRENT_CHUNKS: usize = 12;
+/// Below the blocking pool's size, so that no serial stage waits for a thread behind them.
+const MAX_CONCURRENT_CHUNKS: usize = 6;
 /// No chunk is started while this much waits for the draft, so a backlog stays in the fair queues.
-const MAX_VERIFIED_BYTES: usize = 4 << 20;
+/// It exceeds a full epoch, so that one execution task, which waits for the applier once, fills one.
+const MAX_VERIFIED_BYTES: usize = 6 << 20;
 
 /// Counts a core's chunks from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,7 +109,7 @@ impl Core {
     ) -> Self {
         let chain = certification.get_certified_header().chain;
         Self {
-            intake: Intake::new(chain),
+            intake: Intake::new(chain, now),
             chunks: VecDeque::new(),
             first_chunk: ChunkNumber(0),
             verified: VecDeque::new(),
@@ -169,7 +171,7 @@ impl Core {
         match event {
             Event::Requested(client, job) => {
                 self.schedule.record_arrival(job.get_cost(), now);
-                Vec::from_iter(self.intake.push_request(client, job))
+                Vec::from_iter(self.intake.push_request(client, job, now))
             }
             Event::Delivered(job) => {
                 self.schedule.record_arrival(job.bundle.exits.len() as u64, now);

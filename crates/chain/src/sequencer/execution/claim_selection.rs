@@ -70,6 +70,8 @@ impl Execution<'_> {
         }
         let mut is_credited = selections.iter().map(|selection| *selection == Selection::Credit);
         if let Some(bundle) = bundle.retain_exits(|_| is_credited.next() == Some(true)) {
+            let keys = bundle.exits.iter().map(|exit| (exit.payment.recipient, exit.payment.token));
+            self.executor.ledger.cache.warm_entries(keys);
             let mut ledger = self.open_ledger();
             bundle.exits.iter().for_each(|exit| ledger.apply_credit(&exit.payment));
             drop(ledger);

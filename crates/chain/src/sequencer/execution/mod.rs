@@ -284,7 +284,7 @@ fn prefetch_operations(
     let cost = LOOKUP_COST * groups.iter().map(|group| group.len() as u32).sum();
     let rows = map_computations(cost, groups, |operations| {
         for operation in operations.iter_mut().flatten() {
-            operation.applied_location = view.find_operation(&operation.get_key());
+            operation.applied_location = view.find_operation(operation);
         }
         let keys = operations.iter().flatten().flat_map(|verified| {
             let outputs = verified.signed.operation.get_outputs().iter();

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use buttonwood_protocol::{Action, Amount, ChainId, Gap, Height, Position, TokenId};
-use buttonwood_storage::{Store, StoreView};
+use buttonwood_storage::{IdRuns, Store, StoreView};
 use foldhash::HashMap;
 
-use crate::sequencer::job::{Job, VerifiedJob};
+use crate::sequencer::job::{Job, VerifiedJob, VerifiedOperation};
 use crate::state::ChainMachine;
 use crate::state::operation_index::{find_indexed_operation, find_operation};
-use crate::state::tables::{ItemLocation, OperationKey};
+use crate::state::tables::ItemLocation;
 
 pub struct AppliedView {
     pub(super) height: Height,
@@ -65,6 +65,17 @@ impl AppliedView {
         }
     }
 
+    /// Returns whether [`Self::capture`] copies anything for `jobs`. Otherwise any view serves them.
+    pub fn reads_maps(jobs: &VecDeque<VerifiedJob>) -> bool {
+        jobs.iter().any(|job| match job {
+            Job::Claims(_) => true,
+            Job::Operations(job) => {
+                let mut operations = job.operations.as_slice().iter().flatten();
+                operations.any(|it| matches!(it.signed.operation.action, Action::Issue { .. }))
+            }
+        })
+    }
+
     /// Returns the first gap of `source` that ends after the `position` of one of the jobs' exits.
     pub(super) fn find_gap(&self, source: ChainId, position: Position) -> Gap {
         let mut gaps = self.gap_starts.range((source, position.next())..=(source, Gap::OPEN_END));
@@ -72,9 +83,15 @@ impl AppliedView {
         Gap { start, end }
     }
 
-    pub(super) fn find_operation(&self, key: &OperationKey) -> Option<ItemLocation> {
-        let find = if self.has_table_operations { find_operation } else { find_indexed_operation };
-        self.store.stop_on_failure(find(&self.store, key))
+    pub(super) fn find_operation(&self, verified: &VerifiedOperation) -> Option<ItemLocation> {
+        self.store.stop_on_failure(match self.has_table_operations {
+            true => find_operation(&self.store, &verified.get_key()),
+            false => find_indexed_operation(&self.store, &verified.get_key(), verified.unflushed),
+        })
+    }
+
+    pub fn get_id_runs(&self) -> IdRuns {
+        self.store.get_id_runs()
     }
 
     pub(super) fn iterate_holdings(&self) -> impl Iterator<Item = (TokenId, Amount)> {

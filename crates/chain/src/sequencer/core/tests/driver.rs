@@ -364,6 +364,7 @@ impl Driver {
     fn verify_chunk(&mut self, number: ChunkNumber) -> Event {
         let (checkpoint_cache, retirement_cache, wallet_verifier) = &Default::default();
         let verifier = Verifier {
+            id_runs: self.chain.store.get_view().get_id_runs(),
             chain: ChainId(0),
             registry: &self.chain.network.registry,
             checkpoint_cache,

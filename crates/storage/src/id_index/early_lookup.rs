@@ -1,0 +1,42 @@
+//! Searches the runs ahead of time, outside the ordered stage that needs the answer.
+//!
+//! The runs change only with a flush, so a later view mostly has the same ones, and then needs to
+//! search only the entries in memory.
+
+use std::sync::{Arc, Weak};
+
+use buttonwood_protocol::{Address, TransferId};
+
+use super::RunSet;
+use crate::StoreView;
+
+/// The runs of a view. It does not keep them alive.
+#[derive(Clone, Default)]
+pub struct IdRuns(Weak<RunSet>);
+
+/// Says that one set of runs lacks one pair of a sender and a transfer id.
+#[derive(Clone, Copy)]
+pub struct UnflushedId {
+    pub(super) run_set_number: u64,
+    pub(super) fingerprint: u128,
+}
+
+impl StoreView {
+    pub fn get_id_runs(&self) -> IdRuns {
+        IdRuns(Arc::downgrade(&self.flushed.id_runs))
+    }
+}
+
+impl IdRuns {
+    /// Returns a search for [`StoreView::find_transfer_id_with`]. It finds `None` if the runs have the
+    /// pair, have been replaced or cannot be read. The later look-up then searches them itself.
+    pub fn open_search(&self) -> impl Fn(Address, TransferId) -> Option<UnflushedId> {
+        let runs = self.0.upgrade();
+        move |sender, transfer_id| {
+            let runs = runs.as_ref()?;
+            let fingerprint = runs.key.compute_fingerprint(sender, transfer_id);
+            let location = runs.find_location(transfer_id, fingerprint, u64::MAX).ok()?;
+            location.is_none().then_some(UnflushedId { run_set_number: runs.number, fingerprint })
+        }
+    }
+}
