@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use buttonwood_protocol::Height;
 
 const MAX_CACHED_EPOCHS: usize = 16;
+/// For epochs of which 256 reach the limit of the weight. A busy chain seals 16 in under a second.
+const MAX_CACHED_HEAVY_EPOCHS: usize = 64;
 
 pub struct EpochCache<T> {
     /// The most recently used one is last.
@@ -21,7 +23,9 @@ impl<T: Clone> EpochCache<T> {
 
     pub fn insert_epoch(&mut self, height: Height, epoch: T) {
         self.entries.retain(|entry| entry.0 != height);
-        while self.entries.len() >= MAX_CACHED_EPOCHS || self.sum_weights() > self.max_weight {
+        let is_heavy = self.sum_weights() > self.entries.len() * (self.max_weight / 256);
+        let max_count = if is_heavy { MAX_CACHED_HEAVY_EPOCHS } else { MAX_CACHED_EPOCHS };
+        while self.entries.len() >= max_count || self.sum_weights() > self.max_weight {
             self.entries.pop_front();
         }
         self.entries.push_back((height, epoch));
@@ -66,13 +70,19 @@ mod tests {
 
     #[test]
     fn full_cache_evicts_the_least_recently_used_epoch() {
-        let mut cache = fill_cache(100, &[1; MAX_CACHED_EPOCHS]);
+        let mut cache = fill_cache(1_000, &[1; MAX_CACHED_EPOCHS]);
         assert_eq!(cache.get_epoch(Height(0)), Some(1));
         cache.insert_epoch(Height(99), 2);
         assert_eq!(
             [0, 1, 99].map(|height| cache.get_epoch(Height(height))),
             [Some(1), None, Some(2)]
         );
+    }
+
+    #[test]
+    fn cache_holds_more_heavy_epochs_than_light_ones() {
+        let count_entries = |weight| fill_cache(1_024, &[weight; 100]).entries.len();
+        assert_eq!([4, 5].map(count_entries), [MAX_CACHED_EPOCHS, MAX_CACHED_HEAVY_EPOCHS]);
     }
 
     #[test]

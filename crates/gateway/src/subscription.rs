@@ -12,12 +12,16 @@ use connectrpc::CodecFormat;
 use futures::Stream;
 use tokio::sync::watch;
 
-use crate::clients::Client;
+use crate::clients::{Client, Reservation};
 use crate::gateway::{CallResult, Gateway};
 use crate::transfer_page::{EncodedPage, PageEncoder, SharedPage};
 
 /// The items that a subscription, and each poll that it starts, counts as.
 const SUBSCRIPTION_ITEMS: usize = 64;
+/// A smaller page reaches its client in about a round trip.
+const MIN_PREFETCH_TRANSFERS: usize = 4_096;
+/// What a prefetched page counts as in its client's account: the largest, in memory.
+const PREFETCH_BYTES: usize = 20 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PollKey {
@@ -53,20 +57,42 @@ impl Gateway {
         let (client, encoder) =
             (client.id, PageEncoder { account: client.response_bytes, detail, format });
         let permit = self.admission.try_acquire(client, chain, SUBSCRIPTION_ITEMS)?;
-        let state = (self, permit, encoder, from_height);
+        let state = (self, permit, encoder, from_height, None);
         Ok(futures::stream::try_unfold(
             state,
-            move |(gateway, permit, encoder, height)| async move {
+            move |(gateway, permit, encoder, height, prefetch)| async move {
                 let is_continuation = height > from_height;
                 let key = PollKey { chain, kind, from_height: height, is_continuation };
-                let page = gateway.poll_transfers(client, key).await?;
+                let page = match prefetch {
+                    Some((poll, _reservation)) => wait_for_page(poll).await?,
+                    None => gateway.poll_transfers(client, key).await?,
+                };
                 let height = Height(height.0.saturating_add(page.epochs.len() as u64));
+                let next_key = PollKey { from_height: height, is_continuation: true, ..key };
+                let prefetch = gateway.prefetch_page(client, &encoder, &page, next_key);
                 let page = encoder.encode_page(page, height).await;
                 let refusals = gateway.admission.get_refusals();
                 let page = page.inspect_err(|_| refusals.add_count("buffered_bytes", 1))?;
-                Ok(Some((page, (gateway, permit, encoder, height))))
+                Ok(Some((page, (gateway, permit, encoder, height, prefetch))))
             },
         ))
+    }
+
+    /// Starts the poll after a large `page`, so that the chain sends while the client receives.
+    fn prefetch_page(
+        self: &Arc<Self>,
+        client: ClientId,
+        encoder: &PageEncoder,
+        page: &SharedPage,
+        next_key: PollKey,
+    ) -> Option<(Poll, Reservation)> {
+        let transfer_count: usize = page.epochs.iter().map(|epoch| epoch.transfers.len()).sum();
+        if transfer_count < MIN_PREFETCH_TRANSFERS {
+            return None;
+        }
+        let mut reservation = Reservation::new(&encoder.account);
+        reservation.try_add_bytes(PREFETCH_BYTES).ok()?;
+        Some((self.join_poll(client, next_key).ok()?, reservation))
     }
 
     async fn poll_transfers(self: &Arc<Self>, client: ClientId, key: PollKey) -> PollResult {

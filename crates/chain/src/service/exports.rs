@@ -14,6 +14,8 @@ use buttonwood_protocol::{
     Certificate, CertifiedEpoch, EpochTransfers, ExitTreeProof, Hash, Height, Position,
     measure_encoding,
 };
+use futures::TryStreamExt;
+use futures::stream::FuturesOrdered;
 
 use super::Call;
 use super::reads::check_nonzero_height;
@@ -22,6 +24,10 @@ use crate::state::{ChainSnapshot, EpochReader, report_read_failure, tables};
 /// A page of epochs ends once it has this many, or this many bytes.
 const MAX_PAGE_EPOCHS: usize = 256;
 const MAX_PAGE_BYTES: usize = 2 << 20;
+/// A page of transfers is longer if this many of its epochs would fill it. Otherwise a subscriber that
+/// has fallen behind a busy chain would never catch up.
+const LARGE_PAGE_EPOCHS: usize = 8;
+const MAX_LARGE_PAGE_BYTES: usize = 8 << 20;
 /// A page also ends at this many retirement proofs, because each may take a call to the aggregator.
 pub(super) const MAX_PAGE_RETIREMENT_PROOFS: usize = 32;
 /// Longer than a slot of the fixed cadence, and shorter than the call's timeout.
@@ -150,20 +156,32 @@ impl Call<'_> {
         }
         let certified = self.epochs.wait_until_certified(request.from_height);
         let _ = tokio::time::timeout(LONG_POLL_TIMEOUT, certified).await;
-        let (mut epochs, mut byte_count) = (Vec::new(), 0);
-        let mut proof_count = 0;
-        for height in self.list_page_heights(request.from_height) {
+        let read_epoch = |height| {
             let list_transfers = move |epoch: &dyn EpochReader, certificate| {
                 epoch.list_transfers(request.kind, certificate)
             };
-            let epoch =
-                self.epochs.read_certified(self.client, height, usize::MAX, list_transfers).await?;
+            self.epochs.read_certified(self.client, height, usize::MAX, list_transfers)
+        };
+        let mut heights = self.list_page_heights(request.from_height);
+        let (mut epochs, mut byte_count, mut proof_count) = (Vec::new(), 0, 0);
+        let mut reads = FuturesOrdered::from_iter(heights.next().map(read_epoch));
+        while let Some(epoch) = reads.try_next().await? {
+            let epoch_bytes = epoch.witness_bytes as usize;
             proof_count += usize::from(!epoch.certificate.inclusion.retirement_proof.is_empty());
-            byte_count += epoch.witness_bytes as usize;
+            byte_count += epoch_bytes;
             epochs.push(epoch);
-            if byte_count >= MAX_PAGE_BYTES || proof_count >= MAX_PAGE_RETIREMENT_PROOFS {
+            let is_large = epoch_bytes > MAX_PAGE_BYTES / LARGE_PAGE_EPOCHS;
+            let max_bytes = if is_large { MAX_LARGE_PAGE_BYTES } else { MAX_PAGE_BYTES };
+            if byte_count >= max_bytes || proof_count >= MAX_PAGE_RETIREMENT_PROOFS {
                 break;
             }
+            // Large epochs are archived singly, and concurrent reads share their wait for the applier.
+            let read_count = match is_large {
+                true => (max_bytes - byte_count).div_ceil(epoch_bytes).min(LARGE_PAGE_EPOCHS),
+                false => 1,
+            };
+            let new_count = read_count.saturating_sub(reads.len());
+            reads.extend(heights.by_ref().take(new_count).map(read_epoch));
         }
         Ok(epochs)
     }
