@@ -180,7 +180,7 @@ async fn replace_leader_if_silent(
         true => (peers.own_index, other),
         false => (other, peers.own_index),
     };
-    tracing::info!(leader, successor, silence = ?message_time.elapsed(), "the leader is silent");
+    tracing::warn!(leader, successor, silence = ?message_time.elapsed(), "the leader is silent");
     // A handover on the leader's behalf. The successor is told first, so that the voter cannot campaign
     // before it.
     for index in [successor, voter] {
