@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
-/// Timeouts grow while the mean delay of a wake-up is above this band, and shrink below it. Without
-/// the band they shrink while a backlog drains, and the next burst finds them short.
-const STEADY_DELAY_NS: (f64, f64) = (200e3, 500e3);
+/// Timeouts grow in proportion to a wake-up's mean delay above this. The shortest is 40 ms.
+const MAX_HARMLESS_DELAY_NS: f64 = 1e6;
 const MAX_FACTOR: f64 = 12.0;
-/// The highest rate of change of the factor's logarithm. Saturation reaches the maximum in 2 s.
-const MAX_GAIN_PER_SECOND: f64 = 1.25;
+/// The factor rises at once, and falls at this rate, so that the next burst finds it high.
+const HALF_LIFE: Duration = Duration::from_secs(2);
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// With fewer, one preemption would decide the mean.
 const MIN_SAMPLE_WAKEUPS: u64 = 32;
@@ -43,12 +42,8 @@ impl CongestionEstimator {
         let wakeup_count = sample.wakeup_count.saturating_sub(previous.wakeup_count);
         let wait_ns = sample.wait_ns.saturating_sub(previous.wait_ns);
         let delay_ns = wait_ns as f64 / wakeup_count.max(MIN_SAMPLE_WAKEUPS) as f64;
-        let (low_ns, high_ns) = STEADY_DELAY_NS;
-        let error = (delay_ns / delay_ns.clamp(low_ns, high_ns)).ln().clamp(-1.0, 1.0);
-        // A large increase after a rare sample would overshoot.
-        let step = if error > 0.0 { elapsed.min(2 * SAMPLE_INTERVAL) } else { elapsed };
-        let change = (MAX_GAIN_PER_SECOND * error * step.as_secs_f64()).exp();
-        self.factor = (self.factor * change).clamp(1.0, MAX_FACTOR);
+        let decayed_factor = self.factor * (-elapsed.div_duration_f64(HALF_LIFE)).exp2();
+        self.factor = decayed_factor.max(delay_ns / MAX_HARMLESS_DELAY_NS).clamp(1.0, MAX_FACTOR);
     }
 }
 
@@ -57,17 +52,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn timeouts_grow_only_while_wakeups_wait_and_shrink_afterwards() {
+    fn timeouts_grow_in_proportion_to_the_delay_and_shrink_afterwards() {
         let (mut estimator, mut counters) =
             (CongestionEstimator::new(), RunQueueCounters::default());
-        let run_for_three_seconds = |delay_us: u64| {
-            for _ in 0..12 {
+        let run_for_four_seconds = |delay_us: u64| {
+            for _ in 0..16 {
                 counters.wakeup_count += 100;
                 counters.wait_ns += 100 * 1_000 * delay_us;
                 estimator.add_sample(counters, SAMPLE_INTERVAL);
             }
-            estimator.get_factor()
+            estimator.get_factor().round()
         };
-        assert_eq!([400, 3_000, 300, 0].map(run_for_three_seconds), [1.0, 12.0, 12.0, 1.0]);
+        let factors = [900, 3_000, 50_000, 300, 0].map(run_for_four_seconds);
+        assert_eq!(factors, [1.0, 3.0, 12.0, 3.0, 1.0]);
     }
 }
