@@ -223,12 +223,15 @@ fn compute_ping_timeout(context: &ReplicaContext) -> Duration {
     (base_timeout + 2 * response_time).min(context.settings.get_election_timeout())
 }
 
-/// A task of its own, so that a late response is still timed: it lengthens the next timeouts.
+/// A task of its own, so that a late response is still timed: it lengthens the next timeouts. The wait
+/// for a connection is not timed, because it measures an outage that has ended.
 fn spawn_ping(context: &Arc<ReplicaContext>, leader: u8) {
-    let (client, started_at) = (context.peers.get_control_client(leader).clone(), Instant::now());
+    let client = context.peers.get_control_client(leader).clone();
     let limit = context.settings.get_election_timeout();
     let context = Arc::downgrade(context);
     tokio::spawn(async move {
+        let Ok(Ok(())) = timeout(limit, client.connect()).await else { return };
+        let started_at = Instant::now();
         if let Ok(reply) = client.call(&ControlRequest::Ping, limit).await
             && let Some(context) = context.upgrade()
             && context.peers.accept_reply(leader, reply).is_ok()

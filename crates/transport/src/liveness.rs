@@ -12,6 +12,8 @@ const UNSOLICITED_PONG_INTERVAL: Duration = Duration::from_millis(250);
 const TICKS_PER_TIMEOUT: u32 = 4;
 /// A peer is suspected once a ping is unanswered for this long plus twice its last response time.
 const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
+/// A busy connection is rarely pinged, so one late response would otherwise count for hours.
+const RESPONSE_TIME_LIFETIME: Duration = Duration::from_secs(10);
 
 /// What a connection's task saw when it tried to read.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +49,7 @@ pub(crate) struct Liveness {
     /// Of the ping after which no bytes have arrived.
     ping_time: Option<Instant>,
     last_response_time: Duration,
+    last_response_expiry: Instant,
     /// Whether the answer to a ping is overdue. The connection stays open until `ping_timeout`.
     pub is_suspected: bool,
 }
@@ -60,6 +63,7 @@ impl Liveness {
             last_send_time: now,
             ping_time: None,
             last_response_time: Duration::ZERO,
+            last_response_expiry: now,
             is_suspected: false,
         }
     }
@@ -89,10 +93,14 @@ impl Liveness {
             && let Some(ping_time) = self.ping_time.take()
         {
             self.last_response_time = now - ping_time;
+            self.last_response_expiry = now + RESPONSE_TIME_LIFETIME;
         }
         let action = self.choose_action(observation, now);
         if action == Some(Action::Ping) {
             self.ping_time = Some(now);
+            if now >= self.last_response_expiry {
+                self.last_response_time = Duration::ZERO;
+            }
         }
         self.is_suspected = self.get_suspicion_time().is_some_and(|time| now >= time);
         action
@@ -212,6 +220,12 @@ mod tests {
         assert!(!state.0.is_suspected);
         assert_eq!(fire_timers(&mut state, WAITING, 1), [(750, Action::Ping)]);
         assert_eq!(state.0.get_suspicion_time(), Some(state.1 + Duration::from_millis(1_150)));
+
+        state.0.update(answer, state.1 + Duration::from_millis(1_000));
+        let later = state.1 + Duration::from_secs(1) + RESPONSE_TIME_LIFETIME;
+        state.0.update(answer, later);
+        fire_timers(&mut state, WAITING, 1);
+        assert_eq!(state.0.get_suspicion_time(), Some(later + Duration::from_millis(400)));
     }
 
     #[test]

@@ -224,6 +224,25 @@ fn a_busy_leader_that_falls_silent_is_replaced_within_450_ms() {
 }
 
 #[test]
+fn a_followers_recent_outage_does_not_delay_the_replacement_of_a_silent_leader() {
+    for seed in 0..8 {
+        let mut cluster = start_cluster(seed);
+        let machines = cluster.machines.clone();
+        keep_busy(&mut cluster, 0);
+        cluster.simulation.partition_machines(&machines[1..2]);
+        (0..3).for_each(|_| keep_busy(&mut cluster, 0));
+        cluster.run_for_ms(100 * seed);
+        cluster.simulation.heal_network();
+        (0..4).for_each(|_| keep_busy(&mut cluster, 0));
+        let started_at = cluster.simulation.get_elapsed();
+        cluster.simulation.set_paused(machines[0], true);
+        cluster.wait_for_leader(&[1, 2]);
+        let delay = cluster.simulation.get_elapsed() - started_at;
+        assert!(delay < Duration::from_millis(450), "seed {seed}: {delay:?}");
+    }
+}
+
+#[test]
 fn a_busy_leader_survives_short_pauses_and_the_loss_of_one_link() {
     for seed in 0..4 {
         let mut cluster = start_cluster(seed);
