@@ -29,6 +29,8 @@ const AVERAGE_SAMPLE_COUNT: u32 = 8;
 const MIN_PING_TIMEOUT: Duration = Duration::from_millis(150);
 /// How long the slowest response lengthens the ping timeout.
 const SLOW_RESPONSE_LIFETIME: Duration = Duration::from_secs(20);
+/// A longer response time is measured again when it expires, because a busy group sends no ping.
+const MAX_NEGLIGIBLE_RESPONSE_TIME: Duration = Duration::from_millis(10);
 /// The ping timeout is counted in ticks, each scheduled when the previous one fires. A pause of this
 /// process then costs the leader one tick at most.
 const TICKS_PER_TIMEOUT: u32 = 3;
@@ -83,6 +85,12 @@ impl LeaderContact {
         });
     }
 
+    fn has_expired_slow_response(&self) -> bool {
+        let (response_time, measured_at) = self.0.borrow().slowest_response;
+        response_time > MAX_NEGLIGIBLE_RESPONSE_TIME
+            && measured_at.elapsed() > SLOW_RESPONSE_LIFETIME
+    }
+
     fn get_message_time(&self) -> Instant {
         self.0.borrow().message_time
     }
@@ -119,7 +127,9 @@ pub(crate) async fn replace_silent_leaders(context: Arc<ReplicaContext>) {
         let current_role = role.borrow_and_update().clone();
         let monitor = async {
             match current_role {
-                Role::Follower { leader: Some(leader) } => monitor_leader(&context, leader).await,
+                Role::Follower { leader: Some(leader) } => {
+                    tokio::join!(biased; monitor_leader(&context, leader), refresh_response_time(&context, leader));
+                }
                 _ => std::future::pending().await,
             }
         };
@@ -144,6 +154,15 @@ async fn monitor_leader(context: &Arc<ReplicaContext>, leader: u8) {
             _ = Box::pin(replace_leader_if_silent(context, vote, other)).await;
         }
         sleep(MIN_SILENCE / 2).await;
+    }
+}
+
+async fn refresh_response_time(context: &Arc<ReplicaContext>, leader: u8) {
+    loop {
+        sleep(SLOW_RESPONSE_LIFETIME / 2).await;
+        if context.leader_contact.has_expired_slow_response() {
+            spawn_ping(context, leader);
+        }
     }
 }
 

@@ -243,6 +243,28 @@ fn a_followers_recent_outage_does_not_delay_the_replacement_of_a_silent_leader()
 }
 
 #[test]
+fn a_slow_response_lengthens_the_timeout_of_a_busy_group_only_for_a_while() {
+    let mut cluster = start_cluster(1);
+    let machines = cluster.machines.clone();
+    keep_busy(&mut cluster, 0);
+    let role = cluster.get_role(0);
+    // Each pause is just within the timeout that the previous one has left.
+    for pause_ms in [200, 350] {
+        cluster.simulation.set_paused(machines[0], true);
+        cluster.run_for_ms(pause_ms);
+        cluster.simulation.set_paused(machines[0], false);
+        keep_busy(&mut cluster, 0);
+    }
+    assert_eq!(cluster.get_role(0), role);
+    (0..31).for_each(|_| keep_busy(&mut cluster, 0));
+    let started_at = cluster.simulation.get_elapsed();
+    cluster.simulation.set_paused(machines[0], true);
+    cluster.wait_for_leader(&[1, 2]);
+    let delay = cluster.simulation.get_elapsed() - started_at;
+    assert!(delay < Duration::from_millis(450), "{delay:?}");
+}
+
+#[test]
 fn a_busy_leader_survives_short_pauses_and_the_loss_of_one_link() {
     for seed in 0..4 {
         let mut cluster = start_cluster(seed);
