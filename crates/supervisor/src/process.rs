@@ -19,6 +19,10 @@ use buttonwood_runtime::SupervisorMemory;
 use parking_lot::Mutex;
 
 pub(super) const LOG_TAIL_BYTES: u64 = 4096;
+/// glibc raises both thresholds with the largest block that is freed. Each thread's arena then keeps its
+/// peak, which `malloc_trim` does not release. See `journal/replica-cost.md`.
+const REPLICA_MALLOC_SETTINGS: [(&str, &str); 2] =
+    [("MALLOC_TRIM_THRESHOLD_", "262144"), ("MALLOC_MMAP_THRESHOLD_", "4194304")];
 
 /// How to start a node. `--config FILE --exit-with-parent` follow `arguments`.
 #[derive(Clone, Debug)]
@@ -84,6 +88,10 @@ impl Spawner {
             .stderr(log)
             // A terminal's Ctrl-C then reaches only the supervisor.
             .process_group(0);
+        if node.get_chain().is_some() {
+            let is_unset = |(name, _): &(&str, _)| std::env::var_os(name).is_none();
+            command.envs(REPLICA_MALLOC_SETTINGS.into_iter().filter(is_unset));
+        }
         if node.get_group().is_some() {
             match self.memories.lock().entry(node) {
                 Entry::Occupied(entry) => entry.into_mut(),
