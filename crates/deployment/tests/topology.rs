@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use buttonwood_deployment::object_store::read_credential_file;
 use buttonwood_deployment::{ConfigError, Deployment, HostAddresses, LoadedNode, Topology};
 use buttonwood_protocol::{Address, Amount, ChainId, GroupId, NodeId};
 use tempfile::TempDir;
@@ -215,4 +217,67 @@ fn bad_input_is_refused_with_its_cause() {
     let topology = read_topology(&TOPOLOGY.replace("900", "529"), ALLOCATIONS).unwrap();
     assert!(topology.generate(root.path()).err().unwrap().to_string().contains("supply cap 529"));
     assert_eq!(list_files(root.path()), [] as [PathBuf; 0]);
+}
+
+const OBJECT_STORE: &str = r#"
+[object_store]
+endpoint = "https://store.invalid"
+region = "us-east-1"
+bucket = "history"
+prefix = "main"
+credentials_directory = "."
+"#;
+
+/// Writes a credential for each group of `TOPOLOGY`, and returns the `object_store` table for them.
+fn write_credentials(directory: &Path) -> String {
+    for group in (0..6).map(|chain| GroupId::Chain(ChainId(chain))).chain([GroupId::Aggregator]) {
+        let text = format!("access_key_id = \"{group}\"\nsecret_access_key = \"secret-{group}\"\n");
+        fs::write(directory.join(format!("{group}.toml")), text).unwrap();
+    }
+    OBJECT_STORE.replace("\".\"", &format!("{directory:?}"))
+}
+
+#[test]
+fn each_replica_gets_the_prefix_and_credential_of_its_own_group() {
+    let (credentials, root) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let topology = format!("{TOPOLOGY}{}", write_credentials(credentials.path()));
+    let deployment = read_topology(&topology, ALLOCATIONS).unwrap().generate(root.path()).unwrap();
+    for node in deployment.list_nodes() {
+        let config_path = deployment.get_config_path(node);
+        let store = LoadedNode::load(&config_path).unwrap().config.object_store;
+        assert_eq!(
+            store.map(|it| it.prefix),
+            node.get_group().map(|group| format!("main/{group}"))
+        );
+        let key_path = config_path.with_file_name("object-store.key");
+        assert_eq!(key_path.exists(), node.get_group().is_some());
+        if let Some(group) = node.get_group() {
+            assert_eq!(
+                read_credential_file(&key_path).unwrap().secret_access_key,
+                format!("secret-{group}")
+            );
+            assert_eq!(key_path.metadata().unwrap().mode() & 0o077, 0);
+            // Nothing takes the place of a missing credential.
+            fs::remove_file(key_path).unwrap();
+            let error = LoadedNode::load(&config_path).err().unwrap().to_string();
+            assert!(error.contains("object_store.credential_file"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_bad_object_store_credential_is_refused_without_quoting_it() {
+    let credentials = tempfile::tempdir().unwrap();
+    let topology = format!("{TOPOLOGY}{}", write_credentials(credentials.path()));
+    let path = credentials.path().join("chain-5.toml");
+    let contents = [
+        "access_key_id = \"a\"\nsecret_access_key = 123456789",
+        "access_key_id = \"a\"\n123456789 = \"b\"",
+        "access_key_id = \"a\"\nsecret_access_key = \"123456789 \"",
+    ];
+    for text in contents.map(Some).into_iter().chain([None]) {
+        text.map_or_else(|| fs::remove_file(&path), |text| fs::write(&path, text)).unwrap();
+        let error = read_topology(&topology, ALLOCATIONS).err().unwrap().to_string();
+        assert!(error.contains("chain-5.toml") && !error.contains("123456789"), "{error}");
+    }
 }

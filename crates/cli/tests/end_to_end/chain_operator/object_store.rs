@@ -196,14 +196,23 @@ async fn cold_history_survives_an_outage_an_altered_object_and_the_loss_of_every
     while network.read_cold_bytes(chain).await <= cold_bytes {
         assert!(get_height() < height + 10_000, "no further segment has moved");
     }
+    network.run("deploy backup --deployment . --output-directory base").expect_json();
+    network.run_on_node("backup --output-file chain.backup", get_replica(0, 0)).expect_json();
     let paid = payments.stop().await;
 
-    network.run("deploy backup --deployment . --output-directory backup").expect_json();
+    let backup = "deploy backup --deployment . --base-directory base --output-directory backup";
+    network.run(backup).expect_json();
     let objects = network.directory.path().join("backup/objects/chain-0");
     let paths = fs::read_dir(&objects).unwrap().map(|entry| entry.unwrap().path());
     // The genesis may be an object of its own.
     let path = paths.filter(|path| path.metadata().unwrap().len() > 4096).min().unwrap();
     let (name, original) = (path.file_name().unwrap().to_str().unwrap(), fs::read(&path).unwrap());
+    let get_copy = |directory: &str| network.directory.path().join(directory).join(name);
+    assert_eq!(
+        get_copy("base/objects/chain-0").metadata().unwrap().ino(),
+        path.metadata().unwrap().ino()
+    );
+    assert!(fs::read(get_copy("objects/chain-0")).unwrap() == original);
     fs::write(&path, Vec::from_iter(original.iter().map(|byte| byte ^ 1))).unwrap();
     let report = network.run("deploy verify-backup backup").expect_error(
         6,

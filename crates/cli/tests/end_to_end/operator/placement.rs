@@ -197,6 +197,44 @@ async fn pools_and_settings_change_without_a_failed_transfer() {
     load.stop_and_check_balances(&client).await;
 }
 
+#[test]
+fn an_object_store_and_a_new_credential_reach_the_running_replicas() {
+    let hosts = Hosts::start_with(Hosts::add_controller_address);
+    let write_credential = |group: &str, secret: &str| {
+        let text = format!("access_key_id = '{group}'\nsecret_access_key = '{secret}'\n");
+        fs::write(hosts.get_path(&format!("{group}.toml")), text).unwrap();
+    };
+    write_credential("aggregator", "first");
+    (0..CHAIN_COUNT).for_each(|chain| write_credential(&format!("chain-{chain}"), "first"));
+    // No history is old enough for a request.
+    let silent_store = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let original = fs::read_to_string(hosts.get_path("topology.toml")).unwrap();
+    let table = format!(
+        "[object_store]\nendpoint = 'http://{}'\nregion = 'r'\nbucket = 'b'\nprefix = 'p'\ncredentials_directory = '.'\n",
+        silent_store.local_addr().unwrap()
+    );
+    hosts.edit_topology(|text| format!("{text}\n{table}"));
+    assert_eq!(hosts.get_plan()["restarted_node_count"], 3 * (CHAIN_COUNT + 1));
+    hosts.apply_topology();
+    write_credential("chain-1", "second");
+    assert_eq!(hosts.get_plan()["restarted_node_count"], 3);
+    hosts.apply_topology();
+    hosts.edit_topology(|_| original);
+    hosts.apply_topology();
+
+    let deployment = hosts.open_deployment();
+    for node in deployment.list_nodes() {
+        let (Some(group), Some(host)) = (node.get_group(), deployment.get_host_name(node)) else {
+            continue;
+        };
+        let directory = hosts.get_path(&format!("{host}/bundle/nodes/{node}"));
+        let store = NodeConfig::read(&directory.join("node.toml")).unwrap().object_store.unwrap();
+        assert_eq!(store.prefix, format!("p/{group}"));
+        let credential = fs::read_to_string(directory.join(store.credential_file)).unwrap();
+        assert_eq!(credential.contains("second"), group.to_string() == "chain-1", "{node}");
+    }
+}
+
 fn check_member_is_hosted(hosts: &Hosts) {
     hosts.edit_topology(|text| format!("hosted_members = ['member']\n{text}"));
     assert_eq!(hosts.apply_topology()["moved_node_count"], 3);
