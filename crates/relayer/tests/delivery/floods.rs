@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use buttonwood_delivery::DeliveryPath;
 use buttonwood_delivery::wire::{
-    CreditGrant, EpochExits, Publication, PublisherRequest, PublisherService, RelayRequest,
-    RescanService, SubscriptionService,
+    AnnouncementService, CreditGrant, EpochExits, Publication, PublisherRequest, PublisherService,
+    RelayRequest, RescanService, SubscriptionService,
 };
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::testing::build_withdrawal;
@@ -130,6 +130,24 @@ fn relayer_connects_four_times_a_second_to_a_source_that_closes_each_connection(
         }
     };
     check_flood(Cluster::new(), get_replica(OTHER_CHAIN, 0), (4, CREDIT_TIMEOUT), flood);
+}
+
+#[test]
+fn relayer_follows_ten_announcements_a_second_from_a_source() {
+    let flood = |context: NodeContext, counter: Counter| async move {
+        let mut incoming = context.endpoint.accept::<PublisherService>();
+        tokio::spawn(async move {
+            loop {
+                let is_primary = incoming.next().await.0.node == PRIMARY_RELAYER;
+                counter.0.fetch_add(is_primary.into(), Ordering::Relaxed);
+            }
+        });
+        loop {
+            drop(context.endpoint.open::<AnnouncementService>(PRIMARY_RELAYER).await);
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    check_flood(Cluster::new(), get_replica(OTHER_CHAIN, 1), (10, CREDIT_TIMEOUT), flood);
 }
 
 /// The relayer delivers nothing, so the first exits wait for rescans through the other one.

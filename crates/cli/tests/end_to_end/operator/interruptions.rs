@@ -14,9 +14,19 @@ const FIRST_KILL_DELAY: Duration = Duration::from_millis(4);
 const MAX_KILL_DELAY: Duration = Duration::from_millis(500);
 
 impl Hosts {
-    /// Kills the command at growing delays, and returns the report of the attempt that ends by itself.
     #[track_caller]
     fn run_with_kills(&self, arguments: &str) -> Value {
+        self.run_with_kills_until(arguments, || false).unwrap()
+    }
+
+    /// Kills the command at growing delays, and returns the report of the attempt that ends by itself.
+    /// Returns `None` if `is_complete` holds after a kill.
+    #[track_caller]
+    fn run_with_kills_until(
+        &self,
+        arguments: &str,
+        is_complete: impl Fn() -> bool,
+    ) -> Option<Value> {
         let mut delay = FIRST_KILL_DELAY;
         while delay < MAX_KILL_DELAY {
             let mut command = build_command(self.directory.path(), &format!("--json {arguments}"));
@@ -26,12 +36,13 @@ impl Hosts {
             let output = child.wait_with_output().unwrap();
             let report = String::from_utf8_lossy(&output.stdout);
             match output.status.code() {
+                None if is_complete() => return None,
                 None => delay = delay * 4 / 3,
-                Some(0) => return serde_json::from_str(&report).unwrap(),
+                Some(0) => return Some(serde_json::from_str(&report).unwrap()),
                 Some(code) => panic!("`{arguments}` exited with {code} after a kill: {report}"),
             }
         }
-        self.run(arguments).expect_json()
+        Some(self.run(arguments).expect_json())
     }
 
     fn get_registry_version(&self) -> u64 {
@@ -57,6 +68,16 @@ async fn killed_commands_complete_when_they_are_repeated_beside_a_dead_host() {
     for change in ["pause-chain 1", "resume-chain 1", "set-quota 2 --exits-per-second 5000"] {
         hosts.apply_change_with_kills(change);
     }
+    for change in ["set-threshold 2", "set-threshold 1", "remove-checker 0"] {
+        hosts.apply_change_with_kills(change);
+    }
+    // The directory gets its name last, and is never overwritten.
+    hosts.run_with_kills_until("deploy backup --output-directory backup", || {
+        hosts.get_path("backup").exists()
+    });
+    hosts
+        .run(&format!("deploy verify-backup backup --network {}", client.get_network_id()))
+        .expect_json();
     let authority = get_wallet(3).get_address();
     let replicas = [20, 21, 22].map(|index| {
         let [node_port, public_port] = [0, 1].map(|offset| hosts.first_port + offset);
