@@ -27,9 +27,16 @@ fn are_peers(left: NodeId, right: NodeId) -> bool {
     (HostRole::from_node(left), left.get_chain()) == (HostRole::from_node(right), right.get_chain())
 }
 
+/// Starting such a node stops no other, so a batch may have several of one pool.
+fn is_new_pool_node(step: &NodeMove) -> bool {
+    step.source.is_none() && step.node.get_group().is_none()
+}
+
 impl Application<'_> {
     pub async fn move_nodes(&mut self) -> Result<(), DeploymentError> {
         let mut moves = self.plan.moves.clone();
+        // The pools grow before the load moves, and a new host's gateway gets `first_public_port`.
+        moves.sort_by_key(|step| !is_new_pool_node(step));
         moves
             .iter()
             .filter(|step| step.source.is_none())
@@ -139,7 +146,8 @@ impl Application<'_> {
                 if let Some(cause) = find_unready_peer(&health, step.node) {
                     last_error = cause;
                 } else if batch.len() < MAX_BATCH_MOVES
-                    && !batch.iter().any(|other| are_peers(other.node, step.node))
+                    && (is_new_pool_node(step)
+                        || !batch.iter().any(|other| are_peers(other.node, step.node)))
                 {
                     batch.push(step.clone());
                 }
