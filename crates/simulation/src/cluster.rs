@@ -249,6 +249,10 @@ impl Cluster {
                 panic!("liveness: {description} took more than {TASK_TIMEOUT:?}{halt}{last_error}");
             }
             self.run_tick();
+            if self.network.configuration.has_controller {
+                // The hosts' supervisors restart the nodes that are still in their bundles.
+                continue;
+            }
             // A corruption from an earlier fault can stop a process, which a supervisor restarts.
             for machine in self.list_machines(&self.list_servers()) {
                 if self.simulation.get_status(machine) == ProcessStatus::Panicked {

@@ -16,6 +16,13 @@ pub(super) const SHIFTING_PEAK: Scenario = Scenario {
     extend_trace: None,
 };
 
+pub(super) const BUSIEST_CHAIN_CHANGE: Scenario = Scenario {
+    name: "busiest-chain-change",
+    description: "The peak, in which the quietest chain becomes the busiest",
+    workload: Workload { shifts_busiest_chain: true, ..PEAK },
+    extend_trace: None,
+};
+
 pub(super) const SUDDEN_FLOODS: Scenario = Scenario {
     name: "sudden-floods",
     description: "At the peak, chains 1 and 2 each start to get 20,000 invalid or valid claims a second",

@@ -66,6 +66,7 @@ const SCENARIOS: &[Scenario] = &[
     performance::DEEP_EXIT_TREE,
     performance::CLAIM_HISTORY,
     latency::SHIFTING_PEAK,
+    latency::BUSIEST_CHAIN_CHANGE,
     latency::SUDDEN_FLOODS,
     latency::BUSY_NEIGHBOURS,
     latency::IDLE,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use buttonwood_node::{MembershipDigest, MembershipUpdate, NodeReport, PushClient, PushScope};
 use buttonwood_protocol::NodeId;
 use futures::{StreamExt, stream};
+use tokio::time::sleep;
 
 use super::RegistryAdmin;
 use crate::{Deployment, DeploymentError};
@@ -13,6 +14,8 @@ use crate::{Deployment, DeploymentError};
 /// A node that takes longer pulls the change later.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_PUSHES: usize = 512;
+/// Between the pushes of a gradual publication.
+const PUSH_SPACING: Duration = Duration::from_millis(10);
 
 pub struct Publication {
     pub updated_count: usize,
@@ -26,6 +29,17 @@ impl RegistryAdmin {
     /// has forged. A node whose records then differ from the operator's counts as unreached.
     pub async fn publish(&self) -> Publication {
         self.publish_to(self.list_all_nodes()).await
+    }
+
+    /// Updates one node after another, for a change that is not urgent. Hundreds of new records cost each
+    /// node their verification and a sync, which delays transfers if all nodes do it at once.
+    pub(crate) async fn publish_gradually(&self) {
+        let nodes = stream::iter(self.list_all_nodes()).then(|node| async move {
+            sleep(PUSH_SPACING).await;
+            node
+        });
+        let update_node = |node| async move { _ = self.update_node(node).await };
+        nodes.for_each_concurrent(MAX_CONCURRENT_PUSHES, update_node).await;
     }
 
     /// As [`Self::publish`], without `excluded_nodes`, and also while the aggregator is down.

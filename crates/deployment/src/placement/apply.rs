@@ -175,7 +175,7 @@ impl Application<'_> {
         }
         self.distribute_bundles().await?;
         self.admin.reopen_deployment()?;
-        self.admin.publish().await;
+        self.admin.publish_gradually().await;
         Ok(())
     }
 

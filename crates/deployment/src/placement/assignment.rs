@@ -64,8 +64,24 @@ impl Placement {
         host: &HostSpec,
         node: NodeId,
     ) -> Result<NodeAddresses, DeploymentError> {
-        host.allocate_addresses(node, &mut self.list_used_ports(deployment, host)?)
-            .map_err(refuse_spec)
+        self.allocate_unused_addresses(host, node, &mut self.list_used_ports(deployment, host)?)
+    }
+
+    /// Takes a retired port only if its range has no other. A client that still calls a replica there
+    /// would reach another chain's, and get the final error `WRONG_CHAIN`.
+    fn allocate_unused_addresses(
+        &self,
+        host: &HostSpec,
+        node: NodeId,
+        used_ports: &mut BTreeSet<u16>,
+    ) -> Result<NodeAddresses, DeploymentError> {
+        let retired_ports = self.retired_ports.get(&host.name).cloned().unwrap_or_default();
+        let mut avoided_ports = &*used_ports | &retired_ports;
+        let Ok(addresses) = host.allocate_addresses(node, &mut avoided_ports) else {
+            return host.allocate_addresses(node, used_ports).map_err(refuse_spec);
+        };
+        used_ports.extend(avoided_ports.difference(&retired_ports));
+        Ok(addresses)
     }
 
     /// Returns whether the node could switch to `standby` now.
@@ -124,7 +140,7 @@ impl PlacementEditor {
         }
         let used_ports = signer.used_ports.entry(host.name.clone()).or_default();
         let (addresses, credential) =
-            (host.allocate_addresses(node, used_ports).map_err(refuse_spec)?, generate_key());
+            (self.placement.allocate_unused_addresses(host, node, used_ports)?, generate_key());
         let NodeAddresses { address, public_address, .. } = addresses.clone();
         let mut record = NodeRecord {
             node,
@@ -182,6 +198,8 @@ impl PlacementEditor {
             self.deployment.get_host_name(node).or(at_address.map(|host| &*host.name))
         {
             self.placement.removed_nodes.entry(host.to_owned()).or_default().insert(node, old_data);
+            let port = record.and_then(|record| parse_port(&record.public_address?).ok());
+            self.placement.retired_ports.entry(host.to_owned()).or_default().extend(port);
         }
     }
 

@@ -153,6 +153,7 @@ impl PlacementEditor {
             remove_path(&get_published_path(&self.deployment, supervisor))?;
         }
         self.placement.removed_nodes.remove(host);
+        self.placement.retired_ports.remove(host);
         self.save_placement()
     }
 

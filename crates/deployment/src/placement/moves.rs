@@ -19,8 +19,10 @@ use crate::network_health::find_unready_peer;
 use crate::topology::get_preferred_leader;
 use crate::{DeploymentError, HostRole, NodeConfig, NodeHealth, layout, read_files, write_files};
 
-/// Bounds the copies that run at a time, and the sequencers that hand over together.
-const MAX_BATCH_MOVES: usize = 16;
+/// Bounds the sequencers that hand over together.
+const MAX_BATCH_MOVES: usize = 48;
+/// Bounds the copies that one host sends or receives at a time.
+const MAX_BATCH_MOVES_PER_HOST: usize = 16;
 
 /// Returns whether the two nodes are of one group or one pool.
 fn are_peers(left: NodeId, right: NodeId) -> bool {
@@ -30,6 +32,17 @@ fn are_peers(left: NodeId, right: NodeId) -> bool {
 /// Starting such a node stops no other, so a batch may have several of one pool.
 fn is_new_pool_node(step: &NodeMove) -> bool {
     step.source.is_none() && step.node.get_group().is_none()
+}
+
+fn fits_batch(step: &NodeMove, batch: &[NodeMove]) -> bool {
+    let has_capacity = |host: &String| {
+        let is_involved =
+            |other: &&NodeMove| other.source.as_ref() == Some(host) || other.target.name == *host;
+        batch.iter().filter(is_involved).count() < MAX_BATCH_MOVES_PER_HOST
+    };
+    batch.len() < MAX_BATCH_MOVES
+        && step.source.iter().chain([&step.target.name]).all(has_capacity)
+        && (is_new_pool_node(step) || !batch.iter().any(|other| are_peers(other.node, step.node)))
 }
 
 impl Application<'_> {
@@ -137,7 +150,7 @@ impl Application<'_> {
         let possible_moves = Vec::from_iter(moves.iter().filter(is_target_free));
         let mut last_error =
             format!("the target of {} holds a replica of its group", moves[0].node);
-        for candidates in possible_moves.chunks(2 * MAX_BATCH_MOVES).cycle() {
+        for candidates in possible_moves.chunks(3 * MAX_BATCH_MOVES).cycle() {
             let replicas =
                 BTreeSet::from_iter(candidates.iter().flat_map(|step| list_group(step.node)));
             let health = operator.check_replication(&Vec::from_iter(replicas)).await;
@@ -145,10 +158,7 @@ impl Application<'_> {
             for &step in candidates {
                 if let Some(cause) = find_unready_peer(&health, step.node) {
                     last_error = cause;
-                } else if batch.len() < MAX_BATCH_MOVES
-                    && (is_new_pool_node(step)
-                        || !batch.iter().any(|other| are_peers(other.node, step.node)))
-                {
+                } else if fits_batch(step, &batch) {
                     batch.push(step.clone());
                 }
             }

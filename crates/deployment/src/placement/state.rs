@@ -62,6 +62,8 @@ pub(crate) struct Placement {
     /// them. No other copy of the deployment can then serve those hosts, so none can rebuild a second
     /// replica of the group.
     pub withheld_replicas: BTreeSet<NodeId>,
+    /// By host name, the API ports of the nodes that have left it. Clients may still call them.
+    pub retired_ports: BTreeMap<String, BTreeSet<u16>>,
     /// For each node, where it goes if its host dies, by ascending incarnation.
     pub standbys: BTreeMap<NodeId, Vec<Assignment>>,
     /// The highest that an assignment has had. Equal incarnations would not fence each other.

@@ -114,6 +114,10 @@ impl Cluster {
         })
     }
 
+    pub fn open_deployment(&self) -> Deployment {
+        self.network.files.open_deployment()
+    }
+
     /// Returns the path of a copy of the operator's directory as it is now.
     pub fn copy_deployment(&self, name: &str) -> PathBuf {
         self.network.files.copy_files(&self.network.files.get_root(), name)

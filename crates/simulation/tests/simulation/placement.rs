@@ -1,6 +1,8 @@
 //! Moves and rebuilds, by the real `deploy apply` and controller.
 
-use buttonwood_protocol::{GroupId, NodeId};
+use std::collections::BTreeMap;
+
+use buttonwood_protocol::{GroupId, NodeId, SignedNodeRecord};
 use buttonwood_simulation::{Cluster, Configuration, Counters, HOST_NAMES, Workload, run_seed};
 
 use crate::support::{SECOND, SOURCE, measure_withdrawal_ms, settle_and_check};
@@ -28,8 +30,14 @@ fn list_replicas(cluster: &Cluster, host: &str) -> Vec<NodeId> {
 #[test]
 fn a_drain_copies_every_replica_and_then_deletes_its_old_data() {
     let (mut cluster, workload) = start_cluster(1);
+    let mut nodes_by_address = BTreeMap::new();
     // In turn these move all three of the aggregator's replicas, whose copies must not halt it.
     for host in ["a1", "b1", "c1"] {
+        // A client that still calls a moved replica must not reach another chain's.
+        for SignedNodeRecord { record, .. } in cluster.open_deployment().list_records() {
+            let Some(address) = record.public_address else { continue };
+            assert_eq!(*nodes_by_address.entry(address).or_insert(record.node), record.node);
+        }
         let copy_count = cluster.get_counters().get_count("placement: copies");
         let replica_count = list_replicas(&cluster, host).len() as u64;
         let apply = cluster.start_apply(Some(host));
