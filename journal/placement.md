@@ -46,13 +46,28 @@ because a host kept its share of sequencers beside a gateway and a relayer.
 
 The first drain under test failed for lack of ports: the target already reserved some for the same nodes' standbys. A move now frees them.
 
-## Measured
+## What the simulation found
 
-One run, on 32 cores that other work shared: `deploy apply` grew 30 chains from 6 to 12 loopback hosts during 90 s of
-`peak --scale 0.1` (1,500 transfers/s). It moved 66 nodes in 46 s. The load passed every check, with a p99 of 633 ms and a maximum of
-968 ms. There was no run without the change to compare with.
+The simulation runs the real `apply_topology`, `run_controller` and `BundleSync` on five shared hosts. `NodeRunner` is the only part with a
+second implementation: it stops processes, copies a replica and deletes data. Nodes start through the server's `start_role`.
 
-## Not built
+| Bug | Found by | Fix |
+|---|---|---|
+| A controller whose own partition healed between its two checks found every host dead and every peer ready. It rebuilt all three replicas of every group on empty disks. | Reading; without the fix, the directed test rebuilds 17 nodes | A peer on a dead host does not count as ready, nor does a node that answers again count as dead |
+| Two copies of the deployment, each unable to reach another host, rebuilt two replicas of one group | The model's `ConcurrentRebuilds`; without the fix, the directed test starts both | A replacement starts only after both peers' hosts have installed its layout. Any two such pairs share a host, which follows only one copy. |
+| A restored controller gave a version of its own to a host that returned late. That host then stopped the real controller. | The directed test of a late return | No bundle is served until most hosts have polled, or for 12 s |
+| A failed `apply_topology` kept the port in its process | 5 of the first 120 seeds | It closes the server |
 
-- Moves by measured load. A weight in the topology is the only input.
-- The simulation has no supervisors, so it replaces replicas but runs neither command. Both are tested on real processes.
+Stateless nodes are not withheld, so two diverged copies can each start one. The higher incarnation wins.
+
+The model check gained these bounds. Each is safe, and each weakening has a counterexample.
+
+| Disk faults | Terms | Restarts | States | Weakenings |
+|---|---|---|---|---|
+| A move onto any committed prefix | 2 | 0 | 47,112 | No gate; no fence |
+| A replacement, with supervisors | 1 | 1 | 199,963 | No fence |
+| Two standbys of one replica, at any time | 1 | 0 | 13,335 | Equal incarnations |
+| Rebuilds of two replicas | 1 | 0 | 11,048 | The second does not wait for the first |
+
+## On separate hosts
+
