@@ -222,3 +222,31 @@ fn the_rows_of_the_first_release_move_to_the_archive_a_few_at_a_time() {
         assert_eq!(search_to_end(&index, &store, query).0, Vec::from_iter(expected));
     }
 }
+
+/// Replicas repair each other by offset, so their archives must not depend on flushes or crashes.
+#[test]
+fn the_archive_is_frozen_whenever_the_store_flushes_or_loses_power() {
+    const END: u64 = 11 << 14;
+    for flush_interval in [END, 23_456, 16_384] {
+        let (mut disk, mut flushed_end) = (SimulatedDisk::default(), 0);
+        while flushed_end < END {
+            let mut store = open_simulated_store(&disk);
+            let mut index = PostingIndex::load(&store, PREFIX);
+            let start = flushed_end;
+            flushed_end = END.min(start + flush_interval);
+            // The items after the flush are lost, and added again.
+            for item in start..flushed_end + 17_000 {
+                if item == flushed_end {
+                    index.prepare_flush(&mut store);
+                    store.freeze().run();
+                }
+                index.add_item(&mut store, select_storage(item), item, &[&select_skewed_key(item)]);
+            }
+            disk = disk.copy_after_power_loss(flushed_end);
+        }
+        let chunks = export_chunks(&open_simulated_store(&disk).get_flushed_snapshot(), usize::MAX);
+        let archive = buttonwood_storage::SnapshotPart::extract_bytes(&chunks[0]).unwrap();
+        let summary = (archive.len(), xxhash_rust::xxh3::xxh3_64(&archive));
+        assert_eq!(summary, (693_831, 2736825092458654829), "flush_interval {flush_interval}");
+    }
+}
