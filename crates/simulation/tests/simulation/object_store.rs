@@ -4,11 +4,14 @@ use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{
     GetClaim, GetClaimProof, GetOperation, ReadEpochs, SubmitOperations,
 };
+use buttonwood_messages::listing::{
+    EntryKind, ListExitDestinations, ListExitPositions, ListHistory, Order,
+};
 use buttonwood_messages::recovery::{AcceptLoss, GetRecoveryStatus, Halt, ReportCheckpoint};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    ClaimMode, GroupId, Height, NodeId, OperationReceipt, RegistryChange, RegistryUpdate,
-    RegistryVersion, SignedOperation,
+    Action, Address, ClaimMode, GroupId, Height, NodeId, OperationReceipt, Output, RegistryChange,
+    RegistryUpdate, RegistryVersion, SignedOperation, encode,
 };
 use buttonwood_replication::get_replica_status;
 use buttonwood_runtime::simulation::{Failure, ObjectStoreFault, SimulatedDisk};
@@ -122,6 +125,78 @@ fn answers_about_small_and_large_cold_epochs_are_the_same_after_a_power_loss_and
     }
     cluster.object_store.set_fault(None);
     settle_and_check(&mut cluster);
+}
+
+#[test]
+fn wallet_indexes_in_the_store_give_the_same_pages_and_tokens_or_an_error() {
+    const RARE_RECIPIENT_COUNT: u8 = 24;
+    let mut cluster = start_cluster(6);
+    // The first withdrawal's recipients are rare. The others fill two batches of postings.
+    let first_receipt = cluster.run_as_operator("withdrawing", |client| async move {
+        let Action::Withdraw { outputs } =
+            sign_withdrawal(&client, 1, ClaimMode::Manual).operation.action
+        else {
+            unreachable!("it is a withdrawal")
+        };
+        let build_output = |byte| Output { recipient: Address([byte; _]), ..outputs[0] };
+        let action =
+            Action::Withdraw { outputs: (0..RARE_RECIPIENT_COUNT).map(build_output).collect() };
+        let mut receipts =
+            client.submit_operations(vec![client.sign_action(SOURCE, 0, u64::MAX, action)]).await;
+        for _ in 0..8 {
+            let sign = |_| sign_withdrawal(&client, 256, ClaimMode::Manual);
+            client.submit_operations((0..LARGE_EPOCH_OPERATIONS).map(sign).collect()).await;
+        }
+        receipts.remove(0)
+    });
+    let exits = first_receipt.get_exits().to_vec();
+    let read_pages = |cluster: &mut Cluster| {
+        let exits = exits.clone();
+        cluster.run_as_operator("listing by wallet", move |client| async move {
+            let mut pages = Vec::new();
+            for exit in &exits {
+                let (destination, recipient) = (exit.destination, exit.payment.recipient);
+                let request = ListExitPositions { destination, recipient, after: None };
+                let positions = client.call_chain(SOURCE, Target::Leader, request).await;
+                pages.push(positions.map(|page| {
+                    assert_eq!(page.items, [exit.position]);
+                    encode(&page)
+                }));
+                let request = ListExitDestinations { recipient };
+                let destinations = client.call_chain(SOURCE, Target::Leader, request).await;
+                pages.push(destinations.map(|destinations| encode(&destinations)));
+            }
+            // The last page spans the end of the first batch.
+            let (wallet, kinds) = (exits[0].payment.sender, vec![EntryKind::Sent]);
+            let (mut after, order) = (None, Order::OldestFirst);
+            for _ in 0..17 {
+                let request =
+                    ListHistory { wallet, kinds: kinds.clone(), order, after, max_count: 1_000 };
+                let page = client.call_chain(SOURCE, Target::Leader, request).await;
+                after = page.as_ref().ok().and_then(|page| page.entries.next);
+                pages.push(page.map(|page| {
+                    assert_eq!(page.entries.items.len(), 1_000);
+                    encode(&page.entries)
+                }));
+            }
+            pages
+        })
+    };
+    let expected = read_pages(&mut cluster);
+    assert!(expected.iter().all(Result::is_ok));
+    let height = read_certified_height(&mut cluster, SOURCE);
+    settle_until_cold(&mut cluster, height);
+    assert!(read_pages(&mut cluster) == expected);
+
+    cluster.object_store.set_fault(Some(ObjectStoreFault::HidesObjects));
+    cluster.simulation.run_for(10 * SECOND);
+    let pages = read_pages(&mut cluster);
+    for (page, expected) in pages.iter().zip(&expected) {
+        assert!(page == expected || page.as_ref().is_err_and(|error| error.is_retriable()));
+    }
+    // A listing of positions reads only the index, so some of that was cold.
+    let mut position_pages = pages[..2 * exits.len()].iter().step_by(2);
+    assert!(position_pages.any(Result::is_err));
 }
 
 #[test]
