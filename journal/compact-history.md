@@ -23,24 +23,84 @@ maps grows with history. A pruned state that covers a block of epochs does not.
 |---|---|---|
 | When to compact | Rewrite the archive in the background, or keep small epochs in table rows until a block is full | Rows. The archive stays append-only and identical on all replicas, so flushes, snapshots, backups and repair need no change, and there is no new step at which to crash. |
 | How to merge pruned states | Execute the block again and record it, or graft each newly visited subtree by its key range | Grafting, which hashes nothing. A property test compares it with one recording of all operations. |
-| Large epochs | Compact them too, or archive them whole | Whole above 256 KiB. Their pruned state is a small share, and a receipt must not cost the execution of megabytes. |
+| Large epochs | Compact them too, or archive them alone | Alone above 256 KiB, and [packed](#large-epochs). Their pruned state is a small share, and a receipt must not cost the execution of megabytes. |
 
 Compaction was 0.4% of all samples in a profile of 30 chains at 1,500 transfers/s (one run on a busy machine).
 
+## Where the bytes were
+
+The first version kept 3,009 B a transfer over all replicas, against a target of 2,000. Every row and record of one replica of each chain was
+then read after three runs of `cd4a320` on a busy machine, and each part of a block was encoded alone.
+
+| Bytes a transfer, source and destination together | `peak`, 30 chains, 100 s | `peak`, 300 chains, 30 s | 30 chains at 30,000/s, 40 s |
+|---|---|---|---|
+| Transfers an epoch | 3.3 | 6.6 | 420 |
+| Signed operations | 157 | 156 | 156 |
+| Claimed exits | 73 | 73 | 72 |
+| Their proofs in the source's epoch, and its summary | 94 | 113 | 27 |
+| Proofs in checkpoints | 51 | 87 | 1 |
+| Pruned state | 12 | 17 | 4 |
+| Checkpoints and framing, the rest | 137 | 79 | 7 |
+| **All epochs as blocks** | **524** | **525** | **267** |
+| The archive as it was, with large epochs whole | | | 353 |
+| Indexes by position | 44 | 33 | 4 |
+| Indexes by wallet | 37 | 37 | 38 |
+| Transfer ids | 36 | 38 | 26 |
+
+The first run stored 2,943 B over three replicas, and its tables took 1,525 B with the genesis. Live rows were 670 B of that. The rest was dead
+rows, such as staged epochs that a flush had caught.
+
+## Each change's gain
+
+Bytes a transfer on one replica of each side, for `peak` on 30 chains unless stated. The block's rows re-encode the same epochs.
+
+| Change | Before | After |
+|---|---|---|
+| A checkpoint's `previous_hash` is left out if its predecessor is in the block | 533 | 526 |
+| Times, heights and positions are XORed with a nearby one | 526 | 518 |
+| Repeated keys, addresses and hashes become references, by itself | 526 | 501 |
+| All three | 533 | 493 |
+| Packed large epochs and those three: the archive at 30,000/s, with 20 B of postings added | 349 | 277 |
+| [Packed indexes by position](history-index.md#indexes-by-position) | 44 | 6 |
+| [A flush right after a block](disk-writes.md#flushing-after-a-block), with the packed indexes: growth of the tables in 100 s | about 410 | 137 |
+| The aggregator's blocks: bytes a checkpoint, by their encodings | 320 | 135 |
+
+The references cost 1.9 µs a transfer in the `dev` profile, on the thread that builds the block, of its 18 µs.
+
+| Not built | Why |
+|---|---|
+| One multiproof for all leaves under a checkpoint | It would save 5 to 6 B, and references already remove equal hashes |
+| Blocks of 256 epochs and 1 MiB | 8 to 10 B, but a read executes twice as much and twice as much is staged |
+| References from 5 bytes on, searched at every offset | A prototype in C saved 8 to 9% instead of 5%, for three times the hash operations |
+| Deflate or LZMA on top | 6 to 16% of the first version's blocks, but no library promises the same output in its next version |
+
+## Large epochs
+
+A withdrawal's payment was stored twice, in the witness and in the signed operation. Proofs and deliveries read the witness's copies in
+order, so those stay, and the operation's are zeroed. Each 4 KiB of the record then has its zeros packed. Dropping the witness's copy would
+have saved 20 B more, but a claim proof would read 32 scattered operations, each perhaps a request to the object store. Now only a
+proof in the log of operations does, and it asks for all of its pages at once.
+
 ## Results
 
-The targets were 2,000 B a transfer over all replicas, and 3 GB a day for 300 idle chains. Neither is met.
+`peak` on 300 chains and six hosts of 8 cores, for 420 s, with a p50 of 154 ms. One run, of the code of `07b7c4e8`, which passed its checks.
 
-| `peak` | Runs | Bytes stored a transfer |
+| Bytes a transfer, all replicas | The whole run | From 276 to 396 s |
 |---|---|---|
-| 300 chains on 12 hosts, 170 s | 1 | 3,009 |
-| 30 chains at 1,500 transfers/s on a busy machine, 140 s | 2 | 2,598 and 2,914 |
+| Chains' archives | 1,831 | 1,853 |
+| Transfer id indexes | 91 | 82 |
+| Tables | 252 | 85 |
+| Aggregator | 4 | 3 |
+| Total | 2,193, by the benchmark | **2,023** |
 
-After the last run the files, including the genesis, held 1,829 B a transfer in the chains' archives, 1,430 B in their LSM
-trees and 93 B at the aggregator. The trees hold the indexes, and also staged epochs that no compaction has dropped yet. Their
-shares were not measured, so a longer run may show less.
+So the target of 2,000 B is missed by 1% once the staged epochs and the postings in the tables have levelled off. One copy of the archives, which is
+what an object store gets, is 619 B against a target of 700. Hosts with more CPU seal shorter epochs, which take more. Of a block's 493 B,
+about 400 are signatures, keys, addresses, ids and hashes that no coding shortens. Only fewer epochs would.
 
-An idle epoch takes about 170 B in each replica. At one every 3 s, that computes to 4.4 GB a day, without the aggregator's log.
+`idle` ran 300 chains for 410 s on one host of 8 cores, long enough for one block each. An epoch took 229 B on a replica, and the aggregator's archive
+grew by 4.8 kB/s. That computes to 5.9 and 1.2 GB a day over three replicas, so **7.2 GB against a target of 3**, and to 2.4 GB in an object store.
+The earlier estimate, 4.4 GB, had taken 170 B an epoch and left the aggregator out. An idle epoch is its certificate: a signature, two hashes and a
+proof. Only an interval of 7 s instead of 3 would meet the target. It was kept, because a failover has to fit into the rest of the 10 s deadline.
 
 ## Verification
 

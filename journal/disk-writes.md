@@ -67,6 +67,36 @@ and 118,000 with it (thin LTO). The runs do not resolve a cost.
 
 So compression costs no CPU that these runs resolve, and the rate is now limited by CPU first. The chains take 106 of the 148 µs.
 
+## By file
+
+A preloaded library counted the bytes of each `write` and `pwrite` by path. Bytes a transfer, all replicas, one run each:
+
+| | `peak` on six hosts, from 276 to 396 s | 30 chains at 30,000/s on 4 saturated cores, `cd4a320` | The same, `07b7c4e8` |
+|---|---|---|---|
+| Chains' logs | 5,146 | 869 | 982 |
+| Zeros ahead of the logs | 147 | 18 | 53 |
+| Archives | 1,856 | 1,049 | 831 |
+| Transfer id indexes | 210 | 80 | 79 |
+| Tables | 1,674 | 566 | 404 |
+| Aggregator's log | 411 | 18 | 23 |
+| Total | 9,444 | 2,600 | 2,372 |
+
+The last two have the load of each chain at 300,000/s. The later build sealed shorter epochs, which is why its logs grew. The target there is 1,500 B.
+Three copies of the log and of the archive alone are 1,800 B, of which about 1,100 are signatures, keys, addresses and ids. So it needs the log
+to be the archive, and then still the tables to shrink. That was not built.
+
+In `peak` on 30 chains a log append was 6.5 KB on average, and each rewrites its first block and pads its last. That follows the number of epochs.
+Zeros are 1,500 B a transfer in the first three minutes, until each log recycles its segments.
+
+## Flushing after a block
+
+A chain stages up to 512 KiB of whole epochs in rows. That counts towards the flush threshold, so a flush tended to come just when most was staged,
+and wrote rows that were deleted seconds later. Now a replica flushes early, from two thirds of its threshold, when its unflushed bytes have just
+shrunk. That is right after a block is stored. It needs no hook in the state machine, and no more memory than a later flush would.
+
+With the packed indexes, the tables of `peak` on 30 chains grew by 410 B a transfer in 100 s instead of about 1,230, at a similar epoch rate.
+The indexes explain about 115 B of that. Compressing the tables was not tried: it would slow each look-up of a balance.
+
 ## A run that failed its checks
 
 The run that was to separate the postponement's gain (200,000/s for 70 s, without it) met a slow host instead: even

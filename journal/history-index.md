@@ -48,6 +48,41 @@ explain the 2.5 MB more RSS; the cause was not found, and it was not measured at
 under the older `buttonwood-bench`, whose final comparison of replicas cannot decode the newer node's calls
 and so failed. One run of a later, matching pair passed.
 
+## Moving postings to the archive
+
+Rows of the LSM tree never leave a replica, and the postings were 37 B a transfer. With an object store they have to be in the archive.
+
+| Option | Verdict |
+|---|---|
+| Append each batch to the archive | Not built. A search would make one request to the store for each 16,384 postings. |
+| Runs in the archive, merged in tiers | Not built. Nothing in the archive is ever deleted, so each tier costs the store another copy, and a merge in `apply` would read the store. |
+| Seal a million postings at once | Not built. It stalls `apply`, and a quiet chain would take hours to reach it. |
+| **Each bucket in turn replaces its rows with one page** | Chosen. Each batch moves about as many rows as it adds. |
+
+A page covers an eighth of the batches so far, at least 8 and at most 256. So the tables hold at most about 27 MB of each index. A search
+still scans linearly, with one read for each 4 million postings of a long history, and a call stops after 128 pages. A frequent key's row goes
+to the archive at once, so that no page is large. A posting takes about 7 B there instead of 12, by its encoding.
+
+Undoing epochs must not read the archive, so truncation only lowers the bound in a page's row. An entry of release 0.1.0 moves nothing, because
+another replica may have applied it with that release. Old rows move later, at up to four times the rate of new ones.
+
+The first version started one scan for each bucket, 128 for a batch, and indexing then took 1.3 µs an exit of the busy chain's serial
+stage. It now starts one for all.
+
+## Indexes by position
+
+The rows that locate a claim, an exit or a delivery took 33 to 44 B a transfer at the peak. Delivery and the reply to a claim read them, so
+they stay local, and settlement never waits for the store. Rows of one source or destination are delta-coded into pages of about 200 B.
+
+| `peak`, 30 chains: bytes a transfer | Rows | Pages |
+|---|---|---|
+| Claims | 24.8 | 3.5, and 0.4 in plain rows |
+| Deliveries | 14.9 | 1.8 |
+| Exits | 4.2 | 0.6 |
+
+A page lists its highest position first, so an insert prepends to it without decoding the rest. A late manual claim below the open page becomes a plain
+row, because finding its page would put a scan on the apply path.
+
 ## Look-up by transfer id
 
 It costs no write: the key of the table that detects repeats became id, then sender. Ids are the clients'

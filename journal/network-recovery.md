@@ -101,3 +101,20 @@ nothing, it never happened. `a_paused_chain_shows_no_lost_credit_once_the_loss_i
 
 A sequencer now asks for the last loss whenever the aggregator's key changes, and `accept-loss` waits for a sequencer of each chain
 that started after it. Restarting at every rotation would be simpler, but would interrupt the calls of all chains at once.
+
+## Incremental backups
+
+Each backup copied all history again.
+
+| Option | Verdict |
+|---|---|
+| A chain of backups, each with the stream that resumes from the last | Not built. A restore would import every link with its dead tables, and deleting one would break the later ones. |
+| Deduplicate chunks by their hash | Not built. The replica would still read and send everything. |
+| **Keep the immutable parts in files of their own, and hard-link them** | Chosen. Each backup is complete by itself. |
+
+The parts are ranges of the archive and the runs of the id index. The client sends its list, and the replica reuses the archive's ranges if the checksum
+of their last 64 KiB matches its own, as for a snapshot. After a recovery to an earlier cut it does not, and all is copied. Runs match only on the replica
+that wrote them or its copies. The base's files are verified before use, so damage is not inherited.
+
+After 6.3 million transfers on 300 chains, a first backup took 63 s and 4,754 MiB. A second one, of the then idle network, reused 3,972 MiB, and took 43 s and 787 MiB:
+the tables and logs. Both include the trial restore, which still reads all history.

@@ -51,3 +51,7 @@ loop of their own gave 2.75 µs against 2.80 in the same run, and was dropped.
 
 The index keeps 26 bytes for each id on the local disk. Past about 120 million random ids, the filters exceed their 256 MiB, and each
 of the largest runs costs a 4 KiB read for every look-up. That was not measured.
+
+With an object store, this index is what still grows on a replica, and what a replacement copies: 26 GB after a billion operations. The archive cannot take
+its runs, because they differ between replicas by key and by flush. About 6 bytes an id would do if a match could be false, but then the executor
+would have to set an operation aside while the archive confirms it. That was not built.
