@@ -1,7 +1,8 @@
 //! `start_abuse`: one client of the benchmark's own cluster takes all that it can of one resource.
 //!
 //! The client has a loopback address of its own, by which the nodes tell it from the load, and a
-//! thread of its own, so that it delays no task of the load generator.
+//! thread of its own, so that it delays no task of the load generator. That thread must not use the
+//! load's clients: it would run the task of any connection that it opens for them.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
@@ -16,6 +17,7 @@ use buttonwood_rogue::{Forgery, forge_claim};
 use futures::future::{join_all, try_join_all};
 use tokio::io::{AsyncWriteExt, copy, copy_bidirectional, sink};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
@@ -68,6 +70,7 @@ struct AbusiveClient<'a> {
     address: Ipv4Addr,
     gateway_address: SocketAddr,
     forwarder_address: SocketAddr,
+    load_runtime: Handle,
 }
 
 impl AbusiveClient<'_> {
@@ -76,6 +79,11 @@ impl AbusiveClient<'_> {
         client
             .with_retry_policy(RetryPolicy::none())
             .with_urls(&[self.forwarder_address.to_string()])
+    }
+
+    fn spawn_load_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let _guard = self.load_runtime.enter();
+        self.injection.load.spawn_task(task);
     }
 
     /// A request that `is_valid` must get no final error, and any other no success.
@@ -161,13 +169,13 @@ impl AbusiveClient<'_> {
         let (chain, trace) = (get_target_chain(self.injection.fault)?, self.injection.get_trace());
         let row = trace.transfers.iter().find(|row| row.source != chain);
         let source = row.with_context(|| format!("every row is from chain {chain}"))?.source;
-        let honest_client = self.injection.load.get_client().get_unrecorded_client(source);
-        let certificate = honest_client.get_certificate(source, None).await?;
+        let client = self.open_connection()?;
+        let retrying_client = client.with_retry_policy(RetryPolicy::default());
+        let certificate = retrying_client.get_certificate(source, None).await?;
         let token = trace.get_token_id(trace.filler_token);
         let mut bundle = forge_claim(Forgery::Checkpoint, &certificate, chain, Position(0), token);
         bundle.inclusion.checkpoint.checkpoint.registry_version.0 += 1_000;
         bundle.exit_proof = vec![bundle.source.state_hash; CLAIM_HASH_COUNT];
-        let client = self.open_connection()?;
         let send_claim = async || client.claim(&bundle).await?.remove(0);
         join_all((0..CLAIMS_IN_FLIGHT).map(|_| self.repeat_call(false, &send_claim))).await;
         Ok(())
@@ -211,9 +219,10 @@ impl AbusiveClient<'_> {
             let index = table.add_transfer(transfer);
             // A task of the load, so that the history has its outcome even if the abuse ends first.
             let (load, (sender, receiver)) = (Arc::clone(load), oneshot::channel());
-            context.load.spawn_task(async move {
+            let withdraw = async move {
                 drop(sender.send(load.get_client().withdraw(Route::Gateways, index).await));
-            });
+            };
+            self.spawn_load_task(withdraw);
             receiver.await??;
             anyhow::Ok(table.build_signed_operation(index).operation.transfer_id)
         };
@@ -241,7 +250,11 @@ impl AbusiveClient<'_> {
 }
 
 impl Injection<'_> {
-    async fn run_abusive_client(&self, mode: AbuseMode) -> anyhow::Result<()> {
+    async fn run_abusive_client(
+        &self,
+        mode: AbuseMode,
+        load_runtime: Handle,
+    ) -> anyhow::Result<()> {
         // The gateway that the load uses for the target's rows.
         let urls = self.cluster.get_deployment().list_gateway_urls();
         let url =
@@ -251,7 +264,13 @@ impl Injection<'_> {
         let forwarder_address = start_forwarder(address, gateway_address).await;
         let forwarder_address =
             forwarder_address.with_context(|| format!("cannot bind {address}"))?;
-        let client = AbusiveClient { injection: self, address, gateway_address, forwarder_address };
+        let client = AbusiveClient {
+            injection: self,
+            address,
+            gateway_address,
+            forwarder_address,
+            load_runtime,
+        };
         match mode {
             AbuseMode::IdleConnections => client.hold_idle_connections().await,
             AbuseMode::UnreadStreams => client.hold_unread_streams().await,
@@ -264,7 +283,8 @@ impl Injection<'_> {
 
     pub(super) fn start_abuse(&self, mode: AbuseMode) -> anyhow::Result<()> {
         let duration = compute_duration(self.get_trace(), self.fault);
-        let abuse = async { timeout(duration, self.run_abusive_client(mode)).await };
+        let abuse = self.run_abusive_client(mode, Handle::current());
+        let abuse = async { timeout(duration, abuse).await };
         block_in_place(|| {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(abuse).unwrap_or(Ok(()))
