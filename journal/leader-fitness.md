@@ -34,8 +34,6 @@ is 16 times `retained_log_bytes` behind, and it gets a snapshot.
 
 ## Limits
 
-- Small reads of the state by a leader's role, such as the aggregator's, still run on a runtime thread. One that misses the page cache of a
-  stalled disk silences that thread, and the followers then replace the leader as they would a paused one.
 - A ping from the leader stands for the connections that gateways, relayers and chains open to it. A firewall that refuses only new
   inbound connections is not detected.
 - An aggregator leader that reaches some chain replica keeps leading, even if all three replicas of another chain cannot reach it.

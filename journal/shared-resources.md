@@ -56,3 +56,36 @@ Warnings are limited for each call site, so a peer that provokes one cannot disp
 about another peer.
 
 The CPU cost of these bounds was not measured.
+
+## A test for each bound
+
+In each of these tests, one party takes all that it can while another's transfers settle. `abuse` is the benchmark's scenario, which
+`crates/bench/tests/faults.rs` runs at a small scale.
+
+| Bounds | Tests |
+|---|---|
+| Handshakes, log, a chain's replies, unsent responses, searches, hub calls | `cli/tests/end_to_end/shared_resources.rs` |
+| Name resolution, large claims, uploads, JSON encoding | `abuse`. Unit tests check each bound's value. |
+| A gateway's connections, requests and items | `cli/tests/end_to_end/public_port.rs`, `client/tests/mock_cluster/failures.rs` |
+| Exit quota, claims by source | `bench/tests/rogue/spam.rs`, `cli/tests/end_to_end/stopped_chains.rs` |
+| Repeated submissions, refusal records, memory for calls, large replies, fetches from the aggregator | `simulation/tests/simulation/floods.rs` |
+| Read threads | `cli/tests/end_to_end/read_floods.rs` |
+| Aggregator and checkers | `aggregator/src/tests/cluster.rs`, `bench/tests/rogue/lies.rs` |
+| Delivery: rates of requests, messages, connections and announcements | `relayer/tests/delivery/floods.rs` |
+| Delivery: look-ups, windows, changes of relayer | `isolation.rs`, `healthy.rs` and `lying_nodes.rs`, in the same directory |
+
+Three floods do not reach their bound, which only a unit test does. Searches would need 5,000 requests a second on the test's two chains.
+The queue for retirement proofs would need a history of over 8,192 checkpoints. No test sends more than 1,000 handshakes a second for long.
+
+Reviewing the list found three shared resources without a bound: the bytes of large requests, the kernel's send buffers, and the
+aggregator's disk reads under its lock. It also found [a bound that did not hold](abuse.md#changes-to-the-product). The list of what a leader
+needs lacked only its data directory, whose loss already ended the process.
+
+## Interrupted commands
+
+`cli/tests/end_to_end/operator/interruptions.rs` kills a host, and then each command at 17 delays from 4 to 500 ms, repeating it each time.
+It covers pausing, resuming, closing and admitting a chain, quotas, the threshold, removing a checker, `add-key`, three rotations,
+`deploy backup` and `deploy replace-host`. It found no defect. The kills fall at times, not at named steps.
+
+A kill between a command's last step and its exit has two harmless effects: repeating `rotate-key operator` rotates again, and
+repeating `deploy backup` says that the complete backup exists. `add-checker`, `list-token`, `set-time` and `accept-loss` are not in this test.
