@@ -67,7 +67,14 @@ Undoing epochs must not read the archive, so truncation only lowers the bound in
 another replica may have applied it with that release. Old rows move later, at up to four times the rate of new ones.
 
 The first version started one scan for each bucket, 128 for a batch, and indexing then took 1.3 µs an exit of the busy chain's serial
-stage. It now starts one for all.
+stage. It now starts one for all, and sorts a batch by radix. `measure_posting_index`, three runs of each on a busy machine:
+
+| | Write, a posting | Search of all history |
+|---|---|---|
+| Rows only, with the radix sort | 225 to 339 ns | 190 to 281 µs |
+| With pages | 302 to 327 ns | 469 to 1,130 µs |
+
+A search is slower because it reads and decodes about 20 archive records, which no cache holds.
 
 ## Indexes by position
 

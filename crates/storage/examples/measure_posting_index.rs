@@ -51,11 +51,17 @@ fn main() {
         let (start_ns, mut match_count) = (read_cpu_ns(), 0);
         for key in (0..SEARCH_COUNT).map(build_key) {
             match_count += if is_batched {
-                let (items, direction) = (0..u64::MAX, Direction::Ascending);
-                let is_selected = &|_| true;
-                let query =
-                    PostingQuery { key: &key, items, direction, max_count: 100, is_selected };
-                index.search(&store.get_view(), &query).unwrap().items.len()
+                let (mut start, mut item_count, view) = (Some(0), 0, store.get_view());
+                while let Some(first_item) = start {
+                    let (items, direction) = (first_item..u64::MAX, Direction::Ascending);
+                    let is_selected = &|_| true;
+                    let query =
+                        PostingQuery { key: &key, items, direction, max_count: 100, is_selected };
+                    let matches = index.search(&view, &query).unwrap();
+                    item_count += matches.items.len();
+                    start = matches.stopped_at.map(|item| item + 1);
+                }
+                item_count
             } else {
                 let [start, end] = [0, u8::MAX].map(|byte| [&[1][..], &key, &[byte]].concat());
                 store.scan(&start, &end, 100).len()
