@@ -2,16 +2,21 @@
 
 use tokio::net::TcpStream;
 
-/// Lowers the minimum retransmission timeout of `stream` from 200 ms to 50 ms. A request or response is
-/// usually one segment, so only that timeout reveals its loss. It has no effect before Linux 6.15.
+/// Lowers the minimum retransmission timeout of `stream` from 200 ms to 20 ms, from Linux 6.15 on, and
+/// stops it from doubling at first. A request or response is usually one segment, so only that timeout
+/// reveals its loss.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no library wraps this socket option")]
 pub fn shorten_retransmission_timeout(stream: &TcpStream) {
     use std::os::fd::AsRawFd;
 
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    // Above the 40 ms for which a peer may delay an acknowledgement.
-    let timeout_us: libc::c_int = 50_000;
+    if stream.peer_addr().is_ok_and(|address| address.ip().is_loopback()) {
+        return;
+    }
+    socket2::SockRef::from(stream).set_tcp_thin_linear_timeouts(true).ok();
+    // The kernel also delays its acknowledgements by less than this, and so does a peer that sets it.
+    let timeout_us: libc::c_int = 20_000;
     let (value, length) = ((&raw const timeout_us).cast(), size_of_val(&timeout_us) as _);
     // SAFETY: the descriptor is open, and `value` points to `length` readable bytes.
     unsafe {
