@@ -22,8 +22,11 @@ use tokio::time::{Instant, sleep};
 use crate::failure::Failure;
 use crate::server::Server;
 
-/// A server is probed if it sends nothing for this long after a write.
+/// A server is probed if it sends nothing for this long after a write, or after a series of reads.
 const PROBE_DELAY: Duration = Duration::from_millis(100);
+/// A series has this many reads, without a gap of `PROBE_DELAY`. The response to a probe has fewer.
+/// A busy subscription writes almost nothing, so a silent host would go unnoticed until the next ping.
+const MIN_SERIES_READS: u32 = 8;
 /// Other servers are probed after this plus twice the server's recent response time.
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_PROBED_ALTERNATIVES: usize = 3;
@@ -96,14 +99,35 @@ impl PauseDetector {
 pub(crate) struct MonitoredStream<S> {
     stream: S,
     detector: Arc<PauseDetector>,
-    /// Runs from the first write after the server's last sign of life.
+    /// Cancelled by each sign of life.
     detection: Option<BoxFuture<'static, io::Error>>,
     is_write_blocked: bool,
+    series_read_count: u32,
+    last_read_at: Instant,
 }
 
 impl<S> MonitoredStream<S> {
     pub fn new(stream: S, detector: Arc<PauseDetector>) -> Self {
-        Self { stream, detector, detection: None, is_write_blocked: false }
+        Self {
+            stream,
+            detector,
+            detection: None,
+            is_write_blocked: false,
+            series_read_count: 0,
+            last_read_at: Instant::now(),
+        }
+    }
+
+    fn start_detection(&mut self) {
+        self.detection.get_or_insert_with(|| self.detector.clone().detect_pause(true).boxed());
+    }
+
+    fn record_read(&mut self) {
+        let now = Instant::now();
+        let is_series = now < std::mem::replace(&mut self.last_read_at, now) + PROBE_DELAY;
+        self.series_read_count =
+            if is_series { self.series_read_count.saturating_add(1) } else { 1 };
+        self.detection = None;
     }
 
     fn poll_detection<T>(&mut self, context: &mut Context) -> Poll<io::Result<T>> {
@@ -137,7 +161,7 @@ impl<S> MonitoredStream<S> {
         S: Unpin,
     {
         let result = write(Pin::new(&mut self.stream), context);
-        self.detection.get_or_insert_with(|| self.detector.clone().detect_pause(true).boxed());
+        self.start_detection();
         self.observe_write(context, result)
     }
 }
@@ -150,9 +174,12 @@ impl<S: Read + Unpin> Read for MonitoredStream<S> {
     ) -> Poll<io::Result<()>> {
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
         if result.is_pending() {
+            if self.series_read_count >= MIN_SERIES_READS {
+                self.start_detection();
+            }
             return self.poll_detection(context);
         }
-        self.detection = None;
+        self.record_read();
         result
     }
 }
@@ -185,5 +212,28 @@ impl<S: Write + Unpin> Write for MonitoredStream<S> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper_util::rt::TokioIo;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn silence_is_monitored_only_after_a_series_of_reads() {
+        let (client, mut server) = duplex(64);
+        let detector = PauseDetector::new(Weak::new(), ServerList::default());
+        let mut client = TokioIo::new(MonitoredStream::new(TokioIo::new(client), detector));
+        for (read_count, is_monitored) in [(3, false), (MIN_SERIES_READS, true), (3, false)] {
+            for _ in 0..read_count {
+                server.write_u8(0).await.unwrap();
+                client.read_u8().await.unwrap();
+            }
+            tokio::time::timeout(PROBE_DELAY, client.read_u8()).await.unwrap_err();
+            assert_eq!(client.inner().detection.is_some(), is_monitored);
+        }
     }
 }
