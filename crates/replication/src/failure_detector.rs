@@ -20,7 +20,7 @@ use crate::types::{LogId, Vote, list_peers};
 /// A leader whose last message is more recent than this is not pinged.
 const MIN_SILENCE: Duration = Duration::from_millis(100);
 /// An entry is overdue after this many average gaps between entries.
-const OVERDUE_GAP_COUNT: u32 = 3;
+const OVERDUE_GAP_COUNT: u32 = 2;
 /// A group without an entry for this long is idle, and expects only heartbeats.
 const MAX_ENTRY_GAP: Duration = Duration::from_secs(1);
 /// The weight of a new gap in the average is the inverse of this.
