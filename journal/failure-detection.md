@@ -25,7 +25,12 @@ Closing a connection after 250 ms would resend every request at each false alarm
 call stays pending while a copy asks the other replicas, and a false alarm costs only redirects.
 
 The SDK uses `TCP_USER_TIMEOUT` instead of shorter HTTP/2 pings. The gateway's kernel acknowledges however busy the process is, so it
-detects only silent hosts. A paused gateway process still takes 1.75 s.
+detects only silent hosts.
+
+A paused gateway process took 1.75 s in the Rust SDK, and any silent gateway 2.5 s in the TypeScript SDK. A shorter ping timeout would
+drop the connections of a client on a slow uplink, and of all clients of an overloaded network. So both SDKs compare: they probe the
+silent gateway, then others, and move only if another answers first. Each move lengthens the next timeout. The TypeScript test of two
+silent gateways now takes 390 to 415 ms. The Rust SDK exempts loopback addresses, where a silent gateway is usually waiting for a CPU.
 
 ## Measurements
 
@@ -45,9 +50,33 @@ checker, so the last row took 1,144 ms. The SDK's submitter moved to the next si
 The price: a leader that is cut off keeps its role for 1.5 s instead of 0.9 s, and an election that fails is repeated after up to 1.5 s
 instead of 0.9 s.
 
-## Open: a leader is replaced under a read flood
+## A leader that was replaced under a read flood
 
-`read_floods::a_wallet_with_many_tokens_is_listed_and_its_readers_stop_no_transfer` failed once at `05fcfe1` on 8 cores; that log
-was not kept. With 14 copies at once on 32 cores, 14 of 28 runs fail because the chain's leader has changed. Every transfer still
-settles, and no warning was found in the replicas' logs. The suspect, unconfirmed, is the fast detection of a silent leader
-whose thread waits for a CPU or a lock. The test is unchanged.
+With 14 copies of the test in `read_floods.rs` at once on 32 cores, 6 failed because the leader had changed. The first guess, a thread
+that waits for a CPU, was wrong. Sampling `/proc` showed the leader's main thread *running* for 600 to 840 ms without polling, once in
+each run, and with 6 copies and little waiting all 6 lost their leader. Three backtraces were the same: `drop_in_place<StoreView>`.
+
+A read had outlived a flush, so its view was the last owner of the flushed overlay of 200,000 balances, and freed it on Raft's
+thread. The same drop can delete table files.
+
+| Option | Consequence |
+|---|---|
+| The balance reader drops its view on a blocking thread | The next holder of a view or snapshot repeats the mistake |
+| The flush keeps the overlay until no view has it | It misses the layers that a merge has copied |
+| A thread of its own answers pings | A second runtime and TLS endpoint in each replica, and a leader whose main thread hangs stays |
+| **`BlockingDrop` inside each shared `Arc`** | Whoever drops last, the destructor runs on a blocking thread. Nothing changes on such a thread. |
+
+Afterwards 14 of 14 copies passed with no election, at a load average of 77. The test is unchanged.
+
+## What repeated faults on separate hosts showed
+
+Single faults had met most targets. One run with a fault every 17 s did not, because each fault slowed the detection of the next.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A ping that waited for the end of a partition counted as a slow response, and raised that follower's timeout to 1.5 s | Rows finished 2 s after a fault. In the simulation, an election took 942 ms. | The wait for a connection is not timed |
+| A slow response expired only at the next ping, which a busy group never sends | A fault 24 s after a partition was still slow | It is measured again when it expires. A caller's expires after 10 s. |
+| The congestion factor integrated its error, so a steady CPU wait of 0.6 ms a wake-up made it 12 | In run 1 the usual p99, which the factor then also set, wandered between 180 and 710 ms | It is proportional to the wait |
+| A subscriber writes nothing until its next HTTP/2 ping, so its kernel noticed a lost gateway 250 ms late | From the code | A busy connection that falls silent is probed after 100 ms |
+| A quiet chain's entry was overdue after three average gaps | In run 3 the last followers reported 500 to 770 ms of silence | Two gaps |
+| With 10% loss, a transfer met several retransmission timeouts of 50 ms and more | Twice the usual p99 when the host led the aggregator | 20 ms, without doubling |
