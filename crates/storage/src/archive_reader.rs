@@ -149,7 +149,7 @@ impl ArchiveReader {
             false => self.flushed.get_cold_tier().start_downloads(pages, permit.clone()),
         });
         for (page, slot) in missing.iter().zip(slots) {
-            let contents = slot.wait().await.clone()?;
+            let contents = self.flushed.get_cold_tier().wait_for_page(page, &slot).await?;
             state.lock().fetched.insert(page.get_offsets().start, contents);
         }
         state.lock().fetch_count += 1;

@@ -67,11 +67,12 @@ impl Fixture {
         object_store: Option<PathBuf>,
     ) -> anyhow::Result<Self> {
         let senders = Vec::from_iter((0..SENDER_COUNT).map(|_| Wallet::generate()));
+        let aging_wallet = Wallet::generate();
         let mut chains = vec![ChainSpec::new(senders[0].get_address(), Vec::new()); 3];
         let amount = Amount((transfer_count + AGING_EPOCH_COUNT) as u128);
         let allocate =
             |wallet: &Wallet| Allocation { wallet: wallet.get_address(), token: TOKEN, amount };
-        chains[0].allocations.extend(senders.iter().map(allocate));
+        chains[0].allocations.extend(senders.iter().chain([&aging_wallet]).map(allocate));
         chains[0].quota.exits_per_second = 1_000_000;
         let (directory, mut ports) =
             (tempfile::tempdir()?, LoopbackPorts::new(PortRange::Temporary));
@@ -89,7 +90,7 @@ impl Fixture {
             Self { cluster, client, samples: Vec::new(), transfer_count, skipped_rows, directory };
         fixture.send_transfers(&senders).await?;
         if object_store.is_some() {
-            fixture.offload_history(&senders[0]).await?;
+            fixture.offload_history(&aging_wallet).await?;
         }
         Ok(fixture)
     }

@@ -12,7 +12,7 @@ use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
     Certificate, ClaimReceipt, Exit, Height, OperationReceipt, SignedOperation,
 };
-use futures::TryStreamExt;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -167,9 +167,9 @@ impl Call<'_> {
                 results.push(match item {
                     Ok((ItemLocation { height, index }, item)) => {
                         let build = move |epoch: &dyn EpochReader, certificate| {
-                            Ok(build_receipt(epoch, certificate, index, item))
+                            build_receipt(epoch, certificate, index, item)
                         };
-                        self.epochs.read_certified(self.client, height, 4, build).await?
+                        self.epochs.read_certified(self.client, height, 4, build).await
                     }
                     Err(error) => Err(error),
                 });
@@ -189,8 +189,9 @@ impl Call<'_> {
     }
 
     /// Calls `build` for each certified epoch that has some of `items`, with each one's index in
-    /// `items` and in the epoch. Also returns the errors among `items`, with their indexes. It asks
-    /// for all epochs at once, so that concurrent calls share their loads.
+    /// `items` and in the epoch. Also returns the errors among `items`, with their indexes, and an unreadable
+    /// epoch fails only its own items. It asks for all epochs at once,
+    /// so that concurrent calls share their loads.
     pub(super) async fn map_epochs<I: Send + 'static, R: Send + 'static>(
         &self,
         items: Vec<Result<(ItemLocation, I), ApiError>>,
@@ -209,15 +210,25 @@ impl Call<'_> {
         }
         let mut loads = FuturesUnordered::new();
         for &height in items_by_height.keys() {
-            loads.push(self.epochs.load_certified(self.client, height));
+            loads.push(
+                async move { (height, self.epochs.load_certified(self.client, height).await) },
+            );
         }
-        while let Some((epoch, certificate)) = loads.try_next().await? {
-            let items = items_by_height.remove(&certificate.header.height).unwrap_or_default();
+        while let Some((height, loaded)) = loads.next().await {
+            let items = items_by_height.remove(&height).unwrap_or_default();
+            let (epoch, certificate) = match loaded {
+                Ok(loaded) => loaded,
+                Err(error) => {
+                    errors.extend(items.into_iter().map(|(order, ..)| (order, error.clone())));
+                    continue;
+                }
+            };
             let host = self.sequencer.chain.context.get_host();
             let cost = item_cost * items.len() as u32;
             outputs
                 .push(host.run_computation(cost, move || build(&epoch, certificate, items)).await);
         }
+        errors.sort_by_key(|(order, _)| *order);
         Ok((errors, outputs))
     }
 

@@ -81,8 +81,15 @@ impl ObjectDirectory {
             }
             let bytes = client.fetch_object(segment).await;
             let bytes = bytes.map_err(|cause| BackupError::Unavailable { node: replica, cause })?;
-            let write = move || replace_file(&path, &bytes, SECRET_MODE);
-            Ok(endpoint.get_host().run_blocking(write).await?)
+            let segment = ColdSegment::clone(segment);
+            let write = move || match segment.has_contents(&bytes) {
+                true => Ok(replace_file(&path, &bytes, SECRET_MODE)?),
+                false => Err(BackupError::Invalid(format!(
+                    "{replica} has sent other bytes for {}",
+                    path.display()
+                ))),
+            };
+            endpoint.get_host().run_blocking(write).await
         };
         process_segments(segments, copy_object).await?;
         let entries = [&self.get_path(first), &self.0, get_parent(&self.0)];

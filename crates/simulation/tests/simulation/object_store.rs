@@ -102,6 +102,8 @@ fn answers_about_small_and_large_cold_epochs_are_the_same_after_a_power_loss_and
                 client
                     .call_chain(SOURCE, target, SubmitOperations { operations: vec![signed] })
                     .await
+                    .unwrap()
+                    .remove(0)
                     .err(),
                 client.call_chain(SOURCE, target, proof).await.err(),
                 client
@@ -202,7 +204,7 @@ fn wallet_indexes_in_the_store_give_the_same_pages_and_tokens_or_an_error() {
 #[test]
 fn calls_that_wait_for_a_silent_store_delay_no_other_call() {
     let mut cluster = start_cluster(2);
-    let (_, receipt) = withdraw(&mut cluster, 1, 1);
+    let (signed, receipt) = withdraw(&mut cluster, 1, 1);
     settle_until_cold(&mut cluster, Height(1));
     cluster.object_store.set_fault(Some(ObjectStoreFault::NeverResponds));
     let position = receipt.get_exits()[0].position;
@@ -228,6 +230,23 @@ fn calls_that_wait_for_a_silent_store_delay_no_other_call() {
     });
     assert!(cluster.simulation.get_elapsed() - started_at < SECOND && !cold_calls.is_finished());
     assert!(cluster.wait_for_task("the cold calls", cold_calls));
+
+    // A repeated cold operation fails alone, in a small call and in a large one.
+    for new_count in [1, 20] {
+        let (signed, started_at) = (signed.clone(), cluster.simulation.get_elapsed());
+        let mut results =
+            cluster.run_as_operator("repeating an operation", move |client| async move {
+                let sign = |_| sign_withdrawal(&client, 1, ClaimMode::Automatic);
+                let operations = (0..new_count).map(sign).chain([signed]).collect();
+                client
+                    .call_chain(SOURCE, Target::Leader, SubmitOperations { operations })
+                    .await
+                    .unwrap()
+            });
+        assert_eq!(results.pop().unwrap().unwrap_err().code, ErrorCode::Unavailable);
+        assert!(results.iter().all(Result::is_ok));
+        assert!(cluster.simulation.get_elapsed() - started_at < SECOND);
+    }
     cluster.object_store.set_fault(None);
     settle_and_check(&mut cluster);
 }

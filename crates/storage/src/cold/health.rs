@@ -70,6 +70,10 @@ impl ColdHealth {
         self.damaged_pages.values().chain(&self.unanswered_read)
     }
 
+    pub fn has_unanswered_read(&self) -> bool {
+        self.unanswered_read.is_some()
+    }
+
     pub fn list_failed_pages(&self) -> Vec<ColdPage> {
         self.iterate_failed_reads().map(|(page, _)| page.clone()).collect()
     }

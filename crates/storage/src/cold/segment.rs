@@ -106,7 +106,7 @@ impl ColdPage {
     }
 
     pub fn has_contents(&self, bytes: &[u8]) -> bool {
-        *Sha256::digest(bytes) == self.segment.page_hashes[self.index]
+        self.segment.page_hashes.get(self.index).is_some_and(|hash| *Sha256::digest(bytes) == *hash)
     }
 
     pub fn is_followed_by(&self, next: &Self) -> bool {

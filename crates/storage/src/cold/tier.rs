@@ -17,6 +17,9 @@ use super::{ColdPage, ColdSegment, ColdStatus, PageSlot};
 
 /// For a client's read, so it is below the timeout of the client's call.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a read has failed, callers wait only this long. Their downloads go on, and the first that
+/// succeeds ends that.
+const OUTAGE_PAGE_TIMEOUT: Duration = Duration::from_millis(250);
 const SEGMENT_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_PAGES_PER_REQUEST: usize = 8;
 const MAX_CONCURRENT_READS: usize = 64;
@@ -208,6 +211,22 @@ impl ColdTier {
             });
         }
         slots
+    }
+
+    /// Waits for the download of `page` into `slot`.
+    pub(crate) async fn wait_for_page(
+        &self,
+        page: &ColdPage,
+        slot: &PageSlot,
+    ) -> Result<Bytes, ColdError> {
+        if !self.health.lock().has_unanswered_read() {
+            return slot.wait().await.clone();
+        }
+        timeout(OUTAGE_PAGE_TIMEOUT, slot.wait()).await.cloned().unwrap_or_else(|_| {
+            let (name, cause) =
+                (page.segment.get_object_name(), "an earlier request has failed".to_owned());
+            Err(ColdError::Unavailable { name, cause })
+        })
     }
 
     async fn expire_cache(self: Arc<Self>) {
