@@ -173,9 +173,9 @@ impl Store {
         let (key, mut recent_ids) = (self.fingerprint_key, self.recent_ids.clone());
         self.unflushed_bytes += ids.len() * RecentIds::ENTRY_BYTES;
         let insert_ids = || {
-            for (sender, id, location) in ids {
-                recent_ids.insert_entry(key.compute_fingerprint(sender, id), location, id, time_ms);
-            }
+            let entries = ids
+                .map(|(sender, id, location)| (key.compute_fingerprint(sender, id), id, location));
+            recent_ids.insert_entries(&Vec::from_iter(entries), time_ms);
         };
         let (output, ()) = join_computations(estimated_cost, || work(self), insert_ids);
         self.recent_ids = recent_ids;

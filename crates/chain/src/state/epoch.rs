@@ -27,13 +27,13 @@ pub struct Epoch {
 
 impl Epoch {
     pub fn new(record: &EpochRecord, executed: ExecutedEpoch, batch: LedgerBatch) -> Self {
-        Self::from_parts(&record.witness, &record.operations, executed, batch)
+        Self::from_parts(&record.witness, &record.operations, Arc::new(executed), batch)
     }
 
     pub fn from_parts(
         witness: &Witness,
         operations: &[SignedOperation],
-        executed: ExecutedEpoch,
+        executed: Arc<ExecutedEpoch>,
         batch: LedgerBatch,
     ) -> Self {
         let mut output_offsets = vec![0];
@@ -45,7 +45,7 @@ impl Epoch {
         let first_claimed_sequence =
             claims.map(|claims| claims.checkpoint.checkpoint.sequence).min();
         Self {
-            executed: Arc::new(executed),
+            executed,
             witness: encode(witness).into(),
             first_claimed_sequence,
             batch,

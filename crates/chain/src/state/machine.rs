@@ -5,17 +5,21 @@ mod lost_history;
 pub(super) mod rewind;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, BalanceTree, Certificate, ChainGenesis, ChainId, ChainState,
+    Address, Amount, BalanceTree, Certificate, ChainGenesis, ChainId, ChainState, CheckpointClaims,
     CheckpointInclusion, EpochHeader, EpochInput, Exit, Gap, Hash, Height, Ledger, LedgerBatch,
-    LedgerState, NullifierSet, Position, TokenId, VersionedPolicy, Witness, encode,
+    LedgerState, NullifierSet, Position, SignedOperation, TokenId, VersionedPolicy, Witness,
+    encode,
 };
 use buttonwood_replication::StateMachine;
-use buttonwood_runtime::{join_computations, report_epoch_size};
+use buttonwood_runtime::{
+    MIN_PARALLEL_COST, join_computations, map_computations, report_epoch_size,
+};
 use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
@@ -25,7 +29,7 @@ use super::archived_epoch::EncodedOperations;
 use super::history::{self, Compactor, HistoryForm};
 use super::operation_index::{has_table_operations, index_operations_beside};
 use super::prepared_epoch::DerivedOperations;
-use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
+use super::tables::{self, CapturedNodes, ClaimRun, ItemLocation, StoredNodes};
 use super::{
     Command, DraftLedger, Epoch, EpochEntry, PreparedEpochs, RunId, SealedEpoch, SequencerRun,
     WalletIndex,
@@ -37,6 +41,15 @@ const MAX_LOADED_MAP_NODES: usize = 1 << 10;
 const GENESIS_CHUNK_BYTES: usize = 2 << 20;
 /// The time to index, hash and encode one operation.
 pub(super) const OPERATION_COST: Duration = Duration::from_micros(3);
+const OPERATIONS_PER_HASHING_TASK: usize = 2_048;
+
+fn hash_operations(operations: &[SignedOperation]) -> LedgerBatch {
+    let chunks = Vec::from_iter(operations.chunks(OPERATIONS_PER_HASHING_TASK));
+    let hashes = map_computations(OPERATION_COST * operations.len() as u32, chunks, |chunk| {
+        Vec::from_iter(chunk.iter().map(SignedOperation::compute_hashes))
+    });
+    LedgerBatch::from_hashes(operations, &hashes.concat())
+}
 
 pub struct ChainMachine {
     state: ChainState,
@@ -203,53 +216,89 @@ impl ChainMachine {
     fn apply_entry(
         &mut self,
         store: &mut Store,
-        entry: EpochEntry,
+        mut entry: EpochEntry,
         derived: Option<DerivedOperations>,
         form: HistoryForm,
     ) -> Arc<Epoch> {
         let stored_height =
             Height(self.get_header().stored_height.0 + entry.inclusions.len() as u64);
-        for inclusion in entry.inclusions {
+        for inclusion in take(&mut entry.inclusions) {
             self.store_certificate(store, inclusion);
         }
-        self.delivery_cursors.extend(entry.delivery_cursors);
+        self.delivery_cursors.extend(take(&mut entry.delivery_cursors));
 
-        let (operations, height) = (&entry.operations, self.get_header().height.next());
-        let epoch =
-            index_operations_beside(store, operations, (height, entry.timestamp_ms), |store| {
-                let cost = OPERATION_COST * operations.len() as u32;
-                let mut write_ledger = || entry.ledger_changes.write_to(store);
-                let encode_operations = || EncodedOperations::new(operations);
-                let hash_and_encode =
-                    || join_computations(cost, || LedgerBatch::new(operations), encode_operations);
-                let ((), (mut batch, encoded_operations)) = match derived {
-                    Some(derived) => (write_ledger(), derived),
-                    None => join_computations(cost, write_ledger, hash_and_encode),
-                };
-                let input = EpochInput {
-                    timestamp_ms: entry.timestamp_ms,
-                    registry_version: entry.registry_version,
-                    stored_height,
-                    ledger_hash: batch.compute_ledger_hash(),
-                    claims: entry.claims,
-                    token_operations: std::mem::take(&mut batch.token_operations),
-                    withdrawals: std::mem::take(&mut batch.withdrawals),
-                };
-                let execution = self.state.execute(&input, &StoredNodes(store));
-                let (executed, previous) =
-                    execution.expect("a sequencer commits only valid epochs");
-                self.header_hash = executed.header.compute_hash();
-                report_epoch_size(operations.len() + executed.credits.len());
-                self.index_credits(store, &executed.credits);
-                Arc::make_mut(&mut self.wallet_index).add_epoch(store, form, &executed, operations);
-
-                let witness = Witness::new(previous, input);
-                let epoch = Arc::new(Epoch::from_parts(&witness, operations, executed, batch));
-                history::append_epoch(store, &epoch, &witness, encoded_operations, form);
-                epoch
-            });
+        let (claims, height) = (take(&mut entry.claims), self.get_header().height.next());
+        let build_epoch = |store: &mut Store| {
+            self.build_epoch(store, &entry, (claims, stored_height), derived, form)
+        };
+        let epoch = index_operations_beside(
+            store,
+            &entry.operations,
+            (height, entry.timestamp_ms),
+            build_epoch,
+        );
         self.unstored_epochs.push_back(epoch.clone());
         epoch
+    }
+
+    /// Executes and stores `entry` with its `claims`, apart from its transfer ids. For a large one,
+    /// whatever needs no store runs beside the writes.
+    fn build_epoch(
+        &mut self,
+        store: &mut Store,
+        entry: &EpochEntry,
+        (claims, stored_height): (Vec<CheckpointClaims>, Height),
+        derived: Option<DerivedOperations>,
+        form: HistoryForm,
+    ) -> Arc<Epoch> {
+        let operations = &entry.operations;
+        let sources = claims.iter().flat_map(|claims| &claims.sources);
+        let item_count = operations.len() + sources.map(|it| it.exits.len()).sum::<usize>();
+        report_epoch_size(item_count);
+        let cost = OPERATION_COST * item_count as u32;
+        // A view makes each write cost twice, unless a sequencer holds one anyway.
+        let view = (derived.is_some() && cost >= MIN_PARALLEL_COST).then(|| store.get_view());
+        let derive = || {
+            let encode_operations = || EncodedOperations::new(operations);
+            join_computations(cost, || hash_operations(operations), encode_operations)
+        };
+        let mut write_ledger = || entry.ledger_changes.write_to(store);
+        let (mut batch, encoded_operations) = match derived {
+            Some(derived) if view.is_some() => derived,
+            Some(derived) => (write_ledger(), derived).1,
+            None => join_computations(cost, &mut write_ledger, derive).1,
+        };
+        let input = EpochInput {
+            timestamp_ms: entry.timestamp_ms,
+            registry_version: entry.registry_version,
+            stored_height,
+            ledger_hash: batch.compute_ledger_hash(),
+            claims,
+            token_operations: take(&mut batch.token_operations),
+            withdrawals: take(&mut batch.withdrawals),
+        };
+        let execution = match view {
+            Some(view) => {
+                let execute = || self.state.execute(&input, &CapturedNodes(&view));
+                join_computations(cost, write_ledger, execute).1
+            }
+            None => self.state.execute(&input, &StoredNodes(store)),
+        };
+        let (executed, previous) = execution.expect("a sequencer commits only valid epochs");
+        let executed = Arc::new(executed);
+        self.header_hash = executed.header.compute_hash();
+        let write_indexes = || {
+            self.index_credits(store, &executed.credits);
+            Arc::make_mut(&mut self.wallet_index).add_epoch(store, form, &executed, operations);
+        };
+        let encode_epoch = || {
+            let witness = Witness::new(previous, input);
+            let epoch = Epoch::from_parts(&witness, operations, executed.clone(), batch);
+            (history::encode_epoch(&epoch, &witness, encoded_operations, form), epoch)
+        };
+        let ((), (encoded, epoch)) = join_computations(cost, write_indexes, encode_epoch);
+        history::append_epoch(store, &epoch, &encoded, form);
+        Arc::new(epoch)
     }
 
     fn store_certificate(&mut self, store: &mut Store, inclusion: CheckpointInclusion) {

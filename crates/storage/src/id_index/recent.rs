@@ -14,6 +14,7 @@ use super::run::IdRange;
 
 /// An id has a time prefix if that is at most a day before its execution, and a minute after it.
 const PREFIX_OFFSETS_MS: RangeInclusive<i128> = -86_400_000..=60_000;
+const ENTRIES_PER_LOCK: usize = 4_096;
 
 #[derive(Clone, Copy)]
 struct RecentEntry {
@@ -80,12 +81,22 @@ impl RecentIds {
         self.location_end > 0 || self.older_end < u64::MAX
     }
 
-    pub fn insert_entry(&mut self, fingerprint: u128, location: u64, id: TransferId, time_ms: u64) {
-        assert!(location >= self.location_end, "location {location} is below an earlier one");
-        let offset_ms = i128::from(id.get_time_prefix_ms()) - i128::from(time_ms);
-        let has_time_prefix = PREFIX_OFFSETS_MS.contains(&offset_ms);
-        self.entries.write().push_entry(RecentEntry { fingerprint, location, id, has_time_prefix });
-        self.location_end = location + 1;
+    /// Inserts fingerprints with their ids and locations.
+    pub fn insert_entries(&mut self, entries: &[(u128, TransferId, u64)], time_ms: u64) {
+        // Readers wait for one chunk at most, and the lock changes hands rarely.
+        for chunk in entries.chunks(ENTRIES_PER_LOCK) {
+            let mut table = self.entries.write();
+            for &(fingerprint, id, location) in chunk {
+                assert!(
+                    location >= self.location_end,
+                    "location {location} is below an earlier one"
+                );
+                let offset_ms = i128::from(id.get_time_prefix_ms()) - i128::from(time_ms);
+                let has_time_prefix = PREFIX_OFFSETS_MS.contains(&offset_ms);
+                table.push_entry(RecentEntry { fingerprint, location, id, has_time_prefix });
+                self.location_end = location + 1;
+            }
+        }
     }
 
     /// Removes the entries from `end` on, and leaves the clones as they are.

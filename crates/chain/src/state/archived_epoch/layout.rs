@@ -97,14 +97,19 @@ impl EncodedOperations {
     }
 }
 
-/// Appends `epoch`, which was made from `witness` and `operations`, to the archive, and indexes it.
-pub fn archive_epoch(
-    store: &mut Store,
+/// An epoch's record and layout, as the archive holds them.
+pub struct ArchivableEpoch {
+    record: Vec<u8>,
+    layout: Vec<u8>,
+}
+
+/// Encodes `epoch`, which was made from `witness` and `operations`.
+pub fn encode_for_archive(
     epoch: &Epoch,
     witness: &Witness,
     operations: EncodedOperations,
     form: HistoryForm,
-) {
+) -> ArchivableEpoch {
     let (executed, input) = (&*epoch.executed, &witness.input);
     let mut bytes = [&epoch.witness[..], &operations.bytes].concat();
     let mut operation_groups = operations.groups;
@@ -142,10 +147,16 @@ pub fn archive_epoch(
             unpack_record(bytes.clone()) == [&epoch.witness[..], &operations.bytes].concat()
         );
     }
+    ArchivableEpoch { record: bytes, layout }
+}
+
+/// Appends `encoded` to the archive, and indexes it as `epoch`.
+pub fn archive_epoch(store: &mut Store, epoch: &Epoch, encoded: &ArchivableEpoch) {
+    let executed = &*epoch.executed;
     let location = EpochLocation {
-        record: store.append_record(&bytes),
-        layout: store.append_record(&layout),
-        first_position,
+        record: store.append_record(&encoded.record),
+        layout: store.append_record(&encoded.layout),
+        first_position: executed.header.first_position,
         exit_count: executed.header.exit_count,
         operation_count: epoch.batch.content_hashes.len() as u32,
         witness_bytes: epoch.witness.len() as u32,

@@ -18,8 +18,10 @@ use buttonwood_protocol::{
     SignedOperation, TransferKind, Withdrawal, hash_exits,
 };
 
+pub(super) use self::layout::{
+    ArchivableEpoch, EncodedOperations, archive_epoch, encode_for_archive,
+};
 use self::layout::{CLAIMED_EXIT_BYTES, EpochLayout, GROUP_LEVEL, GROUP_SIZE, WITHDRAWAL_BYTES};
-pub(super) use self::layout::{EncodedOperations, archive_epoch};
 use self::packing::restore_payments;
 pub(super) use self::packing::unpack_record;
 use self::record_reader::RecordReader;

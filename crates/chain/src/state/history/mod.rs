@@ -23,7 +23,9 @@ pub use self::migration::{MigrationProgress, MigrationStep};
 pub use self::recall::{Recall, RecallPlan, find_offload_limit};
 pub(super) use self::zero_runs::{pack_zero_runs, unpack_zero_runs};
 use super::Epoch;
-use super::archived_epoch::{EncodedOperations, archive_epoch, unpack_record};
+use super::archived_epoch::{
+    ArchivableEpoch, EncodedOperations, archive_epoch, encode_for_archive, unpack_record,
+};
 use super::tables::{
     BLOCKS, CERTIFICATES, EPOCHS, PACKED_EXIT_EPOCHS, STAGED_CERTIFICATES, STAGED_RECORDS,
 };
@@ -81,22 +83,36 @@ impl BlockExtent {
     }
 }
 
-/// Stores the next epoch, which was made from `witness` and `operations`.
-pub fn append_epoch(
-    store: &mut Store,
+pub enum EncodedEpoch {
+    Staged(Vec<u8>),
+    Archived(ArchivableEpoch),
+}
+
+/// Encodes `epoch`, which was made from `witness` and `operations`. It needs no store, so it can run
+/// beside the epoch's other writes.
+pub fn encode_epoch(
     epoch: &Epoch,
     witness: &Witness,
     operations: EncodedOperations,
     form: HistoryForm,
-) {
-    let (height, parts) = (epoch.get_header().height, [&epoch.witness[..], &operations.bytes]);
+) -> EncodedEpoch {
+    let parts = [&epoch.witness[..], &operations.bytes];
+    if form == HistoryForm::Compact && parts[0].len() + parts[1].len() <= MAX_STAGED_RECORD_BYTES {
+        EncodedEpoch::Staged(parts.concat())
+    } else {
+        EncodedEpoch::Archived(encode_for_archive(epoch, witness, operations, form))
+    }
+}
+
+/// Stores the next epoch.
+pub fn append_epoch(store: &mut Store, epoch: &Epoch, encoded: &EncodedEpoch, form: HistoryForm) {
+    let height = epoch.get_header().height;
     if form == HistoryForm::Compact {
         migration::begin_migration(store, Height(height.0 - 1));
     }
-    if form == HistoryForm::Compact && parts[0].len() + parts[1].len() <= MAX_STAGED_RECORD_BYTES {
-        STAGED_RECORDS.put(store, &height, &parts.concat());
-    } else {
-        archive_epoch(store, epoch, witness, operations, form);
+    match encoded {
+        EncodedEpoch::Staged(record) => STAGED_RECORDS.put(store, &height, record),
+        EncodedEpoch::Archived(encoded) => archive_epoch(store, epoch, encoded),
     }
     if let Some(exit) = epoch.executed.exits.last() {
         PACKED_EXIT_EPOCHS.insert_row(store, (), exit.position, &height);
