@@ -13,6 +13,10 @@ use crate::sequencer::job::{ClaimJob, Job, PendingReply};
 
 /// The cost that one core verifies at a time: large enough for batch verification to pay.
 pub const CHUNK_COST: u64 = 512;
+/// A backlog is verified in larger chunks. On a saturated machine each chunk waits twice for a CPU,
+/// and small ones would limit the chain to a few thousand operations for each such wait.
+const MAX_CHUNK_COST: u64 = 8 * CHUNK_COST;
+const BACKLOG_CHUNK_COUNT: u64 = 8;
 /// A client may queue what the chain has taken from all clients in this time, so a fast chain absorbs
 /// a burst, and a slow one refuses early. All clients together may queue twice that.
 const QUEUE_DURATION: Duration = Duration::from_secs(1);
@@ -89,8 +93,9 @@ impl Intake {
 
 /// Returns the cost that it has moved.
 fn move_jobs<K: Ord + Clone>(queue: &mut FairQueue<K, Job>, chunk: &mut Vec<Job>) -> u64 {
+    let max_cost = (queue.get_total_cost() / BACKLOG_CHUNK_COUNT).clamp(CHUNK_COST, MAX_CHUNK_COST);
     let mut cost = 0;
-    while cost < CHUNK_COST
+    while cost < max_cost
         && let Some((_, job)) = queue.pop()
     {
         if !job.is_abandoned() {
