@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use buttonwood_api::field::decode_field;
-use buttonwood_protocol::{Certificate, OperationReceipt, SignedOperation};
+use buttonwood_messages::chain::MAX_BATCH_OPERATIONS;
+use buttonwood_protocol::{
+    Certificate, Exit, Hash, OperationInclusion, OperationReceipt, SignedOperation,
+};
 use bytes::Bytes;
 
 use crate::failure::{Failure, accept_field, check_match};
@@ -19,14 +22,32 @@ pub(crate) struct SharedCertificate {
 
 pub(crate) struct UnverifiedReceipt {
     pub certificate: Arc<SharedCertificate>,
-    /// An encoded `OperationInclusion`.
-    pub inclusion: Bytes,
+    pub inclusion: Inclusion,
+}
+
+pub(crate) enum Inclusion {
+    Encoded(Bytes),
+    Decoded(OperationInclusion),
 }
 
 impl SharedCertificate {
     pub fn decode(encoded: &[u8]) -> Result<Arc<Self>, Failure> {
         let certificate = accept_field(decode_field("certificate", encoded))?;
         Ok(Arc::new(Self { certificate, is_verified: AtomicBool::new(false) }))
+    }
+
+    /// Returns the inclusion of each exit in a group's `shared_exits`, or none if that is malformed.
+    pub fn split_multiproof(&self, shared_exits: &[u8]) -> Vec<Inclusion> {
+        let decoded = decode_field::<(Vec<Exit>, Vec<Hash>)>("shared_exits", shared_exits).ok();
+        let decoded = decoded.filter(|(exits, _)| exits.len() <= MAX_BATCH_OPERATIONS);
+        let receipts = decoded.as_ref().and_then(|(exits, proof)| {
+            OperationReceipt::split_multiproof(&self.certificate, exits.clone(), proof)
+        });
+        receipts
+            .into_iter()
+            .flatten()
+            .map(|receipt| Inclusion::Decoded(receipt.inclusion))
+            .collect()
     }
 }
 
@@ -39,7 +60,10 @@ impl UnverifiedReceipt {
         server: &Server,
     ) -> Result<OperationReceipt, Failure> {
         let SharedCertificate { certificate, is_verified } = &*self.certificate;
-        let inclusion = accept_field(decode_field("inclusions", &self.inclusion))?;
+        let inclusion = match self.inclusion {
+            Inclusion::Encoded(bytes) => accept_field(decode_field("inclusions", &bytes))?,
+            Inclusion::Decoded(inclusion) => inclusion,
+        };
         let receipt = OperationReceipt { certificate: certificate.clone(), inclusion };
         check_match(receipt.is_for(operation) && receipt.is_in_header(), "the receipt")?;
         if !is_verified.load(Ordering::Relaxed) {

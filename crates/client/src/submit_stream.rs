@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::failure::Failure;
 use crate::server::Stub;
-use crate::shared_certificate::{SharedCertificate, UnverifiedReceipt};
+use crate::shared_certificate::{Inclusion, SharedCertificate, UnverifiedReceipt};
 
 /// Further callers wait for space in the queue.
 const MAX_QUEUED_OPERATIONS: usize = 16_384;
@@ -180,7 +180,13 @@ impl Session {
                 break;
             }
         }
-        proto::SubmitBatchRequest { operations, first_id, encoded_only: true, group_receipts: true }
+        proto::SubmitBatchRequest {
+            operations,
+            first_id,
+            encoded_only: true,
+            group_receipts: true,
+            share_proofs: true,
+        }
     }
 
     fn deliver_results(&self, response: proto::SubmitBatchResponse) {
@@ -193,7 +199,12 @@ impl Session {
         }
         for group in response.receipt_groups {
             let certificate = SharedCertificate::decode(&group.certificate);
-            for (id, inclusion) in group.ids.into_iter().zip(group.inclusions) {
+            let single =
+                group.ids.into_iter().zip(group.inclusions.into_iter().map(Inclusion::Encoded));
+            // An inclusion that is missing from a malformed multiproof is empty, so it fails to verify.
+            let shared = certificate.iter().flat_map(|it| it.split_multiproof(&group.shared_exits));
+            let shared = shared.chain(std::iter::repeat_with(|| Inclusion::Encoded(Bytes::new())));
+            for (id, inclusion) in single.chain(group.shared_ids.into_iter().zip(shared)) {
                 let Some(reply) = unanswered.remove(&id) else { continue };
                 let certificate = certificate.clone();
                 reply.send(

@@ -8,17 +8,22 @@ use buttonwood_protocol::OperationReceipt;
 
 use crate::gateway::CallResult;
 
+/// The proofs of fewer receipts overlap little.
+const MIN_SHARING_RECEIPTS: usize = 16;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReceiptFormat {
     Whole(Detail),
     /// In `receipt_groups`, one for each run of receipts that share a certificate.
-    Grouped,
+    Grouped {
+        shares_proofs: bool,
+    },
 }
 
 impl ReceiptFormat {
     pub fn from_request(request: &proto::SubmitBatchRequest) -> Self {
         match request.group_receipts {
-            true => Self::Grouped,
+            true => Self::Grouped { shares_proofs: request.share_proofs },
             false => Self::Whole(Detail::from_encoded_only(request.encoded_only)),
         }
     }
@@ -33,7 +38,7 @@ pub(crate) fn build_response(
     format: ReceiptFormat,
 ) -> proto::SubmitBatchResponse {
     let mut response = proto::SubmitBatchResponse::default();
-    let mut group_certificate = None;
+    let mut grouped = Vec::new();
     for (id, result) in results {
         match (result, format) {
             (Err(error), _) => response.results.push(build_failure(id, error)),
@@ -42,24 +47,44 @@ pub(crate) fn build_response(
                 let result = proto::OperationResult { id: Some(id), receipt, ..Default::default() };
                 response.results.push(result);
             }
-            (Ok(OperationReceipt { certificate, inclusion }), ReceiptFormat::Grouped) => {
-                if !group_certificate.as_ref().is_some_and(|held| Arc::ptr_eq(held, &certificate)) {
-                    let certificate = encode_field(group_certificate.insert(certificate));
-                    let group = proto::ReceiptGroup { certificate, ..Default::default() };
-                    response.receipt_groups.push(group);
-                }
-                let group = response.receipt_groups.last_mut().expect("a group was pushed");
-                group.ids.push(id);
-                group.inclusions.push(encode_field(&inclusion));
-            }
+            (Ok(receipt), ReceiptFormat::Grouped { .. }) => grouped.push((id, receipt)),
         }
     }
+    let shares_proofs = format == ReceiptFormat::Grouped { shares_proofs: true };
+    let runs =
+        grouped.chunk_by(|left, right| Arc::ptr_eq(&left.1.certificate, &right.1.certificate));
+    response.receipt_groups.extend(runs.map(|receipts| build_group(receipts, shares_proofs)));
     response
+}
+
+/// `receipts` are at least one, and share a certificate.
+fn build_group(receipts: &[(u64, OperationReceipt)], shares_proofs: bool) -> proto::ReceiptGroup {
+    let certificate = &receipts[0].1.certificate;
+    let mut group =
+        proto::ReceiptGroup { certificate: encode_field(certificate), ..Default::default() };
+    let is_shareable = |receipt: &OperationReceipt| {
+        shares_proofs && receipts.len() >= MIN_SHARING_RECEIPTS && receipt.get_exits().len() == 1
+    };
+    let (mut shared, mut single): (Vec<_>, Vec<_>) =
+        receipts.iter().partition(|(_, receipt)| is_shareable(receipt));
+    shared.sort_by_cached_key(|(_, receipt)| receipt.get_exits()[0].position);
+    match OperationReceipt::merge_proofs(&certificate.header, shared.iter().map(|it| &it.1)) {
+        Some(merged) => {
+            group.shared_ids = shared.iter().map(|(id, _)| *id).collect();
+            group.shared_exits = encode_field(&merged);
+        }
+        // There are none, an operation is repeated, or the chain has sent a malformed proof.
+        None => single.extend(shared),
+    }
+    (group.ids, group.inclusions) =
+        single.into_iter().map(|(id, receipt)| (*id, encode_field(&receipt.inclusion))).unzip();
+    group
 }
 
 pub(crate) fn count_results(response: &proto::SubmitBatchResponse) -> usize {
     let groups = response.receipt_groups.iter();
-    response.results.len() + groups.map(|group| group.ids.len()).sum::<usize>()
+    response.results.len()
+        + groups.map(|group| group.ids.len() + group.shared_ids.len()).sum::<usize>()
 }
 
 pub(crate) fn append_response(
@@ -68,4 +93,39 @@ pub(crate) fn append_response(
 ) {
     response.results.extend(other.results);
     response.receipt_groups.extend(other.receipt_groups);
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
+    use buttonwood_protocol::{
+        Amount, Certificate, Exit, Hash, OperationInclusion, Position, decode,
+    };
+
+    use super::*;
+
+    #[test]
+    fn group_shares_one_multiproof_only_on_request_and_without_repeats() {
+        let mut network = TestNetwork::new(2, Amount(1_000), Position(7));
+        let input = network.build_input(0, Vec::new(), vec![build_withdrawal(1, 1); 50]);
+        let (epoch, _) = network.execute_epoch(0, input).unwrap();
+        let inclusion = network.certify_headers(&[&epoch.header]).remove(0);
+        let certificate = Arc::new(Certificate { header: epoch.header, inclusion });
+        let build_receipt = |index: u64| {
+            let (exits, proof) =
+                (vec![epoch.exits[index as usize]], epoch.exit_log.prove(&[index]));
+            let inclusion = OperationInclusion::Exits { exits, proof: proof.unwrap() };
+            (index, OperationReceipt { certificate: certificate.clone(), inclusion })
+        };
+        let mut receipts = Vec::from_iter((1..22).rev().map(|half| build_receipt(2 * half + 1)));
+        let group = build_group(&receipts, true);
+        let (exits, proof): (Vec<Exit>, Vec<Hash>) = decode(&group.shared_exits).unwrap();
+        let split = OperationReceipt::split_multiproof(&certificate, exits, &proof).unwrap();
+        assert!(group.ids.is_empty());
+        assert!(group.shared_ids.into_iter().zip(split).eq(receipts.iter().rev().cloned()));
+
+        assert_eq!(build_group(&receipts, false).ids.len(), receipts.len());
+        receipts.push(build_receipt(5));
+        assert_eq!(build_group(&receipts, true).ids.len(), receipts.len());
+    }
 }

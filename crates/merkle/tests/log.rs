@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use buttonwood_merkle::Hash;
 use buttonwood_merkle::log::{
     Frontier, GroupedLog, MerkleLog, PartialLog, ProofError, compute_root, compute_root_from_proof,
-    compute_subtree_hash, hash_leaf, hash_node, list_proof_subtrees, split_multiproof,
+    compute_subtree_hash, hash_leaf, hash_node, list_proof_subtrees, merge_proofs,
+    split_multiproof,
 };
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
 use proptest::prelude::*;
@@ -100,12 +101,14 @@ proptest! {
     }
 
     #[test]
-    fn split_proofs_equal_direct_ones((size, indexes) in generate_indexes()) {
+    fn split_and_rejoined_proofs_equal_direct_ones((size, indexes) in generate_indexes()) {
         let leaves = build_leaves(size);
         let log = MerkleLog::new(leaves.clone());
         let (proven, proof) = (pair_with_leaves(&indexes, &leaves), log.prove(&indexes).unwrap());
-        let expected = indexes.iter().map(|index| log.prove(&[*index])).collect();
-        prop_assert_eq!(split_multiproof(size, &proven, &proof), expected);
+        let paths = Vec::from_iter(indexes.iter().map(|index| log.prove(&[*index]).unwrap()));
+        prop_assert_eq!(&split_multiproof(size, &proven, &proof).unwrap(), &paths);
+        let indexed = Vec::from_iter(indexes.iter().copied().zip(paths.iter().map(Vec::as_slice)));
+        prop_assert_eq!(&merge_proofs(size, &indexed).unwrap(), &proof);
         let extended = [&proof[..], &[leaves[0]]].concat();
         prop_assert_eq!(split_multiproof(size, &proven, &extended), Err(ProofError::UnusedHashes { count: 1 }));
     }

@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_merkle::log::{PartialLog, compute_root, compute_root_from_proof, split_multiproof};
+use buttonwood_merkle::log::{
+    PartialLog, compute_root, compute_root_from_proof, merge_proofs, split_multiproof,
+};
 
 use crate::ledger::{hash_ledger, hash_operation_leaf};
 use crate::{
@@ -55,6 +57,23 @@ pub enum OperationInclusion {
 }
 
 impl OperationReceipt {
+    /// The inverse of [`Self::split_multiproof`], for `receipts` of one epoch in order of position.
+    /// Returns `None` unless each has one exit, and a proof that is long enough.
+    pub fn merge_proofs<'a>(
+        header: &EpochHeader,
+        receipts: impl Iterator<Item = &'a Self>,
+    ) -> Option<(Vec<Exit>, Vec<Hash>)> {
+        let items = receipts.map(|receipt| {
+            let OperationInclusion::Exits { exits, proof } = &receipt.inclusion else {
+                return None;
+            };
+            let &[exit] = &exits[..] else { return None };
+            Some((exit, (exit.position.0.checked_sub(header.first_position.0)?, &proof[..])))
+        });
+        let (exits, proofs): (Vec<_>, Vec<_>) = items.collect::<Option<_>>()?;
+        Some((exits, merge_proofs(header.exit_count.into(), &proofs).ok()?))
+    }
+
     /// Returns a receipt for each of `exits`, given their multiproof in order of position, or `None`
     /// if that is malformed. The receipts are not verified.
     pub fn split_multiproof(

@@ -87,6 +87,7 @@ impl ApiMessage for proto::SubmitBatchRequest {
                 first_id: 1,
                 encoded_only: true,
                 group_receipts: false,
+                share_proofs: false,
             }
         });
         seeds.collect()

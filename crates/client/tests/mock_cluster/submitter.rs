@@ -121,3 +121,19 @@ async fn verification_of_forged_receipts_ends_at_the_attempt_timeout() {
     assert!(verified_count < 100, "{verified_count}");
     assert_eq!(verified_count + count_errors(ErrorCode::Unavailable), 200);
 }
+
+#[tokio::test]
+async fn receipts_that_share_a_proof_are_each_verified() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    assert!(submit_once(&client, &[0; 100]).await.iter().all(Result::is_ok));
+    server.rewrite_replies(|_, mut reply| {
+        let Ok(ChainReply::SubmitOperations(results)) = &mut reply else { return reply };
+        for receipt in results.iter_mut().flatten() {
+            let OperationInclusion::Exits { exits, .. } = &mut receipt.inclusion else { continue };
+            exits[0].range_start.0 ^= 1;
+        }
+        reply
+    });
+    assert_eq!(submit_once(&client, &[0; 100]).await, vec![Err(ErrorCode::InvalidResponse); 100]);
+}

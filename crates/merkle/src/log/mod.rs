@@ -10,7 +10,9 @@ use std::ops::Range;
 pub use frontier::Frontier;
 pub use grouped::GroupedLog;
 pub use partial::PartialLog;
-pub use proof::{ProofError, compute_root_from_proof, list_proof_subtrees, split_multiproof};
+pub use proof::{
+    ProofError, compute_root_from_proof, list_proof_subtrees, merge_proofs, split_multiproof,
+};
 
 use crate::{Hash, hash_parts};
 

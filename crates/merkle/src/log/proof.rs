@@ -123,3 +123,36 @@ pub fn split_multiproof(
         count => Err(ProofError::UnusedHashes { count }),
     }
 }
+
+/// Returns the multiproof of leaves, given each one's index and its own proof. It hashes nothing, and
+/// does not check that the proofs agree.
+pub fn merge_proofs(size: u64, proofs: &[(u64, &[Hash])]) -> Result<Vec<Hash>, ProofError> {
+    /// Each of `proofs` starts with `outer_counts.0` hashes that are left of `subtree`, and ends with
+    /// `outer_counts.1` that are right of it.
+    fn collect_hashes(
+        subtree: Range<u64>,
+        proofs: &[(u64, &[Hash])],
+        outer_counts: (usize, usize),
+        output: &mut Vec<Hash>,
+    ) -> Option<()> {
+        if proofs.len() as u64 == subtree.end - subtree.start {
+            return Some(());
+        }
+        let ((left, right), (left_count, right_count)) = (split_subtree(&subtree), outer_counts);
+        let (left_proofs, right_proofs) =
+            proofs.split_at(proofs.partition_point(|(index, _)| *index < left.end));
+        match left_proofs {
+            [] => output.push(*proofs[0].1.get(left_count)?),
+            _ => collect_hashes(left, left_proofs, (left_count, right_count + 1), output)?,
+        }
+        match right_proofs {
+            [] => output.push(*proofs[0].1.iter().nth_back(right_count)?),
+            _ => collect_hashes(right, right_proofs, (left_count + 1, right_count), output)?,
+        }
+        Some(())
+    }
+    check_indexes(size, proofs.iter().map(|(index, _)| *index))?;
+    let mut output = Vec::new();
+    collect_hashes(0..size, proofs, (0, 0), &mut output).ok_or(ProofError::MissingHash)?;
+    Ok(output)
+}
