@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use buttonwood_protocol::{ChainId, ExecutedEpoch, TransferKind};
 use buttonwood_replication::StateMachine;
+use buttonwood_storage::ColdSegment;
 
 use super::*;
 use crate::state::testing::TestChain;
@@ -263,4 +264,51 @@ fn a_restart_before_a_block_is_stored_does_not_change_its_location() {
         (encode(&location), chain.store.get_archive().read_record(location.record))
     };
     assert!(list_blocks(true) == list_blocks(false));
+}
+
+/// Moves as much as the machine allows to an object store that cannot be read.
+fn offload_history(chain: &mut TestChain) {
+    let local = chain.store.get_local_offsets();
+    let end = chain.machine.find_offload_limit(&chain.store).min(local.end - 1);
+    let bytes = chain.store.get_flushed_snapshot().read_local_blocks(local.start..end).unwrap();
+    chain.store.add_cold_segment(&ColdSegment::from_bytes(local.start, &bytes));
+    chain.machine.prepare_flush(&mut chain.store);
+    chain.store.freeze().run();
+}
+
+#[test]
+fn loading_and_undoing_the_unstored_epochs_need_no_object_store() {
+    // The large epoch and the first block leave the local epochs within this range.
+    for last_height in (LARGE_HEIGHT + 104..LARGE_HEIGHT + 140).step_by(12) {
+        let mut chain = TestChain::new();
+        build_history(&mut chain);
+        (201..=last_height).for_each(|_| _ = chain.apply_epoch(0));
+        offload_history(&mut chain);
+        let is_cold = |height| locate_epoch(&chain, Height(height)).get_cold_archive().is_some();
+        assert_eq!(is_cold(1), last_height - 128 > MAX_BLOCK_EPOCHS);
+        assert_eq!(is_cold(LARGE_HEIGHT), last_height - 128 > LARGE_HEIGHT);
+        assert!((last_height - 128..=last_height).all(|height| !is_cold(height)));
+        let (height, first_height) = (Height(last_height), Height(1));
+        assert_eq!(RecallPlan::new(&chain.store, height, first_height).is_some(), is_cold(1));
+        chain.machine = ChainMachine::load(&chain.store).unwrap();
+        // It stops at the parent of the oldest epoch that can be unstored, and takes back certificates.
+        chain.machine.rewind_to(&mut chain.store, Height(last_height - 64), drop);
+    }
+}
+
+#[test]
+fn nothing_is_offloaded_before_the_old_history_is_migrated() {
+    let mut chain = TestChain::new();
+    for form in [HistoryForm::Whole, HistoryForm::Compact] {
+        chain.form = form;
+        (0..140).for_each(|_| _ = chain.apply_epoch(0));
+        assert_eq!(chain.machine.find_offload_limit(&chain.store), 0);
+    }
+    while let Some(step) =
+        MigrationStep::prepare(&chain.store.get_view(), chain.machine.get_genesis_chunks()).unwrap()
+    {
+        assert_eq!(chain.machine.find_offload_limit(&chain.store), 0);
+        chain.machine.apply(&mut chain.store, &Command::Migrate(step).compress());
+    }
+    assert!(chain.machine.find_offload_limit(&chain.store) > chain.store.get_local_offsets().start);
 }
