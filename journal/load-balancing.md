@@ -38,6 +38,6 @@ It asks who leads only for the chains on an overloaded host.
 `balancer.rs` picks, one at a time, the swap of a sequencer with a follower that most lowers the sum of squared demand for each core.
 Its tests run it in a closed loop with a model of 12 hosts, bursts and 10% of noise.
 
-**Not measured: CPU time that the hypervisor gives to other guests.** One virtual machine in the [runs](placement.md#on-separate-hosts) lost
-3.5 of its 8 cores that way. Its nodes then use less CPU, so the balancer would take it for a good target. Scaling a host's cores by
-`busy / (busy + steal)` from `/proc/stat` would correct that.
+One virtual machine in the [runs](placement.md#on-separate-hosts) lost 3.5 of its 8 cores to other guests. Its nodes used less CPU than
+their peers, so the first version would have taken it for a good target. A host's cores are therefore scaled by `busy / (busy + steal)`
+from `/proc/stat`. Only the model's test covers that: it was added after the runs.

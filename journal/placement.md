@@ -69,5 +69,8 @@ The model check gained these bounds. Each is safe, and each weakening has a coun
 | Two standbys of one replica, at any time | 1 | 0 | 13,335 | Equal incarnations |
 | Rebuilds of two replicas | 1 | 0 | 11,048 | The second does not wait for the first |
 
+`larger_bounds_of_placement_are_safe`, which is ignored by default, passed with two entries for a move (418,833 states), and two terms for
+the last two rows (1,062,223 and 992,940).
+
 ## On separate hosts
 

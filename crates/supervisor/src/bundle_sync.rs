@@ -128,9 +128,8 @@ impl<'a, R: NodeRunner> Session<'a, R> {
     async fn update_cpu_sample(&mut self) {
         let sample_time = Duration::from_millis(self.cpu_sample.time_ms);
         if self.started_at.elapsed() >= sample_time + CPU_SAMPLE_INTERVAL {
-            let cpu_times_ms = self.sync.runner.measure_cpu_times_ms().await;
-            let time_ms = self.started_at.elapsed().as_millis() as u64;
-            self.cpu_sample = CpuSample { time_ms, cpu_times_ms };
+            self.cpu_sample = self.sync.runner.measure_cpu().await;
+            self.cpu_sample.time_ms = self.started_at.elapsed().as_millis() as u64;
         }
     }
 

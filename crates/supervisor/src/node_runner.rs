@@ -1,6 +1,6 @@
 //! [`NodeRunner`]: what [`BundleSync`](crate::BundleSync) needs from the host's processes and data.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use buttonwood_protocol::NodeId;
@@ -8,8 +8,7 @@ use buttonwood_runtime::Host;
 use buttonwood_server::files::remove_path;
 use buttonwood_server::{DeploymentError, LoadedNode};
 
-use crate::SupervisorHandle;
-use crate::cpu_time::read_cpu_times_ms;
+use crate::{CpuSample, SupervisorHandle};
 
 /// The simulation has an implementation too.
 pub trait NodeRunner {
@@ -20,8 +19,8 @@ pub trait NodeRunner {
     /// Makes those of `nodes` that run read the file of their preferred leader again.
     fn reload_preferred_leader(&self, nodes: BTreeSet<NodeId>) -> impl Future<Output = ()>;
 
-    /// Returns the CPU time of each node's process.
-    fn measure_cpu_times_ms(&self) -> impl Future<Output = BTreeMap<NodeId, u64>>;
+    /// The caller sets the sample's `time_ms`.
+    fn measure_cpu(&self) -> impl Future<Output = CpuSample>;
 
     /// Replaces this host's data of `node` by a copy of that replica, which runs on another host.
     fn copy_replica(
@@ -49,9 +48,9 @@ impl NodeRunner for ProcessRunner {
         self.supervisor.reload_preferred_leader(nodes).await;
     }
 
-    async fn measure_cpu_times_ms(&self) -> BTreeMap<NodeId, u64> {
+    async fn measure_cpu(&self) -> CpuSample {
         let process_ids = self.supervisor.list_process_ids().await;
-        Host::real().run_blocking(move || read_cpu_times_ms(process_ids)).await
+        Host::real().run_blocking(move || CpuSample::measure(process_ids)).await
     }
 
     async fn copy_replica(&self, node: NodeId, config_path: PathBuf) -> Result<(), String> {

@@ -49,6 +49,7 @@ pub(super) struct SequencerMove {
 
 struct HostLoad {
     name: String,
+    /// Without those that the hypervisor gives to other guests.
     core_count: f64,
     /// In cores.
     demand: f64,
@@ -73,16 +74,12 @@ impl Loads {
     fn new(earlier: &Samples, later: &Samples) -> Self {
         let mut loads = Self::default();
         for (name, HostSample { core_count, cpu_sample }) in later {
-            let start = earlier.get(name);
-            let used_cores =
-                start.and_then(|start| cpu_sample.compute_used_cores(&start.cpu_sample));
-            let used_cores = used_cores.unwrap_or_default();
+            let Some(start) = earlier.get(name).map(|start| &start.cpu_sample) else { continue };
+            let used_cores = cpu_sample.compute_used_cores(start).unwrap_or_default();
             if used_cores.keys().any(|node| node.get_chain().is_some()) {
-                let mut host = HostLoad {
-                    name: name.clone(),
-                    core_count: f64::from(*core_count),
-                    demand: 0.0,
-                };
+                let core_count =
+                    f64::from(*core_count) * cpu_sample.compute_granted_fraction(start);
+                let mut host = HostLoad { name: name.clone(), core_count, demand: 0.0 };
                 for (node, cores) in used_cores {
                     let demand = cores + (cores - QUIET_NODE_CORES).max(0.0);
                     host.demand += demand;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_deployment::{DeploymentError, LoadedNode, NodeRunner};
+use buttonwood_deployment::{CpuSample, DeploymentError, LoadedNode, NodeRunner};
 use buttonwood_protocol::NodeId;
 use buttonwood_replication::{BackupChunk, BackupStream, import_backup};
 use buttonwood_runtime::Host;
@@ -47,8 +47,8 @@ impl NodeRunner for SimulatedRunner {
         self.0.lock().reloading_nodes.extend(nodes);
     }
 
-    async fn measure_cpu_times_ms(&self) -> BTreeMap<NodeId, u64> {
-        self.0.lock().cpu_times_ms.clone()
+    async fn measure_cpu(&self) -> CpuSample {
+        CpuSample { cpu_times_ms: self.0.lock().cpu_times_ms.clone(), ..CpuSample::default() }
     }
 
     async fn copy_replica(&self, node: NodeId, config_path: PathBuf) -> Result<(), String> {

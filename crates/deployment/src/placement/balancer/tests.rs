@@ -21,6 +21,8 @@ struct Network {
     leader_indexes: Vec<u8>,
     samples: Vec<CpuSample>,
     silent_host: Option<usize>,
+    /// A host that waits for the hypervisor as long as it runs.
+    starved_host: Option<usize>,
     /// Each with the second of its decision.
     moves: Vec<(u64, SequencerMove)>,
 }
@@ -45,6 +47,7 @@ impl Network {
             leader_indexes: (0..CHAIN_COUNT).map(|chain| (chain % 3) as u8).collect(),
             samples: vec![CpuSample::default(); HOST_COUNT],
             silent_host: None,
+            starved_host: None,
             moves: Vec::new(),
         }
     }
@@ -80,6 +83,10 @@ impl Network {
                 sample.time_ms = 1000 * self.second;
                 *sample.cpu_times_ms.entry(node).or_default() +=
                     (1000.0 * cores * burst_factor * noise).round() as u64;
+            }
+            if let Some(host) = self.starved_host {
+                self.samples[host].busy_time_ms += 2_000;
+                self.samples[host].steal_time_ms += 2_000;
             }
             let hosts = (0..HOST_COUNT).filter(|host| Some(*host) != self.silent_host);
             let samples = hosts.map(|host| {
@@ -172,4 +179,13 @@ fn a_chain_with_a_replica_on_a_silent_host_does_not_move() {
         !chains.is_empty() && chains.iter().all(|chain| get_host(*chain, 2) != 11),
         "{chains:?}"
     );
+}
+
+#[test]
+fn sequencers_leave_a_host_whose_cores_other_guests_use() {
+    let mut network = Network::new();
+    network.starved_host = Some(6);
+    network.run_seconds(120);
+    assert!(network.moves.iter().all(|(_, step)| step.source == "6"), "{:?}", network.moves);
+    assert!(network.compute_used_cores(6) < 0.7 * network.compute_used_cores(7));
 }

@@ -308,7 +308,7 @@ fn larger_bounds_are_safe() {
 }
 
 #[test]
-#[ignore = "needs minutes on 4 cores"]
+#[ignore = "needs about a minute of CPU time"]
 fn larger_bounds_of_placement_are_safe() {
     for bounds in [Bounds { max_log_length: 2, ..MOVE }, TWO_STANDBYS, TWO_REBUILDS] {
         assert_safe(bounds, 4);
