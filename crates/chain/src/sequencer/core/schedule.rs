@@ -26,7 +26,10 @@ const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// The most that queues add to the delay.
 const MAX_ADDED_DELAY: Duration = Duration::from_millis(500);
 /// An epoch may take this much longer than the fastest recent one before that counts as queueing.
-const QUEUEING_TOLERANCE: Duration = Duration::from_millis(25);
+const QUEUEING_TOLERANCE: Duration = Duration::from_millis(15);
+/// Queueing up to this long counts twice, because in a burst only fewer epochs end it. Longer queueing,
+/// as on a slow disk, would gain little from that. See `journal/batching-policy.md`.
+const MAX_DOUBLED_QUEUEING: Duration = Duration::from_millis(40);
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(300);
 /// The fastest epoch is that of one to two such windows.
 const LATENCY_WINDOW: Duration = Duration::from_secs(30);
@@ -155,11 +158,43 @@ impl Schedule {
         }
         min_latencies[0] = min_latencies[0].min(latency);
         let excess = latency - min_latencies[0].min(min_latencies[1]);
+        let queueing = excess.saturating_sub(QUEUEING_TOLERANCE);
         let sample = match byte_count < MIN_LARGE_EPOCH_BYTES {
-            true => excess.saturating_sub(QUEUEING_TOLERANCE).min(MAX_QUEUEING_DELAY),
+            true => (queueing + queueing.min(MAX_DOUBLED_QUEUEING)).min(MAX_QUEUEING_DELAY),
             false => Duration::ZERO,
         };
         // One slow epoch alone, such as one that met a failover, adds nothing.
         *delay = (*delay + sample.min(std::mem::replace(previous_sample, sample))) / 2;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the delay that queueing adds after each epoch.
+    fn list_added_delays_ms(latencies_ms: &[u64], byte_count: usize) -> Vec<u128> {
+        let now = Instant::now();
+        let mut schedule = Schedule::new(&ChainSettings::default(), ChainId(0), 0, now);
+        Vec::from_iter(latencies_ms.iter().map(|latency_ms| {
+            schedule.record_latency(Duration::from_millis(*latency_ms), byte_count, now);
+            schedule.queueing.delay.as_millis()
+        }))
+    }
+
+    #[test]
+    fn delay_follows_lasting_queueing_in_proportion_and_recovers() {
+        assert_eq!(list_added_delays_ms(&[10, 45, 45, 45, 10, 10], 0), [0, 0, 20, 30, 15, 7]);
+        let compute_lasting_delay_ms = |latency_ms| {
+            let latencies_ms = [[10; 50], [latency_ms; 50]].concat();
+            list_added_delays_ms(&latencies_ms, 0)[99].next_multiple_of(10)
+        };
+        assert_eq!([25, 35, 125, 5_000].map(compute_lasting_delay_ms), [0, 20, 140, 300]);
+    }
+
+    #[test]
+    fn distant_hub_one_slow_epoch_and_large_epochs_add_no_delay() {
+        assert_eq!(list_added_delays_ms(&[200, 210, 210, 900, 200], 0), [0; 5]);
+        assert_eq!(list_added_delays_ms(&[10, 200, 200], MIN_LARGE_EPOCH_BYTES), [0; 3]);
     }
 }
