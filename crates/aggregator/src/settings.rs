@@ -12,7 +12,7 @@ const MAX_SUBMISSION_INTERVAL_MS: u64 = 2_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AggregatorSettings {
-    /// The shortest time between two checkpoints. It is at least 20 ms while fewer than a tenth of the
+    /// The shortest time between two checkpoints. It is at least 20 ms while fewer than 5% of the
     /// chains have a header waiting.
     pub checkpoint_interval_ms: u64,
     /// The time between checkpoints without work. They keep checkpoint time advancing.

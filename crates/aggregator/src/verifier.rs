@@ -28,7 +28,7 @@ const MAX_BATCH_HEADERS: usize = 256;
 const MAX_CONCURRENT_BATCHES: usize = 4;
 /// A batch is due once it has a submission for every so many chains. So checkpoints are this many
 /// times as frequent as the average chain's epochs, and become rarer when those do.
-const CHAINS_PER_SUBMISSION: usize = 10;
+const CHAINS_PER_SUBMISSION: usize = 20;
 /// A smaller batch is due this long after the previous one.
 const SMALL_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 const ESTIMATED_HEADER_COST: Duration = Duration::from_micros(50);
