@@ -104,9 +104,12 @@ pub fn prepare_node_process(
     raise_open_file_limit();
 
     let core_count = thread::available_parallelism().map_or(1, usize::from);
-    let mut builder = match config.node.get_chain() {
-        Some(_) => Builder::new_current_thread(),
-        None => Builder::new_multi_thread(),
+    // One thread takes a fifth less CPU. These roles move large computations to blocking threads.
+    let mut builder = match config.node {
+        NodeId::Replica { group: GroupId::Chain(_), .. } | NodeId::Checker(_) => {
+            Builder::new_current_thread()
+        }
+        _ => Builder::new_multi_thread(),
     };
     let runtime = builder
         .worker_threads(core_count.min(MAX_WORKER_THREADS))
