@@ -17,3 +17,95 @@ Waiting for a CPU cost a few milliseconds, and the reaction to it hundreds. The 
 0.5 ms, which a neighbour can cause whatever the nodes do, drove it to the limit. Inside its band it never came back.
 
 The run-queue signal now lengthens only timeouts.
+
+Unless stated otherwise, runs are 10 to 20 s on an 8-core AMD EPYC virtual machine, at `--scale` 0.17 to 0.25, with every check. Variants alternate on one
+machine. Its host's load changed the p99 of one variant by up to a factor of two, so single runs resolve only large effects. The *burst trace* takes a
+`shifting-peak`'s bursts and puts one in every 2 s.
+
+## The policy
+
+A sequencer adds to its delay what its recent epochs took from seal to certificate beyond the fastest one. That covers its disk, its CPU and the hub. It is
+proportional, so the reaction stays within twice its cause, and it halves with each epoch once the cause is gone.
+
+| Change, alone | p99 before | After |
+|---|---|---|
+| No run-queue signal, and a delay of 40 ms instead of 48: `peak`, one run | 306 ms | 196 ms |
+| The same: `shifting-peak` | 628 ms | 273 ms |
+| The same: `busy-neighbours` | 943 ms | 351 ms |
+| No queueing signal either: `shifting-peak`, one run | 273 ms | 577 ms, so it stays |
+| A tolerance of 15 ms instead of 25, and the first 40 ms count twice: burst trace, median and range of 5 | 228 (178 to 261) | 186 (181 to 209) |
+| The same on a second machine, at a higher load, of 4 | 280 (195 to 340) | 248 (237 to 282) |
+| From there, 10 ms and three times, reacting to a single slow epoch: the first machine | 186 | 221 (175 to 238). Not adopted. |
+| The same: the second | 248 | 243 (194 to 256) |
+
+## How the number of epochs follows the rate
+
+A chain with λ arrivals a second and a delay D seals 1/(D + 1/λ) epochs a second. An event simulation replayed `shifting-peak` through
+seal rules, with 15 ms from seal to certificate on average and unlimited CPU:
+
+| Rule | p99 | Epochs/s | In a burst |
+|---|---|---|---|
+| 48 ms | 133 ms | 3,935 | 5,322 |
+| **40 ms** | 118 ms | 4,438 | 6,256 |
+| 35 ms | 109 ms | 4,834 | 6,966 |
+| Sources wait 50 ms, destinations what is left of 95 ms after the source epoch's oldest exit, and at least 30 | 119 ms | 4,412 | 6,126 |
+| The same, and busy sources wait less | 118 ms | 4,261 | 6,146 |
+| Instead with the age of each exit | 121 ms | 3,986 | 5,420 |
+
+So 4.75 times the rate makes only 1.4 times the epochs. Exits and credits already share epochs. Each exit's age would save about 8% of them at the
+same p99, but a sequencer that [sleeps through input](sequencer-core.md#sleeping-through-input) sees neither arrival times nor a more urgent credit, and that saves 10%. Neither age rule was built.
+
+Sealing all chains in phase, with period T, gives a worst case of 2T and one certification instead of 2D and two. By calculation, the median chain then needs
+14% more epochs for the same worst case, and all 900 processes would wake together. It was not built.
+
+## The gateway
+
+A stream held operations for up to 8 ms, and then the coalescer spaced its calls by 5 ms for each one in flight. Now only the coalescer waits, 2 ms for each, and a
+stream starts no task for its groups. On a quiet host, the p99 was 109 and 113 ms before, 109 twice after, and 107 without any spacing. The gateways' CPU, relative to
+the chains', was unchanged, and 4% higher without spacing. So this is a simplification, with no gain that the runs resolve. The spacing stays for slow sequencers.
+
+Once a chain has refused a call as overloaded, the gateway refuses that client's excess itself. Before, 380,000 operations a second reached the busiest sequencer's main
+thread only to be refused. Its gain was not measured here.
+
+Credits are already pushed, and a relayer forwards at once, so neither had a wait to remove.
+
+## The hub's CPU
+
+The profiles are flat: 29 to 45% is in the kernel, and no function outside it has more than 7%.
+
+| Change | Effect | |
+|---|---|---|
+| One thread for every hub node | The hub's CPU -20% | |
+| Only for checkers, at full size | -19%, or 0.2 cores | Adopted |
+| Only for relayers; only for the aggregator | -24% and -21%, or 0.25 cores each | Rejected: one thread would limit the highest rates and 1,000 chains |
+| mimalloc in checkers, relayers and the aggregator | None | |
+| Hub threads poll at most every 0.5 to 1 ms | None beyond one thread's | |
+| A scheduler slice of 0.1 to 1 ms, through `sched_setattr`, beside spinning processes | p99 257 to 395 ms in 6 runs, against 273 to 351 ms in 4 | Dropped |
+| Replicas at nice 5, and a short slice for the hub | p99 364 ms against 273 ms, one run | Dropped |
+
+## Full size
+
+300 chains for 14 s on a 32-core machine that ran nothing else, one run each. The build had the changes above, and the
+replicas' io_uring and main-thread apply. A 14 s trace has two bursts, so it is harsher than the 60 s one. "Wait" is the virtual CPUs' total wait for the host.
+
+| Scenario | Tolerance, gain | p50 | p99 | Steady seconds | Worst chain | Nodes' CPU | Wait |
+|---|---|---|---|---|---|---|---|
+| `peak` | 25 ms, 1 | 89 | 140 | 126 to 139 | 169 | 268 s | 4 s |
+| `peak` | 15 ms, 2 | 97 | 199 | 129 to 245 | 242 | 264 s | 36 s |
+| `peak`, checkpoints after 5% of the chains instead of 10%, checkers and relayers on one thread | 15 ms, 2 | 86 | 147 | 123 to 128 | 174 | 252 s | 5 s |
+| `spam` | 15 ms, 2 | 91 | 148 | 126 to 145 | 184 | 272 s without the spammer | 6 s |
+| `shifting-peak` | 25 ms, 1 | 95 | 286 | 125 to 133 | 379 | 250 s | 6 s |
+| `shifting-peak` | 15 ms, 2 | 100 | 321 | 126 to 164 | 361 | 248 s | 21 s |
+| `shifting-peak`, all but gateways on one thread | 15 ms, 2 | 98 | 295 | 124 to 151 | 339 | 238 s | 7 s |
+| `shifting-peak` | 10 ms, 3 | 105 | 281 | 129 to 153 | 318 | 240 s | 21 s |
+| `busy-neighbours` | 25 ms, 1 | 144 | 394 | 170 to 269 | 498 | 242 s | 38 s |
+| `busy-neighbours` | 15 ms, 2 | 139 | 262 | 182 to 275 | 311 | 238 s | 45 s |
+
+In the first row, the stages' means were 44 ms until the source's commit, counted from each epoch's oldest operation, 11 for its certificate, 10 for delivery, which includes the
+destination's sleep, 20 until its commit and 11 for its certificate. Their p99s were below 75, 35, 50, 50 and 35 ms. The more frequent checkpoints shortened a certification by about 1 ms, and cost the aggregator 0.1 cores.
+
+**The targets of 120 ms and 10 cores are missed.** Steady seconds take half of the machine, at 4,400 epochs a second. A burst of `shifting-peak` leaves 3 to 5 cores idle, and no seal rule
+avoids that without a longer delay. The bottleneck is the CPU time of an epoch.
+
+At `--scale 1` on 8 cores, `idle` took 1.43 cores, of which the hub had 0.42. At `--scale 0.2`, the fixed cadence had a p99 of 18.4 s. `spam` had 780 ms in its first 2 s there, in which the
+destinations credit the 400,000 exits of the spammer's quota burst, which does not shrink with the scale.

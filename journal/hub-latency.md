@@ -45,6 +45,7 @@ and a large one shares each checkpoint's cost among many headers. The gain of th
 
 At a load of 76 to 93, the chains used 39 CPU seconds with the controller and 62 to 80 without. p99 was 930 ms with it and 460 to 800 ms
 without: when other programs saturate the machine, it gives up latency for CPU time that goes to them.
+That made it the main cause of the tail, and it was [removed](batching-policy.md).
 
 ## Idle cost
 
