@@ -4,6 +4,7 @@
 //! grows with this sequencer's own queue of epochs, so that a slow disk, hub or CPU gets fewer and
 //! larger epochs. Only local arrival times count, so no other chain can shorten an epoch.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use buttonwood_protocol::ChainId;
@@ -30,7 +31,10 @@ const QUEUEING_TOLERANCE: Duration = Duration::from_millis(15);
 /// Queueing up to this long counts twice, because in a burst only fewer epochs end it. Longer queueing,
 /// as on a slow disk, would gain little from that. See `journal/batching-policy.md`.
 const MAX_DOUBLED_QUEUEING: Duration = Duration::from_millis(40);
-const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(300);
+/// An epoch in flight is overdue once it has taken this much longer than the fastest recent one.
+const OVERDUE_MARGIN: Duration = Duration::from_millis(35);
+/// A larger batch does not wait for an overdue epoch, because a busy chain needs several in flight.
+const MAX_HELD_BATCH_ITEMS: u64 = 512;
 /// The fastest epoch is that of one to two such windows.
 const LATENCY_WINDOW: Duration = Duration::from_secs(30);
 /// From this size on, an epoch's fixed cost is too small a share for a longer delay to save work.
@@ -46,6 +50,8 @@ pub struct Schedule {
     slot_start: Instant,
     started_at: Instant,
     sealed_at: Option<Instant>,
+    /// Of this sequencer's uncertified epochs, which the pipeline bounds.
+    uncertified_seal_times: VecDeque<Instant>,
     batch_opened_at: Option<Instant>,
     batch_closed_at: Instant,
     /// Of the open batch and of the one before it.
@@ -64,6 +70,13 @@ struct QueueingEstimate {
     window_end: Instant,
 }
 
+impl QueueingEstimate {
+    /// Returns `Duration::MAX` before the first certificate.
+    fn get_min_latency(&self) -> Duration {
+        self.min_latencies[0].min(self.min_latencies[1])
+    }
+}
+
 impl Schedule {
     pub fn new(
         settings: &ChainSettings,
@@ -79,6 +92,7 @@ impl Schedule {
             slot_start: now + Duration::from_millis(SLOT_MS - slot_elapsed_ms),
             started_at: now,
             sealed_at: None,
+            uncertified_seal_times: VecDeque::new(),
             batch_opened_at: None,
             batch_closed_at: now,
             batch_item_counts: [0; 2],
@@ -118,8 +132,21 @@ impl Schedule {
             / 2)
         .max(depth.uncommitted_count.saturating_sub(1));
         let depth_delay = self.seal_delay * ((1 << doubling_count) - 1);
-        let delay = self.seal_delay + depth_delay.max(self.queueing.delay).min(MAX_ADDED_DELAY);
-        Some((self.batch_opened_at? + delay).max(self.batch_closed_at + MIN_BATCH_INTERVAL))
+        let earliest = self.batch_opened_at? + self.seal_delay;
+        let mut deadline = earliest + depth_delay.max(self.queueing.delay).min(MAX_ADDED_DELAY);
+        if self.is_batch_held_at(deadline) {
+            deadline = earliest + MAX_ADDED_DELAY;
+        }
+        Some(deadline.max(self.batch_closed_at + MIN_BATCH_INTERVAL))
+    }
+
+    /// Returns whether a small batch has to wait for an epoch that is overdue at `time`. The estimate
+    /// of queueing follows certificates, so without this an overloaded machine would get a whole
+    /// pipeline of small epochs from every chain first.
+    fn is_batch_held_at(&self, time: Instant) -> bool {
+        let max_latency = self.queueing.get_min_latency().saturating_add(OVERDUE_MARGIN);
+        self.batch_item_counts.iter().all(|count| *count <= MAX_HELD_BATCH_ITEMS)
+            && self.uncertified_seal_times.front().is_some_and(|at| time - *at > max_latency)
     }
 
     pub fn set_draft_status(&mut self, status: DraftStatus) {
@@ -144,13 +171,15 @@ impl Schedule {
 
     pub fn record_seal(&mut self, now: Instant) {
         (self.sealed_at, self.draft_status) = (Some(now), DraftStatus::default());
+        self.uncertified_seal_times.push_back(now);
         while self.slot_start <= now {
             self.slot_start += Duration::from_millis(SLOT_MS);
         }
     }
 
-    /// Takes in the time from the seal to the certificate of an epoch of `byte_count` bytes.
+    /// Takes in the time from the seal to the certificate of the oldest epoch, of `byte_count` bytes.
     pub fn record_latency(&mut self, latency: Duration, byte_count: usize, now: Instant) {
+        self.uncertified_seal_times.pop_front();
         let QueueingEstimate { delay, previous_sample, min_latencies, window_end } =
             &mut self.queueing;
         if now >= *window_end {
@@ -160,7 +189,7 @@ impl Schedule {
         let excess = latency - min_latencies[0].min(min_latencies[1]);
         let queueing = excess.saturating_sub(QUEUEING_TOLERANCE);
         let sample = match byte_count < MIN_LARGE_EPOCH_BYTES {
-            true => (queueing + queueing.min(MAX_DOUBLED_QUEUEING)).min(MAX_QUEUEING_DELAY),
+            true => (queueing + queueing.min(MAX_DOUBLED_QUEUEING)).min(MAX_ADDED_DELAY),
             false => Duration::ZERO,
         };
         // One slow epoch alone, such as one that met a failover, adds nothing.
@@ -189,12 +218,50 @@ mod tests {
             let latencies_ms = [[10; 50], [latency_ms; 50]].concat();
             list_added_delays_ms(&latencies_ms, 0)[99].next_multiple_of(10)
         };
-        assert_eq!([25, 35, 125, 5_000].map(compute_lasting_delay_ms), [0, 20, 140, 300]);
+        assert_eq!([25, 35, 125, 5_000].map(compute_lasting_delay_ms), [0, 20, 140, 500]);
     }
 
     #[test]
     fn distant_hub_one_slow_epoch_and_large_epochs_add_no_delay() {
         assert_eq!(list_added_delays_ms(&[200, 210, 210, 900, 200], 0), [0; 5]);
         assert_eq!(list_added_delays_ms(&[10, 200, 200], MIN_LARGE_EPOCH_BYTES), [0; 3]);
+    }
+
+    #[test]
+    fn small_batch_waits_for_an_overdue_epoch_until_it_is_certified() {
+        let start = Instant::now();
+        let get_time = |time_ms| start + Duration::from_millis(time_ms);
+        let settings = ChainSettings { seal_delay_ms: 30, ..ChainSettings::default() };
+        let get_deadline_ms = |schedule: &Schedule| {
+            let depth = PipelineDepth { uncommitted_count: 0, uncertified_count: 1 };
+            (schedule.get_batch_deadline(depth).unwrap() - start).as_millis()
+        };
+        let open_batch = |arrival_ms, item_count| {
+            let mut schedule = Schedule::new(&settings, ChainId(0), 0, start);
+            schedule.record_latency(Duration::from_millis(10), 0, start);
+            schedule.record_seal(start);
+            schedule.record_arrival(item_count, get_time(arrival_ms));
+            schedule
+        };
+        assert_eq!(get_deadline_ms(&open_batch(15, 1)), 45);
+        assert_eq!(get_deadline_ms(&open_batch(16, MAX_HELD_BATCH_ITEMS + 1)), 46);
+        let mut held = open_batch(16, 1);
+        assert_eq!(get_deadline_ms(&held), 546);
+        held.record_latency(Duration::from_millis(200), 0, get_time(200));
+        assert_eq!(get_deadline_ms(&held), 46);
+    }
+
+    #[test]
+    fn delay_of_a_batch_that_is_not_held_doubles_with_the_pipeline() {
+        let now = Instant::now();
+        let settings = ChainSettings { seal_delay_ms: 30, ..ChainSettings::default() };
+        let mut schedule = Schedule::new(&settings, ChainId(0), 0, now);
+        schedule.open_batch(now);
+        let get_delay_ms = |(uncommitted_count, uncertified_count)| {
+            let depth = PipelineDepth { uncommitted_count, uncertified_count };
+            (schedule.get_batch_deadline(depth).unwrap() - now).as_millis()
+        };
+        assert_eq!([(1, 1), (2, 2), (3, 3), (4, 4)].map(get_delay_ms), [30, 60, 120, 240]);
+        assert_eq!([(0, 9), (0, 10), (0, 12), (0, 16)].map(get_delay_ms), [30, 60, 120, 480]);
     }
 }

@@ -136,15 +136,15 @@ fn slow_disk_lengthens_epochs_and_then_holds_the_draft_open() {
         close      -> propose 2 with 1 items, storing 1; timer 3030
         pay 2 5    -> timer 60
         close      -> propose 3 with 1 items, storing 1; timer 3060
-        pay 3 5    -> timer 120
-        close      -> propose 4 with 1 items, storing 1; timer 3120
-        pay 4 5    -> timer 240
-        close      -> propose 5 with 1 items, storing 1; timer 3240
-        pay 5 5    -> timer 480
+        pay 3 5    -> timer 590
+        close      -> propose 4 with 1 items, storing 1; timer 3590
+        pay 4 5    -> timer 1120
+        close      -> propose 5 with 1 items, storing 1; timer 4120
+        pay 5 5    -> timer 1650
         close
-        pay 6 5    -> timer 720
+        pay 6 5    -> timer 2180
         close
-        commit     -> propose 6 with 2 items, storing 1; timer 3720";
+        commit     -> propose 6 with 2 items, storing 1; timer 5180";
     start_driver().check_transcript(true, transcript);
 }
 
@@ -179,9 +179,9 @@ fn pipeline_of_a_silent_hub_fills_slowly_and_is_bounded() {
         }
     }
     let transcript = "
-        pay 99 5   -> timer 1620
+        pay 99 5   -> timer 8010
         close
-        certify    -> pay 0: 2.0; propose 18 with 1 items, storing 2; timer 4620";
+        certify    -> pay 0: 2.0; propose 18 with 1 items, storing 2; timer 11010";
     driver.check_transcript(true, transcript);
 }
 
