@@ -24,8 +24,9 @@ its sync overlapped less with the candidate's. Refusing the voter's pre-vote, th
 Closing a connection after 250 ms would resend every request at each false alarm, when the server is least able to take them. So a
 call stays pending while a copy asks the other replicas, and a false alarm costs only redirects.
 
-The SDK uses `TCP_USER_TIMEOUT` instead of shorter HTTP/2 pings. The gateway's kernel acknowledges however busy the process is, so it
-detects only silent hosts.
+The Rust SDK first used `TCP_USER_TIMEOUT`, on the assumption that a gateway's kernel acknowledges however busy the process is. But that
+timeout also ends a connection whose peer's receive window stays closed. In 30 s of overload on six hosts of 2 cores, the load machine's
+kernel aborted 23 connections and 929,468 attempts failed, although the gateways reported no such error. It is removed.
 
 A paused gateway process took 1.75 s in the Rust SDK, and any silent gateway 2.5 s in the TypeScript SDK. A shorter ping timeout would
 drop the connections of a client on a slow uplink, and of all clients of an overloaded network. So both SDKs compare: they probe the

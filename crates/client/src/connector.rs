@@ -14,7 +14,6 @@ use hyper_util::client::legacy::connect::dns::GaiResolver;
 use hyper_util::rt::TokioIo;
 use rustls::RootCertStore;
 use tokio::net::TcpStream;
-use tokio::time::Instant;
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, Service, ServiceExt};
 
@@ -28,10 +27,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A server that stays silent for the interval plus the timeout, with a call in flight, is given up.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// A host that acknowledges no retransmission for this long, plus this many times the duration of the
-/// TCP handshake, is given up.
-const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(130);
-const ACKNOWLEDGEMENT_ROUND_TRIPS: u32 = 10;
 /// One HTTP/2 frame.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 16 << 10;
@@ -58,29 +53,19 @@ fn build_tcp_connector<R>(resolver: R) -> HttpConnector<R> {
     connector
 }
 
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-fn configure_stream(stream: &TcpStream, acknowledgement_timeout: Option<Duration>) {
+fn configure_stream(stream: &TcpStream) {
     shorten_retransmission_timeout(stream);
+    // A ping overtakes the request bytes that HTTP/2 still holds, but not those in the socket. By
+    // default these are megabytes, which a slow uplink does not send within `KEEPALIVE_TIMEOUT`.
+    // Bytes in flight do not count, so this does not limit throughput.
     #[cfg(target_os = "linux")]
-    {
-        let socket = socket2::SockRef::from(stream);
-        // A ping overtakes the request bytes that HTTP/2 still holds, but not those in the socket. By
-        // default these are megabytes, which a slow uplink does not send within `KEEPALIVE_TIMEOUT`.
-        // Bytes in flight do not count, so this does not limit throughput.
-        socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
-        socket.set_tcp_user_timeout(acknowledgement_timeout).ok();
-    }
+    socket2::SockRef::from(stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
 }
 
 pub(crate) fn build_plain_connector() -> PlainConnector {
     BoxCloneSyncService::new(tower::service_fn(|uri| async {
-        let started_at = Instant::now();
         let stream: PlainStream = build_tcp_connector(GaiResolver::new()).oneshot(uri).await?;
-        let timeout =
-            MIN_ACKNOWLEDGEMENT_TIMEOUT + ACKNOWLEDGEMENT_ROUND_TRIPS * started_at.elapsed();
-        // The client's own host cannot be silent.
-        let is_remote = !stream.inner().peer_addr()?.ip().is_loopback();
-        configure_stream(stream.inner(), is_remote.then_some(timeout));
+        configure_stream(stream.inner());
         Ok(stream)
     }))
 }
@@ -148,23 +133,6 @@ mod tests {
 
     use super::*;
     use crate::server::parse_url;
-
-    #[cfg(target_os = "linux")]
-    #[tokio::test]
-    async fn connection_to_a_host_that_acknowledges_nothing_fails() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        configure_stream(&stream, Some(MIN_ACKNOWLEDGEMENT_TIMEOUT));
-        let (server_stream, _) = listener.accept().await.unwrap();
-        // The BPF instruction `ret #0` drops every packet.
-        let filter = [socket2::SockFilter::new(0x06, 0, 0, 0)];
-        socket2::SockRef::from(&server_stream).attach_filter(&filter).unwrap();
-        let started_at = Instant::now();
-        stream.try_write(b"request").unwrap();
-        tokio::time::timeout(10 * KEEPALIVE_TIMEOUT, stream.readable()).await.unwrap().unwrap();
-        println!("the connection failed after {:?}", started_at.elapsed());
-        assert_eq!(stream.try_read(&mut [0]).unwrap_err().kind(), io::ErrorKind::TimedOut);
-    }
 
     #[tokio::test]
     async fn silent_address_of_a_name_leaves_time_for_the_next() {

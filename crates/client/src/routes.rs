@@ -16,9 +16,9 @@ use tokio::time::Instant;
 
 use crate::TrustRoots;
 use crate::failure::Failure;
-use crate::pause_detector::ServerList;
 use crate::reachability::Prober;
 use crate::server::Server;
+use crate::silence_detector::ServerList;
 
 /// Further calls to an overloaded chain wait their turn in the client. Otherwise the rate of retries
 /// grows with the backlog, until refusing them is all that the servers do. It equals a client's

@@ -15,7 +15,7 @@ use tower::{BoxError, Service, ServiceExt};
 
 use crate::TrustRoots;
 use crate::connector::{build_plain_connector, build_stub, connect_with_tls, get_host_and_port};
-use crate::pause_detector::{MonitoredStream, PauseDetector, ServerList};
+use crate::silence_detector::{MonitoredStream, ServerList, SilenceDetector};
 use crate::submit_stream::SubmitStream;
 
 pub(crate) type Stub = ButtonwoodClient<SharedHttp2Connection>;
@@ -51,12 +51,12 @@ pub(crate) fn parse_url(url: &str) -> Result<Uri, ApiError> {
 }
 
 /// Returns a stub whose connection attempts fail while `silent_until` is in the future, and whose
-/// connections fail when `detector` finds the server paused.
+/// connections fail when `detector` finds the server silent.
 fn build_abortable_stub<C>(
     uri: &Uri,
     connector: C,
     silent_until: watch::Receiver<Instant>,
-    detector: Arc<PauseDetector>,
+    detector: Arc<SilenceDetector>,
 ) -> Stub
 where
     C: Service<Uri, Error = BoxError, Future: Send> + Clone + Send + Sync + 'static,
@@ -67,7 +67,7 @@ where
         async move {
             tokio::select! {
                 result = attempt => Ok(MonitoredStream::new(result?, detector.clone())),
-                error = detector.clone().detect_pause(false) => Err(error.into()),
+                error = detector.clone().detect_silence(false) => Err(error.into()),
                 Ok(_) = silent_until.wait_for(|time| *time > Instant::now()) => {
                     Err(BoxError::from("its host is silent"))
                 }
@@ -90,7 +90,7 @@ impl Server {
         let is_tls = uri.scheme() == Some(&Scheme::HTTPS);
         let silent_until = watch::Sender::new(Instant::now());
         Ok(Arc::new_cyclic(|server| {
-            let detector = PauseDetector::new(server.clone(), known_servers.clone());
+            let detector = SilenceDetector::new(server.clone(), known_servers.clone());
             let stub = if is_tls {
                 let trust_roots = trust_roots.clone();
                 let connector =

@@ -1,7 +1,7 @@
-//! Fails the connection to a server whose process is paused. Its kernel still acknowledges and
-//! accepts, so only a request can tell. See `journal/failure-detection.md`.
+//! Fails the connection to a server that is silent: paused, cut off or without power. See
+//! `journal/failure-detection.md`.
 //!
-//! A server counts as paused only if another answers a later probe first. So a client that is slow or
+//! A server counts as silent only if another answers a later probe first. So a client that is slow or
 //! disconnected, or whose servers are all overloaded, keeps its connections.
 
 use std::io;
@@ -28,17 +28,20 @@ const PROBE_DELAY: Duration = Duration::from_millis(100);
 /// A busy subscription writes almost nothing, so a silent host would go unnoticed until the next ping.
 const MIN_SERIES_READS: u32 = 8;
 /// Other servers are probed after this plus twice the server's recent response time.
-const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
-const MAX_PROBED_ALTERNATIVES: usize = 3;
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long the slowest response lengthens that timeout.
+const SLOW_RESPONSE_LIFETIME: Duration = Duration::from_secs(5);
+/// More than a lost zone usually has.
+const MAX_PROBED_ALTERNATIVES: usize = 8;
 
 /// The servers of one client's URLs.
 pub(crate) type ServerList = Arc<OnceLock<Vec<Weak<Server>>>>;
 
-pub(crate) struct PauseDetector {
+pub(crate) struct SilenceDetector {
     server: Weak<Server>,
     known_servers: ServerList,
-    /// Of recent probes. A detection counts as one, so each wrong detection delays the next.
-    response_time: Mutex<Duration>,
+    /// Of a recent probe, with its expiry. A detection counts as one, so a wrong one delays the next.
+    slowest_response: Mutex<Option<(Duration, Instant)>>,
 }
 
 /// Returns whether `server` responds. It answers an empty batch without asking another node.
@@ -47,9 +50,9 @@ async fn probe_server(server: Arc<Server>) -> bool {
     !result.is_err_and(|error| Failure::from(error).is_server_down)
 }
 
-impl PauseDetector {
+impl SilenceDetector {
     pub fn new(server: Weak<Server>, known_servers: ServerList) -> Arc<Self> {
-        Arc::new(Self { server, known_servers, response_time: Mutex::default() })
+        Arc::new(Self { server, known_servers, slowest_response: Mutex::default() })
     }
 
     /// A server on this machine has none: if it is silent, it is probably waiting for a CPU too.
@@ -61,13 +64,21 @@ impl PauseDetector {
         others.take(MAX_PROBED_ALTERNATIVES).collect()
     }
 
-    fn record_response_time(&self, sample: Duration) {
-        let mut response_time = self.response_time.lock();
-        *response_time = sample.max(*response_time / 2);
+    fn get_response_time(&self) -> Duration {
+        let slowest_response =
+            self.slowest_response.lock().filter(|(_, expiry)| Instant::now() < *expiry);
+        slowest_response.map_or(Duration::ZERO, |(response_time, _)| response_time)
     }
 
-    /// Returns once the server counts as paused. The caller cancels it when the server responds.
-    pub async fn detect_pause(self: Arc<Self>, is_connected: bool) -> io::Error {
+    fn record_response_time(&self, response_time: Duration) {
+        if response_time >= self.get_response_time() {
+            *self.slowest_response.lock() =
+                Some((response_time, Instant::now() + SLOW_RESPONSE_LIFETIME));
+        }
+    }
+
+    /// Returns once the server counts as silent. The caller cancels it when the server responds.
+    pub async fn detect_silence(self: Arc<Self>, is_connected: bool) -> io::Error {
         sleep(PROBE_DELAY).await;
         let (alternatives, probed_at) = (self.list_alternatives(), Instant::now());
         if let Some(server) =
@@ -81,8 +92,7 @@ impl PauseDetector {
                 }
             });
         }
-        let response_time = *self.response_time.lock();
-        sleep(MIN_PROBE_TIMEOUT + 2 * response_time).await;
+        sleep(MIN_PROBE_TIMEOUT + 2 * self.get_response_time()).await;
         let compared_at = Instant::now();
         let probes = FuturesUnordered::from_iter(alternatives.into_iter().map(probe_server));
         if !probes.any(std::future::ready).await {
@@ -95,10 +105,10 @@ impl PauseDetector {
     }
 }
 
-/// A connection that fails once its server counts as paused.
+/// A connection that fails once its server counts as silent.
 pub(crate) struct MonitoredStream<S> {
     stream: S,
-    detector: Arc<PauseDetector>,
+    detector: Arc<SilenceDetector>,
     /// Cancelled by each sign of life.
     detection: Option<BoxFuture<'static, io::Error>>,
     is_write_blocked: bool,
@@ -107,7 +117,7 @@ pub(crate) struct MonitoredStream<S> {
 }
 
 impl<S> MonitoredStream<S> {
-    pub fn new(stream: S, detector: Arc<PauseDetector>) -> Self {
+    pub fn new(stream: S, detector: Arc<SilenceDetector>) -> Self {
         Self {
             stream,
             detector,
@@ -119,7 +129,7 @@ impl<S> MonitoredStream<S> {
     }
 
     fn start_detection(&mut self) {
-        self.detection.get_or_insert_with(|| self.detector.clone().detect_pause(true).boxed());
+        self.detection.get_or_insert_with(|| self.detector.clone().detect_silence(true).boxed());
     }
 
     fn record_read(&mut self) {
@@ -225,7 +235,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn silence_is_monitored_only_after_a_series_of_reads() {
         let (client, mut server) = duplex(64);
-        let detector = PauseDetector::new(Weak::new(), ServerList::default());
+        let detector = SilenceDetector::new(Weak::new(), ServerList::default());
         let mut client = TokioIo::new(MonitoredStream::new(TokioIo::new(client), detector));
         for (read_count, is_monitored) in [(3, false), (MIN_SERIES_READS, true), (3, false)] {
             for _ in 0..read_count {
