@@ -48,5 +48,5 @@ other follower's campaign, which otherwise waited 200 ms.
 - The file system's part of a submission runs on the thread that sends heartbeats. The guess that a stalled disk would block it was
   wrong for `fsfreeze` on this kernel: the leader handed over after 401 ms, with the ring and without.
 
-It is off by default because of its tail latency here. The cause was not traced; the kernel's worker threads, which complete such a write,
-may have waited for a CPU. It has not been measured on a quiet machine.
+It was off by default because of its tail latency here, and is [on since a second measurement](replica-cost.md#io_uring). The cause was not traced; the kernel's worker threads, which complete such a write,
+may have waited for a CPU.
