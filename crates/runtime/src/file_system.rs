@@ -28,6 +28,7 @@ pub struct FileStatus {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskSpace {
+    /// What is used or available, without the free blocks that are reserved for privileged processes.
     pub size_bytes: u64,
     /// What a process without privileges can still use.
     pub available_bytes: u64,

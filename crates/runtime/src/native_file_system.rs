@@ -99,6 +99,11 @@ fn convert_metadata(metadata: fs::Metadata) -> FileStatus {
     }
 }
 
+fn compute_disk_space([total_bytes, free_bytes, available_bytes]: [u64; 3]) -> DiskSpace {
+    let reserved_bytes = free_bytes.saturating_sub(available_bytes);
+    DiskSpace { size_bytes: total_bytes.saturating_sub(reserved_bytes), available_bytes }
+}
+
 fn build_open_options() -> fs::OpenOptions {
     let mut options = fs::OpenOptions::new();
     options.read(true).write(true);
@@ -170,12 +175,22 @@ impl FileSystem for NativeFileSystem {
 
     fn measure_space(&self, path: &Path) -> io::Result<DiskSpace> {
         let usage = rustix::fs::statvfs(path)?;
-        let [size_bytes, available_bytes] =
-            [usage.f_blocks, usage.f_bavail].map(|count| count.saturating_mul(usage.f_frsize));
-        Ok(DiskSpace { size_bytes, available_bytes })
+        let block_counts = [usage.f_blocks, usage.f_bfree, usage.f_bavail];
+        Ok(compute_disk_space(block_counts.map(|count| count.saturating_mul(usage.f_frsize))))
     }
 
     fn is_native(&self) -> bool {
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserved_blocks_are_not_part_of_a_disks_size() {
+        let expected = DiskSpace { size_bytes: 44, available_bytes: 24 };
+        assert_eq!(compute_disk_space([252, 232, 24]), expected);
     }
 }
