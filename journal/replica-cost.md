@@ -29,7 +29,12 @@ are never claimed, nearly 1%, last.
 | That, checkpoints in the wallets' signature batch, and `schedstat` kept open | -10%, -11% | -18%, -19% | -10 | Within two |
 | A fixed address | All nodes: -6% | | | Six alternating, against five |
 
-TOTAL
+Together, in alternating runs on one machine. The new side also has the other changes up to `44c1963`, among them a seal delay of 40 ms instead of 48, so its epochs are a sixth smaller.
+
+| | Epochs/s | Leader, ms an epoch | Both followers | Nodes' cores | p50, ms | p99 | PSS of a leader and a follower, MB |
+|---|---|---|---|---|---|---|---|
+| `cd4a320` | 829, 854, 826 | 2.80, 2.60, 2.72 | 1.42, 1.32, 1.40 | 5.2, 5.0, 5.1 | 90, 87, 93 | 166, 141, 161 | 7.3, 5.6 |
+| After | 982, 977, 983 | 1.94, 2.06, 1.84 | 0.90, 0.96, 0.87 | 4.4, 4.6, 4.2 | 70, 73, 70 | 110, 119, 109 | 5.6, 4.1 |
 
 ### Applying inline
 
@@ -70,8 +75,8 @@ does so reliably. It is not adopted, because it needs a new `unsafe` call, and r
 | Attempt | Result |
 |---|---|
 | Thin LTO | 0% within two runs, and -4% and -1% in two alternating pairs |
-| `opt-level = "s"`, except for cryptography, compression and storage | **+16% to +24%** in three alternating runs. It builds faster, and has a quarter less code. |
-| The 2,000 hottest functions first, matched without their hashes by a linker script | -1% in three alternating runs |
+| `opt-level = "s"`, except for cryptography, compression and storage | **+14% to +26%** in six alternating runs, so instructions count as well as cache misses. The executable is a quarter smaller. |
+| The 2,000 hottest functions first, matched without their hashes by a linker script | -1% in six alternating runs |
 | mimalloc in quiet replicas | 0%, and 3.5 to 3.9 MB more in each |
 | A `tcache` of 100 blocks a size | +2% and +4% |
 | The heap in huge pages | -2%, and 1 MB more in each |
@@ -101,7 +106,7 @@ The leader's other wake-ups are input that arrives while an epoch is in flight, 
 | The log | 5% |
 
 So the counts are within 1.5 to 2 times their minimum, and no part is large. A leader makes about 500 allocations an epoch, yet the allocator does not matter,
-which suggests that the time is that of touching any memory for the first time after other processes ran. What is left is fewer epochs, profile-guided
+which suggests that much of the time is that of touching memory for the first time after other processes ran. What is left is fewer epochs, profile-guided
 optimization (14% in a prototype, with a profile that each release would have to record), or fewer processes.
 
 ## Memory
@@ -119,8 +124,14 @@ block of history, on a new thread, from several copies of 128 epochs. glibc rais
 Neither cost CPU. One arena would put a sequencer's threads behind one lock until it is busy enough for mimalloc. The supervisor sets the threshold
 in the environment, because `mallopt` is `unsafe`. A node that is started by hand does not get it.
 
+**The growth is smaller, and not zero.** On 45 chains, a leader and a follower had 6.6 and 4.5 MB after one minute, 7.7 and 5.1 after three, and 8.2 and 5.6
+after six. That run was stopped before its checks, and its later growth was not profiled.
+
 ## Idle
 
 300 idle chains on 8 cores, one run each: all nodes took 1.29 cores before, 1.28 with io_uring, and 1.14 with a fixed address as well. A leader wakes 17 times
 a second and a follower 4 times. In a trace, about a third of the leader's wake-ups did nothing: Tokio's timer wheel wakes at the start of a
 timer's 64 ms slot, and again at its deadline.
+
+The disk guard then raised the total to 1.5 to 1.9 cores. It counted a disk's reserved blocks in its size, so a disk that was 46% full seemed low, and every replica
+measured its directory each second. `72c8348` leaves them out.
