@@ -36,6 +36,9 @@ Together, in alternating runs on one machine. The new side also has the other ch
 | `cd4a320` | 829, 854, 826 | 2.80, 2.60, 2.72 | 1.42, 1.32, 1.40 | 5.2, 5.0, 5.1 | 90, 87, 93 | 166, 141, 161 | 7.3, 5.6 |
 | After | 982, 977, 983 | 1.94, 2.06, 1.84 | 0.90, 0.96, 0.87 | 4.4, 4.6, 4.2 | 70, 73, 70 | 110, 119, 109 | 5.6, 4.1 |
 
+At full size, `72c8348` ran once for 20 s on 32 cores beside other work: p50 80 ms, p99 222 ms, and a peak PSS of 4.4 GiB. Averaged over 25 s, of which the last 5 are nearly
+idle, the nodes took 13.0 cores, and the chains 9.3 of them. **The targets of 120 ms and 10 cores are missed there.**
+
 ### Applying inline
 
 It had been [dropped](sequencer-core.md#the-roofline-of-a-small-epoch) because a stalled disk would stop heartbeats. The store now defers its writes
@@ -134,4 +137,5 @@ a second and a follower 4 times. In a trace, about a third of the leader's wake-
 timer's 64 ms slot, and again at its deadline.
 
 The disk guard then raised the total to 1.5 to 1.9 cores. It counted a disk's reserved blocks in its size, so a disk that was 46% full seemed low, and every replica
-measured its directory each second. `72c8348` leaves them out.
+measured its directory each second. `72c8348` leaves them out, and two runs then took 1.34 and 1.36 cores, at a time when
+the load generator needed a quarter more CPU than in the first three.
