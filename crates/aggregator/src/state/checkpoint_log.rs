@@ -75,14 +75,18 @@ pub fn stage_checkpoint(store: &mut Store, signed: &SignedCheckpoint) {
     if !last_sequence.is_multiple_of(BLOCK_CHECKPOINTS) {
         return;
     }
-    let keys = (last_sequence - BLOCK_CHECKPOINTS + 1..=last_sequence)
-        .map(|sequence| Key::StagedCheckpoint { sequence });
-    let checkpoints = Vec::from_iter(keys.clone().filter_map(|key| key.read_value(store)));
+    // The row of a checkpoint with a record of its own is from `retain_checkpoint`, and stays.
+    let has_record =
+        |sequence| Key::Checkpoint { sequence }.read_value::<RecordLocation>(store).is_some();
+    let sequences = last_sequence - BLOCK_CHECKPOINTS + 1..=last_sequence;
+    let sequences = sequences.filter(|sequence| !has_record(*sequence));
+    let keys = Vec::from_iter(sequences.map(|sequence| Key::StagedCheckpoint { sequence }));
+    let checkpoints = Vec::from_iter(keys.iter().filter_map(|key| key.read_value(store)));
     let block = CheckpointBlock::new(&checkpoints);
     assert!(block.list_checkpoints() == checkpoints, "each checkpoint names its predecessor");
     let location = store.append_record(&encode(&block));
     Key::CheckpointBlock { last_sequence }.write_value(store, &location);
-    keys.for_each(|key| key.delete_value(store));
+    keys.iter().for_each(|key| key.delete_value(store));
 }
 
 /// Stages checkpoint `sequence` again, for good, if its record starts below `end_offset`.

@@ -206,3 +206,30 @@ fn checkpoints_of_both_releases_are_read_back_and_proven_and_blocks_are_smaller(
         assert_eq!(reader.read_retirement_proof(index + 1), Ok(log.prove(&[index]).unwrap()));
     }
 }
+
+#[test]
+fn a_block_is_written_after_an_offload_has_retained_a_checkpoint_of_the_first_release() {
+    let mut leader = Leader::new();
+    let headers = vec![attest_header(&build_headers(0, 1)[0]).signed];
+    leader.commit_proposal(Proposal { headers, is_serial: true, ..Proposal::default() });
+    let expected = leader.read_inclusions(ChainId(0));
+    assert_eq!(expected.len(), 1);
+    // The chain has not stored its certificate, whose checkpoint is archived alone.
+    for _ in 0..10 {
+        leader.commit_proposal(Proposal { is_serial: true, ..Proposal::default() });
+    }
+    let archive_end = leader.store.get_local_offsets().end;
+    leader.state.retain_unstored_checkpoints(&mut leader.store, archive_end);
+    let checkpoints = Vec::from_iter((0..70).map(|_| {
+        leader.commit_proposal(Proposal::default());
+        leader.build_view().checkpoint
+    }));
+
+    let last_record = leader.store.append_record(&[0]);
+    let reader = leader.build_view().reader;
+    assert!(checkpoints.iter().all(|signed| reader.lacks_checkpoint(signed) == Ok(false)));
+    // The retained checkpoint needs no archive record.
+    leader.store.discard_archive_before(last_record);
+    leader.reload_state();
+    assert_eq!(leader.read_inclusions(ChainId(0)), expected);
+}
