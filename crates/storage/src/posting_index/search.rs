@@ -28,7 +28,7 @@ pub struct PostingQuery<'a> {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct PostingMatches {
     pub items: Vec<u64>,
-    /// Set if the search stopped early. It continues with the items past this one in its direction.
+    /// Set, within the range, if the search stopped early. It continues with the items past this one.
     pub stopped_at: Option<u64>,
 }
 
@@ -141,11 +141,13 @@ impl Search<'_> {
     /// Returns whether the search has stopped. The next read is of the items above `covered_item`, up
     /// to `last_item`.
     fn stop_if_exhausted(&mut self, covered_item: u64, last_item: u64) -> bool {
-        if self.byte_count >= MAX_SEARCH_BYTES {
-            self.matches.stopped_at.get_or_insert(match self.query.direction {
-                Direction::Ascending => covered_item,
-                Direction::Descending => last_item + 1,
-            });
+        let item = match self.query.direction {
+            Direction::Ascending => covered_item,
+            Direction::Descending => last_item + 1,
+        };
+        // From an item outside the range, the next search would repeat this one or skip later items.
+        if self.byte_count >= MAX_SEARCH_BYTES && self.query.items.contains(&item) {
+            self.matches.stopped_at.get_or_insert(item);
         }
         self.matches.stopped_at.is_some()
     }

@@ -36,6 +36,10 @@ fn search_to_end(index: &PostingIndex, store: &Store, mut query: PostingQuery) -
     loop {
         let matches = index.search(&store.get_view(), &query).unwrap();
         assert!(matches.items.len() <= query.max_count);
+        // Otherwise the next search repeats this one, or a cursor skips items above the range.
+        if let Some(item) = matches.stopped_at {
+            assert!(query.items.contains(&item), "stopped at {item}, outside {:?}", query.items);
+        }
         items.extend(matches.items);
         search_count += 1;
         match (matches.stopped_at, query.direction) {
@@ -248,5 +252,29 @@ fn the_archive_is_frozen_whenever_the_store_flushes_or_loses_power() {
         let archive = buttonwood_storage::SnapshotPart::extract_bytes(&chunks[0]).unwrap();
         let summary = (archive.len(), xxhash_rust::xxh3::xxh3_64(&archive));
         assert_eq!(summary, (693_831, 2736825092458654829), "flush_interval {flush_interval}");
+    }
+}
+
+#[test]
+fn a_search_stops_only_inside_its_range_although_a_large_row_follows_the_pages() {
+    const END: u64 = 19 << 14;
+    let mut store = open_simulated_store(&SimulatedDisk::default());
+    let mut index = PostingIndex::load(&store, PREFIX);
+    // All keys are in bucket 0. Only the first is frequent enough for a row of its own.
+    let keys = (0u32..).map(u32::to_be_bytes);
+    let keys = keys.filter(|key| xxhash_rust::xxh3::xxh3_64(key) as u32 >> 22 == 0);
+    let keys = Vec::from_iter(keys.take(601));
+    let select_key =
+        |item: u64| keys[if item.is_multiple_of(7) { 0 } else { 1 + item as usize % 600 }];
+    for item in 0..END {
+        index.add_item(&mut store, PostingStorage::TablesAndArchive, item, &[&select_key(item)]);
+    }
+    let directions = [Direction::Ascending, Direction::Descending];
+    for (key, end, direction) in itertools::iproduct!(&keys[..2], [100_000, END], directions) {
+        let expected = (0..end).filter(|item| select_key(*item) == *key);
+        let (items, is_selected) = (0..end, &|_| true);
+        let query = PostingQuery { key, items, direction, max_count: 50_000, is_selected };
+        let found = search_to_end(&index, &store, query).0;
+        assert!(found == Vec::from_iter(direction.orient(expected)), "{key:?} {end} {direction:?}");
     }
 }
