@@ -74,3 +74,76 @@ the last two rows (1,062,223 and 992,940).
 
 ## On separate hosts
 
+All runs used AMD EPYC virtual machines in three zones, joined by tunnels, and one more for the load. Each was made once. Bundles were
+copied with `tar` and supervisors started without systemd. The rest followed `docs/deployment.md` and `docs/placement.md`.
+
+### Why growing had a p99 of 633 ms
+
+That figure was from 30 chains on loopback, with no run to compare with. At 300 chains and 15,000 transfers/s on hosts of 8 cores:
+
+| Run | Build | p99 of 1 or 2 s windows | Finding |
+|---|---|---|---|
+| 1 | `037935e5`'s change on `cd4a320` | 560 to 890 ms in the 20 s before the command, 320 to 800 ms during it | The moves were not the cause. This build lengthened its batches whenever nodes waited for a CPU, which `d1edaa32` removed. |
+| 2 | `508fcffe`'s change on `ab1ed60d`, on a deployment that 0.1.0 generated | 340 to 1,260 ms before, 160 to 2,200 ms during, 170 ms after | Other guests took 3.5 of the 8 cores of a host with a gateway and a relayer. The command took 438 s. |
+| 3 | `62597095`'s change on `cf9702f5` | Below | |
+
+**Run 2 failed its check**, with 39 `WRONG_CHAIN` answers to probes of single replicas. A moved replica's API port had gone to another
+chain's replica. Such ports are now used last. Its drain, removal, resize and change of a setting succeeded, but after the load had ended.
+
+Batches grew from 16 moves to 48, with 16 for each host. Growing then took 194 s.
+
+**A wrong guess.** Run 2 had 437 to 485 ms for 6 s at its end, which I put down to 900 nodes verifying 510 records at once, as the
+message of `62597095` still says. `deploy apply` now spreads that over 10 s, but run 3 has the same spike just before it, while six
+checkers join the registry. It recurs whenever a checker is removed. The gradual publication has no measured gain.
+
+### Run 3
+
+One `busiest-chain-change` of 660 s, with the controller on a machine of its own and `--dead-host-seconds 10`. The operator's key was
+removed before the rebuilds. All 9,899,462 rows passed every check: none was rejected or unfinished. The p99 was 236 ms, the worst chain's
+351 ms and the maximum 1,131 ms. The first 165 s, which hold most of the growth, had a p99 of 299 ms.
+
+| Step | Took | p99 of its 3 s windows: median, worst | Windows above 300 ms |
+|---|---|---|---|
+| 6 hosts, before | | 192, 267 ms | 0 of 7 |
+| Growing to 12 hosts: 510 nodes | 194 s | 175, 892 ms | 7 of 65 |
+| Draining a host (85 nodes), and removing it | 80 s and 17 s | 144, 395 ms | 1 of 33 |
+| Chain 299 becomes the busiest | No move | 142, 161 ms | 0 of 15 |
+| 2 more relayers, 3 fewer checkers | 21 s | 141, 640 ms | 1 of 7 |
+| A setting of all 900 replicas | 68 s | 186, 404 ms | 3 of 23 |
+| The controller is killed, and started twice on its directory and on a copy | | 152, 190 ms | 0 of 4 |
+| All processes of a host are stopped with SIGSTOP | | 635 ms in that window | 1 of 2 |
+| Its 84 nodes are rebuilt | 69 s from the stop | 154, 198 ms | 0 of 22 |
+| A second host is killed for 30 s, and the first resumes meanwhile | 44 nodes rebuilt | 180, 234 ms | 0 of 12 |
+| The controller loses all packets for 23 s | No rebuild | 150, 184 ms | 0 of 8 |
+| The controller is restored from before the rebuilds | Stopped after 1.6 s | 141, 144 ms | 0 of 2 |
+
+Four of the growth's seven windows fall in its first 45 s, while the busiest chains were copied and handed over, on hosts that used 4.4
+to 5.5 of their 8 cores. Neither copy nor handover was profiled. The other three, and those of the drain and the resize, coincide with
+changes of the checkers in the registry. Three calls got `CHAIN_STOPPED` during the run; their time is unknown.
+
+At the end every host had as many credentials and data directories as nodes. The drained host and the one that returned had none.
+
+### The highest rate
+
+300 chains do not fit six hosts of 4 cores: run 2's build **collapsed at 20,000 transfers/s**, with a p99 of 12 s from the first second,
+every core busy and 458 changes of leader. As the rate rose to 60,000, 1.46 of 4.0 million rows did not finish. So this comparison uses
+`highest-rate --scale 0.3`, which has 90 chains, on hosts of 4 cores, with run 3's build. The trace is thinned to rise by 10,000
+transfers/s every 10 s. The 12 hosts are a new network of 6 that `deploy apply` grew before the load. Both runs passed every check.
+
+| Transfers/s | 20,000 | 30,000 | 40,000 | 50,000 | 60,000 | 70,000 | 80,000 | 90,000 |
+|---|---|---|---|---|---|---|---|---|
+| 6 hosts: the worst p99 of one second, ms | 1,008 | **1,364** | 3,186 | 5,560 | 5,193 | 7,669 | | |
+| 12 hosts | | | 556 | 666 | 1,575 | **1,869** | 2,309 | 4,374 |
+
+The highest step within 2 s rose from 30,000 to 70,000. With these steps the factor is between 1.75 and 2.7. Steps of 10 s do not show that a
+rate can be sustained.
+
+### A chain that becomes the busiest
+
+In run 3 the new busy chain's host used at most 3.7 of its 8 cores, so the controller had nothing to do. To overload a host, 90 chains ran
+`busiest-chain-change` at 40,000 transfers/s for 120 s on the 12 hosts of 4 cores. The run passed every check.
+
+- The controller decided 8.3 s after the change, to move the busy sequencer and four of its neighbours. Their host went from 3.2 busy cores to 2.5.
+- It moved 20 sequencers in all, in four rounds, and none twice. There were 20 changes of leader.
+- **The p99 does not show a gain.** It was about 200 ms until 12 s before the change, and then 220 to 920 ms. From about then, other guests
+  took 1 to 2 cores of another host, which this build [could not see](load-balancing.md#what-is-measured). There was no run without the controller.

@@ -31,8 +31,8 @@ impl RegistryAdmin {
         self.publish_to(self.list_all_nodes()).await
     }
 
-    /// Updates one node after another, for a change that is not urgent. Hundreds of new records cost each
-    /// node their verification and a sync, which delays transfers if all nodes do it at once.
+    /// Updates one node after another, for a change that is not urgent. That spreads over time the
+    /// verification and the sync that hundreds of new records cost each node.
     pub(crate) async fn publish_gradually(&self) {
         let nodes = stream::iter(self.list_all_nodes()).then(|node| async move {
             sleep(PUSH_SPACING).await;
