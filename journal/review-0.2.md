@@ -52,3 +52,35 @@ restart it. Both pass since 0968ef5.
 
 The IFMA signature verifier, delivery and relayers, TLS, placement and the controller, failure detection, the Raft log's writer, the
 layout of whole archived epochs, listings, the input readers, a payout's settlement, and the TypeScript and Python code.
+
+## History and the object store
+
+Another model that wrote none of it read what changed after cd4a320 in storage, the chain's state and epoch store, the aggregator's
+checkpoints, offloading, repair and backups.
+
+| Finding | Evidence | Status |
+|---|---|---|
+| An offload stages the checkpoint of an unstored certificate again. If release 0.1.0 had archived it, and it was among the 64 sequences of the first block, that block had a gap. Every aggregator replica then panicked on the same entry, at every start. It takes an offload before that block, as while an aggregator that was restored from a backup of 0.1.0 is halted. | `a_block_is_written_after_an_offload_has_retained_a_checkpoint_of_the_first_release` failed | Fixed: a block leaves out checkpoints with a record of their own |
+| A descending posting search that had read a bucket's row of over 128 KiB and then a page stopped above its range. The next search repeated it, so a wallet's history never advanced. | `a_search_stops_only_inside_its_range_although_a_large_row_follows_the_pages` failed | Fixed: a search stops only inside its range |
+| An ascending search could stop above its range. As a page token, that skips entries that are certified later. | `archived_pages_keep_the_tables_bounded_and_searches_exact_across_truncations` failed once it checked each cursor | Fixed likewise |
+| A `Recall` carries a whole record, which may exceed the largest command of 16 MiB, since a witness may have 48 MiB. Proposing it would stop the sequencer, so that chain could not return to a cut below that epoch. | Read. No such epoch was built. | Open. The migration has the same limit, and reports an error. |
+
+| Test | Change | Verdict |
+|---|---|---|
+| The frozen hash of blocks | A new value for a format that no release has, and it now covers a packed epoch too | Stricter |
+| `an_audit_passes_without_an_exit_although_every_replicas_archive_is_corrupt` | Distinct recipients keep the block large enough for its 60 corrupt bytes | As strict: the same offsets and assertions |
+| The posting tests | They write the first batch as 0.1.0 did, and later ones to the archive | As strict. None checked that a cursor is inside the range; all now do. |
+| `restored_replicas_catch_up_and_a_wholly_restored_chain_never_forks` | Waits until each restored replica has caught up | Follows the documented steps, and the explanation holds by reading. A quorum's heartbeat makes a chain ready while only its leader and the replica that was rolled back had the last epoch. A replica has caught up only with all that both peers reported. |
+
+Read without a finding:
+
+- The order of upload, comparison, commit, flush and deletion; pinned starts against views, exports, imports, linked files, the scan and repair.
+- Applying reads no cold record, and appends the same bytes for any flush times and for entries of 0.1.0.
+- Rewinds and abandonment below blocks, posting pages and segments. An object's name has its hash, so a restored group cannot reuse one.
+- A failed cold read is an error on every path. The indexes of transfer ids and claims are local.
+- `object_store` 0.14.3 with a static credential and the project's connector: create-only writes, and no redirect, proxy or environment.
+  A host's bundle has only the credentials of the groups that it runs.
+- The reuse of a backup's parts, the objects that its log adds, the disk guard, inline applying, and the restart of a sequencer after an accepted loss.
+
+Left as it is: the loop that reads, fetches pages and reads again exists three times, with different limits. `Recall` and `MigrationStep` both
+move records by a replicated command. `archive/repair.rs` also reads the blocks of an upload.
