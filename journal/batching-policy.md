@@ -38,6 +38,22 @@ proportional, so the reaction stays within twice its cause, and it halves with e
 | From there, 10 ms and three times, reacting to a single slow epoch: the first machine | 186 | 221 (175 to 238). Not adopted. |
 | The same: the second | 248 | 243 (194 to 256) |
 
+## Overload
+
+That signal follows certificates, so it comes late, and it was capped at 300 ms. A machine that ran out of CPU first got up to eight small epochs from every chain. On 6 hosts of 4 cores,
+20,000 transfers/s collapsed: p99 was 12 to 50 s, with 458 elections and hand-overs. Now a small batch also waits while the oldest epoch in flight is overdue, and the cap is 500 ms.
+That epoch's age is known at once, and the batch could not be certified before it anyway.
+
+| p99 on one machine of 8 cores, one run each | `cd4a320` | Without holding, and 300 ms | Now |
+|---|---|---|---|
+| `peak --scale 0.6` | 1,042 ms | 574 ms, in an earlier build | 393 ms |
+| `peak`, all 300 chains | 1,350 ms | 10,366 ms; 2,977 in an earlier build | 1,632 ms |
+| The same at 20,000/s | 3,076 ms | | 2,067 ms |
+| Burst trace at 0.25, three runs | | 120, 155 and 130 ms | 131, 140 and 156 ms |
+| `busy-neighbours --scale 0.25` | | 167 ms | 161 ms |
+
+The last two columns include the replicas' cheaper epochs, apart from the earlier build. The collapse on 6 hosts was not rerun. A starved leader can still fail its 1 s probe of the relayers.
+
 ## How the number of epochs follows the rate
 
 A chain with λ arrivals a second and a delay D seals 1/(D + 1/λ) epochs a second. An event simulation replayed `shifting-peak` through
@@ -109,3 +125,16 @@ avoids that without a longer delay. The bottleneck is the CPU time of an epoch.
 
 At `--scale 1` on 8 cores, `idle` took 1.43 cores, of which the hub had 0.42. At `--scale 0.2`, the fixed cadence had a p99 of 18.4 s. `spam` had 780 ms in its first 2 s there, in which the
 destinations credit the 400,000 exits of the spammer's quota burst, which does not shrink with the scale.
+
+## Floods
+
+`sudden-floods --scale 0.15` ran twice on three hosts of 8 cores, with the floods at their full rate from one further machine and the rows from another. The rogue chain could not reach gateways that serve
+TLS, so the first run had only the invalid flood. That is fixed.
+
+| | Other chains' p99, before and in the flood | Flooded chains |
+|---|---|---|
+| The invalid flood | 135 and 157 ms | 3.9 s |
+| Both, on busier hosts, with a call gate at which clients take turns | 394 and 1,285 ms | 3.8 and 4.2 s |
+
+**The target is missed.** The delay lasts about 4 s from the floods' start, and then mostly ends although they go on. My guess that it was the sequencer's FIFO call gate was wrong. Both flooded chains changed their leader, and the
+first leader of one had answered under 200 claims. The suspect is the first rush of calls, which the main thread decodes and starts before any gate. With the floods on the nodes' own machine, the flooded chains had 0.3 s.
