@@ -72,6 +72,19 @@ fn commit_withdrawal(cluster: &mut Cluster, wallet_index: usize, amount: u128) -
     signed
 }
 
+/// Returns once an epoch has been committed since `send_request` began. Behind an overdue epoch, a batch
+/// waits up to 500 ms longer than `commit_request` does.
+fn wait_for_commit<T>(cluster: &mut Cluster, send_request: impl FnOnce(&mut Cluster) -> T) -> T {
+    let sequencer = cluster.wait_for_leader(GROUP);
+    let previous_height = read_status(cluster, sequencer).committed_height;
+    let result = send_request(cluster);
+    if read_status(cluster, sequencer).committed_height == previous_height {
+        cluster.simulation.run_for(SECOND / 2);
+    }
+    assert!(read_status(cluster, sequencer).committed_height > previous_height);
+    result
+}
+
 fn block_links(cluster: &mut Cluster, sources: &[NodeId], destinations: &[NodeId]) {
     let (sources, destinations) =
         (cluster.list_machines(sources), cluster.list_machines(destinations));
@@ -102,13 +115,19 @@ fn abandon_forged_claim(seed: u64, sequence: u64, inject_fault: impl FnOnce(&mut
     let checkers = cluster.list_checkers();
     block_links(&mut cluster, &list_replicas(GROUP), &checkers);
 
-    let mut expected = vec![commit_withdrawal(&mut cluster, 1, 7)];
+    let withdraw = |cluster: &mut Cluster, wallet_index, amount| {
+        wait_for_commit(cluster, |cluster| commit_withdrawal(cluster, wallet_index, amount))
+    };
+    let claim = |cluster: &mut Cluster, bundle| {
+        wait_for_commit(cluster, |cluster| commit_request(cluster, SubmitClaim { bundle }))
+    };
+    let mut expected = vec![withdraw(&mut cluster, 1, 7)];
     let bundle = forge_bundle(&mut cluster, bundles[0].clone(), sequence);
-    let forged_claim = commit_request(&mut cluster, SubmitClaim { bundle });
-    commit_withdrawal(&mut cluster, THIEF_INDEX, 900);
-    commit_request(&mut cluster, SubmitClaim { bundle: bundles[1].clone() });
-    expected.push(commit_withdrawal(&mut cluster, THIEF_INDEX, 30));
-    expected.push(commit_withdrawal(&mut cluster, 1, 8));
+    let forged_claim = claim(&mut cluster, bundle);
+    withdraw(&mut cluster, THIEF_INDEX, 900);
+    claim(&mut cluster, bundles[1].clone());
+    expected.push(withdraw(&mut cluster, THIEF_INDEX, 30));
+    expected.push(withdraw(&mut cluster, 1, 8));
     let sequencer = cluster.wait_for_leader(GROUP);
     let committed_height = read_status(&mut cluster, sequencer).committed_height;
 
