@@ -28,7 +28,8 @@ use crate::{DeploymentError, LoadedNode, LogQueue, NodeConfig};
 /// Tokio's default is a worker for each core, which a machine with hundreds of nodes cannot afford.
 const MAX_WORKER_THREADS: usize = 4;
 /// Blocking threads wait for the disk as well as compute, so a small machine needs this many too.
-const MIN_BLOCKING_THREAD_LIMIT: usize = 8;
+/// A busy sequencer has up to 14 jobs, and its ordered stages must not wait behind the others.
+const MIN_BLOCKING_THREAD_LIMIT: usize = 16;
 /// Tokio starts blocking threads on demand, and ends one that has been idle for this long, which is more
 /// than the time between an idle chain's epochs.
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(4);

@@ -15,7 +15,7 @@ use crate::sequencer::job::{ClaimJob, Job, PendingReply};
 pub const CHUNK_COST: u64 = 512;
 /// A backlog is verified in larger chunks. On a saturated machine each chunk waits twice for a CPU,
 /// and small ones would limit the chain to a few thousand operations for each such wait.
-const MAX_CHUNK_COST: u64 = 8 * CHUNK_COST;
+const MAX_CHUNK_COST: u64 = 4 * CHUNK_COST;
 const BACKLOG_CHUNK_COUNT: u64 = 8;
 /// A client may queue what the chain has taken from all clients in this time, so a fast chain absorbs
 /// a burst, and a slow one refuses early. All clients together may queue twice that.
