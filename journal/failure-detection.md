@@ -31,7 +31,8 @@ kernel aborted 23 connections and 929,468 attempts failed, although the gateways
 A paused gateway process took 1.75 s in the Rust SDK, and any silent gateway 2.5 s in the TypeScript SDK. A shorter ping timeout would
 drop the connections of a client on a slow uplink, and of all clients of an overloaded network. So both SDKs compare: they probe the
 silent gateway, then others, and move only if another answers first. Each move lengthens the next timeout. The TypeScript test of two
-silent gateways now takes 390 to 415 ms. The Rust SDK exempts loopback addresses, where a silent gateway is usually waiting for a CPU.
+silent gateways took 390 to 415 ms with the short timeout. On a loopback address both SDKs keep the long one, because a silent gateway there
+is usually waiting for a CPU.
 
 ## Measurements
 

@@ -83,7 +83,7 @@ export class Caller {
     const servers = urls.map((url) => ({ url, service: createService(url, fetch) }));
     const probes = servers.map(({ service }) => probeService.bind(undefined, service));
     this.#servers = servers.map((server, index) => {
-      return { ...server, monitor: new LivenessMonitor(probes, index) };
+      return { ...server, monitor: new LivenessMonitor(probes, index, server.url) };
     });
     this.#timeoutMs = timeoutMs;
     this.#onRetry = onRetry;

@@ -7,6 +7,8 @@ const PROBE_INTERVAL_MS = 1000;
 /** After this plus twice the recent response time, the other gateways are probed too. */
 const MIN_PROBE_TIMEOUT_MS = 200;
 const MAX_PROBE_TIMEOUT_MS = 1500;
+/** A gateway on this machine gets the maximum: if it is silent, it is probably waiting for a CPU. */
+const LOOPBACK_HOSTNAME = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
 /** Without any response by then, the probes are aborted and sent again. */
 const ROUND_TIMEOUT_MS = 5000;
@@ -24,6 +26,7 @@ type SilenceListener = (responsiveIndex: number) => void;
 export class LivenessMonitor {
   readonly #probes: Probe[];
   readonly #serverIndex: number;
+  readonly #minTimeoutMs: number;
   /** One for each attempt in flight. */
   readonly #listeners = new Set<SilenceListener>();
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -36,9 +39,11 @@ export class LivenessMonitor {
   #responseTimeMs = 0;
 
   /** `probes` has one element for each gateway. */
-  constructor(probes: Probe[], serverIndex: number) {
+  constructor(probes: Probe[], serverIndex: number, url: string) {
     this.#probes = probes;
     this.#serverIndex = serverIndex;
+    const isLoopback = LOOPBACK_HOSTNAME.test(new URL(url).hostname);
+    this.#minTimeoutMs = isLoopback ? MAX_PROBE_TIMEOUT_MS : MIN_PROBE_TIMEOUT_MS;
   }
 
   addListener(listener: SilenceListener): void {
@@ -70,10 +75,7 @@ export class LivenessMonitor {
     this.#probedAtMs = performance.now();
     const { signal } = this.#controller;
     this.#sendProbes((index) => index === this.#serverIndex, signal);
-    const timeoutMs = Math.min(
-      MIN_PROBE_TIMEOUT_MS + 2 * this.#responseTimeMs,
-      MAX_PROBE_TIMEOUT_MS,
-    );
+    const timeoutMs = Math.min(this.#minTimeoutMs + 2 * this.#responseTimeMs, MAX_PROBE_TIMEOUT_MS);
     this.#timer = setTimeout(() => {
       this.#sendProbes((index) => index !== this.#serverIndex, signal);
       this.#timer = setTimeout(this.#scheduleProbe.bind(this), ROUND_TIMEOUT_MS);

@@ -8,6 +8,7 @@ import { setImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { ATTEMPT_TIMEOUT_MS, Caller } from "../src/caller.js";
+import { LivenessMonitor } from "../src/liveness.js";
 import { startServer } from "./support.js";
 
 /** A stream message without flags or fields. */
@@ -113,4 +114,26 @@ test("a call whose requests delay the probes changes its gateway only once", asy
   const urls = await Promise.all([startGateway(), startGateway()]);
   await new Caller({ urls }).call((service, signal) => service.getNetworkInfo({}, { signal }));
   assert.equal(callCount, 2);
+});
+
+test("a silent remote gateway is left sooner than one on a loopback address", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const probes = [() => new Promise(() => undefined), () => Promise.resolve()];
+  const leftUrls: string[] = [];
+  for (const url of ["http://127.0.0.1:1", "https://gateway.test"]) {
+    const monitor = new LivenessMonitor(probes, 0, url);
+    const listener = () => {
+      leftUrls.push(url);
+      monitor.removeListener(listener);
+    };
+    monitor.addListener(listener);
+  }
+  const advanceTime = async (durationMs: number) => {
+    context.mock.timers.tick(durationMs);
+    await Promise.resolve();
+    return [...leftUrls];
+  };
+  assert.deepEqual(await advanceTime(150), []);
+  assert.deepEqual(await advanceTime(200), ["https://gateway.test"]);
+  assert.deepEqual(await advanceTime(1300), ["https://gateway.test", "http://127.0.0.1:1"]);
 });
