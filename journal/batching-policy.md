@@ -25,7 +25,7 @@ machine. Its host's load changed the p99 of one variant by up to a factor of two
 ## The policy
 
 A sequencer adds to its delay what its recent epochs took from seal to certificate beyond the fastest one. That covers its disk, its CPU and the hub. It is
-proportional, so the reaction stays within twice its cause, and it halves with each epoch once the cause is gone.
+proportional, so this addition stays within twice its cause, and it halves with each epoch once the cause is gone.
 
 | Change, alone | p99 before | After |
 |---|---|---|
@@ -49,10 +49,15 @@ That epoch's age is known at once, and the batch could not be certified before i
 | `peak --scale 0.6` | 1,042 ms | 574 ms, in an earlier build | 393 ms |
 | `peak`, all 300 chains | 1,350 ms | 10,366 ms; 2,977 in an earlier build | 1,632 ms |
 | The same at 20,000/s | 3,076 ms | | 2,067 ms |
+| `peak`, all 300 chains, for 70 s | 4.0 s | | **21.5 s** |
 | Burst trace at 0.25, three runs | | 120, 155 and 130 ms | 131, 140 and 156 ms |
 | `busy-neighbours --scale 0.25` | | 167 ms | 161 ms |
 
-The last two columns include the replicas' cheaper epochs, apart from the earlier build. The collapse on 6 hosts was not rerun. A starved leader can still fail its 1 s probe of the relayers.
+The last two columns include the replicas' cheaper epochs, apart from the earlier build. The collapse on 6 hosts was not rerun.
+
+**Lasting overload is worse than at `cd4a320`.** In the 70 s run, some transfers stalled for 25 s from second 56, mostly in delivery, and the load generator fell 6 s behind. Every check passed. Counting queueing
+beyond 40 ms four times brought the epochs to their minimum of 630 a second, but the same stall came at second 55, with a p99 of 15.5 s and a worse p50. So that was not adopted, and the number of epochs is not the whole cause.
+Relayers took 42 and 48 CPU seconds against 31, which suggests that destinations changed relayers; their second ranking falls at that time. A starved leader can still fail its 1 s probe of the relayers.
 
 ## How the number of epochs follows the rate
 
