@@ -3,6 +3,8 @@
 **Problem.** One chain fills, replicates and applies one epoch after another. On separate machines it sent at most
 58,000 exits a second, and on one machine 200,000 transfers/s had a p99 of 3.0 s, although the CPUs were not always busy.
 
+This describes release 0.1.0. [chain-throughput.md](chain-throughput.md) continues it.
+
 ## What the profile said
 
 The earlier plan was a fill without the state's lock and two uncommitted epochs, because applying was thought to be
