@@ -79,7 +79,14 @@ fn has_derive(attributes: &[Attribute], name: &str) -> bool {
 
 fn parse_calls(input: ParseStream) -> syn::Result<Vec<String>> {
     let request: Ident = input.parse()?;
-    let _: (Token![,], Ident, Token![:]) = (input.parse()?, input.parse()?, input.parse()?);
+    let _: (Token![,], Ident) = (input.parse()?, input.parse()?);
+    // The reply's variant for the wire follows all calls, so it changes no tag.
+    if input.peek(syn::token::Paren) {
+        let wire_variant;
+        syn::parenthesized!(wire_variant in input);
+        wire_variant.step(|_| Ok(((), syn::buffer::Cursor::empty())))?;
+    }
+    input.parse::<Token![:]>()?;
     let mut lines = Vec::new();
     while !input.is_empty() {
         let (call, _): (Ident, Token![->]) = (input.parse()?, input.parse()?);
