@@ -90,8 +90,7 @@ impl Gateway {
         if transfer_count < MIN_PREFETCH_TRANSFERS {
             return None;
         }
-        let mut reservation = Reservation::new(&encoder.account);
-        reservation.try_add_bytes(PREFETCH_BYTES).ok()?;
+        let reservation = Reservation::reserve_spare_bytes(&encoder.account, PREFETCH_BYTES)?;
         Some((self.join_poll(client, next_key).ok()?, reservation))
     }
 

@@ -6,5 +6,6 @@ mod connections;
 mod failures;
 mod mock_chains;
 mod mock_server;
+mod prefetching;
 mod submitter;
 mod wire;

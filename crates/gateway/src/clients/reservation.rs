@@ -32,10 +32,13 @@ impl ByteAccount {
         Arc::new(Self { held_bytes, total_bytes, encoder_lock, upload_throttle })
     }
 
-    pub fn check_limit(&self) -> Result<(), ApiError> {
-        let held_bytes = self.held_bytes.load(Ordering::Relaxed);
+    fn compute_limit(&self) -> usize {
         let free_bytes = MAX_TOTAL_BYTES.saturating_sub(self.total_bytes.load(Ordering::Relaxed));
-        let limit = free_bytes.clamp(MIN_ACCOUNT_BYTES, MAX_ACCOUNT_BYTES);
+        free_bytes.clamp(MIN_ACCOUNT_BYTES, MAX_ACCOUNT_BYTES)
+    }
+
+    pub fn check_limit(&self) -> Result<(), ApiError> {
+        let (held_bytes, limit) = (self.held_bytes.load(Ordering::Relaxed), self.compute_limit());
         if held_bytes > limit {
             let message = format!("this client buffers {held_bytes} bytes; the limit is {limit}");
             return Err(ApiError::new(ErrorCode::Overloaded, message));
@@ -53,6 +56,17 @@ pub(crate) struct Reservation {
 impl Reservation {
     pub fn new(account: &Arc<ByteAccount>) -> Self {
         Self { account: account.clone(), byte_count: 0 }
+    }
+
+    /// Reserves `byte_count` bytes for optional work, or returns `None` if `account` would then hold
+    /// over half of its limit. The other half stays free for requests and responses.
+    pub fn reserve_spare_bytes(account: &Arc<ByteAccount>, byte_count: usize) -> Option<Self> {
+        let held_bytes = account.held_bytes.load(Ordering::Relaxed);
+        (held_bytes + byte_count <= account.compute_limit() / 2).then(|| {
+            let mut reservation = Self::new(account);
+            reservation.add_bytes(byte_count);
+            reservation
+        })
     }
 
     fn add_bytes(&mut self, byte_count: usize) {
