@@ -59,6 +59,7 @@ impl Application<'_> {
             let (batch, copied_nodes) = self.select_batch(&moves).await?;
             self.copy_replicas(batch.iter().filter(|step| copied_nodes.contains(&step.node)))
                 .await?;
+            self.wait_for_groups(&batch, &copied_nodes).await?;
             let nodes = self.switch_nodes(&batch).await?;
             moves.retain(|step| !nodes.contains(&step.node));
             self.release_old_data(nodes).await?;
@@ -194,16 +195,28 @@ impl Application<'_> {
             renew_generation(&directory)?;
         }
         self.distribute_bundles().await?;
-        for NodeMove { node, target, .. } in moves.clone() {
+        for NodeMove { node, target, .. } in moves {
             self.wait_for_host(&target.name, |report| match report.copies.get(node) {
                 Some(result) => result.clone().map_err(Some),
                 None => Err(None),
             })
             .await?;
         }
-        // A copy can take long enough for a peer to fail.
-        let replicas =
-            moves.filter_map(|step| step.node.get_group()).flat_map(list_replicas).collect();
+        Ok(())
+    }
+
+    /// A copy can take long enough for a peer of any replica in `batch` to fail. Only a replica that
+    /// moves without a copy may be down.
+    async fn wait_for_groups(
+        &self,
+        batch: &[NodeMove],
+        copied_nodes: &[NodeId],
+    ) -> Result<(), DeploymentError> {
+        let list_peers = |node: NodeId| {
+            node.get_group().into_iter().flat_map(list_replicas).filter(move |peer| *peer != node)
+        };
+        let replicas = batch.iter().flat_map(|step| list_peers(step.node));
+        let replicas = replicas.chain(copied_nodes.iter().copied()).collect();
         self.create_operator()?
             .wait_until_replicating(replicas, Instant::now() + self.timeout)
             .await
