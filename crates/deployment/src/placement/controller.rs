@@ -289,7 +289,11 @@ impl Round<'_> {
                 && self.server.is_polling(supervisor)
                 && let Some(report) = self.server.get_current_report(supervisor)?
             {
-                let (core_count, cpu_sample) = (host.cores.into(), report.cpu_sample);
+                let (core_count, mut cpu_sample) = (host.cores.into(), report.cpu_sample);
+                // A report about another host's node could move that host's sequencer.
+                cpu_sample.cpu_times_ms.retain(|node, _| {
+                    self.deployment.get_host_name(*node).is_none_or(|own_host| own_host == name)
+                });
                 samples.insert(name.clone(), HostSample { core_count, cpu_sample });
             }
         }

@@ -40,6 +40,8 @@ pub(super) struct SimulatedHost {
     nodes_with_data: BTreeSet<NodeId>,
     has_power: bool,
     is_overloaded: bool,
+    /// Another host's node, for which this one reports a leader's CPU time.
+    falsely_reported_node: Option<NodeId>,
 }
 
 impl SimulatedHost {
@@ -78,6 +80,7 @@ impl Cluster {
                 nodes_with_data,
                 has_power: true,
                 is_overloaded: false,
+                falsely_reported_node: None,
             };
             self.hosts.by_name.insert(name, host);
         }
@@ -114,6 +117,11 @@ impl Cluster {
         self.get_host_mut(name).is_overloaded = is_overloaded;
     }
 
+    /// Makes host `name` report CPU time for `node`, which it does not run.
+    pub fn report_node_falsely(&mut self, name: &str, node: NodeId) {
+        self.get_host_mut(name).falsely_reported_node = Some(node);
+    }
+
     /// Lists the nodes of which `name` has the latest incarnation that any host has started.
     pub fn list_current_nodes(&self, name: &str) -> Vec<NodeId> {
         let nodes = self.hosts.by_name[name].node_machines.iter();
@@ -146,6 +154,9 @@ impl Cluster {
         let (mailbox, is_overloaded) = (host.mailbox.clone(), host.is_overloaded);
         let nodes = layout::list_node_directories(&host.bundle.join(layout::NODES_DIRECTORY));
         let mut mailbox = mailbox.lock();
+        if let Some(node) = host.falsely_reported_node {
+            *mailbox.cpu_times_ms.entry(node).or_default() += LEADER_CPU_MS;
+        }
         for (node, disk) in std::mem::take(&mut mailbox.new_disks) {
             self.replace_data(name, node, disk);
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use buttonwood_protocol::{GroupId, NodeId, SignedNodeRecord};
 use buttonwood_simulation::{Cluster, Configuration, Counters, HOST_NAMES, Workload, run_seed};
 
-use crate::support::{SECOND, SOURCE, measure_withdrawal_ms, settle_and_check};
+use crate::support::{DESTINATION, SECOND, SOURCE, measure_withdrawal_ms, settle_and_check};
 
 const REFUSAL: &str = "older or a second copy";
 
@@ -49,6 +49,39 @@ fn a_drain_copies_every_replica_and_then_deletes_its_old_data() {
             cluster.get_counters().get_count("placement: copies") >= copy_count + replica_count
         );
     }
+    finish_run(cluster, workload);
+}
+
+/// It renews the partition in each step, because the start of a new machine heals the network.
+fn isolate_node_until(cluster: &mut Cluster, node: NodeId, condition: impl Fn(&Cluster) -> bool) {
+    let (machine, deadline) =
+        (cluster.get_machine(node), cluster.simulation.get_elapsed() + 60 * SECOND);
+    while !condition(cluster) {
+        assert!(cluster.simulation.get_elapsed() < deadline, "timeout while {node} is isolated");
+        cluster.simulation.partition_machines(&[machine]);
+        cluster.run_for(SECOND / 100);
+    }
+    cluster.simulation.heal_network();
+}
+
+#[test]
+fn a_replica_that_was_down_keeps_its_data_if_a_peer_fails_while_others_are_copied() {
+    let (mut cluster, workload) = start_cluster(6);
+    let find_replica = |hosts: &[&str]| {
+        let mut nodes = hosts.iter().flat_map(|host| cluster.list_current_nodes(host));
+        nodes.find(|node| node.get_chain() == Some(SOURCE)).unwrap()
+    };
+    let (replica, peer) = (find_replica(&["c1"]), find_replica(&["a1", "a2"]));
+    let apply = cluster.start_apply(Some("c1"));
+    isolate_node_until(&mut cluster, replica, |cluster| {
+        cluster.get_counters().get_count("placement: copies") > 0
+    });
+    let end_time = cluster.simulation.get_elapsed() + 20 * SECOND;
+    isolate_node_until(&mut cluster, peer, |cluster| cluster.simulation.get_elapsed() >= end_time);
+    assert_eq!(cluster.open_deployment().get_host_name(replica), Some("c1"));
+
+    cluster.wait_until("draining", |cluster| apply.has_exited(cluster));
+    assert_eq!(cluster.list_current_nodes("c1"), []);
     finish_run(cluster, workload);
 }
 
@@ -162,6 +195,20 @@ fn a_sequencer_leaves_an_overloaded_host_within_30_seconds_and_stays_after_resta
     HOST_NAMES.into_iter().for_each(|host| cluster.set_host_power(host, true));
     cluster.run_for(30 * SECOND);
     assert_eq!(cluster.find_leader(group), Some(successor));
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn a_host_cannot_move_the_sequencer_of_another_by_a_false_report() {
+    let (mut cluster, workload) = start_cluster(5);
+    let (group, controller) = (GroupId::Chain(DESTINATION), cluster.start_controller());
+    cluster.run_for(10 * SECOND);
+    let leader = cluster.wait_for_leader(group);
+    assert!(!cluster.list_current_nodes("c1").contains(&leader));
+    cluster.set_host_overloaded("c1", true);
+    cluster.report_node_falsely("c1", leader);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(controller.count_lines_with(&format!("the sequencer of chain {DESTINATION} ")), 0);
     finish_run(cluster, workload);
 }
 
