@@ -34,10 +34,14 @@ pub async fn run_certifier(
     loop {
         let refusal = certify_epochs(sequencer, &certified).await?;
         let Some(Refusal { registry_version, reason, cause }) = refusal else { continue };
+        let next_version = RegistryVersion(registry_version.0 + 1);
+        // The aggregator applies a change, such as a checker's removal, before this replica learns of it.
+        if chain.context.registry.fetch_version(next_version).await.is_some() {
+            continue;
+        }
         chain.report_refusal(reason, &cause);
         sequencer.refusal.send_replace(Some(cause));
         abandon_forged_epochs(chain, sequencer.epochs.get_certified_height()).await?;
-        let next_version = RegistryVersion(registry_version.0 + 1);
         while chain.context.registry.fetch_version(next_version).await.is_none() {
             tokio::time::sleep(REGISTRY_POLL_INTERVAL).await;
         }

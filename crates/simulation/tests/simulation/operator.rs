@@ -1,7 +1,8 @@
 //! The operator's commands, through the real administration code.
 
-use buttonwood_protocol::{ClaimMode, Quota};
-use buttonwood_simulation::{Cluster, Configuration, OperatorCommand};
+use buttonwood_messages::ErrorCode;
+use buttonwood_protocol::{CheckerId, ClaimMode, Quota};
+use buttonwood_simulation::{Call, Cluster, Configuration, OperatorCommand, Workload};
 
 use crate::support::*;
 
@@ -17,4 +18,22 @@ fn a_sequencer_stays_within_a_lowered_quota_before_its_next_certificate() {
     });
     assert_eq!(receipts.len(), 3);
     assert!(receipts.iter().all(|receipt| !receipt.certificate.inclusion.is_over_quota));
+}
+
+/// The aggregator refuses the epochs in flight that a removed checker has attested.
+#[test]
+fn the_removal_of_a_checker_reports_no_chain_as_stopped() {
+    const CHECKER_COUNT: u16 = 10;
+    let mut cluster =
+        Cluster::start(Configuration { checker_count: CHECKER_COUNT, ..Configuration::new(1) });
+    let workloads = [(); 4].map(|()| Workload::start(&cluster));
+    for id in 1..CHECKER_COUNT {
+        cluster.simulation.run_for(SECOND / 4);
+        cluster.run_command(OperatorCommand::RemoveChecker(CheckerId(id)));
+    }
+    workloads.iter().for_each(Workload::stop);
+    workloads.into_iter().for_each(|workload| workload.finish(&mut cluster));
+    for error in settle_and_check(&mut cluster).calls.iter().flat_map(Call::list_errors) {
+        assert_ne!(error.code, ErrorCode::ChainStopped, "{error}");
+    }
 }
