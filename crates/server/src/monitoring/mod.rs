@@ -123,7 +123,7 @@ impl Monitor {
         scrape.add_gauge("buttonwood_node_congestion_factor", help, factor);
         process::collect_process_metrics(self.start_time_ms, &mut scrape);
         if let Some(path) = &self.data_directory {
-            process::collect_disk_metrics(path, &mut scrape);
+            process::collect_disk_metrics(self.context.get_host(), path, &mut scrape);
         }
         for source in self.sources.get().into_iter().flatten() {
             timeout(ROLE_TIMEOUT, source.collect_metrics(&mut scrape)).await.ok();

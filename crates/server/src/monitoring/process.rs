@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use buttonwood_metrics::Scrape;
+use buttonwood_runtime::Host;
 use procfs_core::FromRead;
 use procfs_core::process::Stat;
 use rustix::param::{clock_ticks_per_second, page_size};
@@ -27,12 +28,12 @@ pub fn collect_process_metrics(start_time_ms: u64, scrape: &mut Scrape) {
     }
 }
 
-pub fn collect_disk_metrics(data_directory: &Path, scrape: &mut Scrape) {
-    let Ok(usage) = rustix::fs::statvfs(data_directory) else { return };
-    for (name, help, block_count) in [
-        ("buttonwood_disk_size_bytes", "The size of the data's file system", usage.f_blocks),
-        ("buttonwood_disk_available_bytes", "Its space left for the node", usage.f_bavail),
+pub fn collect_disk_metrics(host: &Host, data_directory: &Path, scrape: &mut Scrape) {
+    let Ok(space) = host.get_file_system().measure_space(data_directory) else { return };
+    for (name, help, byte_count) in [
+        ("buttonwood_disk_size_bytes", "The size of the data's file system", space.size_bytes),
+        ("buttonwood_disk_available_bytes", "Its space left for the node", space.available_bytes),
     ] {
-        scrape.add_gauge(name, help, block_count as f64 * usage.f_frsize as f64);
+        scrape.add_gauge(name, help, byte_count as f64);
     }
 }
