@@ -111,7 +111,9 @@ pub(crate) struct MonitoredStream<S> {
     detector: Arc<SilenceDetector>,
     /// Cancelled by each sign of life.
     detection: Option<BoxFuture<'static, io::Error>>,
+    /// Tracked apart, because TLS accepts writes into its buffer while a flush is blocked.
     is_write_blocked: bool,
+    is_flush_blocked: bool,
     series_read_count: u32,
     last_read_at: Instant,
 }
@@ -123,6 +125,7 @@ impl<S> MonitoredStream<S> {
             detector,
             detection: None,
             is_write_blocked: false,
+            is_flush_blocked: false,
             series_read_count: 0,
             last_read_at: Instant::now(),
         }
@@ -151,9 +154,10 @@ impl<S> MonitoredStream<S> {
     fn observe_write<T>(
         &mut self,
         context: &mut Context,
+        was_blocked: bool,
         result: Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
-        if std::mem::replace(&mut self.is_write_blocked, result.is_pending()) && result.is_ready() {
+        if was_blocked && result.is_ready() {
             self.detection = None;
         }
         match self.poll_detection(context) {
@@ -172,7 +176,8 @@ impl<S> MonitoredStream<S> {
     {
         let result = write(Pin::new(&mut self.stream), context);
         self.start_detection();
-        self.observe_write(context, result)
+        let was_blocked = std::mem::replace(&mut self.is_write_blocked, result.is_pending());
+        self.observe_write(context, was_blocked, result)
     }
 }
 
@@ -217,7 +222,8 @@ impl<S: Write + Unpin> Write for MonitoredStream<S> {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         let result = Pin::new(&mut self.stream).poll_flush(context);
-        self.observe_write(context, result)
+        let was_blocked = std::mem::replace(&mut self.is_flush_blocked, result.is_pending());
+        self.observe_write(context, was_blocked, result)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
@@ -228,7 +234,7 @@ impl<S: Write + Unpin> Write for MonitoredStream<S> {
 #[cfg(test)]
 mod tests {
     use hyper_util::rt::TokioIo;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter, duplex};
 
     use super::*;
 
@@ -245,5 +251,21 @@ mod tests {
             tokio::time::timeout(PROBE_DELAY, client.read_u8()).await.unwrap_err();
             assert_eq!(client.inner().detection.is_some(), is_monitored);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn buffered_write_behind_a_blocked_flush_is_no_sign_of_life() {
+        let (client, mut server) = duplex(1);
+        let detector = SilenceDetector::new(Weak::new(), ServerList::default());
+        let stream = TokioIo::new(BufWriter::new(client));
+        let mut client = TokioIo::new(MonitoredStream::new(stream, detector));
+        client.write_u16(0).await.unwrap();
+        assert!(client.flush().now_or_never().is_none());
+        client.write_u8(0).await.unwrap();
+        assert!(client.inner().detection.is_some());
+
+        let (flushed, read) =
+            tokio::join!(client.flush(), async { server.read_exact(&mut [0; 3]).await });
+        assert!(flushed.is_ok() && read.is_ok() && client.inner().detection.is_none());
     }
 }
