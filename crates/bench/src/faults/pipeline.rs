@@ -228,10 +228,14 @@ impl Observer<'_> {
     async fn wait_for_step(&self, step: PipelineStep, hold: &Hold) -> Option<(&'static str, u64)> {
         let proxies = self.injection.get_proxies();
         let mut passed_sequence = 0;
-        loop {
+        let step_count = loop {
             let sequence = proxies.take_sequence();
             let count = match step {
-                PipelineStep::BeforeCommit => Some(self.is_entry_held(hold).into()),
+                // A large chunk may also be the lazy follower's batch of committed entries.
+                PipelineStep::BeforeCommit if self.is_entry_held(hold) => {
+                    self.count_unreplicated_entries().await.map(|count| count as usize)
+                }
+                PipelineStep::BeforeCommit => Some(0),
                 PipelineStep::AfterCommit | PipelineStep::AfterAttestation => {
                     self.count_committed_samples().await
                 }
@@ -242,17 +246,14 @@ impl Observer<'_> {
                     hold.pass_chunks_before(sequence);
                     passed_sequence = sequence;
                 }
-                Some(_) => break,
+                Some(count) => break count,
                 None => {}
             }
             self.wait_for_next_poll().await?;
-        }
+        };
         let sample_count = match step {
             PipelineStep::BeforeCommit => {
-                return Some((
-                    "unreplicated_entry_count",
-                    self.count_unreplicated_entries().await?,
-                ));
+                return Some(("unreplicated_entry_count", step_count as u64));
             }
             PipelineStep::AfterCommit => self.wait_for_stragglers().await?,
             PipelineStep::AfterAttestation => {
