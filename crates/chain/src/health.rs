@@ -7,7 +7,7 @@ use buttonwood_messages::health::{DeliveryReport, MAX_HEALTHY_LAG_MS};
 use buttonwood_protocol::{ChainId, Gap};
 
 use crate::EpochCadence;
-use crate::sequencer::{Chain, Sequencer};
+use crate::sequencer::{Chain, MISSING_KEY_REASON, Sequencer};
 
 const DEADLINE: Duration = Duration::from_secs(10);
 const CERTIFICATION_ALLOWANCE: Duration =
@@ -28,9 +28,11 @@ pub fn check_sequencer_readiness(chain: &Chain) -> Result<(), String> {
     }
     let max_age = get_allowed_gap(chain.settings.epoch_cadence) + CERTIFICATION_ALLOWANCE;
     let age = chain.metrics.certified_at.lock().map(|time| time.elapsed());
-    if age.is_none_or(|age| age > max_age) {
+    let problem = chain.progress.lock().problem.clone();
+    // Replicas without the key hand over in turn, and one of them may have a recent certificate.
+    let lacks_key = problem.as_ref().is_some_and(|problem| problem.reason == MISSING_KEY_REASON);
+    if lacks_key || age.is_none_or(|age| age > max_age) {
         let duration = age.map_or("yet".to_owned(), |age| format!("for {} s", age.as_secs()));
-        let problem = chain.progress.lock().problem.clone();
         let cause = problem.map_or_else(String::new, |problem| format!(": {problem}"));
         return Err(format!("sequencer: no certificate {duration}{cause}"));
     }

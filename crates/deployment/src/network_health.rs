@@ -45,6 +45,19 @@ pub(crate) fn find_unready_peer(
     })
 }
 
+/// Returns each cause. A group whose three replicas all follow is between two leaders, so not ready.
+fn list_unready_nodes(health: &BTreeMap<NodeId, NodeHealth>) -> BTreeMap<NodeId, String> {
+    let has_only_followers =
+        |group| list_replicas(group).all(|node| health.get(&node) == Some(&NodeHealth::Ready));
+    BTreeMap::from_iter(health.iter().filter_map(|(node, health)| match health {
+        NodeHealth::NotReady(cause) => Some((*node, cause.clone())),
+        _ if node.get_group().is_some_and(has_only_followers) => {
+            Some((*node, "no replica of its group leads".to_owned()))
+        }
+        _ => None,
+    }))
+}
+
 type Statuses = BTreeMap<NodeId, Result<ReplicaStatus, String>>;
 
 fn judge_replica(status: ReplicaStatus, group: GroupId, earlier: &Statuses) -> NodeHealth {
@@ -121,27 +134,26 @@ impl Operator {
             &map_concurrently(groups.into_iter().flat_map(list_replicas), get_status).await;
         sleep(MAX_LAG).await;
         let check_node = |node: NodeId| async move {
-            let health = match node.get_group() {
-                Some(group) => {
-                    let status = match &earlier[&node] {
-                        Ok(_) => get_status(node).await,
-                        Err(cause) => Err(cause.clone()),
-                    };
-                    status.map_or_else(NodeHealth::NotReady, |status| {
-                        judge_replica(status, group, earlier)
-                    })
-                }
-                None => NodeHealth::Ready,
+            let Some(group) = node.get_group() else {
+                return check_report(node).await.map(|()| NodeHealth::Ready);
             };
-            if let NodeHealth::NotReady(_) = health {
-                return health;
+            earlier[&node].as_ref()?;
+            let status = get_status(node).await?;
+            let (role, health) = (status.role.clone(), judge_replica(status, group, earlier));
+            if health.is_ready() {
+                check_report(node).await?;
             }
-            check_report(node).await.map_or_else(NodeHealth::NotReady, |()| health)
+            // Otherwise the report may be that of a follower, which says nothing about settlement.
+            if health == NodeHealth::Leader && get_status(node).await?.role != role {
+                return Err("it stopped leading during the check".to_owned());
+            }
+            Ok(health)
         };
-        map_concurrently(nodes.iter().copied(), check_node).await
+        let get_health = async |node| check_node(node).await.unwrap_or_else(NodeHealth::NotReady);
+        map_concurrently(nodes.iter().copied(), get_health).await
     }
 
-    /// Waits until each of `nodes` has been ready once.
+    /// Waits until each of `nodes` has been ready once, the replicas of one group in the same check.
     pub async fn wait_until_caught_up(
         &self,
         nodes: Vec<NodeId>,
@@ -166,17 +178,18 @@ impl Operator {
         check_nodes: impl AsyncFn(&[NodeId]) -> BTreeMap<NodeId, NodeHealth>,
     ) -> Result<(), DeploymentError> {
         loop {
-            let causes = check_nodes(&nodes).await.into_iter().filter_map(|(node, health)| {
-                if let NodeHealth::NotReady(cause) = health { Some((node, cause)) } else { None }
-            });
-            let causes = BTreeMap::from_iter(causes);
+            let causes = list_unready_nodes(&check_nodes(&nodes).await);
             let Some((node, cause)) = causes.first_key_value() else { return Ok(()) };
             if Instant::now() >= deadline {
                 let condition = format!("{} nodes to catch up", causes.len());
                 let last_error = format!("{node}: {cause}");
                 return Err(DeploymentError::Timeout { condition, last_error });
             }
-            nodes = causes.into_keys().collect();
+            // Replicas that hand over in turn are each a healthy follower at some time.
+            let groups = BTreeSet::from_iter(causes.keys().filter_map(|node| node.get_group()));
+            nodes.retain(|node| {
+                causes.contains_key(node) || node.get_group().is_some_and(|it| groups.contains(&it))
+            });
         }
     }
 }

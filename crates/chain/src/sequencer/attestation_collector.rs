@@ -37,6 +37,7 @@ const STAGGER_INTERVAL: Duration = Duration::from_millis(40);
 const RETURN_INTERVAL: Duration = Duration::from_secs(15);
 /// The pause after every checker has failed once.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub const MISSING_KEY_REASON: &str = "missing_key";
 /// Spaces the handovers of a group in which no replica has the key.
 const MISSING_KEY_DELAY: Duration = Duration::from_secs(2);
 /// The collector fetches retirement proofs as a client of its own.
@@ -130,7 +131,7 @@ impl<'a> AttestationCollector<'a> {
                 return key;
             }
             self.chain.report_problem(
-                "missing_key",
+                MISSING_KEY_REASON,
                 format!("the sequencer lacks the chain's key {public_key}"),
             );
             sleep(MISSING_KEY_DELAY).await;

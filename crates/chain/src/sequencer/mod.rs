@@ -27,6 +27,7 @@ mod verifier;
 
 use std::sync::Arc;
 
+pub use attestation_collector::MISSING_KEY_REASON;
 use buttonwood_delivery::run_subscriber;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};

@@ -137,6 +137,9 @@ fn deploy_checks_fail_while_every_node_runs_but_a_sequencer_gets_no_certificate(
         .run(&format!("{operator} rotate-key chain-2 --public-key {unknown_key} --force"))
         .expect_json();
     expect_deploy_checks_to_fail(&hosts, "no certificate");
+    // The replicas hand over in turn, so each of them is a healthy follower at some time.
+    let outcome = run(hosts.directory.path(), "deploy wait --json --timeout-seconds 10");
+    outcome.expect_error(4, "NOT_READY", "nodes to catch up");
     hosts.run(&format!("{operator} pause-chain 2")).expect_json();
     hosts.run("deploy wait").expect_json();
 }
