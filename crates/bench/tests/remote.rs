@@ -9,7 +9,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use buttonwood_deployment::{LoopbackPorts, PortRange};
+use buttonwood_deployment::{Deployment, LoopbackPorts, PortRange};
 use support::Workspace;
 
 const HOST_COUNT: u16 = 3;
@@ -50,6 +50,18 @@ fn build_topology(ports: &mut LoopbackPorts) -> String {
     format!("chain_count = 4\n{}", String::from_iter(hosts))
 }
 
+/// Makes the replicas serve TLS, as they do by default on any address but a loopback one.
+fn enable_replica_tls(workspace: &Workspace) {
+    let deployment = Deployment::open(&workspace.get_path("network")).unwrap();
+    for node in deployment.list_nodes().into_iter().filter(|node| node.get_chain().is_some()) {
+        let path = deployment.get_config_path(node);
+        let config = std::fs::read_to_string(&path).unwrap();
+        if !config.contains("self_signed_tls") {
+            std::fs::write(path, config + "\n[gateway]\nself_signed_tls = true\n").unwrap();
+        }
+    }
+}
+
 fn start_host(workspace: &Workspace, index: u16) -> Process {
     let binary = Path::new(env!("CARGO_BIN_EXE_buttonwood-bench")).with_file_name("buttonwood");
     let arguments =
@@ -77,6 +89,7 @@ fn two_load_machines_check_a_cluster_with_spam_and_an_operators_fault() {
     let spam = "0,start_spam,3,2000,exits_per_minute=6000";
     workspace.write_file("trace/faults.csv", &format!("{header}\n{spam}\n"));
     workspace.run_command(&prepare, 0);
+    enable_replica_tls(&workspace);
     let mut hosts = Vec::from_iter((1..=HOST_COUNT).map(|index| start_host(&workspace, index)));
 
     let address = ports.allocate_address().unwrap();
@@ -114,6 +127,7 @@ fn two_load_machines_check_a_cluster_with_spam_and_an_operators_fault() {
         report["faults"].as_array().unwrap().iter().any(|fault| fault["row"] == "host2-killed")
     );
     assert!(report["election_count"].as_u64().unwrap() > 0);
+    assert!(report["direct_reply_count"].as_u64().unwrap() > 0, "{}", report["error_counts"]);
     assert!(report["clock_margin_us"].as_u64().unwrap() > 0);
     assert_eq!(report["hosts"].as_array().unwrap().len(), 3);
     assert!(report["cpu_seconds"]["aggregator"].as_f64().unwrap() > 0.0);

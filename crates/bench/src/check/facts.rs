@@ -35,6 +35,8 @@ pub struct Facts {
     pub height_reads: Vec<Read<Height>>,
     pub balance_reads: Vec<BalanceRead>,
     pub call_count: u64,
+    /// The calls that an honest chain's replica answered without a gateway and without an error.
+    pub direct_reply_count: u64,
     pub error_counts: BTreeMap<ErrorCode, u64>,
 }
 

@@ -15,7 +15,7 @@ use super::facts::{
 use super::{Verdict, Violations, add_violation};
 use crate::history::{
     Call, Epoch, Event, Failure, FaultImpact, HeaderId, ObservedExit, Receipt, Reply, Request,
-    Setup,
+    Route, Setup,
 };
 use crate::trace::{AccountIndex, TransferIndex};
 
@@ -142,7 +142,7 @@ impl Ingest {
     }
 
     fn apply_call(&mut self, call: Call) -> anyhow::Result<()> {
-        let Call { sent_us, received_us, chain, request, result, route: _ } = call;
+        let Call { sent_us, received_us, chain, request, result, route } = call;
         self.get_chain(chain)?;
         self.facts.call_count += 1;
         self.apply_request(&request, sent_us)?;
@@ -152,6 +152,9 @@ impl Ingest {
             Err(Failure::Cancelled) => return Ok(()),
             Err(Failure::Error(code)) => return self.apply_error(&call, &request, code),
         };
+        if matches!(route, Route::Replica(_)) && self.facts.is_honest(chain) {
+            self.facts.direct_reply_count += 1;
+        }
         match (&request, reply) {
             (Request::Withdraw(transfer), Reply::Withdrawn(receipt)) => {
                 self.observe_execution(*transfer, receipt, received_us)?;

@@ -35,7 +35,7 @@ pub struct RecordingClient {
     /// Each prefers another gateway. A chain always uses the same one, so its operations batch.
     gateway_clients: Vec<Client>,
     stream_clients: Vec<Client>,
-    replica_addresses: HashMap<NodeId, String>,
+    replica_urls: HashMap<NodeId, String>,
     replica_clients: Mutex<HashMap<NodeId, Client>>,
 }
 
@@ -56,6 +56,7 @@ impl Gateways {
 impl RecordingClient {
     pub async fn connect(
         gateway_urls: &[String],
+        replica_urls: Vec<(NodeId, String)>,
         network: NetworkId,
         table: TransferTable,
         recorder: Arc<Recorder>,
@@ -64,7 +65,6 @@ impl RecordingClient {
         let client = Client::connect(gateway_urls, settings).await;
         let client =
             client.with_context(|| format!("cannot connect to gateways {gateway_urls:?}"))?;
-        let replica_addresses = client.get_network_info().await?.nodes.into_iter().collect();
         let client = client.with_retry_policy(RetryPolicy::from_deadline(RETRY_DEADLINE));
         let (nearby, distant) = client.partition_by_distance(gateway_urls).await?;
         anyhow::ensure!(!nearby.is_empty(), "none of gateways {distant:?} accepts a connection");
@@ -80,7 +80,7 @@ impl RecordingClient {
                 stream_connection_count.next_multiple_of(gateways.nearby.len()),
             ),
             gateways,
-            replica_addresses,
+            replica_urls: replica_urls.into_iter().collect(),
             replica_clients: Mutex::default(),
             table,
             recorder,
@@ -107,7 +107,7 @@ impl RecordingClient {
             return Ok(client.clone());
         }
         // The SDK refuses an empty list, which is the error for a replica that does not exist.
-        let urls = Vec::from_iter(self.replica_addresses.get(&node));
+        let urls = Vec::from_iter(self.replica_urls.get(&node));
         let client =
             self.gateway_clients[0].with_urls(&urls)?.with_retry_policy(RetryPolicy::none());
         clients.insert(node, client.clone());

@@ -69,6 +69,7 @@ pub struct Report {
     has_generator_fallen_behind: bool,
     clock_margin_us: u64,
     error_counts: BTreeMap<&'static str, u64>,
+    direct_reply_count: u64,
     #[serde(flatten)]
     measurements: RunMeasurements,
     quarters: Vec<Quarter>,
@@ -186,6 +187,7 @@ impl Report {
                 .iter()
                 .map(|(code, count)| (code.get_name(), *count))
                 .collect(),
+            direct_reply_count: facts.direct_reply_count,
             quarters: compute_quarters(facts, &measurements.resources.resource_samples),
             measurements,
             latency: LatencySummary::compute(facts),

@@ -256,8 +256,16 @@ impl Run<'_> {
         if let (Some(address), Some(deployment)) = (&options.listen, &remote_network) {
             let (genesis, gateway_urls) =
                 (deployment.get_genesis().clone(), deployment.list_gateway_urls());
-            let honest_chains = honest_chains.clone();
-            let plan = RunPlan { shard_count, genesis, gateway_urls, cadence, honest_chains };
+            let (replica_urls, honest_chains) =
+                (network::list_replica_urls(deployment), honest_chains.clone());
+            let plan = RunPlan {
+                shard_count,
+                genesis,
+                gateway_urls,
+                replica_urls,
+                cadence,
+                honest_chains,
+            };
             coordinator.listen(address, trace, plan).await?;
         }
         recorder.record_event(&Event::Setup(Box::new(Setup {
@@ -299,6 +307,7 @@ impl Run<'_> {
             if is_remote { remote::list_local_nodes(trace) } else { deployment.list_nodes() };
         progress.print_step(format_args!("starting {} nodes on this machine", nodes.len()));
         let (gateway_urls, network) = (deployment.list_gateway_urls(), deployment.get_network_id());
+        let replica_urls = network::list_replica_urls(&deployment);
         let started_at = Instant::now();
         let cluster =
             Arc::new(LocalCluster::start_nodes(deployment, nodes, ports, cluster_options).await?);
@@ -307,7 +316,8 @@ impl Run<'_> {
         coordinator.wait_until_joined().await?;
         coordinator.wait_for_shards().await?;
         let client =
-            RecordingClient::connect(&gateway_urls, network, table, recorder.clone()).await?;
+            RecordingClient::connect(&gateway_urls, replica_urls, network, table, recorder.clone())
+                .await?;
         if is_remote {
             remote::check_network_is_unused(client.get_unrecorded_client(ChainId(0))).await?;
         }

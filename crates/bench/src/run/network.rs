@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use buttonwood_deployment::{ChainSpec, Deployment, EpochCadence, NetworkSpec};
-use buttonwood_protocol::{Address, Allocation, Amount, ChainId, Position};
+use buttonwood_protocol::{Address, Allocation, Amount, ChainId, NodeId, Position};
 
 use crate::history::Cadence;
 use crate::load::Wallets;
@@ -48,6 +48,12 @@ pub(super) fn apply_settings(spec: &mut NetworkSpec, trace: &Trace, cadence: Cad
     if cadence == Cadence::Fixed {
         spec.settings.chain.epoch_cadence = EpochCadence::Fixed;
     }
+}
+
+/// Returns each chain replica's URL. The network's own list has no scheme, and a replica may serve TLS.
+pub(super) fn list_replica_urls(deployment: &Deployment) -> Vec<(NodeId, String)> {
+    let replicas = deployment.list_nodes().into_iter().filter(|node| node.get_chain().is_some());
+    replicas.filter_map(|node| Some((node, deployment.get_public_url(node)?))).collect()
 }
 
 /// Describes each setting of the trace or the command line that differs from its default.

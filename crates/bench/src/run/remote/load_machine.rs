@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{ChainId, Genesis};
+use buttonwood_protocol::{ChainId, Genesis, NodeId};
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::clock::ClockReading;
@@ -34,6 +34,7 @@ pub(in crate::run) struct RunPlan {
     pub shard_count: u32,
     pub genesis: Genesis,
     pub gateway_urls: Vec<String>,
+    pub replica_urls: Vec<(NodeId, String)>,
     pub cadence: Cadence,
     pub honest_chains: Vec<ChainId>,
 }
@@ -80,7 +81,7 @@ async fn replay_shard(
     let mut coordinator =
         Connection::connect(&options.coordinator, &greeting, JOIN_TIMEOUT).await?;
     let (index, plan): (u32, RunPlan) = coordinator.receive_answer().await?;
-    let RunPlan { shard_count, genesis, gateway_urls, cadence, honest_chains } = plan;
+    let RunPlan { shard_count, genesis, gateway_urls, replica_urls, cadence, honest_chains } = plan;
     let first_reading = ClockReading::measure(&mut coordinator).await?;
     let origin = first_reading.estimate_origin()?;
     let recorder = Arc::new(Recorder::create(history_path, origin)?);
@@ -96,7 +97,9 @@ async fn replay_shard(
     // The cluster is ready after this barrier, every credit stream after the next, and the third
     // gives the start time.
     wait_for_shards(&mut coordinator).await?;
-    let client = RecordingClient::connect(&gateway_urls, network, table, recorder.clone()).await?;
+    let client =
+        RecordingClient::connect(&gateway_urls, replica_urls, network, table, recorder.clone())
+            .await?;
     let load = Load::prepare(client).await?;
     wait_for_shards(&mut coordinator).await?;
     let monitor = HostMonitor::start(Vec::new, Vec::new());
