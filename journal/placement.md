@@ -119,7 +119,7 @@ removed before the rebuilds. All 9,899,462 rows passed every check: none was rej
 
 Four of the growth's seven windows fall in its first 45 s, while the busiest chains were copied and handed over, on hosts that used 4.4
 to 5.5 of their 8 cores. Neither copy nor handover was profiled. The other three, and those of the drain and the resize, coincide with
-changes of the checkers in the registry. Three calls got `CHAIN_STOPPED` during the run; their time is unknown.
+changes of the checkers in the registry. Three calls got `CHAIN_STOPPED` during the run; their time is unknown. The [review](review-placement.md#fixed) found a likely cause.
 
 At the end every host had as many credentials and data directories as nodes. The drained host and the one that returned had none.
 
