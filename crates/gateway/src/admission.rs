@@ -16,9 +16,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::GatewaySettings;
 
-/// The reads of one client that are at one chain at a time. All clients' calls share a connection and
-/// a thread there, so a client's further reads wait here.
-const MAX_FORWARDED_READS: usize = 512;
+/// The calls of one `CallKind` that one client has at one chain at a time. All clients' calls share a
+/// connection and a thread there, so a client's further calls wait here.
+const MAX_FORWARDED_CALLS: usize = 512;
+
+/// Each kind has its own window, so that a client's claims do not delay its reads.
+#[derive(Clone, Copy)]
+pub(crate) enum CallKind {
+    Read,
+    Claim,
+}
 
 #[derive(Clone)]
 pub(crate) struct Admission(Arc<Shared>);
@@ -36,8 +43,8 @@ struct Usage {
     by_client: Counts<ClientId>,
     by_chain: Counts<ChainId>,
     by_pair: Counts<(ClientId, ChainId)>,
-    /// Holds only keys of `by_pair`.
-    read_windows: BTreeMap<(ClientId, ChainId), Arc<Semaphore>>,
+    /// Indexed by `CallKind`. Holds only keys of `by_pair`.
+    windows: BTreeMap<(ClientId, ChainId), [Option<Arc<Semaphore>>; 2]>,
 }
 
 /// Holds only nonzero counts.
@@ -137,10 +144,12 @@ impl Permit {
         self.item_count += std::mem::take(&mut other.item_count);
     }
 
-    pub async fn wait_for_read_window(&self) -> OwnedSemaphorePermit {
-        let create_window = || Arc::new(Semaphore::new(MAX_FORWARDED_READS));
+    pub async fn wait_for_window(&self, kind: CallKind) -> OwnedSemaphorePermit {
+        let create_window = || Arc::new(Semaphore::new(MAX_FORWARDED_CALLS));
         let (usage, pair) = (&self.admission.0.usage, (self.client, self.chain));
-        let window = usage.lock().read_windows.entry(pair).or_insert_with(create_window).clone();
+        let window = usage.lock().windows.entry(pair).or_default()[kind as usize]
+            .get_or_insert_with(create_window)
+            .clone();
         window.acquire_owned().await.expect("the semaphore is never closed")
     }
 }
@@ -157,7 +166,7 @@ impl Drop for Permit {
         let pair = (self.client, self.chain);
         usage.by_pair.subtract(pair, self.item_count);
         if usage.by_pair.get(pair) == 0 {
-            usage.read_windows.remove(&pair);
+            usage.windows.remove(&pair);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The calls that get a claim proof, submit claims and look one up.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,10 +13,11 @@ use buttonwood_api::{Detail, proto};
 use buttonwood_messages::chain::{ClientId, GetClaim, GetClaimProof, SubmitClaim};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
-use buttonwood_protocol::{ClaimBundle, Position};
+use buttonwood_protocol::{ClaimBundle, ClaimReceipt, Position};
+use tokio::time::timeout;
 
-use crate::admission::Permit;
-use crate::gateway::{CallResult, Gateway, refuse_reply};
+use crate::admission::{CallKind, Permit};
+use crate::gateway::{CallResult, Gateway, WINDOWED_CALL_TIMEOUT, refuse_reply};
 
 /// Beyond this size, a proof counts by its bytes if that is more than by its exits.
 const SMALL_PROOF_BYTES: usize = 4 << 10;
@@ -23,6 +25,9 @@ const PROOF_BYTES_PER_ITEM: usize = 128;
 /// A proof that counts by its bytes holds its items this long unless the chain accepts it. A chain
 /// rejects one within milliseconds, so the limit in flight alone would not bound their rate.
 const FAILED_PROOF_HOLD_DURATION: Duration = Duration::from_secs(1);
+/// An unanswered claim leaves its window after this long, because at the fixed cadence it waits 10 s
+/// for its certificate. So a window passes at least 2,048 claims a second.
+const MAX_WINDOW_HOLD_DURATION: Duration = Duration::from_millis(250);
 
 async fn hold_permit(_permit: Arc<Permit>) {
     tokio::time::sleep(FAILED_PROOF_HOLD_DURATION).await;
@@ -78,7 +83,7 @@ impl Gateway {
         // A task of its own, so that cancelling the call does not release the permit.
         let hold_task =
             (item_count > exit_count).then(|| tokio::spawn(hold_permit(permit.clone())));
-        let results = self.call_admitted(&permit, None, SubmitClaim { bundle }).await?;
+        let results = self.forward_claim(&permit, bundle).await?;
         if let Some(task) = hold_task {
             task.abort();
         }
@@ -97,6 +102,28 @@ impl Gateway {
             },
         });
         Ok(proto::ClaimResponse { results: results.collect(), ..Default::default() })
+    }
+
+    /// Sends `bundle` to its destination once the client's window for that chain has a free slot.
+    async fn forward_claim(
+        &self,
+        permit: &Permit,
+        bundle: ClaimBundle,
+    ) -> CallResult<Vec<Result<ClaimReceipt, ApiError>>> {
+        let reply = timeout(WINDOWED_CALL_TIMEOUT, async {
+            let window = permit.wait_for_window(CallKind::Claim).await;
+            let mut call = pin!(self.call_admitted(permit, None, SubmitClaim { bundle }));
+            if let Ok(reply) = timeout(MAX_WINDOW_HOLD_DURATION, &mut call).await {
+                return reply;
+            }
+            drop(window);
+            call.await
+        });
+        reply.await.map_err(|_| {
+            let chain = permit.chain;
+            let message = format!("chain {chain} did not answer this client's claims in time");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?
     }
 
     pub async fn claim_batch(

@@ -13,7 +13,7 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId, SignedTlsCertificate};
 use buttonwood_runtime::SharedFetch;
 use parking_lot::Mutex;
 
-use crate::admission::{Admission, Permit};
+use crate::admission::{Admission, CallKind, Permit};
 use crate::chain_search::Searches;
 use crate::coalescer::Coalescer;
 use crate::hub::Hub;
@@ -25,8 +25,9 @@ use crate::{Backend, GatewaySettings};
 /// The items that a read counts as if its reply can have megabytes.
 pub(crate) const BULK_READ_ITEMS: usize = 8_192;
 
-/// Longer than a forwarded call takes, so only a read that has waited to be forwarded reaches it.
-const READ_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::from_millis(1_500));
+/// Longer than a forwarded call takes, so only a call that has waited to be forwarded reaches it.
+pub(crate) const WINDOWED_CALL_TIMEOUT: Duration =
+    CALL_TIMEOUT.saturating_add(Duration::from_millis(1_500));
 
 /// Errors take their wire form early, because only the caller of a chain knows whose sequencer a
 /// `NOT_SEQUENCER` error means.
@@ -81,8 +82,8 @@ impl Gateway {
         call: C,
     ) -> CallResult<C::Output> {
         let permit = self.admission.try_acquire(client, chain, item_count)?;
-        let reply = tokio::time::timeout(READ_TIMEOUT, async {
-            let _window = permit.wait_for_read_window().await;
+        let reply = tokio::time::timeout(WINDOWED_CALL_TIMEOUT, async {
+            let _window = permit.wait_for_window(CallKind::Read).await;
             self.call_admitted(&permit, None, call).await
         });
         reply.await.map_err(|_| {
