@@ -24,6 +24,7 @@ use buttonwood_protocol::{
 };
 use buttonwood_transport::serve_rpc;
 use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::Instant;
@@ -37,6 +38,8 @@ use crate::replay::{connect_to_gateways, fetch_epochs};
 use crate::{RogueError, run_blocking};
 
 const MAX_QUEUED_JOBS: usize = 1 << 16;
+/// One thread builds only about 6,000 proofs a second, which is less than a flood sends.
+const PROOFS_PER_TASK: usize = 32;
 /// A publisher that falls further behind reads the history instead.
 const MAX_UNPUBLISHED_EPOCHS: usize = 16;
 /// No honest sequencer produces it, so the first epoch conflicts with the replicas' next one.
@@ -174,7 +177,11 @@ impl Chain {
                 let prove = |(entry, position): (history::CertifiedEntry, _)| {
                     entry.build_claim_bundle(position, 1)
                 };
-                proofs = run_blocking(move || exits.into_iter().map(prove).collect()).await;
+                let chunks = exits.chunks(PROOFS_PER_TASK).map(<[_]>::to_vec);
+                let tasks = chunks.map(|chunk| {
+                    run_blocking(move || Vec::from_iter(chunk.into_iter().map(prove)))
+                });
+                proofs = join_all(tasks).await.into_iter().flatten().collect();
             }
         }
         Ok((self.lock_history().get_spam_status(), proofs))
