@@ -13,6 +13,8 @@ Each of the first three has a simulation test that failed without its fix.
 | A host that reported CPU time for another host's sequencer made the controller move it | `348873b3` ignores such entries | `a_host_cannot_move_the_sequencer_of_another_by_a_false_report` |
 | After a checker's removal, the aggregator refuses the epochs in flight that it has attested. Waiting reads got `CHAIN_STOPPED` until the sequencer had fetched the registry. | `1b630ebf` fetches it before reporting a refusal | `the_removal_of_a_checker_reports_no_chain_as_stopped` |
 | `buttonwood_disk_size_bytes` included reserved blocks, so the disk alerts fired early | `1ed8cd06` uses the disk guard's `measure_space` | Only that function's unit test |
+| `host run --data-directory BUNDLE/nodes` put the data into the directory that a move removes at once | It is refused | `a_data_directory_that_a_move_would_remove_is_refused`, written with the fix |
+| A new gateway started as a copy of another's directory, with its TLS private key | The key is left out | `a_new_gateway_does_not_get_the_tls_key_of_another`, written with the fix |
 
 The third is the likely cause of the three `CHAIN_STOPPED` answers in [run 3](placement.md#run-3), which removed checkers. That run recorded
 neither their times nor their messages.
@@ -28,8 +30,6 @@ These come from reading. None was reproduced.
 - A host can still misreport its own load. That moves its own sequencers, attracts others, or raises the average so that nothing moves.
   A member has no credential for reports, but its real load counts.
 - Sixteen replacements that cannot catch up block every other rebuild.
-- `host run --data-directory BUNDLE/nodes` puts the data into the directory that a move removes at once, before the replacement has caught up.
-- A new gateway starts as a copy of another's directory, so its host gets any TLS private key and API keys that are stored there.
 - A move's target gets the running replica's credential for the copy. If the move is abandoned, that credential stays valid.
 - A hosted member's directory is trusted: symbolic links are followed, and its `node.toml` is kept.
 - While a member's running chain moves in, two of its replicas can briefly share a host, because a target is compared only with the bundles.

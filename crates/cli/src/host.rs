@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use buttonwood_client::ErrorCode;
 use buttonwood_deployment::{
     BundleSync, Deployment, LogQueue, NodeCommand, ProcessRunner, Supervisor, SupervisorEvent,
     SupervisorOptions, read_text_file,
@@ -64,18 +65,36 @@ impl DataOption {
     }
 }
 
+/// The bundle loses a moved node's directory at once, but its data must stay until its replacement
+/// has caught up.
+fn check_data_directory(options: &SupervisorOptions) -> Result<(), Failure> {
+    let resolve = |path: &Path| {
+        fs::canonicalize(path).with_action(format_args!("resolve {}", path.display()))
+    };
+    if resolve(&options.data_directory)? != resolve(&options.nodes_directory)? {
+        return Ok(());
+    }
+    let message = format!(
+        "--data-directory {} is the bundle's own directory of nodes; move each node's state out of it",
+        options.data_directory.display()
+    );
+    Err(Failure::from_code(ErrorCode::InvalidArgument, message))
+}
+
 pub async fn run_command(command: HostCommand, printer: Printer) -> Result<(), Failure> {
     match command {
         HostCommand::Run { bundle, data, log_directory, max_log_bytes } => {
             let mut signals = StopSignals::install()?;
             Deployment::open(&bundle)?;
             let executable = std::env::current_exe().with_action("find this executable")?;
-            let mut supervisor = Supervisor::new(SupervisorOptions {
+            let options = SupervisorOptions {
                 data_directory: data.data_directory.clone(),
                 log_directory: log_directory.unwrap_or_else(|| data.data_directory.clone()),
                 max_log_bytes,
                 ..SupervisorOptions::new(NodeCommand::new(executable), &bundle)
-            })?;
+            };
+            let mut supervisor = Supervisor::new(options.clone())?;
+            check_data_directory(&options)?;
             data.get_lock().acquire()?;
             let status_path = data.data_directory.join(STATUS_FILE);
             // Only a signal ends it.

@@ -296,6 +296,14 @@ async fn dead_host_is_replaced_at_a_new_address_and_no_other_bundle_changes() {
 }
 
 #[test]
+fn a_data_directory_that_a_move_would_remove_is_refused() {
+    let (hosts, host) = (Hosts::generate(), HOSTS[0]);
+    let bundle = format!("deployment/hosts/{host}");
+    let outcome = hosts.run(&format!("host run --bundle {bundle} --data-directory {bundle}/nodes"));
+    outcome.expect_error(2, "INVALID_ARGUMENT", "--data-directory");
+}
+
+#[test]
 fn replacing_a_running_host_does_not_shut_it_out() {
     let hosts = Hosts::start();
     let report = hosts.run("deploy replace-host b1 --address 127.0.0.9").expect_json();

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
 
 use buttonwood_messages::aggregator::GetChain;
 use buttonwood_protocol::{GroupId, Height, NodeId, list_replicas};
@@ -73,7 +74,7 @@ impl Application<'_> {
     }
 
     /// Writes the directory of a node that is in no bundle: a member's replica's own, or for a new
-    /// node a copy of another in its pool, with a signing key of its own.
+    /// node a copy of another in its pool, with a signing key of its own and without the other's TLS key.
     fn stage_node(&self, node: NodeId) -> Result<(), DeploymentError> {
         let deployment = &self.editor.deployment;
         let directory = deployment.get_node_directory(node);
@@ -98,7 +99,16 @@ impl Application<'_> {
             refuse_spec(format!("no bundle has another node of the pool of {node}"))
         })?;
         let mut files = read_files(&deployment.get_node_directory(peer), is_node_state)?;
-        files.retain(|name, _| !name.starts_with("signing"));
+        let tls_key_file = NodeConfig::read(&deployment.get_config_path(peer))?
+            .gateway
+            .and_then(|gateway| gateway.tls_key_file);
+        let is_tls_key = |name: &str| {
+            tls_key_file
+                .as_ref()
+                .is_some_and(|path| path.file_name() == Path::new(name).file_name())
+        };
+        let has_tls_key = files.keys().any(|name| is_tls_key(name));
+        files.retain(|name, _| !name.starts_with("signing") && !is_tls_key(name));
         write_files(&directory, &files)?;
         let has_signing_key = node.get_key_holder().is_some();
         if has_signing_key {
@@ -106,6 +116,10 @@ impl Application<'_> {
         }
         deployment.edit_config(node, |config: &mut NodeConfig| {
             config.node = node;
+            if let Some(gateway) = config.gateway.as_mut().filter(|_| has_tls_key) {
+                (gateway.tls_certificate_file, gateway.tls_key_file) = (None, None);
+                gateway.self_signed_tls = Some(true);
+            }
             config.signing_key_files =
                 Vec::from_iter(has_signing_key.then(|| layout::SIGNING_KEY_FILE.into()));
         })

@@ -351,3 +351,26 @@ async fn the_controller_moves_sequencers_off_an_overloaded_host_without_a_restar
     assert_eq!(hosts.get_process_ids(), process_ids);
     load.stop_and_check_balances(&client).await;
 }
+
+#[test]
+fn a_new_gateway_does_not_get_the_tls_key_of_another() {
+    let hosts = Hosts::start_with(Hosts::add_controller_address);
+    let (deployment, peer) = (hosts.open_deployment(), NodeId::Gateway(0));
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let directory = deployment.get_node_directory(peer);
+    fs::write(directory.join("tls.pem"), identity.cert.pem()).unwrap();
+    fs::write(directory.join("tls.key"), identity.signing_key.serialize_pem()).unwrap();
+    let add_certificate = |config: &mut NodeConfig| {
+        let gateway = config.gateway.get_or_insert_default();
+        gateway.tls_certificate_file = Some("tls.pem".into());
+        gateway.tls_key_file = Some("tls.key".into());
+    };
+    deployment.edit_config(peer, add_certificate).unwrap();
+
+    hosts.edit_topology(|text| text.replace("gateway_count = 4", "gateway_count = 5"));
+    hosts.apply_topology();
+    let directory = hosts.open_deployment().get_node_directory(NodeId::Gateway(4));
+    assert!(!directory.join("tls.key").exists());
+    let gateway = NodeConfig::read(&directory.join("node.toml")).unwrap().gateway.unwrap();
+    assert_eq!((gateway.tls_key_file, gateway.self_signed_tls), (None, Some(true)));
+}
