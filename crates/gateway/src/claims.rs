@@ -1,6 +1,5 @@
 //! The calls that get a claim proof, submit claims and look one up.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +28,8 @@ const FAILED_PROOF_HOLD_DURATION: Duration = Duration::from_secs(1);
 /// for its certificate. So a window passes at least 2,048 claims a second.
 const MAX_WINDOW_HOLD_DURATION: Duration = Duration::from_millis(250);
 
-async fn hold_permit(_permit: Arc<Permit>) {
-    tokio::time::sleep(FAILED_PROOF_HOLD_DURATION).await;
+async fn hold_permits(_permits: impl Send, duration: Duration) {
+    tokio::time::sleep(duration).await;
 }
 
 fn parse_bundle(request: &proto::ClaimRequest) -> Result<ClaimBundle, ApiError> {
@@ -81,8 +80,8 @@ impl Gateway {
         let item_count = exit_count.max(extra_bytes / PROOF_BYTES_PER_ITEM);
         let permit = Arc::new(self.admission.try_acquire(client, chain, item_count)?);
         // A task of its own, so that cancelling the call does not release the permit.
-        let hold_task =
-            (item_count > exit_count).then(|| tokio::spawn(hold_permit(permit.clone())));
+        let hold_task = (item_count > exit_count)
+            .then(|| tokio::spawn(hold_permits(permit.clone(), FAILED_PROOF_HOLD_DURATION)));
         let results = self.forward_claim(&permit, bundle).await?;
         if let Some(task) = hold_task {
             task.abort();
@@ -107,17 +106,18 @@ impl Gateway {
     /// Sends `bundle` to its destination once the client's window for that chain has a free slot.
     async fn forward_claim(
         &self,
-        permit: &Permit,
+        permit: &Arc<Permit>,
         bundle: ClaimBundle,
     ) -> CallResult<Vec<Result<ClaimReceipt, ApiError>>> {
         let reply = timeout(WINDOWED_CALL_TIMEOUT, async {
             let window = permit.wait_for_window(CallKind::Claim).await;
-            let mut call = pin!(self.call_admitted(permit, None, SubmitClaim { bundle }));
-            if let Ok(reply) = timeout(MAX_WINDOW_HOLD_DURATION, &mut call).await {
-                return reply;
-            }
-            drop(window);
-            call.await
+            // A task of its own, because the chain keeps working on a cancelled claim. The window
+            // exists only while a permit does.
+            let hold_task =
+                tokio::spawn(hold_permits((permit.clone(), window), MAX_WINDOW_HOLD_DURATION));
+            let reply = self.call_admitted(permit, None, SubmitClaim { bundle }).await;
+            hold_task.abort();
+            reply
         });
         reply.await.map_err(|_| {
             let chain = permit.chain;

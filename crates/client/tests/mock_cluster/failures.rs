@@ -379,6 +379,28 @@ async fn unanswered_claims_of_a_client_reach_a_chain_one_window_at_a_time() {
 }
 
 #[tokio::test]
+async fn cancelled_claims_keep_their_slots_in_the_window() {
+    const WINDOW: usize = 512;
+    const WINDOW_HOLD_DURATION: Duration = Duration::from_millis(250);
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    let bundle = withdraw_once(&client, 0).await.unwrap().build_claim_bundle(0).unwrap();
+    server.lock_state().stalled_chains.insert(bundle.destination);
+    server.lock_state().requests.clear();
+    let started_at = tokio::time::Instant::now();
+    for round in 1..=4 {
+        let flood = futures::future::join_all((0..WINDOW).map(|_| client.claim(&bundle)));
+        tokio::select! {
+            biased;
+            _ = flood => unreachable!("the chain is stalled"),
+            () = server.wait_for_requests(round * WINDOW) => {}
+        }
+    }
+    let elapsed = started_at.elapsed();
+    assert!(elapsed >= 3 * WINDOW_HOLD_DURATION, "all claims were forwarded in {elapsed:?}");
+}
+
+#[tokio::test]
 async fn large_claims_are_charged_by_their_bytes_before_they_reach_the_chain() {
     use futures::StreamExt;
     const CLAIM_COUNT: usize = 40;
