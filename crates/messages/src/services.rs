@@ -1,5 +1,7 @@
 //! Binds each service to the transport: its id, its size limits and the nodes that may call it.
 
+use std::time::Duration;
+
 use buttonwood_protocol::limits::MAX_WITNESS_BYTES;
 use buttonwood_protocol::{Attestation, GroupId, Height, HubAuthorization, NodeId};
 use buttonwood_transport::{LeaderService, Redirect, Service};
@@ -20,6 +22,9 @@ impl Service for CheckerService {
     type Response = Result<Attestation, CheckError>;
     const MAX_REQUEST_BYTES: usize = MAX_WITNESS_BYTES + 64;
     const MAX_RESPONSE_BYTES: usize = 4096;
+    /// A hedge passes a silent checker much sooner. Closing the connection to one that only waits for a
+    /// CPU would cost it a handshake, and the same witnesses again.
+    const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         client.get_chain().is_some() && matches!(server, NodeId::Checker(_))

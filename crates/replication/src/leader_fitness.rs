@@ -35,6 +35,9 @@ const MIN_SYNC_SPEEDUP: u32 = 4;
 const MIN_ATTEMPT_PAUSE: Duration = Duration::from_millis(250);
 const MAX_ATTEMPT_PAUSE: Duration = Duration::from_secs(4);
 const BACKOFF_RESET_TIME: Duration = Duration::from_secs(15);
+/// A leader that certifies but misses gateways or relayers waits for as long as congestion stretches this.
+/// On a saturated machine their probes time out at random, and a handover only adds load.
+const CONGESTION_PAUSE: Duration = Duration::from_millis(500);
 
 /// What a leader needs besides its quorum and its key, the least important first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -173,6 +176,11 @@ async fn watch_symptoms(
             let needs = list_missing_needs(context).await;
             if needs.is_empty() {
                 continue;
+            }
+            if needs.iter().all(|need| *need <= LeaderNeed::Relayers) {
+                let host = context.peers.endpoint.get_host();
+                sleep(host.stretch_interval(CONGESTION_PAUSE).saturating_sub(CONGESTION_PAUSE))
+                    .await;
             }
             backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
             let impairment = Impairment::MissingNeeds(needs.clone());

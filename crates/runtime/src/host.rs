@@ -164,6 +164,11 @@ impl Host {
         interval.mul_f64(self.platform.get_congestion_factor())
     }
 
+    /// Returns whether the calling thread has recently waited for a CPU long enough to stretch intervals.
+    pub fn is_congested(&self) -> bool {
+        self.platform.get_congestion_factor() > 1.0
+    }
+
     pub fn get_random_u64(&self) -> u64 {
         let mut bytes = [0; 8];
         self.platform.fill_random(&mut bytes);

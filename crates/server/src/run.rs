@@ -105,11 +105,10 @@ pub fn prepare_node_process(
     raise_open_file_limit();
 
     let core_count = thread::available_parallelism().map_or(1, usize::from);
-    // One thread takes a fifth less CPU. These roles move large computations to blocking threads.
+    // One thread takes a fifth less CPU. A hub node needs several, because a saturated machine is shared
+    // by thread, and one thread's share cannot serve every chain: see `journal/batching-policy.md`.
     let mut builder = match config.node {
-        NodeId::Replica { group: GroupId::Chain(_), .. } | NodeId::Checker(_) => {
-            Builder::new_current_thread()
-        }
+        NodeId::Replica { group: GroupId::Chain(_), .. } => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
     let runtime = builder

@@ -16,6 +16,7 @@ use buttonwood_transport::{Receiver, Sender, Service, TransportError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
+use self::primary::ProbeWait;
 use self::rescan_planner::{MAX_SWEEP_GAPS, RescanPlanner};
 use self::state::{RelayerFault, SubscriberState};
 use crate::monitor::BundleTimes;
@@ -66,6 +67,7 @@ struct Subscriber<'a, S> {
     state: Arc<SharedState<SubscriberState>>,
     /// The primary relayer, and then the others.
     relayers: Mutex<Vec<NodeId>>,
+    probe_wait: Mutex<ProbeWait>,
 }
 
 /// Pulls the automatic exits to this replica's chain into `sink`. It runs while the replica is the
@@ -78,8 +80,9 @@ pub async fn run_subscriber(
 ) {
     let chain = context.endpoint.get_node_id().get_chain().expect("the node is a chain's replica");
     let state = Arc::new(SharedState::new(SubscriberState::default()));
+    let (relayers, probe_wait) = Default::default();
     let subscriber =
-        Subscriber { context, chain, policy, sink, monitor, state, relayers: Mutex::default() };
+        Subscriber { context, chain, policy, sink, monitor, state, relayers, probe_wait };
     subscriber.add_sources(&context.registry.get());
     tokio::join!(biased; subscriber.run_subscriptions(), subscriber.run_rescans());
 }
@@ -113,8 +116,9 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         &self,
         node: NodeId,
     ) -> Result<(Sender<T::Request>, Receiver<T::Response>), TransportError> {
-        let opened = timeout(CONNECT_TIMEOUT, self.context.endpoint.open::<T>(node)).await;
-        opened.map_err(|_| TransportError::Timeout { node, timeout: CONNECT_TIMEOUT })?
+        let limit = self.context.get_host().stretch_interval(CONNECT_TIMEOUT);
+        let opened = timeout(limit, self.context.endpoint.open::<T>(node)).await;
+        opened.map_err(|_| TransportError::Timeout { node, timeout: limit })?
     }
 
     async fn send_requests(

@@ -25,6 +25,11 @@ const ACTIVE_DURATION: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// Then the probe's answer races a connection to another relayer.
 const HEDGE_DELAY: Duration = Duration::from_millis(70);
+/// The hedge waits longer by this multiple of the longest recent wait for a probe's answer. A move
+/// renews a subscription at every source, which slows overloaded relayers further.
+const PROBE_WAIT_MULTIPLIER: f64 = 4.0;
+const PROBE_WAIT_HALF_LIFE: Duration = Duration::from_secs(10);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 /// How long other relayers are preferred to one that has failed, or has lied.
 const FAILURE_PENALTY: Duration = Duration::from_secs(60);
@@ -35,6 +40,22 @@ const RANKING_INTERVAL: Duration = Duration::from_secs(30);
 type Connection = (NodeId, (Sender<RelayRequest>, Receiver<Vec<Delivery>>));
 /// When each relayer's penalty ends.
 type Penalties = BTreeMap<NodeId, Instant>;
+
+/// The longest recent wait for the answer to a probe, at any relayer.
+#[derive(Default)]
+pub(super) struct ProbeWait(Option<(Duration, Instant)>);
+
+impl ProbeWait {
+    fn estimate_wait(&self, now: Instant) -> Duration {
+        self.0.map_or(Duration::ZERO, |(wait, recorded_at)| {
+            wait.mul_f64((-(now - recorded_at).div_duration_f64(PROBE_WAIT_HALF_LIFE)).exp2())
+        })
+    }
+
+    fn record_wait(&mut self, wait: Duration, now: Instant) {
+        self.0 = Some((self.estimate_wait(now).max(wait.min(MAX_HEDGE_DELAY)), now));
+    }
+}
 
 /// Orders `relayers` for `chain`. Chains start at different relayers, and those that share their
 /// first relayer have different second ones, so a failed relayer's load spreads evenly.
@@ -104,7 +125,8 @@ impl<S: ClaimSink> Subscriber<'_, S> {
 
     async fn connect_to_first(&self, relayers: Vec<NodeId>) -> Option<Connection> {
         let attempts = relayers.iter().map(|node| self.open_channel::<SubscriptionService>(*node));
-        let (index, channel) = race_staggered(attempts.collect(), STAGGER_INTERVAL).await?.ok()?;
+        let interval = self.context.get_host().stretch_interval(STAGGER_INTERVAL);
+        let (index, channel) = race_staggered(attempts.collect(), interval).await?.ok()?;
         Some((relayers[index], channel))
     }
 
@@ -146,17 +168,25 @@ impl<S: ClaimSink> Subscriber<'_, S> {
             } else {
                 // A relayer that lets the queue fill up is as good as silent.
                 let _ = sender.try_send(&RelayRequest::Probe);
-                tokio::select! {
+                let probed_at = Instant::now();
+                let replacement = tokio::select! {
                     biased;
-                    () = self.state.wait_until(move |state| state.last_message_at != message_at) => {}
-                    replacement = self.hedge_connection(primary, penalties) => return replacement,
+                    () = self.state.wait_until(move |state| state.last_message_at != message_at) => None,
+                    replacement = self.hedge_connection(primary, penalties) => Some(replacement),
+                };
+                self.probe_wait.lock().record_wait(probed_at.elapsed(), Instant::now());
+                if let Some(replacement) = replacement {
+                    return replacement;
                 }
             }
         }
     }
 
     async fn hedge_connection(&self, primary: NodeId, penalties: &Penalties) -> Connection {
-        sleep(self.context.get_host().stretch_interval(HEDGE_DELAY)).await;
+        let probe_wait = self.probe_wait.lock().estimate_wait(Instant::now());
+        let delay = self.context.get_host().stretch_interval(HEDGE_DELAY)
+            + probe_wait.mul_f64(PROBE_WAIT_MULTIPLIER);
+        sleep(delay.min(MAX_HEDGE_DELAY)).await;
         loop {
             let mut relayers = self.rank_relayers(penalties).await;
             relayers.retain(|relayer| *relayer != primary);
@@ -173,7 +203,11 @@ impl<S: ClaimSink> Subscriber<'_, S> {
             let mut relayers = order_relayers(list_relayers(&self.context.endpoint), self.chain);
             relayers.sort_by_key(|relayer| *relayer != primary);
             *self.relayers.lock() = relayers;
+            // The primary relayer works, so a congested machine postpones the cost of a move.
             sleep(RANKING_INTERVAL).await;
+            if self.context.get_host().is_congested() {
+                continue;
+            }
             let first = self.rank_relayers(penalties).await.first().copied().unwrap_or(primary);
             if std::mem::replace(&mut previous_first, first) == first
                 && first != primary

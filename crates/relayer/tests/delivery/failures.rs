@@ -123,3 +123,23 @@ fn destination_returns_to_its_first_relayer_after_that_has_recovered() {
     cluster.publish_exits(SOURCE, 1);
     cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(40));
 }
+
+#[test]
+fn destination_stays_with_a_slow_relayer_after_it_has_left_another_slow_one() {
+    let mut cluster = start_with_one_credit();
+    let [first, second] = [PRIMARY_RELAYER, OTHER_RELAYER].map(|node| cluster.machines[&node]);
+    cluster.simulation.set_paused(first, true);
+    cluster.publish_exits(SOURCE, 1);
+    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(330));
+    cluster.simulation.set_paused(first, false);
+
+    // This silence is as long as the one that ended the first subscription.
+    cluster.simulation.set_paused(second, true);
+    cluster.run_for_ms(330);
+    cluster.simulation.set_paused(second, false);
+    cluster.run_for_ms(50);
+
+    cluster.simulation.set_paused(first, true);
+    cluster.publish_exits(SOURCE, 1);
+    cluster.wait_for_credits(DESTINATION, 3, Duration::from_millis(40));
+}
