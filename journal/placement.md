@@ -123,6 +123,36 @@ changes of the checkers in the registry. Three calls got `CHAIN_STOPPED` during 
 
 At the end every host had as many credentials and data directories as nodes. The drained host and the one that returned had none.
 
+### Run 4: a deployment of 0.1.0, and hosted members
+
+One `peak --scale 0.1 --seed 1 --duration-s 300`: 30 chains and 1,500 transfers/s on hosts of 2 cores, with no delay between the zones.
+The build was `9a4c2b99` with `6e5e325e`'s change. Release 0.1.0's `prepare` wrote the bundles of three hosts, without a `controller_address`,
+and only the new executable ran them. The first `deploy apply` enrolled those hosts, whose bundles were copied once more, and added three.
+
+Then two members were admitted. Chain 30 never ran on its own addresses. Chain 31 ran under supervisors of its own on three of the hosts,
+and created a token. One `deploy apply` hosted both, and a transfer each way between them settled under the load. The benchmark's checker
+refuses a history with a chain beyond the trace's, so transfers between chains 30 and 0 were made after it had exited. They settled too,
+and the wallet's balances on all three chains were exact.
+
+All 449,193 rows passed every check: none was rejected or unfinished. The p99 was 432 ms, and the maximum 1,802 ms. **Growing and admitting missed 300 ms.**
+
+| Step | Took | p99 | Worst 3 s window | Busy cores of a host |
+|---|---|---|---|---|
+| 3 hosts, before | | 373 ms | 441 ms | 1.3 to 1.6 |
+| Growing to 6 hosts: 57 replicas and 3 new checkers | 42 s | **1,083 ms** | 1,574 ms | 1.3 to 1.4 on the first three |
+| 6 hosts | | 190 ms | 222 ms | 0.8 to 1.3 |
+| Two admissions, `member init`, a token and its listing | 6 s | **464 ms** | 488 ms | 0.8 to 1.5 |
+| Hosting the members' 6 replicas | 26 s | 156 ms | 188 ms | 0.8 to 1.2 |
+| The last 178 s | | 158 ms | 232 ms | 0.9 to 1.2 |
+
+The three hosts were above 300 ms before any change. The growth's worst window was in its first batch of moves, during a second of twice
+the rate. Its second worst, 1,061 ms, came while the checkers joined the registry. At each admission and at the listing, 21 to 30 of the 30 source
+chains had rows above 300 ms, with a p99 of 410 to 600 ms for half a second. So the spike of run 3 seems to follow any change of the registry, not only one of the
+checkers. It was not profiled.
+
+The member's three processes kept running after the move, and refused reads with `NOT_SEQUENCER`. Five minutes later, one of them still
+answered `/readyz` with `ready`, as a follower at height 4 of a chain at height 127.
+
 ### The highest rate
 
 300 chains do not fit six hosts of 4 cores: run 2's build **collapsed at 20,000 transfers/s**, with a p99 of 12 s from the first second,
