@@ -141,5 +141,37 @@ TLS, so the first run had only the invalid flood. That is fixed.
 | The invalid flood | 135 and 157 ms | 3.9 s |
 | Both, on busier hosts, with a call gate at which clients take turns | 394 and 1,285 ms | 3.8 and 4.2 s |
 
-**The target is missed.** The delay lasts about 4 s from the floods' start, and then mostly ends although they go on. My guess that it was the sequencer's FIFO call gate was wrong. Both flooded chains changed their leader, and the
+So the sequencer's FIFO call gate was not the cause. The delay lasted about 4 s from the floods' start, and both flooded chains changed their leader.
+
+### The cause
+
+A gateway forwarded every claim at once, and a sequencer starts a task for each call before any gate. In the first 3 s of the invalid flood, its main thread was 90 to 95% busy, and
+63% of that thread's `perf` samples were in the kernel's `post_alloc_hook`, which prepares a newly allocated page. Five seconds later, that function was no longer among the top 17.
+So the backlog of calls needs new memory, which slows the thread, which grows the backlog. Other clients' calls wait behind it on the gateway's connection.
+The first use of a page is probably slower on a fresh virtual machine: a later run on the same hosts did not stall.
+
+### A window for claims
+
+A gateway now forwards 512 claims of one client to one chain at a time, as it does reads. A claim that is unanswered after 250 ms leaves the window. Otherwise a client would get only 512 claims
+into each epoch of the fixed cadence. Refusing the excess was not tried: a `ClaimBatch` may hold 1,000.
+
+`sudden-floods --scale 0.15 --duration-s 30` on the same layout, one run each. The figures are p99 in ms, for the 5 s before and after the floods' start. The report's "others" of one flood include the other flooded chain, so both are given.
+
+| Build | Hosts | Valid claims sent, of 200,000 | Before | Others than chain 1 | Others than chain 2 | Chain 1, invalid | Chain 2, valid |
+|---|---|---|---|---|---|---|---|
+| No window, `9a4c2b99` | Fresh | 60,426 | 123 | 194 | 1,904 | 2,213 | 1,195 |
+| The same | Reused | 60,628 | 118 | 144 | 145 | 166 | 256 |
+| Window, `530c9d7f` | Reused | 60,378 | 116 | 140 | 145 | 171 | 157 |
+| From here, several threads build the flood's proofs. No window | Reused | 63,101 | 138 | 1,903 | 192 | 1,041 | 2,348 |
+| Window | Fresh | 131,736 | 116 | 145 | 145 | 161 | 149 |
+| **Cancelled claims keep their slots**, `19693e24` | Fresh | 74,194 | 125 | 364 | 153 | 247 | 678 |
+| The same | Reused | 70,230 | 121 | 154 | 153 | 180 | 277 |
+
+No run had an election, with or without the window, so the earlier changes of leader were not reproduced. With the window, the worst second of the chains without a flood was at most 37 ms above their worst one before.
+In the fifth run, chain 2 had 788 ms in the second in which the flood cancelled its calls, because that freed their slots. The last two runs had no such peak.
+
+**One of the last two runs misses the target if chain 2 counts among the others.** Its sequencer uses a whole core for 2,200 credited and 3,200 refused claims a second. In those runs it also answered fewer than in the fifth, for an unknown reason:
+the hosts and other commits differ too. The valid flood keeps at most 20,000 claims in flight, so it sends only what the chain answers.
+
+A window is for one client and gateway, so many addresses together can still build a backlog at a sequencer. That was not measured.
 first leader of one had answered under 200 claims. The suspect is the first rush of calls, which the main thread decodes and starts before any gate. With the floods on the nodes' own machine, the flooded chains had 0.3 s.
