@@ -167,7 +167,7 @@ into each epoch of the fixed cadence. Refusing the excess was not tried: a `Clai
 | **Cancelled claims keep their slots**, `19693e24` | Fresh | 74,194 | 125 | 364 | 153 | 247 | 678 |
 | The same | Reused | 70,230 | 121 | 154 | 153 | 180 | 277 |
 
-No run had an election, with or without the window, so the earlier changes of leader were not reproduced. With the window, the worst second of the chains without a flood was at most 37 ms above their worst one before.
+No run had an election, with or without the window, so the earlier changes of leader were not reproduced. With the window, the worst second of the chains without a flood was at most 30 ms above their worst one before.
 In the fifth run, chain 2 had 788 ms in the second in which the flood cancelled its calls, because that freed their slots. The last two runs had no such peak.
 
 **One of the last two runs misses the target if chain 2 counts among the others.** Its sequencer uses a whole core for 2,200 credited and 3,200 refused claims a second. In those runs it also answered fewer than in the fifth, for an unknown reason:
