@@ -82,3 +82,67 @@ Single faults had met most targets. One run with a fault every 17 s did not, bec
 | A subscriber writes nothing until its next HTTP/2 ping, so its kernel noticed a lost gateway 250 ms late | From the code | A busy connection that falls silent is probed after 100 ms |
 | A quiet chain's entry was overdue after three average gaps | In run 3 the last followers reported 500 to 770 ms of silence | Two gaps |
 | With 10% loss, a transfer met several retransmission timeouts of 50 ms and more | Twice the usual p99 when the host led the aggregator | 20 ms, without doubling |
+
+## Runs on separate hosts
+
+Twelve virtual machines of 8 cores in three zones ran 300 chains with default settings, and a thirteenth replayed `peak` at
+15,000 transfers/s, as in [the procedure](../docs/benchmark-hosts.md). Their hypervisors took 2 to 8% of their busy time. A fault came every
+16 to 18 s and lasted 5 to 12 s. A stalled disk was `fsfreeze`, and a pause `SIGSTOP`. The placement puts no gateway and relayer on one host,
+so that row cuts off two hosts at once.
+
+Every run settled every automatic transfer without a violation. **Its direct reads of replicas all failed**, about 45 a second, because the
+benchmark sent them without TLS until `6e5e325`. So those reads checked nothing.
+
+| Run | Build | Load |
+|---|---|---|
+| 1 | `cd4a320` | 620 s |
+| 2 | `c56e52b`: seal delays no longer follow the congestion factor | 230 s |
+| 3 | The changes up to `99e7145`, before a rebase | 230 s |
+| 4 | `6e8fb22` | 620 s |
+| 5 | `ec51e8a`, before a rebase | 230 s |
+
+Each figure is the p99, in ms, of the rows that were due in the 5 s after one fault's mark. A pause began up to 2.3 s after its mark.
+The 5 s before had 133 to 184 ms in run 4, and 143 to 224 ms in run 5.
+
+| Fault | Target | Run 1 | Run 2 | Run 3 | Run 4 | Run 5 |
+|---|---|---|---|---|---|---|
+| The aggregator leader's host is silent | 700 | 613, 930 | | | 501, 498, 482, 520, 572 | |
+| The busiest sequencer's host is silent | 700 | 2,512 | 492 | 564 | 1,601, 1,845, 495 | 625, 532, 594 |
+| A gateway's and a relayer's hosts are silent | 700 | 2,149, 1,559 | 948 | 781 | 1,788, 502, 600 | 566, 651, **728** |
+| A zone is cut off both ways | 1,000 | 910, 2,043 | 1,071 | 1,161 | 1,923, 1,769, 634 | 718, 566, 813 |
+| A zone is cut off one way | 1,000 | 3,118, 3,317 | 1,675, 2,583 | 1,017, 822 | 1,646, 1,785, 755 | **1,078**, 702, **1,593** |
+| A host loses power | 500 | 1,910, 646, 508, 601, 1,041 | 1,824 | 594, 496 | 411, 487, 399 | |
+| The busiest sequencer is paused: its chain's rows | 800 | 2,653, 1,593 | 966 | 585 | 579, 470, and 190 | |
+| A disk drops to 20 operations/s | 700 | 267, 1,692, 439, 510 | 205, 169 | 381, 147 | 261, 159, 175 | |
+| A disk stalls | 700 | 257, 564, 329, 460 | | | 329, 244, 205 | |
+| 10% packet loss: 5.5 to 10.5 s after it starts, over the p99 before | 1.5 | 1.57, 1.49, 1.24, 1.12 | | 1.65, 0.74 | 1.01, 1.01, 1.11 | |
+| A gateway is paused | | | 188 | 610 | 188, 478, 381 | |
+
+- Run 4's figures near 1.8 s were a bug in the SDK's new detection: TLS accepts writes while its flush is blocked, and each counted as a sign
+  of life. `ec51e8a` fixes it, and run 5 repeated only the rows that it affected.
+- The third pause of run 4 shows no delay. The chain had probably just handed over, so it is no sample.
+- Runs 1 and 3 lost packets at the aggregator's leader in some samples, and those are above 1.5. No sample of run 4 did, so **that case is not
+  measured with the 20 ms timeout**, nor is that change's own gain.
+- In run 5 the zones were 60 ms apart until just before the load, so its first choices of gateways and relayers may be atypical.
+- The two slow one-way cuts were not traced. In the slower one the zone could send but not receive. A leader there keeps sending heartbeats
+  until it has lacked a quorum for the election timeout, so its followers do not find it silent. That is the suspect.
+
+### Ten minutes without a fault
+
+| Condition | Build | Elections and handovers | p99 |
+|---|---|---|---|
+| 16, 8 and 4 spinning processes on each host of the three zones | `90ab7ec`, before a rebase | 0 | 736 ms |
+| Zones 60 ms apart, with up to 10 ms of jitter | `6e8fb22` | 0 | 707 ms |
+| 24,000 transfers/s of `highest-rate --scale 0.1`, on 6 hosts of 2 cores with 30 chains | `6e8fb22` | **4** | 2,258 ms |
+
+The last row is smaller so that its history fits the disks. For 30 s those hosts had a p99 of 2,091 ms at 30,000 transfers/s, which was taken as
+their highest rate. Over 10 minutes 80% of it still saturated them. **Two live leaders were replaced**, after 537 and 728 ms of silence, and the
+other two terms were presumably their returns. Why they were silent is not known. A follower lengthens its timeout by its own wait for a CPU, not
+by the leader's. About 80,000 attempts also failed there, probably because the SDK left a saturated gateway.
+
+Removing `TCP_USER_TIMEOUT` was measured on those hosts, once, at 40,000 transfers/s for 30 s. The two builds also differ in other changes.
+
+| | With it | Without |
+|---|---|---|
+| Failed attempts, of which about 1,500 are the direct reads | 929,468 | 1,496 |
+| p99 | 20.8 s | 4.2 s |
