@@ -174,4 +174,3 @@ In the fifth run, chain 2 had 788 ms in the second in which the flood cancelled 
 the hosts and other commits differ too. The valid flood keeps at most 20,000 claims in flight, so it sends only what the chain answers.
 
 A window is for one client and gateway, so many addresses together can still build a backlog at a sequencer. That was not measured.
-first leader of one had answered under 200 claims. The suspect is the first rush of calls, which the main thread decodes and starts before any gate. With the floods on the nodes' own machine, the flooded chains had 0.3 s.
