@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
+use std::time::Duration;
 
 use buttonwood_runtime::RateLimiter;
 use tokio::time::Instant;
@@ -14,6 +15,8 @@ use tokio::time::Instant;
 const MAX_HANDSHAKES: usize = 4_096;
 /// With a burst of `MAX_HANDSHAKES`. This is about a fifth of a core.
 const HANDSHAKES_PER_SECOND_PER_ADDRESS: u64 = 1_000;
+/// How often the limiters that are full again are removed.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct HandshakeId {
@@ -23,25 +26,21 @@ pub(super) struct HandshakeId {
 
 /// Dropping a `T` ends its handshake.
 pub(super) struct PendingHandshakes<T> {
-    /// Only addresses with a handshake. One that waits for each to end limits itself.
-    addresses: BTreeMap<IpAddr, AddressEntry<T>>,
+    /// By sequence number, and only for addresses with a handshake.
+    addresses: BTreeMap<IpAddr, BTreeMap<u64, T>>,
     addresses_by_rank: BTreeSet<(Rank, IpAddr)>,
+    /// A limiter outlives its address's handshakes, or each wave of them would get a new burst.
+    limiters: BTreeMap<IpAddr, RateLimiter>,
+    swept_at: Instant,
     handshake_count: usize,
     next_sequence: u64,
-}
-
-struct AddressEntry<T> {
-    handshakes: BTreeMap<u64, T>,
-    limiter: RateLimiter,
 }
 
 /// An address's count of handshakes, and the sequence number of its oldest.
 type Rank = (usize, Reverse<u64>);
 
-impl<T> AddressEntry<T> {
-    fn get_rank(&self) -> Rank {
-        (self.handshakes.len(), Reverse(self.handshakes.keys().next().copied().unwrap_or(0)))
-    }
+fn get_rank<T>(handshakes: &BTreeMap<u64, T>) -> Rank {
+    (handshakes.len(), Reverse(handshakes.keys().next().copied().unwrap_or(0)))
 }
 
 /// One IPv6 host usually has a whole 64-bit prefix.
@@ -53,26 +52,37 @@ fn remove_interface_id(address: IpAddr) -> IpAddr {
 }
 
 impl<T> PendingHandshakes<T> {
-    pub fn new() -> Self {
-        let (addresses, addresses_by_rank) = Default::default();
-        Self { addresses, addresses_by_rank, handshake_count: 0, next_sequence: 0 }
+    pub fn new(now: Instant) -> Self {
+        let (addresses, addresses_by_rank, limiters) = Default::default();
+        Self {
+            addresses,
+            addresses_by_rank,
+            limiters,
+            swept_at: now,
+            handshake_count: 0,
+            next_sequence: 0,
+        }
+    }
+
+    /// Returns whether `address` is within its rate.
+    fn charge_handshake(&mut self, address: IpAddr, now: Instant) -> bool {
+        let burst = MAX_HANDSHAKES as u64;
+        if now >= self.swept_at + SWEEP_INTERVAL {
+            self.limiters.retain(|_, limiter| limiter.get_available(now) < burst);
+            self.swept_at = now;
+        }
+        let build_limiter = || RateLimiter::new(HANDSHAKES_PER_SECOND_PER_ADDRESS, burst, now);
+        self.limiters.entry(address).or_insert_with(build_limiter).try_take(1, now)
     }
 
     /// Returns `None` if `address` exceeds its rate.
     pub fn insert(&mut self, address: IpAddr, handshake: T, now: Instant) -> Option<HandshakeId> {
         let (address, sequence) = (remove_interface_id(address), self.next_sequence);
-        let entry = self.addresses.entry(address).or_insert_with(|| AddressEntry {
-            handshakes: BTreeMap::new(),
-            limiter: RateLimiter::new(
-                HANDSHAKES_PER_SECOND_PER_ADDRESS,
-                MAX_HANDSHAKES as u64,
-                now,
-            ),
-        });
-        entry.limiter.try_take(1, now).then_some(())?;
-        self.addresses_by_rank.remove(&(entry.get_rank(), address));
-        entry.handshakes.insert(sequence, handshake);
-        self.addresses_by_rank.insert((entry.get_rank(), address));
+        self.charge_handshake(address, now).then_some(())?;
+        let handshakes = self.addresses.entry(address).or_default();
+        self.addresses_by_rank.remove(&(get_rank(handshakes), address));
+        handshakes.insert(sequence, handshake);
+        self.addresses_by_rank.insert((get_rank(handshakes), address));
         self.next_sequence += 1;
         self.handshake_count += 1;
         if self.handshake_count > MAX_HANDSHAKES {
@@ -84,16 +94,16 @@ impl<T> PendingHandshakes<T> {
     }
 
     pub fn remove(&mut self, HandshakeId { address, sequence }: HandshakeId) {
-        let Some(entry) = self.addresses.get_mut(&address) else { return };
-        let rank = entry.get_rank();
-        if entry.handshakes.remove(&sequence).is_none() {
+        let Some(handshakes) = self.addresses.get_mut(&address) else { return };
+        let rank = get_rank(handshakes);
+        if handshakes.remove(&sequence).is_none() {
             return;
         }
         self.handshake_count -= 1;
         self.addresses_by_rank.remove(&(rank, address));
-        match entry.handshakes.len() {
+        match handshakes.len() {
             0 => _ = self.addresses.remove(&address),
-            _ => _ = self.addresses_by_rank.insert((entry.get_rank(), address)),
+            _ => _ = self.addresses_by_rank.insert((get_rank(handshakes), address)),
         }
     }
 }
@@ -101,13 +111,13 @@ impl<T> PendingHandshakes<T> {
 #[cfg(test)]
 mod tests {
     use std::rc::Rc;
-    use std::time::Duration;
 
     use super::*;
 
     #[test]
     fn flooding_addresses_displace_only_their_own_handshakes() {
-        let (mut pending, now) = (PendingHandshakes::new(), Instant::now());
+        let now = Instant::now();
+        let mut pending = PendingHandshakes::new(now);
         let (peer, flood) = (Rc::new(()), Rc::new(()));
         for _ in 0..100 {
             pending.insert([192, 0, 2, 1].into(), peer.clone(), now).unwrap();
@@ -125,8 +135,24 @@ mod tests {
     }
 
     #[test]
+    fn address_that_ends_its_handshakes_between_waves_stays_within_its_rate() {
+        let start = Instant::now();
+        let (mut pending, mut admitted_count) = (PendingHandshakes::new(start), 0);
+        for wave in 0..=100 {
+            let now = start + Duration::from_millis(100 * wave);
+            let flood = (0..1_000).filter_map(|_| pending.insert([192, 0, 2, 1].into(), (), now));
+            let ids = Vec::from_iter(flood);
+            admitted_count += ids.len();
+            ids.into_iter().for_each(|id| pending.remove(id));
+            assert!(pending.insert([192, 0, 2, 2].into(), (), now).is_some(), "wave {wave}");
+        }
+        assert_eq!(admitted_count, MAX_HANDSHAKES + 10 * 1_000);
+    }
+
+    #[test]
     fn oldest_handshake_is_displaced_among_equal_addresses() {
-        let (mut pending, now) = (PendingHandshakes::new(), Instant::now());
+        let now = Instant::now();
+        let mut pending = PendingHandshakes::new(now);
         let handshakes = Vec::from_iter((0..=MAX_HANDSHAKES).map(Rc::new));
         for (handshake, bits) in handshakes.iter().zip(0_u32..) {
             pending.insert(bits.to_be_bytes().into(), handshake.clone(), now).unwrap();
