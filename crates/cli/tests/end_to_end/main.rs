@@ -17,6 +17,7 @@ mod health;
 mod hosts;
 mod hub_calls;
 mod input_cases;
+mod kills;
 mod listings;
 mod monitoring;
 mod nodes;

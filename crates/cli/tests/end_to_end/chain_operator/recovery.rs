@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 
 use super::Payments;
 use crate::harness::{Network, Outcome, TIMEOUT, TOKEN, wait_until};
+use crate::kills::run_with_kills;
 
 const AGGREGATOR: GroupId = GroupId::Aggregator;
 const SOURCE: GroupId = GroupId::Chain(ChainId(0));
@@ -84,8 +85,10 @@ impl Network {
         format!("--public-key {}", report["public_key"].as_str().unwrap())
     }
 
+    /// The command is killed at several steps first.
     pub(super) fn accept_loss(&self) -> Value {
-        self.run_operator(&format!("accept-loss {}", self.add_aggregator_key())).expect_json()
+        let command = format!("operator --deployment . accept-loss {}", self.add_aggregator_key());
+        run_with_kills(self.directory.path(), &command)
     }
 
     async fn check_claim_is_refused(&self, lost: &OperationReceipt) {

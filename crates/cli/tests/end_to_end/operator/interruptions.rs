@@ -1,48 +1,19 @@
 //! With one host dead, each operator command is killed again and again, and then completes.
 
-use std::process::Stdio;
-use std::time::Duration;
+use std::time::SystemTime;
 
 use serde_json::Value;
 
-use crate::harness::build_command;
+use crate::harness::{run, wait_until};
 use crate::hosts::{HOSTS, Hosts, Load, get_wallet};
+use crate::kills::{kill_repeatedly, run_with_kills};
 
 const DEAD_HOST: &str = "b1";
-/// Each attempt runs a third longer than the previous one, so that kills fall on different steps.
-const FIRST_KILL_DELAY: Duration = Duration::from_millis(4);
-const MAX_KILL_DELAY: Duration = Duration::from_millis(500);
 
 impl Hosts {
     #[track_caller]
     fn run_with_kills(&self, arguments: &str) -> Value {
-        self.run_with_kills_until(arguments, || false).unwrap()
-    }
-
-    /// Kills the command at growing delays, and returns the report of the attempt that ends by itself.
-    /// Returns `None` if `is_complete` holds after a kill.
-    #[track_caller]
-    fn run_with_kills_until(
-        &self,
-        arguments: &str,
-        is_complete: impl Fn() -> bool,
-    ) -> Option<Value> {
-        let mut delay = FIRST_KILL_DELAY;
-        while delay < MAX_KILL_DELAY {
-            let mut command = build_command(self.directory.path(), &format!("--json {arguments}"));
-            let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-            std::thread::sleep(delay);
-            child.kill().unwrap();
-            let output = child.wait_with_output().unwrap();
-            let report = String::from_utf8_lossy(&output.stdout);
-            match output.status.code() {
-                None if is_complete() => return None,
-                None => delay = delay * 4 / 3,
-                Some(0) => return Some(serde_json::from_str(&report).unwrap()),
-                Some(code) => panic!("`{arguments}` exited with {code} after a kill: {report}"),
-            }
-        }
-        Some(self.run(arguments).expect_json())
+        run_with_kills(self.directory.path(), arguments)
     }
 
     fn get_registry_version(&self) -> u64 {
@@ -71,10 +42,29 @@ async fn killed_commands_complete_when_they_are_repeated_beside_a_dead_host() {
     for change in ["set-threshold 2", "set-threshold 1", "remove-checker 0"] {
         hosts.apply_change_with_kills(change);
     }
-    // The directory gets its name last, and is never overwritten.
-    hosts.run_with_kills_until("deploy backup --output-directory backup", || {
-        hosts.get_path("backup").exists()
+    hosts.apply_change_with_kills("list-token 0:6 --symbol NEW --decimals 0 --force");
+    let now = humantime::format_rfc3339_seconds(SystemTime::now());
+    hosts.run_with_kills(&format!("operator --deployment deployment set-time {now}"));
+
+    // This command ends only once the checker runs, for which its host needs the new bundle.
+    let (directory, add) = (hosts.directory.path(), "add-checker 4 --host a1");
+    let command = format!("operator --deployment deployment {add}");
+    assert_eq!(kill_repeatedly(directory, &command, || false), None);
+    wait_until("the checker's files are written", || {
+        run(directory, &format!("{command} --json --timeout-seconds 3"))
+            .stdout
+            .contains("to run from")
     });
+    hosts.update_bundle("a1");
+    hosts.apply_change_with_kills(add);
+
+    // The directory gets its name last, and is never overwritten.
+    let (back_up, has_backup) =
+        ("deploy backup --output-directory backup", || hosts.get_path("backup").exists());
+    kill_repeatedly(directory, back_up, has_backup);
+    if !has_backup() {
+        hosts.run(back_up).expect_json();
+    }
     hosts
         .run(&format!("deploy verify-backup backup --network {}", client.get_network_id()))
         .expect_json();
