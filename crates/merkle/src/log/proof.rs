@@ -55,35 +55,55 @@ pub fn list_proof_subtrees(size: u64, indexes: &[u64]) -> Result<Vec<Range<u64>>
     Ok(subtrees)
 }
 
-/// Returns the root that `proof` implies for `leaves`, which are `(index, leaf hash)` pairs.
-pub fn compute_root_from_proof(
+/// Returns the root that `proof` implies for `leaves`. `visit_sibling` gets the hash of each child of
+/// a computed node, and the range of `leaves` that is under the other child. For any one leaf, these
+/// hashes are its own proof, in order.
+fn fold_multiproof(
     size: u64,
     leaves: &[(u64, Hash)],
     proof: &[Hash],
+    mut visit_sibling: impl FnMut(Range<usize>, &Hash),
 ) -> Result<Hash, ProofError> {
+    /// `offset` is the number of proven leaves that are left of `subtree`.
     fn fold_subtree(
         subtree: Range<u64>,
         leaves: &[(u64, Hash)],
+        offset: usize,
         proof: &mut std::slice::Iter<Hash>,
+        visit_sibling: &mut impl FnMut(Range<usize>, &Hash),
     ) -> Result<Hash, ProofError> {
         match leaves {
             [] => proof.next().copied().ok_or(ProofError::MissingHash),
             [(_, leaf)] if subtree.end - subtree.start == 1 => Ok(*leaf),
             _ => {
                 let (left, right) = split_subtree(&subtree);
-                let left_count = leaves.partition_point(|(index, _)| *index < left.end);
-                let left = fold_subtree(left, &leaves[..left_count], proof)?;
-                Ok(hash_node(&left, &fold_subtree(right, &leaves[left_count..], proof)?))
+                let (left_leaves, right_leaves) =
+                    leaves.split_at(leaves.partition_point(|(index, _)| *index < left.end));
+                let right_offset = offset + left_leaves.len();
+                let left = fold_subtree(left, left_leaves, offset, proof, visit_sibling)?;
+                visit_sibling(right_offset..offset + leaves.len(), &left);
+                let right = fold_subtree(right, right_leaves, right_offset, proof, visit_sibling)?;
+                visit_sibling(offset..right_offset, &right);
+                Ok(hash_node(&left, &right))
             }
         }
     }
     check_indexes(size, leaves.iter().map(|(index, _)| *index))?;
     let mut proof = proof.iter();
-    let root = fold_subtree(0..size, leaves, &mut proof)?;
+    let root = fold_subtree(0..size, leaves, 0, &mut proof, &mut visit_sibling)?;
     match proof.len() {
         0 => Ok(root),
         count => Err(ProofError::UnusedHashes { count }),
     }
+}
+
+/// Returns the root that `proof` implies for `leaves`, which are `(index, leaf hash)` pairs.
+pub fn compute_root_from_proof(
+    size: u64,
+    leaves: &[(u64, Hash)],
+    proof: &[Hash],
+) -> Result<Hash, ProofError> {
+    fold_multiproof(size, leaves, proof, |_, _| {})
 }
 
 /// Returns the proof of each of `leaves` alone, given their multiproof. It compares no root.
@@ -92,36 +112,12 @@ pub fn split_multiproof(
     leaves: &[(u64, Hash)],
     proof: &[Hash],
 ) -> Result<Vec<Vec<Hash>>, ProofError> {
-    /// Extends `paths`, which are those of `leaves`, and returns the hash of `subtree`.
-    fn fold_subtree(
-        subtree: Range<u64>,
-        leaves: &[(u64, Hash)],
-        paths: &mut [Vec<Hash>],
-        proof: &mut std::slice::Iter<Hash>,
-    ) -> Result<Hash, ProofError> {
-        match leaves {
-            [] => proof.next().copied().ok_or(ProofError::MissingHash),
-            [(_, leaf)] if subtree.end - subtree.start == 1 => Ok(*leaf),
-            _ => {
-                let (left, right) = split_subtree(&subtree);
-                let left_count = leaves.partition_point(|(index, _)| *index < left.end);
-                let (left_paths, right_paths) = paths.split_at_mut(left_count);
-                let left = fold_subtree(left, &leaves[..left_count], left_paths, proof)?;
-                right_paths.iter_mut().for_each(|path| path.push(left));
-                let right = fold_subtree(right, &leaves[left_count..], right_paths, proof)?;
-                left_paths.iter_mut().for_each(|path| path.push(right));
-                Ok(hash_node(&left, &right))
-            }
-        }
-    }
-    check_indexes(size, leaves.iter().map(|(index, _)| *index))?;
-    let build_path = |_| Vec::with_capacity(size.ilog2() as usize + 1);
-    let (mut paths, mut proof) = (Vec::from_iter(leaves.iter().map(build_path)), proof.iter());
-    fold_subtree(0..size, leaves, &mut paths, &mut proof)?;
-    match proof.len() {
-        0 => Ok(paths),
-        count => Err(ProofError::UnusedHashes { count }),
-    }
+    let build_path = |_| Vec::with_capacity(size.max(1).ilog2() as usize + 1);
+    let mut paths = Vec::from_iter(leaves.iter().map(build_path));
+    fold_multiproof(size, leaves, proof, |range, sibling| {
+        paths[range].iter_mut().for_each(|path| path.push(*sibling));
+    })?;
+    Ok(paths)
 }
 
 /// Returns the multiproof of leaves, given each one's index and its own proof. It hashes nothing, and

@@ -223,6 +223,14 @@ fn a_busy_leader_that_falls_silent_is_replaced_within_450_ms() {
     }
 }
 
+/// Pauses replica 0, and returns the time until another one leads.
+fn measure_failover_from_paused_leader(cluster: &mut Cluster) -> Duration {
+    let started_at = cluster.simulation.get_elapsed();
+    cluster.simulation.set_paused(cluster.machines[0], true);
+    cluster.wait_for_leader(&[1, 2]);
+    cluster.simulation.get_elapsed() - started_at
+}
+
 #[test]
 fn a_followers_recent_outage_does_not_delay_the_replacement_of_a_silent_leader() {
     for seed in 0..8 {
@@ -234,10 +242,7 @@ fn a_followers_recent_outage_does_not_delay_the_replacement_of_a_silent_leader()
         cluster.run_for_ms(100 * seed);
         cluster.simulation.heal_network();
         (0..4).for_each(|_| keep_busy(&mut cluster, 0));
-        let started_at = cluster.simulation.get_elapsed();
-        cluster.simulation.set_paused(machines[0], true);
-        cluster.wait_for_leader(&[1, 2]);
-        let delay = cluster.simulation.get_elapsed() - started_at;
+        let delay = measure_failover_from_paused_leader(&mut cluster);
         assert!(delay < Duration::from_millis(450), "seed {seed}: {delay:?}");
     }
 }
@@ -257,10 +262,7 @@ fn a_slow_response_lengthens_the_timeout_of_a_busy_group_only_for_a_while() {
     }
     assert_eq!(cluster.get_role(0), role);
     (0..31).for_each(|_| keep_busy(&mut cluster, 0));
-    let started_at = cluster.simulation.get_elapsed();
-    cluster.simulation.set_paused(machines[0], true);
-    cluster.wait_for_leader(&[1, 2]);
-    let delay = cluster.simulation.get_elapsed() - started_at;
+    let delay = measure_failover_from_paused_leader(&mut cluster);
     assert!(delay < Duration::from_millis(450), "{delay:?}");
 }
 

@@ -6,11 +6,9 @@ use buttonwood_messages::chain::{
 };
 use buttonwood_messages::listing::{EntryKind, ListCertificates, ListHistory, Order, ReadExits};
 use buttonwood_protocol::{
-    ClaimMode, GroupId, Height, OperationReceipt, SignedOperation, TransferKind, encode,
+    ClaimMode, Height, OperationReceipt, SignedOperation, TransferKind, encode,
 };
-use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
 use buttonwood_simulation::{Cluster, Configuration};
-use buttonwood_transport::testing::list_replicas;
 
 use crate::support::*;
 
@@ -80,14 +78,7 @@ fn answers_about_a_transfer_survive_compaction_a_power_loss_and_a_snapshot() {
     let expected = read_answers(&mut cluster, signed.clone(), receipt.clone());
 
     settle_until_height(&mut cluster, EPOCH_COUNT);
-    for chain in [SOURCE, DESTINATION] {
-        let machines = cluster.list_machines(&list_replicas(GroupId::Chain(chain)));
-        cluster.simulation.replace_disk(machines[0], &SimulatedDisk::default());
-        for machine in machines {
-            cluster.simulation.fail_machine(machine, Failure::PowerLoss);
-            cluster.restart_machine(machine);
-        }
-    }
+    restart_chains_with_one_empty_disk(&mut cluster);
     for (answer, expected) in read_answers(&mut cluster, signed, receipt).iter().zip(&expected) {
         assert!(answer == expected, "{}", expected.0);
     }

@@ -7,14 +7,14 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::listing::{
     EntryKind, ListExitDestinations, ListExitPositions, ListHistory, Order,
 };
-use buttonwood_messages::recovery::{AcceptLoss, GetRecoveryStatus, Halt, ReportCheckpoint};
+use buttonwood_messages::recovery::{GetRecoveryStatus, Halt, ReportCheckpoint};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Address, ClaimMode, GroupId, Height, NodeId, OperationReceipt, Output, RegistryChange,
-    RegistryUpdate, RegistryVersion, SignedOperation, encode,
+    Action, Address, ClaimMode, GroupId, Height, NodeId, OperationReceipt, Output, SignedOperation,
+    encode,
 };
 use buttonwood_replication::get_replica_status;
-use buttonwood_runtime::simulation::{Failure, ObjectStoreFault, SimulatedDisk};
+use buttonwood_runtime::simulation::{Failure, ObjectStoreFault};
 use buttonwood_simulation::{Cluster, Configuration, Target};
 use buttonwood_transport::testing::list_replicas;
 use futures::future::join_all;
@@ -76,14 +76,7 @@ fn answers_about_small_and_large_cold_epochs_are_the_same_after_a_power_loss_and
     };
     let expected = read_all(&mut cluster);
     settle_until_cold(&mut cluster, Height(30));
-    for chain in [SOURCE, DESTINATION] {
-        let machines = cluster.list_machines(&list_replicas(GroupId::Chain(chain)));
-        cluster.simulation.replace_disk(machines[0], &SimulatedDisk::default());
-        for machine in machines {
-            cluster.simulation.fail_machine(machine, Failure::PowerLoss);
-            cluster.restart_machine(machine);
-        }
-    }
+    restart_chains_with_one_empty_disk(&mut cluster);
     for (answer, expected) in read_all(&mut cluster).iter().zip(&expected) {
         assert!(answer == expected, "{}", expected.0);
     }
@@ -323,12 +316,7 @@ fn a_chain_returns_to_a_cut_in_cold_history_once_the_store_answers() {
     swap_disks(cluster, group, &backups);
     cluster.run_as_operator("accepting the loss", |client| async move {
         assert_eq!(client.call_aggregator(GetRecoveryStatus).await.halt, Some(Halt::Restored));
-        let key = derive_key("aggregator", 1).get_public_key();
-        let (change, network) =
-            (RegistryChange::RotateAggregatorKey { key }, client.endpoint.get_network_id());
-        let update =
-            RegistryUpdate::sign(RegistryVersion(1), change, network, &derive_key("operator", 0));
-        client.call_aggregator(AcceptLoss { update }).await;
+        accept_loss(&client).await;
     });
     cluster.simulation.run_for(10 * SECOND);
     let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));

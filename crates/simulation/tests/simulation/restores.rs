@@ -4,11 +4,8 @@ use std::path::Path;
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::SubmitOperations;
-use buttonwood_messages::recovery::{AcceptLoss, GetRecoveryStatus, Halt};
-use buttonwood_protocol::testing::derive_key;
-use buttonwood_protocol::{
-    ChainId, ClaimMode, GroupId, RegistryChange, RegistryUpdate, RegistryVersion,
-};
+use buttonwood_messages::recovery::{GetRecoveryStatus, Halt};
+use buttonwood_protocol::{ChainId, ClaimMode, GroupId};
 use buttonwood_replication::{RESTORE_MARKER_FILE, get_replica_status, initialize_group};
 use buttonwood_runtime::FileSystem;
 use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
@@ -178,12 +175,7 @@ fn a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_histo
     // The others' samples of its clock expire.
     cluster.simulation.run_for(35 * SECOND);
     cluster.run_as_operator("accepting the loss", |client| async move {
-        let key = derive_key("aggregator", 1).get_public_key();
-        let (change, network) =
-            (RegistryChange::RotateAggregatorKey { key }, client.endpoint.get_network_id());
-        let update =
-            RegistryUpdate::sign(RegistryVersion(1), change, network, &derive_key("operator", 0));
-        client.call_aggregator(AcceptLoss { update }).await;
+        accept_loss(&client).await;
     });
     cluster.simulation.run_for(10 * SECOND);
     let creation = sign_again(cluster, creation, 600_000);

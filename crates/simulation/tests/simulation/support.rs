@@ -3,12 +3,16 @@
 use std::time::Duration;
 
 use buttonwood_messages::chain::{GetReplicaStatus, ReplicaStatus};
-use buttonwood_messages::recovery::GetRecoveryStatus;
+use buttonwood_messages::recovery::{AcceptLoss, GetRecoveryStatus};
+use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, Output, SignedOperation,
+    Action, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, Output, RegistryChange,
+    RegistryUpdate, RegistryVersion, SignedOperation,
 };
+use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
 use buttonwood_simulation::checks::check_outcome;
 use buttonwood_simulation::{Client, Cluster, Outcome, Target, get_token, settle_transfers};
+use buttonwood_transport::testing::list_replicas;
 
 pub const SOURCE: ChainId = ChainId(0);
 pub const DESTINATION: ChainId = ChainId(1);
@@ -63,6 +67,28 @@ pub fn read_certified_height(cluster: &mut Cluster, chain: ChainId) -> Height {
     cluster.run_as_operator("reading the aggregator", move |client| async move {
         client.call_aggregator(GetRecoveryStatus).await.certified_heights[chain.0 as usize]
     })
+}
+
+/// Accepts a restored aggregator's loss, as the registry's first change.
+pub async fn accept_loss(client: &Client) {
+    let key = derive_key("aggregator", 1).get_public_key();
+    let (change, network) =
+        (RegistryChange::RotateAggregatorKey { key }, client.endpoint.get_network_id());
+    let update =
+        RegistryUpdate::sign(RegistryVersion(1), change, network, &derive_key("operator", 0));
+    client.call_aggregator(AcceptLoss { update }).await;
+}
+
+/// Cuts the power of all replicas of `SOURCE` and `DESTINATION`, and empties the disk of each replica 0.
+pub fn restart_chains_with_one_empty_disk(cluster: &mut Cluster) {
+    for chain in [SOURCE, DESTINATION] {
+        let machines = cluster.list_machines(&list_replicas(GroupId::Chain(chain)));
+        cluster.simulation.replace_disk(machines[0], &SimulatedDisk::default());
+        for machine in machines {
+            cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+            cluster.restart_machine(machine);
+        }
+    }
 }
 
 /// Requires that every transfer settles and every invariant holds.
