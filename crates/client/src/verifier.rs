@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use buttonwood_api::{NetworkInfo, proto};
 use buttonwood_messages::ErrorCode;
-use buttonwood_protocol::{CheckpointCache, Genesis, NetworkId, OperationReceipt, Registry};
+use buttonwood_protocol::{
+    CheckpointCache, Genesis, NetworkId, OperationReceipt, Registry, RegistryVersion,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -122,21 +124,39 @@ impl Verifier {
         server: &Server,
         check: impl Fn(&Registry, &CheckpointCache) -> Result<T, E>,
     ) -> Result<T, Failure> {
-        if let Ok(output) = check(&self.get_registry(), &self.cache) {
-            return Ok(output);
+        let mut is_latest = false;
+        loop {
+            let registry = self.get_registry();
+            match check(&registry, &self.cache) {
+                Err(_) if !is_latest => {}
+                result => return result.map_err(Failure::from_invalid_response),
+            }
+            // Boxed, because this rare path would otherwise enlarge every call's future.
+            is_latest =
+                Box::pin(self.refresh_unless_changed(server, Some(registry.get_version()))).await?;
         }
-        // Boxed, because this rare path would otherwise enlarge every call's future.
-        Box::pin(self.refresh_network_info(server)).await?;
-        check(&self.get_registry(), &self.cache).map_err(Failure::from_invalid_response)
     }
 
     /// Concurrent callers share a fetch that started after they called.
     pub async fn refresh_network_info(&self, server: &Server) -> Result<(), Failure> {
+        self.refresh_unless_changed(server, None).await.map(drop)
+    }
+
+    /// Returns `false` without a fetch if the one in flight has replaced `checked_version`. Every
+    /// response fails its check when the registry changes, and would otherwise wait for the next fetch.
+    async fn refresh_unless_changed(
+        &self,
+        server: &Server,
+        checked_version: Option<RegistryVersion>,
+    ) -> Result<bool, Failure> {
         let called_at = Instant::now();
         let mut last_refresh = self.last_refresh.lock().await;
         if let Some(Refresh { started_at, has_succeeded }) = *last_refresh {
             if has_succeeded && started_at > called_at {
-                return Ok(());
+                return Ok(true);
+            }
+            if checked_version.is_some_and(|version| version < self.get_registry().get_version()) {
+                return Ok(false);
             }
             sleep_until(started_at + MIN_REFRESH_INTERVAL).await;
         }
@@ -144,6 +164,6 @@ impl Verifier {
             last_refresh.insert(Refresh { started_at: Instant::now(), has_succeeded: false });
         self.accept_network_info(&fetch_network_info(server).await?)?;
         refresh.has_succeeded = true;
-        Ok(())
+        Ok(true)
     }
 }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use buttonwood_messages::aggregator::GetRegistry;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    ChainId, ChainRecord, Registry, RegistryEntry, RegistryError, RegistryVersion,
+    ChainId, ChainRecord, NodeId, Registry, RegistryEntry, RegistryError, RegistryVersion,
 };
 use buttonwood_runtime::SharedFetch;
 use buttonwood_transport::Endpoint;
+use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -17,6 +18,8 @@ use crate::AggregatorClient;
 
 /// Untrusted input can name any version, so fetches are spaced by at least this.
 const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(250);
+/// After a change of the registry, every client waits for a fetch by its gateway.
+const MIN_GATEWAY_FETCH_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct RegistryCache(Arc<Shared>);
@@ -34,7 +37,10 @@ impl RegistryCache {
     pub fn new(registry: Registry, endpoint: Endpoint, aggregator: AggregatorClient) -> Self {
         endpoint.set_operator_key(registry.get_operator_key(), registry.get_operator_key_index());
         let registry = watch::Sender::new(Arc::new(registry));
-        let fetches = SharedFetch::new(MIN_FETCH_INTERVAL);
+        let fetches = SharedFetch::new(match endpoint.get_node_id() {
+            NodeId::Gateway(_) => MIN_GATEWAY_FETCH_INTERVAL,
+            _ => MIN_FETCH_INTERVAL,
+        });
         Self(Arc::new(Shared { registry, endpoint, aggregator, fetches }))
     }
 
@@ -66,21 +72,31 @@ impl RegistryCache {
 
     /// Returns a registry of at least `version`, or `None` if one fetch does not yield it.
     pub async fn fetch_version(&self, version: RegistryVersion) -> Option<Arc<Registry>> {
-        let get_if_recent =
-            || Some(self.get()).filter(|registry| registry.get_version() >= version);
-        if let Some(registry) = get_if_recent() {
-            return Some(registry);
-        }
-        self.fetch_latest().await;
-        get_if_recent()
+        self.fetch_matching(|registry| registry.get_version() >= version).await
     }
 
     /// Returns the record of `chain`, or `None` if one fetch does not yield a registry that lists it.
     pub async fn fetch_chain(&self, chain: ChainId) -> Option<ChainRecord> {
-        if self.get().get_chain(chain).is_none() {
-            self.fetch_latest().await;
+        let registry = self.fetch_matching(|registry| registry.get_chain(chain).is_some()).await?;
+        registry.get_chain(chain).cloned()
+    }
+
+    /// Returns as soon as the registry meets `condition`. A push or the fetch in flight usually
+    /// achieves that while this caller's own fetch still waits for [`MIN_FETCH_INTERVAL`].
+    async fn fetch_matching(
+        &self,
+        condition: impl Fn(&Arc<Registry>) -> bool,
+    ) -> Option<Arc<Registry>> {
+        if let Some(registry) = Some(self.get()).filter(&condition) {
+            return Some(registry);
         }
-        self.get().get_chain(chain).cloned()
+        let mut registry = self.watch();
+        tokio::select! {
+            biased;
+            () = registry.wait_for(&condition).map(drop) => {}
+            _ = self.fetch_latest() => {}
+        }
+        Some(self.get()).filter(condition)
     }
 
     /// Returns a registry that was the latest at some time after this call began, or `None` if the
@@ -114,22 +130,37 @@ impl RegistryCache {
 
 #[cfg(test)]
 mod tests {
-    use buttonwood_protocol::{Amount, NodeId, Position};
+    use buttonwood_protocol::testing::TestNetwork;
+    use buttonwood_protocol::{Amount, Position};
     use buttonwood_runtime::Host;
     use futures::future::poll_immediate;
 
     use super::*;
 
+    /// The cache reaches no aggregator.
+    fn create_cache() -> (RegistryCache, TestNetwork) {
+        let mut nodes = buttonwood_transport::testing::TestNetwork::default();
+        nodes.add_node(NodeId::Operator, 0, "");
+        let endpoint = nodes.build_endpoint(Host::real(), NodeId::Operator);
+        let (network, aggregator) =
+            (TestNetwork::new(1, Amount(1), Position(0)), AggregatorClient::new(&endpoint));
+        (RegistryCache::new(network.registry.clone(), endpoint, aggregator), network)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_version_is_returned_when_it_arrives_without_waiting_for_the_next_fetch() {
+        let (cache, mut network) = create_cache();
+        let mut fetch = std::pin::pin!(cache.fetch_version(RegistryVersion(1)));
+        assert!(poll_immediate(&mut fetch).await.is_none());
+        network.rotate_aggregator_key();
+        cache.extend(network.registry.get_entries_after(RegistryVersion(0))).unwrap();
+        let registry = poll_immediate(&mut fetch).await.flatten();
+        assert_eq!(registry.map(|registry| registry.get_version()), Some(RegistryVersion(1)));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_fetch_that_is_no_longer_polled_blocks_no_other() {
-        let mut network = buttonwood_transport::testing::TestNetwork::default();
-        network.add_node(NodeId::Operator, 0, "");
-        let endpoint = network.build_endpoint(Host::real(), NodeId::Operator);
-        let registry =
-            buttonwood_protocol::testing::TestNetwork::new(1, Amount(1), Position(0)).registry;
-        let cache =
-            RegistryCache::new(registry, endpoint.clone(), AggregatorClient::new(&endpoint));
-
+        let (cache, _) = create_cache();
         let mut suspended_fetch = std::pin::pin!(cache.fetch_latest());
         assert!(poll_immediate(&mut suspended_fetch).await.is_none());
         assert!(tokio::time::timeout(Duration::from_secs(60), cache.fetch_latest()).await.is_ok());

@@ -185,6 +185,20 @@ async fn receipt_under_a_rotated_aggregator_key_is_verified_after_a_registry_fet
 }
 
 #[tokio::test]
+async fn concurrent_receipts_under_a_new_registry_version_share_one_fetch() {
+    let server = MockServer::start().await;
+    let (client, wallet) = (server.connect().await, get_wallet());
+    server.lock_chains().network.rotate_aggregator_key();
+    server.lock_state().registry_fetch_delay = Duration::from_millis(200);
+    let fetch_count = server.lock_state().registry_fetch_count;
+    let withdraw = |source| {
+        client.withdraw(&wallet, ChainId(source), generate_transfer_id(), vec![build_output(2, 5)])
+    };
+    tokio::try_join!(withdraw(0), withdraw(1)).unwrap();
+    assert_eq!(server.lock_state().registry_fetch_count, fetch_count + 1);
+}
+
+#[tokio::test]
 async fn chain_is_unknown_only_under_the_latest_registry() {
     let server = MockServer::start().await;
     let client = server.connect().await.with_retry_policy(RetryPolicy::none());

@@ -29,6 +29,8 @@ pub struct ServerState {
     /// Until the next fetch, the server knows this registry instead of the latest.
     pub stale_registry: Option<Arc<Registry>>,
     pub is_aggregator_down: bool,
+    pub registry_fetch_count: usize,
+    pub registry_fetch_delay: Duration,
     pub public_addresses: BTreeMap<NodeId, String>,
     pub requests: Vec<ChainRequest>,
 }
@@ -82,6 +84,9 @@ impl Backend for MockBackend {
 
     fn fetch_registry(&self) -> BoxFuture<'_, Option<Arc<Registry>>> {
         Box::pin(async {
+            self.state.lock().unwrap().registry_fetch_count += 1;
+            let delay = self.state.lock().unwrap().registry_fetch_delay;
+            tokio::time::sleep(delay).await;
             let is_reachable = !self.state.lock().unwrap().is_aggregator_down;
             is_reachable.then(|| {
                 self.state.lock().unwrap().stale_registry = None;
