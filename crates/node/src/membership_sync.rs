@@ -15,7 +15,7 @@ use buttonwood_protocol::{
     RegistryVersion, SignedNodeRecord, list_replicas,
 };
 use buttonwood_runtime::{Backoff, RateLimiter};
-use buttonwood_transport::{Endpoint, RpcClient, Service, TransportError, serve_rpc};
+use buttonwood_transport::{Endpoint, Refusal, RpcClient, Service, TransportError, serve_rpc};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -120,11 +120,13 @@ pub async fn pull_registry_entries(
 
 type Saver = Arc<dyn Fn(MembershipUpdate) -> Result<(), String> + Send + Sync>;
 
-struct MembershipSync {
+pub struct MembershipSync {
     context: NodeContext,
     save: Saver,
     /// What the node would know after a restart. Locked during a save.
     saved: tokio::sync::Mutex<MembershipDigest>,
+    /// An aggregator replica's refusal of this incarnation, until a pull succeeds.
+    replacement_refusal: Mutex<Option<Refusal>>,
 }
 
 /// Serves and pulls on the current runtime. `save` runs on a blocking thread after each change, and
@@ -133,9 +135,14 @@ pub fn start_membership_sync(
     context: &NodeContext,
     keyring: Keyring,
     save: impl Fn(MembershipUpdate) -> Result<(), String> + Send + Sync + 'static,
-) {
+) -> Arc<MembershipSync> {
     let saved = tokio::sync::Mutex::new(compute_digest(context));
-    let sync = Arc::new(MembershipSync { context: context.clone(), save: Arc::new(save), saved });
+    let sync = Arc::new(MembershipSync {
+        context: context.clone(),
+        save: Arc::new(save),
+        saved,
+        replacement_refusal: Mutex::default(),
+    });
     serve_pulls(context.clone());
     let server = sync.clone();
     tokio::spawn(serve_rpc::<PushService>(&context.endpoint, move |_, (update, scope)| {
@@ -149,7 +156,9 @@ pub fn start_membership_sync(
             }
         }
     }));
-    tokio::spawn(async move { tokio::join!(sync.run_pulls(), sync.run_saves()) });
+    let client = sync.clone();
+    tokio::spawn(async move { tokio::join!(client.run_pulls(), client.run_saves()) });
+    sync
 }
 
 fn compute_digest(context: &NodeContext) -> MembershipDigest {
@@ -178,6 +187,11 @@ enum Source {
 }
 
 impl MembershipSync {
+    /// Fails once a pull has shown that a later incarnation has replaced this node.
+    pub fn check_own_incarnation(&self) -> Result<(), Refusal> {
+        self.replacement_refusal.lock().clone().map_or(Ok(()), Err)
+    }
+
     fn apply_update(&self, update: MembershipUpdate, source: Source) {
         let NodeContext { registry, endpoint, .. } = &self.context;
         if let Err(error) = registry.extend(&update.registry_entries) {
@@ -246,7 +260,21 @@ impl MembershipSync {
     /// Dropping the client closes its connection, so a quiet node holds none.
     async fn pull_update(&self, node: NodeId) -> Option<MembershipUpdate> {
         let client = RpcClient::<PullService>::new(&self.context.endpoint, node);
-        client.call(&compute_digest(&self.context), PULL_TIMEOUT).await.ok()?
+        let reply = client.call(&compute_digest(&self.context), PULL_TIMEOUT).await;
+        // Any other source may be a member's replica, which must not be able to make a node unready.
+        if node.get_group() == Some(GroupId::Aggregator) {
+            match &reply {
+                Ok(_) => *self.replacement_refusal.lock() = None,
+                Err(TransportError::Refused {
+                    refusal: refusal @ Refusal::OldIncarnation { .. },
+                    ..
+                }) => {
+                    *self.replacement_refusal.lock() = Some(refusal.clone());
+                }
+                Err(_) => {}
+            }
+        }
+        reply.ok()?
     }
 
     /// Takes only the aggregator's records from other nodes, and the registry that verifies them.

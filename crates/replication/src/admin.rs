@@ -23,6 +23,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// `initialize_group` retries for this long while a replica is unreachable or still starting.
 const INITIALIZE_TIMEOUT: Duration = Duration::from_secs(60);
 const INITIALIZE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A follower reports no leader after this many election timeouts without a message.
+const MAX_SILENT_ELECTION_TIMEOUTS: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplicaStatus {
@@ -208,13 +210,25 @@ impl AdminServer {
     }
 }
 
+/// Raft keeps a follower's leader until an election starts. One that is cut off or replaced wins no
+/// pre-vote, and so would name that leader for ever.
+fn get_reported_role(context: &ReplicaContext) -> Role {
+    let max_silence = context.settings.get_election_timeout() * MAX_SILENT_ELECTION_TIMEOUTS;
+    let max_silence = context.peers.endpoint.get_host().stretch_interval(max_silence);
+    let is_leader_silent = context.leader_contact.get_message_time().elapsed() > max_silence;
+    match context.role.borrow().clone() {
+        Role::Follower { .. } if is_leader_silent => Role::Follower { leader: None },
+        role => role,
+    }
+}
+
 pub(crate) fn get_status(context: &ReplicaContext) -> ReplicaStatus {
     let log = &context.peers.log;
     let flushed_index = context.flushed.borrow().id.map(|id| id.index);
     let applied_id =
         context.raft.get().and_then(|raft| raft.metrics().borrow_watched().last_applied);
     ReplicaStatus {
-        role: context.role.borrow().clone(),
+        role: get_reported_role(context),
         incarnation: context.peers.own_record.record.incarnation,
         term: log.read_hard_state(HardState::get_term),
         last_log_index: log.get_last_id().map(|id| id.index),

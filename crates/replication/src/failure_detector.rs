@@ -91,7 +91,7 @@ impl LeaderContact {
             && measured_at.elapsed() > SLOW_RESPONSE_LIFETIME
     }
 
-    fn get_message_time(&self) -> Instant {
+    pub fn get_message_time(&self) -> Instant {
         self.0.borrow().message_time
     }
 

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use buttonwood_gateway::{ApiStartError, GatewaySettings};
-use buttonwood_node::{Keyring, NodeContext, start_announcements, start_membership_sync};
+use buttonwood_node::{
+    Keyring, MembershipSync, NodeContext, start_announcements, start_membership_sync,
+};
 use buttonwood_protocol::{
     ChainGenesis, ChainId, Genesis, KeyHolder, NetworkId, Registry, SecretKey, SignedNodeRecord,
 };
@@ -232,12 +234,16 @@ impl LoadedNode {
     }
 
     /// Keeps the registry and the node records of `context` current, and saves their changes.
-    pub fn start_membership_sync(&self, context: &NodeContext, keyring: Keyring) {
+    pub fn start_membership_sync(
+        &self,
+        context: &NodeContext,
+        keyring: Keyring,
+    ) -> Arc<MembershipSync> {
         let (host, network) = (context.get_host().clone(), self.config.network);
         let path = self.resolve_state_path(Path::new(LEARNED_FILE));
         start_membership_sync(context, keyring, move |learned| {
             write_learned(&host, &path, network, &learned)
-        });
+        })
     }
 
     /// Reads only the file's first bytes: its size must not slow a restart.

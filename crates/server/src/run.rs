@@ -9,7 +9,7 @@ use buttonwood_aggregator::AggregatorHandle;
 use buttonwood_chain::{ChainConfig, ChainHandle};
 use buttonwood_gateway::ApiServer;
 use buttonwood_metrics::Monitored;
-use buttonwood_node::{Keyring, NodeContext};
+use buttonwood_node::{Keyring, MembershipSync, NodeContext};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use buttonwood_runtime::{Host, SupervisorMemory};
 use futures::FutureExt;
@@ -152,8 +152,8 @@ pub async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, Dep
     let host = node.attach_object_store(host);
     let (config, context) = (&node.config, node.create_context(host.clone()).await?);
     let keys = node.build_keyring();
-    node.start_membership_sync(&context, keys.clone());
-    let monitor = start_monitor(&node, &context).await?;
+    let membership = node.start_membership_sync(&context, keys.clone());
+    let monitor = start_monitor(&node, &context, membership).await?;
     let (role, sources): (_, Vec<Arc<dyn Monitored>>) = match config.node {
         NodeId::Replica { group: GroupId::Chain(chain), .. } => {
             let (handle, api) = start_chain(&node, context, chain, keys).await?;
@@ -196,10 +196,11 @@ pub async fn start_role(node: LoadedNode, host: Host) -> Result<RunningRole, Dep
 async fn start_monitor(
     node: &LoadedNode,
     context: &NodeContext,
+    membership: Arc<MembershipSync>,
 ) -> Result<Arc<Monitor>, DeploymentError> {
     let data_directory =
         node.config.data_directory.as_ref().map(|path| node.resolve_state_path(path));
-    let monitor = Monitor::new(context.clone(), data_directory);
+    let monitor = Monitor::new(context.clone(), membership, data_directory);
     if let Some(address) = &node.config.monitoring_listen_address {
         let listener = context.get_host().listen(address).await;
         let listener = listener.map_err(|error| {

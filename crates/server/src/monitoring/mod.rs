@@ -10,7 +10,7 @@ use std::time::Duration;
 use buttonwood_gateway::ApiServer;
 use buttonwood_messages::health::{HealthService, NodeReport};
 use buttonwood_metrics::{CONTENT_TYPE, Monitored, Scrape};
-use buttonwood_node::NodeContext;
+use buttonwood_node::{MembershipSync, NodeContext};
 use buttonwood_protocol::NodeId;
 use buttonwood_runtime::{Listener, Socket};
 use buttonwood_transport::serve_rpc;
@@ -34,6 +34,7 @@ const TEXT_CONTENT_TYPE: &str = "text/plain; charset=utf-8";
 pub(crate) struct Monitor {
     node: NodeId,
     context: NodeContext,
+    membership: Arc<MembershipSync>,
     data_directory: Option<PathBuf>,
     start_time_ms: u64,
     /// Set once the node's role has started.
@@ -41,10 +42,21 @@ pub(crate) struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(context: NodeContext, data_directory: Option<PathBuf>) -> Arc<Self> {
+    pub fn new(
+        context: NodeContext,
+        membership: Arc<MembershipSync>,
+        data_directory: Option<PathBuf>,
+    ) -> Arc<Self> {
         let (node, start_time_ms) =
             (context.endpoint.get_node_id(), context.get_host().get_unix_time_ms());
-        Arc::new(Self { node, context, data_directory, start_time_ms, sources: OnceLock::new() })
+        Arc::new(Self {
+            node,
+            context,
+            membership,
+            data_directory,
+            start_time_ms,
+            sources: OnceLock::new(),
+        })
     }
 
     pub fn set_sources(&self, sources: Vec<Arc<dyn Monitored>>) {
@@ -98,6 +110,7 @@ impl Monitor {
     }
 
     async fn check_readiness(&self) -> Result<(), String> {
+        self.membership.check_own_incarnation().map_err(|refusal| refusal.to_string())?;
         for source in self.sources.get().ok_or("starting")? {
             let result = timeout(ROLE_TIMEOUT, source.check_readiness()).await;
             result
