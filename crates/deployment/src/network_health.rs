@@ -34,13 +34,18 @@ impl NodeHealth {
     }
 }
 
+/// Lists the other replicas of the group of `node`. A stateless node has none.
+pub(crate) fn list_peers(node: NodeId) -> impl Iterator<Item = NodeId> {
+    node.get_group().into_iter().flat_map(list_replicas).filter(move |peer| *peer != node)
+}
+
 /// Returns why the group of `node` cannot spare it. `health` covers that group.
 pub(crate) fn find_unready_peer(
     health: &BTreeMap<NodeId, NodeHealth>,
     node: NodeId,
 ) -> Option<String> {
-    list_replicas(node.get_group()?).find_map(|peer| match &health[&peer] {
-        NodeHealth::NotReady(cause) if peer != node => Some(format!("{peer}: {cause}")),
+    list_peers(node).find_map(|peer| match &health[&peer] {
+        NodeHealth::NotReady(cause) => Some(format!("{peer}: {cause}")),
         _ => None,
     })
 }

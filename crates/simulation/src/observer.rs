@@ -1,6 +1,6 @@
 //! Reads the nodes' log events: counts them, tracks each replica's role, and prints them in a replay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 use std::sync::Arc;
 
@@ -38,6 +38,8 @@ pub(crate) struct Observations {
     pub counters: Counters,
     /// The last role of each replica since its process started.
     pub roles: BTreeMap<MachineId, ObservedRole>,
+    /// The machines whose replica has led or followed a leader, and so has caught up.
+    pub caught_up_machines: BTreeSet<MachineId>,
     /// Each machine that became leader, with the term.
     pub elections: Vec<(MachineId, u64)>,
     /// The message of each chain replica that halted.
@@ -56,6 +58,9 @@ impl Observations {
             None if text.starts_with("behind the restart gate") => ObservedRole::Gated,
             None => ObservedRole::Follower,
         };
+        if text.starts_with("leader in term ") || text.starts_with("follower of replica ") {
+            self.caught_up_machines.insert(machine);
+        }
         let previous = self.roles.insert(machine, role);
         match role {
             ObservedRole::Leader { term } if !self.elections.contains(&(machine, term)) => {

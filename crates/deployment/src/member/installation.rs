@@ -218,6 +218,7 @@ impl Member {
         admin
             .initialize_group(GroupId::Chain(chain), get_preferred_leader(chain), deadline)
             .await?;
+        replace_file(&self.root.join(layout::INITIALIZED_CHAIN_MARKER), &[], PUBLIC_MODE)?;
         let aggregator = &AggregatorClient::new(admin.get_endpoint());
         retry_until(deadline, format!("a certified epoch of chain {chain}"), || async move {
             match aggregator

@@ -10,7 +10,7 @@ use super::assignment::renew_generation;
 use super::bundle_server::BundleServer;
 use super::{PlacementEditor, TopologyPlan};
 use crate::files::remove_path;
-use crate::{Deployment, DeploymentError, HostReport, Operator, RegistryAdmin, Topology, layout};
+use crate::{Deployment, DeploymentError, HostReport, Operator, RegistryAdmin, Topology};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -41,13 +41,10 @@ pub async fn apply_topology(
     editor.placement.needs_rebalancing = plan.needs_rebalancing;
     editor.save_placement()?;
     editor.enroll_hosts()?;
-    for host in editor.deployment.list_hosts() {
-        remove_path(
-            &editor.deployment.get_bundle_directory(&host).join(layout::INCOMING_DIRECTORY),
-        )?;
-    }
+    editor.abandon_copies()?;
     editor.publish_bundles(&[])?;
-    let server = BundleServer::start(&editor.deployment, &editor.placement).await?;
+    let required_hosts = plan.hosting.hosts.iter().map(|host| host.name.clone()).collect();
+    let server = BundleServer::start(&editor.deployment, &editor.placement, required_hosts).await?;
     let mut application =
         Application { admin, editor, server, plan: &plan, timeout, report_progress };
     let result = application.run_steps().await;
@@ -158,6 +155,9 @@ impl Application<'_> {
     /// New checkers count before any other stops counting, and a removed node stops before it is fenced.
     async fn update_pools(&mut self) -> Result<(), DeploymentError> {
         self.admin.reopen_deployment()?;
+        // First, because adding a checker pushes whatever the nodes lack to all of them at once.
+        self.admin.publish_gradually().await;
+        let first_version = self.admin.get_registry().get_version();
         for node in self.editor.deployment.map_nodes_to_hosts().into_keys() {
             if let NodeId::Checker(id) = node
                 && !self.admin.get_registry().is_removed_checker(node)
@@ -175,7 +175,11 @@ impl Application<'_> {
         }
         self.distribute_bundles().await?;
         self.admin.reopen_deployment()?;
-        self.admin.publish_gradually().await;
+        if self.admin.get_registry().get_version() > first_version
+            || !self.plan.removed_nodes.is_empty()
+        {
+            self.admin.publish_gradually().await;
+        }
         Ok(())
     }
 

@@ -42,29 +42,42 @@ struct Shared {
     /// Only its root and network id are used.
     deployment: Deployment,
     started_at: Instant,
-    /// At the start.
-    host_count: usize,
+    /// By supervisor, at the start.
+    host_names: BTreeMap<NodeId, String>,
+    /// Those that must not have a foreign version.
+    required_hosts: Vec<String>,
     reports: Mutex<BTreeMap<NodeId, (Instant, HostReport)>>,
-    /// The number of a version that a host has and this deployment has not published.
-    foreign_version: Mutex<Option<u64>>,
+    /// By supervisor, the number of a version that it has and this deployment has not published.
+    foreign_versions: Mutex<BTreeMap<NodeId, u64>>,
+    /// From then on, no bundle is sent.
+    expiry: Mutex<Option<Instant>>,
 }
 
 impl BundleServer {
+    /// One host with a foreign version is treated as if its supervisor were cut off, unless it is one
+    /// of `required_hosts`. Two such hosts show that `deployment` is not the latest.
     pub async fn start(
         deployment: &Deployment,
         placement: &Placement,
+        required_hosts: Vec<String>,
     ) -> Result<Self, DeploymentError> {
         let (key, record) = read_controller_identity(deployment, placement)?;
         let address = get_listen_address(&record.record.address);
         let endpoint =
             create_bundle_endpoint(deployment.get_network_id(), record.clone(), record, key);
-        let (reports, foreign_version) = Default::default();
+        let (reports, foreign_versions, expiry) = Default::default();
         let shared = Arc::new(Shared {
             deployment: deployment.clone(),
             started_at: Instant::now(),
-            host_count: placement.supervisors.len(),
+            host_names: placement
+                .supervisors
+                .iter()
+                .map(|(name, id)| (*id, name.clone()))
+                .collect(),
+            required_hosts,
             reports,
-            foreign_version,
+            foreign_versions,
+            expiry,
         });
         let (server, mut task) = (shared.clone(), JoinSet::new());
         task.spawn(serve_rpc::<BundleService>(&endpoint, move |peer, request| {
@@ -98,11 +111,27 @@ impl BundleServer {
     }
 
     pub fn is_polling(&self, supervisor: NodeId) -> bool {
-        self.shared
-            .reports
-            .lock()
-            .get(&supervisor)
-            .is_some_and(|(time, _)| time.elapsed() < MAX_POLL_AGE)
+        let is_foreign = self.shared.foreign_versions.lock().contains_key(&supervisor);
+        !is_foreign
+            && self
+                .shared
+                .reports
+                .lock()
+                .get(&supervisor)
+                .is_some_and(|(time, _)| time.elapsed() < MAX_POLL_AGE)
+    }
+
+    /// Sends no bundle after `expiry`, at which the checks behind the published ones are too old.
+    pub fn set_expiry(&self, expiry: Option<Instant>) {
+        *self.shared.expiry.lock() = expiry;
+    }
+
+    pub fn describe_foreign_versions(&self) -> Vec<String> {
+        let versions = self.shared.foreign_versions.lock();
+        versions
+            .iter()
+            .map(|(id, number)| self.shared.describe_foreign_version(*id, *number))
+            .collect()
     }
 
     /// Returns the report of `supervisor` if it has installed its published bundle.
@@ -123,12 +152,30 @@ impl BundleServer {
 }
 
 impl Shared {
+    fn get_host_name(&self, supervisor: NodeId) -> String {
+        self.host_names.get(&supervisor).cloned().unwrap_or_else(|| supervisor.to_string())
+    }
+
+    fn describe_foreign_version(&self, supervisor: NodeId, number: u64) -> String {
+        let (host, root) = (self.get_host_name(supervisor), self.deployment.get_root().display());
+        format!("host {host} has layout version {number}, which {root} has not published")
+    }
+
     fn check_deployment_is_latest(&self) -> Result<(), DeploymentError> {
-        self.foreign_version.lock().map_or(Ok(()), |number| {
+        let versions = self.foreign_versions.lock();
+        let refused = versions.iter().find(|(supervisor, _)| {
+            versions.len() > 1 || self.required_hosts.contains(&self.get_host_name(**supervisor))
+        });
+        refused.map_or(Ok(()), |(supervisor, number)| {
+            let alternative = match versions.len() {
+                1 => {
+                    ", or else copy that host's bundle to it again, or remove it from the topology"
+                }
+                _ => "",
+            };
             Err(refuse_change(format!(
-                "a host has layout version {number}, which {} has not published; it is an older or a \
-                 second copy of the deployment",
-                self.deployment.get_root().display()
+                "{}; it is an older or a second copy of the deployment{alternative}",
+                self.describe_foreign_version(*supervisor, *number)
             )))
         })
     }
@@ -146,16 +193,21 @@ impl Shared {
                 let is_known = report.version == version
                     || Placement::read(&self.deployment)?
                         .is_some_and(|placement| placement.has_published(report.version));
-                if !is_known {
-                    *self.foreign_version.lock() = Some(report.version.number);
-                }
+                // A refusal is final, even if a host returns to a known version.
                 self.check_deployment_is_latest()?;
+                if !is_known {
+                    let number = report.version.number;
+                    self.foreign_versions.lock().insert(supervisor, number);
+                    return Err(refuse_change(self.describe_foreign_version(supervisor, number)));
+                }
+                self.foreign_versions.lock().remove(&supervisor);
                 let is_current = report.is_installed && report.version == version;
                 let mut reports = self.reports.lock();
                 reports.insert(supervisor, (Instant::now(), report));
-                let is_starting = 2 * reports.len() <= self.host_count
+                let is_starting = 2 * reports.len() <= self.host_names.len()
                     && self.started_at.elapsed() < MAX_STARTUP_DELAY;
-                Ok(if is_current || is_starting {
+                let is_expired = self.expiry.lock().is_some_and(|expiry| expiry <= Instant::now());
+                Ok(if is_current || is_starting || is_expired {
                     BundleReply::Unchanged
                 } else {
                     BundleReply::Bundle(version, contents)

@@ -15,12 +15,14 @@ use super::rebuilds::find_rebuild_obstacle;
 use super::state::Assignment;
 use super::{Placement, PlacementEditor};
 use crate::error::refuse_spec;
-use crate::network_health::find_unready_peer;
+use crate::network_health::{find_unready_peer, list_peers};
 use crate::{Deployment, DeploymentError, NodeHealth, Operator};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// The most replacements that are catching up at a time.
 const MAX_CONCURRENT_REBUILDS: usize = 16;
+/// How long the check of a rebuilt replica's peers lets its new host fetch it.
+const RELEASE_LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub struct ControllerOptions {
@@ -38,6 +40,8 @@ struct Controller<'a> {
     report: &'a dyn Fn(&str),
     /// `None` while another command has the placement, and with it the port.
     server: Option<BundleServer>,
+    /// The withheld replicas whose peers have answered in the last round.
+    released_replicas: BTreeSet<NodeId>,
     /// What the last round has reported.
     problems: BTreeSet<String>,
 }
@@ -54,7 +58,8 @@ struct Round<'a> {
 struct Decisions {
     caught_up_nodes: Vec<NodeId>,
     rebuilds: Vec<Assignment>,
-    released_replicas: Vec<NodeId>,
+    /// The released replicas that their new hosts have installed.
+    installed_replicas: Vec<NodeId>,
     sequencer_moves: Vec<SequencerMove>,
     problems: BTreeSet<String>,
 }
@@ -63,7 +68,7 @@ impl Decisions {
     fn changes_nodes(&self) -> bool {
         !(self.caught_up_nodes.is_empty()
             && self.rebuilds.is_empty()
-            && self.released_replicas.is_empty())
+            && self.installed_replicas.is_empty())
     }
 }
 
@@ -84,6 +89,7 @@ pub async fn run_controller(
         balancer: LoadBalancer::new(f64::from(options.busy_host_percent) / 100.0, Instant::now()),
         report,
         server: None,
+        released_replicas: BTreeSet::new(),
         problems: BTreeSet::new(),
     };
     loop {
@@ -103,12 +109,19 @@ impl Controller<'_> {
         self.problems = problems;
     }
 
+    fn open_editor(&self) -> Result<PlacementEditor, DeploymentError> {
+        let mut editor = PlacementEditor::try_open(self.deployment)?;
+        editor.released_replicas = self.released_replicas.clone();
+        Ok(editor)
+    }
+
     /// Holds no lock while it waits for nodes, so that it delays no operator command.
     async fn run_round(&mut self) -> Result<(), DeploymentError> {
-        let editor = PlacementEditor::try_open(self.deployment);
+        let editor = self.open_editor();
         if editor.is_err()
             && let Some(server) = self.server.take()
         {
+            self.released_replicas.clear();
             server.close().await;
         }
         let mut editor = editor?;
@@ -121,7 +134,7 @@ impl Controller<'_> {
         let server = match &self.server {
             Some(server) => server,
             None => {
-                let server = BundleServer::start(deployment, placement).await?;
+                let server = BundleServer::start(deployment, placement, Vec::new()).await?;
                 let address = &placement.hosting.controller_address;
                 (self.report)(&format!("serving the bundles at {address}"));
                 self.balancer.restart_measurement(Instant::now());
@@ -130,10 +143,13 @@ impl Controller<'_> {
         };
         server.check_deployment_is_latest()?;
         let round = Round { deployment, placement, server, operator: Operator::new(deployment)? };
-        let released_replicas = round.list_releasable_replicas()?;
-        if !released_replicas.is_empty() {
-            let decisions = Decisions { released_replicas, ..Decisions::default() };
+        let installed_replicas = round.list_installed_replicas(&self.released_replicas)?;
+        if !installed_replicas.is_empty() {
+            let decisions = Decisions { installed_replicas, ..Decisions::default() };
             return self.publish_decisions(deployment, placement, decisions);
+        }
+        if round.renew_releases(&mut self.released_replicas, self.report).await? {
+            return Ok(());
         }
         let mut decisions = round.decide_rebuilds(self.dead_host_timeout).await?;
         if decisions.changes_nodes() {
@@ -143,13 +159,17 @@ impl Controller<'_> {
             decisions.sequencer_moves = round.decide_sequencer_moves(&mut self.balancer).await?;
         }
         server.check_deployment_is_latest()?;
+        let foreign_versions = server.describe_foreign_versions().into_iter();
+        decisions
+            .problems
+            .extend(foreign_versions.map(|problem| format!("{problem}; it gets no bundle")));
         self.report_problems(std::mem::take(&mut decisions.problems));
         self.publish_decisions(deployment, placement, decisions)
     }
 
     /// Changes nothing if another command has changed `deployment` or `placement` during the round.
     fn publish_decisions(
-        &self,
+        &mut self,
         deployment: &Deployment,
         placement: &Placement,
         decisions: Decisions,
@@ -157,9 +177,11 @@ impl Controller<'_> {
         if !decisions.changes_nodes() && decisions.sequencer_moves.is_empty() {
             return Ok(());
         }
-        let Decisions { caught_up_nodes, rebuilds, released_replicas, sequencer_moves, .. } =
+        let Decisions { caught_up_nodes, rebuilds, installed_replicas, sequencer_moves, .. } =
             decisions;
-        let mut editor = PlacementEditor::try_open(self.deployment)?;
+        self.released_replicas
+            .retain(|node| rebuilds.iter().all(|rebuild| rebuild.get_node() != *node));
+        let mut editor = self.open_editor()?;
         let _lock = editor.lock_deployment()?;
         if editor.deployment.list_records() != deployment.list_records()
             || editor.placement.version_tags != placement.version_tags
@@ -177,7 +199,7 @@ impl Controller<'_> {
             editor.placement.preferred_leaders.insert(chain, Some(index));
         }
         let withheld_replicas = &mut editor.placement.withheld_replicas;
-        withheld_replicas.retain(|node| !released_replicas.contains(node));
+        withheld_replicas.retain(|node| !installed_replicas.contains(node));
         let rebuilt_nodes = rebuilds.iter().map(Assignment::get_node);
         withheld_replicas.extend(rebuilt_nodes.filter(|node| node.get_group().is_some()));
         editor.placement.release_old_data(&caught_up_nodes);
@@ -190,20 +212,72 @@ impl Controller<'_> {
 impl Round<'_> {
     /// Returns whether the hosts of the other replicas of the group of `node` are in `live_hosts`.
     fn has_live_peer_hosts(&self, node: NodeId, live_hosts: &Samples) -> bool {
-        let peers =
-            node.get_group().into_iter().flat_map(list_replicas).filter(|peer| *peer != node);
-        peers
+        list_peers(node)
             .filter_map(|peer| self.deployment.get_host_name(peer))
             .all(|host| live_hosts.contains_key(host))
     }
 
-    fn list_releasable_replicas(&self) -> Result<Vec<NodeId>, DeploymentError> {
-        let mut replicas = Vec::from_iter(self.placement.withheld_replicas.iter().copied());
+    /// Requires that `released_replicas` are published.
+    fn list_installed_replicas(
+        &self,
+        released_replicas: &BTreeSet<NodeId>,
+    ) -> Result<Vec<NodeId>, DeploymentError> {
+        let mut replicas = Vec::from_iter(released_replicas & &self.placement.withheld_replicas);
         if !replicas.is_empty() {
             let live_hosts = self.collect_samples()?;
-            replicas.retain(|node| self.has_live_peer_hosts(*node, &live_hosts));
+            replicas.retain(|node| {
+                self.deployment
+                    .get_host_name(*node)
+                    .is_some_and(|host| live_hosts.contains_key(host))
+            });
         }
         Ok(replicas)
+    }
+
+    /// A peer behind its restart gate counts, because it may be waiting for this very replacement.
+    async fn has_peers_with_data(&self, node: NodeId) -> bool {
+        let statuses =
+            join_all(list_peers(node).map(|peer| self.operator.get_replica_status(peer))).await;
+        statuses
+            .into_iter()
+            .all(|status| status.is_ok_and(|status| status.last_log_index.is_some()))
+    }
+
+    /// Publishes the withheld replicas that may start now, and withdraws the others. Returns whether
+    /// `released_replicas` has gained any.
+    ///
+    /// Both peers' hosts must have installed the layout that names a replica. No other copy of the
+    /// deployment can then serve those hosts, so none can rebuild a second replica of the group. And
+    /// both peers must still answer, because the replacement fences a process that may have returned.
+    async fn renew_releases(
+        &self,
+        released_replicas: &mut BTreeSet<NodeId>,
+        report: &dyn Fn(&str),
+    ) -> Result<bool, DeploymentError> {
+        let expiry = Instant::now() + RELEASE_LIFETIME;
+        let mut candidates = self.placement.withheld_replicas.clone();
+        released_replicas.retain(|node| candidates.contains(node));
+        if !candidates.is_empty() {
+            let live_hosts = self.collect_samples()?;
+            candidates.retain(|node| {
+                released_replicas.contains(node) || self.has_live_peer_hosts(*node, &live_hosts)
+            });
+        }
+        let check_replica = async |node| self.has_peers_with_data(node).await.then_some(node);
+        let replicas = BTreeSet::from_iter(
+            join_all(candidates.into_iter().map(check_replica)).await.into_iter().flatten(),
+        );
+        let added_replicas = &replicas - released_replicas;
+        if replicas != *released_replicas {
+            self.server.set_expiry(Some(Instant::now()));
+            let mut editor = PlacementEditor::try_open(self.deployment)?;
+            editor.released_replicas = replicas.clone();
+            editor.publish_bundles(&[])?;
+            *released_replicas = replicas;
+        }
+        self.server.set_expiry((!released_replicas.is_empty()).then_some(expiry));
+        added_replicas.iter().for_each(|node| report(&format!("starting {node}")));
+        Ok(!added_replicas.is_empty())
     }
 
     /// Returns the nodes of the hosts that have not polled for `timeout`, and of which no node answers.

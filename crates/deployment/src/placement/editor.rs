@@ -1,5 +1,6 @@
 //! [`PlacementEditor`]: the exclusive right to change where nodes run, and the hosts that it covers.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) struct PlacementEditor {
     pub(super) deployment: Deployment,
     pub(super) placement: Placement,
+    /// Those of [`Placement::withheld_replicas`] that are published. It is not saved.
+    pub(super) released_replicas: BTreeSet<NodeId>,
     _lock: LockedFile,
 }
 
@@ -64,6 +67,7 @@ impl PlacementEditor {
         Ok(Self {
             placement: Placement::read(&deployment)?.unwrap_or_default(),
             deployment,
+            released_replicas: BTreeSet::new(),
             _lock: lock,
         })
     }

@@ -6,19 +6,22 @@ use std::fs;
 use std::path::Path;
 
 use buttonwood_messages::aggregator::GetChain;
-use buttonwood_protocol::{GroupId, Height, NodeId, list_replicas};
+use buttonwood_protocol::{ChainId, GroupId, Height, NodeId, REPLICA_COUNT, list_replicas};
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use super::NodeMove;
 use super::apply::Application;
 use super::assignment::renew_generation;
 use super::publication::is_node_state;
+use super::{NodeMove, PlacementEditor};
 use crate::error::{IoContext, refuse_spec};
 use crate::files::{PUBLIC_MODE, generate_key, remove_path, replace_file, replace_key_file};
-use crate::network_health::find_unready_peer;
+use crate::network_health::{find_unready_peer, list_peers};
+use crate::retry::retry_until;
 use crate::topology::get_preferred_leader;
-use crate::{DeploymentError, HostRole, NodeConfig, NodeHealth, layout, read_files, write_files};
+use crate::{
+    DeploymentError, HostRole, NodeConfig, NodeHealth, OldData, layout, read_files, write_files,
+};
 
 /// Bounds the sequencers that hand over together.
 const MAX_BATCH_MOVES: usize = 48;
@@ -46,6 +49,28 @@ fn fits_batch(step: &NodeMove, batch: &[NodeMove]) -> bool {
         && (is_new_pool_node(step) || !batch.iter().any(|other| are_peers(other.node, step.node)))
 }
 
+impl PlacementEditor {
+    /// Makes the targets of an interrupted run's moves delete the files and the data that they were given.
+    pub(super) fn abandon_copies(&mut self) -> Result<(), DeploymentError> {
+        for host in self.deployment.list_hosts() {
+            let directory =
+                self.deployment.get_bundle_directory(&host).join(layout::INCOMING_DIRECTORY);
+            if directory.exists() {
+                let removed_nodes = self.placement.removed_nodes.entry(host).or_default();
+                let mut nodes = layout::list_node_directories(&directory)?;
+                // A member's replica that is in no bundle may be running on this very host.
+                nodes.retain(|node| self.deployment.get_host_name(*node).is_some());
+                for node in nodes {
+                    removed_nodes.entry(node).or_insert(OldData::Keep);
+                }
+                self.save_placement()?;
+                remove_path(&directory)?;
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Application<'_> {
     pub async fn move_nodes(&mut self) -> Result<(), DeploymentError> {
         let mut moves = self.plan.moves.clone();
@@ -58,8 +83,9 @@ impl Application<'_> {
         self.start_new_chains(&mut moves).await?;
         while !moves.is_empty() {
             let (batch, copied_nodes) = self.select_batch(&moves).await?;
-            self.copy_replicas(batch.iter().filter(|step| copied_nodes.contains(&step.node)))
-                .await?;
+            let needs_copy =
+                |step: &&NodeMove| step.changes_host() && copied_nodes.contains(&step.node);
+            self.copy_replicas(batch.iter().filter(needs_copy)).await?;
             self.wait_for_groups(&batch, &copied_nodes).await?;
             let nodes = self.switch_nodes(&batch).await?;
             moves.retain(|step| !nodes.contains(&step.node));
@@ -125,18 +151,41 @@ impl Application<'_> {
         })
     }
 
+    /// Returns whether the hosted member's `chain` has committed nothing. If it may have been
+    /// initialized, a majority of its replicas must report an empty log.
+    async fn is_new_chain(&self, chain: ChainId) -> Result<bool, DeploymentError> {
+        let view = self.admin.call_aggregator("the chain's height", GetChain { chain }).await?;
+        if view.header.height > Height(0) {
+            return Ok(false);
+        }
+        let (group, operator) = (GroupId::Chain(chain), self.create_operator()?);
+        let may_be_initialized =
+            self.plan.members[&chain].get_root().join(layout::INITIALIZED_CHAIN_MARKER).exists()
+                || list_replicas(group)
+                    .any(|node| self.editor.deployment.get_host_name(node).is_some());
+        let condition = format!("the replicas of chain {chain}, which may have data");
+        if may_be_initialized {
+            (self.report_progress)(&format!("waiting for {condition}"));
+        }
+        retry_until(Instant::now() + self.timeout, condition, || async {
+            let statuses =
+                join_all(list_replicas(group).map(|node| operator.get_replica_status(node))).await;
+            if statuses.iter().flatten().any(|status| status.last_log_index.is_some()) {
+                return Ok(false);
+            }
+            let errors = Vec::from_iter(statuses.into_iter().filter_map(Result::err));
+            match may_be_initialized && 2 * errors.len() > REPLICA_COUNT.into() {
+                true => Err(errors.join("; ")),
+                false => Ok(true),
+            }
+        })
+        .await
+    }
+
     /// Starts and initializes all replicas of each hosted member whose chain has never run.
     async fn start_new_chains(&mut self, moves: &mut Vec<NodeMove>) -> Result<(), DeploymentError> {
         for &chain in self.plan.members.keys() {
-            let (group, operator) = (GroupId::Chain(chain), self.create_operator()?);
-            let view = self.admin.call_aggregator("the chain's height", GetChain { chain }).await?;
-            if view.header.height > Height(0) {
-                continue;
-            }
-            let statuses =
-                join_all(list_replicas(group).map(|replica| operator.get_replica_status(replica)))
-                    .await;
-            if statuses.iter().flatten().all(|status| status.last_log_index.is_none()) {
+            if self.is_new_chain(chain).await? {
                 (self.report_progress)(&format!("starting chain {chain}"));
                 self.switch_nodes(&Vec::from_iter(
                     moves.extract_if(.., |step| step.node.get_chain() == Some(chain)),
@@ -144,7 +193,7 @@ impl Application<'_> {
                 .await?;
                 let deadline = Instant::now() + self.timeout;
                 self.create_operator()?
-                    .initialize_group(group, get_preferred_leader(chain), deadline)
+                    .initialize_group(GroupId::Chain(chain), get_preferred_leader(chain), deadline)
                     .await?;
             }
         }
@@ -159,7 +208,7 @@ impl Application<'_> {
         let (operator, deadline) = (self.create_operator()?, Instant::now() + self.timeout);
         let list_group = |node: NodeId| node.get_group().into_iter().flat_map(list_replicas);
         let is_target_free = |step: &&NodeMove| {
-            list_group(step.node)
+            list_peers(step.node)
                 .all(|peer| self.editor.deployment.get_host_name(peer) != Some(&step.target.name))
         };
         let possible_moves = Vec::from_iter(moves.iter().filter(is_target_free));
@@ -198,6 +247,11 @@ impl Application<'_> {
         &mut self,
         moves: impl Iterator<Item = &NodeMove> + Clone,
     ) -> Result<(), DeploymentError> {
+        for &NodeMove { node, .. } in moves.clone() {
+            let incarnation = self.editor.deployment.get_record(node)?.record.incarnation;
+            self.editor.placement.copied_incarnations.insert(node, incarnation);
+        }
+        self.editor.save_placement()?;
         for NodeMove { node, target, .. } in moves.clone() {
             let bundle = self.editor.deployment.get_bundle_directory(&target.name);
             let directory = bundle.join(layout::INCOMING_DIRECTORY).join(node.to_string());
@@ -226,9 +280,6 @@ impl Application<'_> {
         batch: &[NodeMove],
         copied_nodes: &[NodeId],
     ) -> Result<(), DeploymentError> {
-        let list_peers = |node: NodeId| {
-            node.get_group().into_iter().flat_map(list_replicas).filter(move |peer| *peer != node)
-        };
         let replicas = batch.iter().flat_map(|step| list_peers(step.node));
         let replicas = replicas.chain(copied_nodes.iter().copied()).collect();
         self.create_operator()?

@@ -20,6 +20,13 @@ pub struct NodeMove {
     pub target: HostSpec,
 }
 
+impl NodeMove {
+    /// A move within one host only gives the node a new credential and new ports.
+    pub(super) fn changes_host(&self) -> bool {
+        self.source.as_ref() != Some(&self.target.name)
+    }
+}
+
 pub struct TopologyPlan {
     pub added_hosts: Vec<String>,
     pub removed_hosts: Vec<String>,
@@ -63,10 +70,9 @@ impl TopologyPlan {
 
         let mut nodes = deployment.map_nodes_to_hosts();
         let removed_nodes = resize_pools(deployment, &registry, topology, &mut nodes);
-        let previous_settings =
-            placement.map(|placement| placement.hosting.settings).unwrap_or_default();
+        let placement = placement.unwrap_or_default();
         let settings = SettingsChange::new(
-            &previous_settings,
+            &placement.hosting.settings,
             &hosting.settings,
             topology.spec.object_store.clone(),
         )?;
@@ -91,8 +97,15 @@ impl TopologyPlan {
             source,
             target: replanner.get_host(node).clone(),
         });
+        // The target of an abandoned move has the replica's credential, which any move replaces.
+        let has_copied_credential = |node| {
+            deployment.get_record(node).is_ok_and(|signed| {
+                placement.copied_incarnations.get(&node) == Some(&signed.record.incarnation)
+            })
+        };
+        let moves = moves.filter(|step| step.changes_host() || has_copied_credential(step.node));
         Ok(Self {
-            moves: moves.filter(|step| step.source.as_ref() != Some(&step.target.name)).collect(),
+            moves: moves.collect(),
             removed_hosts: subtract(&old_names, &new_names),
             added_hosts,
             removed_nodes,

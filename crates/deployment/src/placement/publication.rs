@@ -46,6 +46,8 @@ impl PlacementEditor {
         withheld_nodes: &[NodeId],
     ) -> Result<(), DeploymentError> {
         let (network_files, mut changes) = (self.read_network_files()?, Vec::new());
+        let withheld_replicas = &self.placement.withheld_replicas;
+        let unreleased_replicas = withheld_replicas - &self.released_replicas;
         for (host, &supervisor) in &self.placement.supervisors {
             let mut contents = BundleContents {
                 network_files: network_files.clone(),
@@ -76,10 +78,12 @@ impl PlacementEditor {
             contents.removed_nodes =
                 self.placement.removed_nodes.get(host).cloned().unwrap_or_default();
             contents.removed_nodes.retain(|node, _| {
-                !contents.nodes.contains_key(node) && !contents.incoming_replicas.contains_key(node)
+                !contents.nodes.contains_key(node)
+                    && !contents.incoming_replicas.contains_key(node)
+                    && !withheld_replicas.contains(node)
             });
             contents.nodes.retain(|node, _| {
-                !withheld_nodes.contains(node) && !self.placement.withheld_replicas.contains(node)
+                !withheld_nodes.contains(node) && !unreleased_replicas.contains(node)
             });
             if read_published(&self.deployment, supervisor)?
                 .is_none_or(|(_, published)| published != contents)

@@ -58,9 +58,8 @@ pub(crate) struct Placement {
     pub removed_nodes: BTreeMap<String, BTreeMap<NodeId, OldData>>,
     /// The assignments that a crash may have left half written.
     pub pending_switches: Vec<Assignment>,
-    /// Rebuilt replicas that start only once their peers' hosts have installed the layout that names
-    /// them. No other copy of the deployment can then serve those hosts, so none can rebuild a second
-    /// replica of the group.
+    /// Rebuilt replicas that their new hosts are not known to have installed. Each is published only
+    /// while a running controller releases it, and until then its old process is not stopped.
     pub withheld_replicas: BTreeSet<NodeId>,
     /// By host name, the API ports of the nodes that have left it. Clients may still call them.
     pub retired_ports: BTreeMap<String, BTreeSet<u16>>,
@@ -70,6 +69,8 @@ pub(crate) struct Placement {
     pub last_incarnations: BTreeMap<NodeId, u64>,
     /// The replica indexes that the controller has chosen by load. `None` withdraws a choice.
     pub preferred_leaders: BTreeMap<ChainId, Option<u8>>,
+    /// For each replica, the last incarnation whose credential another host has been given for a copy.
+    pub copied_incarnations: BTreeMap<NodeId, u64>,
 }
 
 impl Placement {
@@ -96,6 +97,7 @@ impl Placement {
     }
 
     pub fn release_old_data(&mut self, caught_up_nodes: &[NodeId]) {
+        self.withheld_replicas.retain(|node| !caught_up_nodes.contains(node));
         let removed = self.removed_nodes.values_mut().flatten();
         removed
             .filter(|(node, _)| caught_up_nodes.contains(node))

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_deployment::{BundleSync, Deployment, layout};
+use buttonwood_deployment::{BundleSync, Deployment, layout, read_key_file};
 use buttonwood_messages::health::{DeliverySurvey, HealthService, NodeReport};
 use buttonwood_protocol::{NodeId, SignedNodeRecord};
 use buttonwood_runtime::simulation::{Failure, MachineId, ProcessStatus, SimulatedDisk};
@@ -183,7 +183,20 @@ impl Cluster {
             if is_overloaded { OVERLOAD_CPU_MS } else { 0 };
     }
 
-    /// Requires that the replica's latest data is on another host.
+    /// Returns whether another host has the data of a replica that has caught up, with at least the
+    /// incarnation that `machine` has.
+    fn has_caught_up_successor(&self, node: NodeId, machine: MachineId) -> bool {
+        let get_incarnation = |machine| self.get_record(machine).record.incarnation;
+        let mut machines =
+            self.hosts.by_name.values().filter_map(|host| host.node_machines.get(&node));
+        machines.any(|&other| {
+            other != machine
+                && get_incarnation(other) >= get_incarnation(machine)
+                && self.observations.lock().caught_up_machines.contains(&other)
+        })
+    }
+
+    /// Requires that the replica runs on another host, and has caught up there.
     fn replace_data(&mut self, name: &'static str, node: NodeId, disk: Option<SimulatedDisk>) {
         let nodes_with_data = &mut self.get_host_mut(name).nodes_with_data;
         match disk {
@@ -196,6 +209,11 @@ impl Cluster {
             node.get_group().is_none() || self.get_machine(node) != machine,
             "host {name} discards the latest data of {node}"
         );
+        assert!(
+            node.get_group().is_none() || self.has_caught_up_successor(node, machine),
+            "host {name} discards the data of {node} before its replacement has caught up"
+        );
+        self.observations.lock().caught_up_machines.remove(&machine);
         let counter = if disk.is_some() { "placement: copies" } else { "placement: deletions" };
         self.observations.lock().counters.add_count(counter, 1);
         self.simulation.replace_disk(machine, &disk.unwrap_or_default());
@@ -230,12 +248,18 @@ impl Cluster {
 
     fn start_node(&mut self, name: &'static str, node: NodeId) {
         let (machine, record) = (self.prepare_machine(name, node), self.read_record(name, node));
+        let directory = layout::get_node_directory(&self.hosts.by_name[name].bundle, node);
+        let credential = read_key_file(&directory.join(layout::CREDENTIAL_FILE));
+        // A real process exits if the bundle already has the record of its withheld replacement.
+        if !credential.is_ok_and(|key| key.get_public_key() == record.record.credential) {
+            return;
+        }
         let incarnation = record.record.incarnation;
         let latest = self.machines.get(&node).map(|id| self.get_record(*id).record.incarnation);
         if latest.is_some_and(|latest| incarnation < latest) {
             self.observations.lock().counters.add_count("placement: starts after a replacement", 1);
-        } else {
-            self.machines.insert(node, machine);
+        } else if self.machines.insert(node, machine) != Some(machine) {
+            self.observations.lock().caught_up_machines.remove(&machine);
         }
         self.programs.get_mut(&machine).expect("the machine has a program").record = record;
         self.get_host_mut(name).nodes_with_data.insert(node);

@@ -2,8 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use buttonwood_deployment::{Enrollment, LayoutVersion};
+use buttonwood_messages::health::HealthService;
 use buttonwood_protocol::{GroupId, NodeId, SignedNodeRecord};
+use buttonwood_runtime::simulation::ProcessStatus;
 use buttonwood_simulation::{Cluster, Configuration, Counters, HOST_NAMES, Workload, run_seed};
+use buttonwood_transport::{Directory, Endpoint, RpcClient};
 
 use crate::support::{DESTINATION, SECOND, SOURCE, measure_withdrawal_ms, settle_and_check};
 
@@ -52,6 +56,15 @@ fn a_drain_copies_every_replica_and_then_deletes_its_old_data() {
     finish_run(cluster, workload);
 }
 
+/// Returns the replicas of `SOURCE` on host c1 and in zone a.
+fn find_source_replicas(cluster: &Cluster) -> (NodeId, NodeId) {
+    let find_replica = |hosts: &[&str]| {
+        let mut nodes = hosts.iter().flat_map(|host| cluster.list_current_nodes(host));
+        nodes.find(|node| node.get_chain() == Some(SOURCE)).unwrap()
+    };
+    (find_replica(&["c1"]), find_replica(&["a1", "a2"]))
+}
+
 /// It renews the partition in each step, because the start of a new machine heals the network.
 fn isolate_node_until(cluster: &mut Cluster, node: NodeId, condition: impl Fn(&Cluster) -> bool) {
     let (machine, deadline) =
@@ -67,11 +80,7 @@ fn isolate_node_until(cluster: &mut Cluster, node: NodeId, condition: impl Fn(&C
 #[test]
 fn a_replica_that_was_down_keeps_its_data_if_a_peer_fails_while_others_are_copied() {
     let (mut cluster, workload) = start_cluster(6);
-    let find_replica = |hosts: &[&str]| {
-        let mut nodes = hosts.iter().flat_map(|host| cluster.list_current_nodes(host));
-        nodes.find(|node| node.get_chain() == Some(SOURCE)).unwrap()
-    };
-    let (replica, peer) = (find_replica(&["c1"]), find_replica(&["a1", "a2"]));
+    let (replica, peer) = find_source_replicas(&cluster);
     let apply = cluster.start_apply(Some("c1"));
     isolate_node_until(&mut cluster, replica, |cluster| {
         cluster.get_counters().get_count("placement: copies") > 0
@@ -109,6 +118,161 @@ fn a_dead_host_is_rebuilt_a_second_dies_and_the_first_returns_late() {
     cluster.set_host_power("a1", true);
     controller.restart(&mut cluster);
     cluster.wait_until("deleting", |cluster| cluster.list_nodes_with_data("c1").is_empty());
+    finish_run(cluster, workload);
+}
+
+/// Asks the process of `signed`, also if the operator knows a later incarnation.
+fn read_readiness(cluster: &mut Cluster, signed: SignedNodeRecord) -> Result<(), String> {
+    let operator_key = cluster.open_deployment().read_registry().unwrap().get_operator_key();
+    cluster.run_as_operator("reading a readiness", move |client| async move {
+        let (own, node) = (&client.endpoint, signed.record.node);
+        let endpoint = Endpoint::new(
+            own.get_host().clone(),
+            own.get_network_id(),
+            operator_key,
+            own.get_record(),
+            own.get_credential().clone(),
+            Directory::new([signed]),
+        );
+        let client = RpcClient::<HealthService>::new(&endpoint, node);
+        client.call(&(), 5 * SECOND).await.unwrap().readiness
+    })
+}
+
+#[test]
+fn replaced_nodes_that_return_late_are_not_ready() {
+    for is_restarted in [false, true] {
+        let (mut cluster, workload) = start_cluster(7);
+        let (old_deployment, controller) = (cluster.open_deployment(), cluster.start_controller());
+        let host = HOST_NAMES
+            .into_iter()
+            .find(|name| old_deployment.get_host_name(NodeId::Checker(0)) == Some(name))
+            .unwrap();
+        let nodes = cluster.list_current_nodes(host);
+        assert_ne!(list_replicas(&cluster, host), []);
+        let records =
+            Vec::from_iter(nodes.iter().map(|node| old_deployment.get_record(*node).unwrap()));
+        cluster.isolate_hosts(&[host]);
+        cluster.wait_until("rebuilding", |_| {
+            controller.count_lines_with("has caught up") == nodes.len()
+        });
+        controller.kill(&mut cluster);
+        workload.stop();
+        // The aggregator's replicas pull the new records from each other.
+        cluster.run_for(160 * SECOND);
+        if is_restarted {
+            [false, true].into_iter().for_each(|has_power| cluster.set_host_power(host, has_power));
+        }
+        cluster.isolate_hosts(&[]);
+        cluster.run_for(30 * SECOND);
+        for signed in records {
+            let node = signed.record.node;
+            let readiness = read_readiness(&mut cluster, signed);
+            assert!(
+                readiness.as_ref().is_err_and(|cause| cause.contains("was replaced")),
+                "{node}: {readiness:?}"
+            );
+            let replacement = cluster.open_deployment().get_record(node).unwrap();
+            assert_eq!(read_readiness(&mut cluster, replacement), Ok(()), "{node}");
+        }
+        finish_run(cluster, workload);
+    }
+}
+
+#[test]
+fn a_follower_is_not_ready_while_its_leader_is_silent() {
+    let (mut cluster, workload) = start_cluster(8);
+    let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));
+    let mut peers = Vec::from_iter(buttonwood_protocol::list_replicas(GroupId::Chain(SOURCE)));
+    let follower = peers.remove(usize::from(peers[0] == leader));
+    let signed = cluster.open_deployment().get_record(follower).unwrap();
+    let (machine, peer_machines) = (cluster.get_machine(follower), cluster.list_machines(&peers));
+    cluster.run_for(3 * SECOND);
+    cluster.simulation.block_links(&peer_machines, &[machine]);
+    cluster.run_for(5 * SECOND);
+    let expected = Err("follower: waiting for a leader".to_owned());
+    assert_eq!(read_readiness(&mut cluster, signed.clone()), expected);
+    cluster.simulation.heal_network();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(read_readiness(&mut cluster, signed), Ok(()));
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn a_decided_rebuild_waits_if_the_dead_host_returns_and_a_peer_fails() {
+    for last_line in ["rebuilding", "starting"] {
+        let (mut cluster, workload) = start_cluster(9);
+        let (replica, peer) = find_source_replicas(&cluster);
+        let controller = cluster.start_controller();
+        cluster.isolate_hosts(&["c1"]);
+        let last_line = format!("{last_line} {replica}");
+        cluster.wait_until("deciding", |_| controller.count_lines_with(&last_line) > 0);
+        controller.kill(&mut cluster);
+        cluster.isolate_hosts(&[]);
+        cluster.run_for(5 * SECOND);
+
+        controller.restart(&mut cluster);
+        let end_time = cluster.simulation.get_elapsed() + 20 * SECOND;
+        isolate_node_until(&mut cluster, peer, |cluster| {
+            cluster.simulation.get_elapsed() >= end_time
+        });
+        assert!(cluster.list_current_nodes("c1").contains(&replica), "after {last_line:?}");
+        assert_eq!(
+            cluster.simulation.get_status(cluster.get_machine(replica)),
+            ProcessStatus::Running
+        );
+
+        cluster.wait_until("deleting", |cluster| {
+            !cluster.list_nodes_with_data("c1").contains(&replica)
+        });
+        finish_run(cluster, workload);
+    }
+}
+
+#[test]
+fn one_host_with_an_unknown_layout_version_stops_neither_rebuilds_nor_its_own_repair() {
+    let (mut cluster, workload) = start_cluster(10);
+    let bundle = cluster.copy_bundle("gateways");
+    let (network, enrollment) = Enrollment::read(&bundle).unwrap().unwrap();
+    let version = LayoutVersion { number: 1_000, tag: 1 };
+    Enrollment { version, ..enrollment }.write(&bundle, network).unwrap();
+    let (controller, node_count) =
+        (cluster.start_controller(), cluster.list_current_nodes("c1").len());
+    cluster.set_host_power("c1", false);
+    cluster.wait_until("rebuilding", |cluster| {
+        assert!(!controller.has_exited(cluster), "the controller has stopped");
+        controller.count_lines_with("has caught up") == node_count
+    });
+    assert!(controller.count_lines_with("host gateways has layout version 1000") > 0);
+    let read_version = || Enrollment::read(&bundle).unwrap().unwrap().1.version;
+    assert_eq!(read_version(), version);
+
+    cluster.copy_bundle("gateways");
+    cluster.wait_until("serving the host again", |_| read_version().number > 0);
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn the_credentials_of_abandoned_moves_are_replaced() {
+    let (mut cluster, workload) = start_cluster(11);
+    let (replica, _) = find_source_replicas(&cluster);
+    let copied_record = cluster.open_deployment().get_record(replica).unwrap().record;
+    let apply = cluster.start_apply(Some("c1"));
+    cluster
+        .wait_until("copying", |cluster| cluster.get_counters().get_count("placement: copies") > 0);
+    apply.kill(&mut cluster);
+
+    let apply = cluster.start_apply(None);
+    cluster.wait_until("applying", |cluster| apply.has_exited(cluster));
+    let deployment = cluster.open_deployment();
+    let record = deployment.get_record(replica).unwrap().record;
+    assert_eq!(deployment.get_host_name(replica), Some("c1"));
+    assert!(record.incarnation > copied_record.incarnation);
+    assert_ne!(record.credential, copied_record.credential);
+    cluster.run_for(SECOND);
+    for host in HOST_NAMES {
+        assert_eq!(cluster.list_nodes_with_data(host), cluster.list_current_nodes(host), "{host}");
+    }
     finish_run(cluster, workload);
 }
 

@@ -4,8 +4,8 @@ use std::fs::{self, File};
 use std::process::Child;
 use std::time::Instant;
 
-use buttonwood_deployment::NodeConfig;
 use buttonwood_deployment::layout::PREFERRED_LEADER_FILE;
+use buttonwood_deployment::{Enrollment, LayoutVersion, NodeConfig};
 use buttonwood_protocol::{ChainId, GroupId, NodeId, list_replicas};
 use serde_json::{Value, json};
 
@@ -250,6 +250,46 @@ fn an_admitted_chain_starts_on_the_operators_hosts() {
     let hosts = Hosts::start_with(Hosts::add_controller_address);
     hosts.admit_member_at(["127.0.0.21", "127.0.0.22", "127.0.0.23"]);
     check_member_is_hosted(&hosts);
+}
+
+#[test]
+fn an_initialized_chain_without_a_certificate_is_not_started_on_empty_disks() {
+    let mut hosts = Hosts::start_with(Hosts::add_controller_address);
+    let addresses = ["127.0.0.21", "127.0.0.22", "127.0.0.23"];
+    hosts.admit_member_at(addresses);
+    hosts.run_operator(&format!("pause-chain {CHAIN_COUNT}")).expect_json();
+    addresses.into_iter().for_each(|host| hosts.start_member_host(host));
+    let mut initialization = hosts.run_until("member init", "");
+    hosts
+        .wait_while_running(&mut initialization, |_| hosts.get_path("member/initialized").exists());
+    drop(initialization);
+    addresses.into_iter().for_each(|host| hosts.kill_host(host));
+
+    hosts.edit_topology(|text| format!("hosted_members = ['member']\n{text}"));
+    drop(hosts.run_until(APPLY, &format!("waiting for the replicas of chain {CHAIN_COUNT}")));
+    assert_eq!(hosts.get_plan()["moves"].as_array().unwrap().len(), 3);
+
+    addresses.into_iter().for_each(|host| hosts.start_host(host));
+    hosts.run_operator(&format!("resume-chain {CHAIN_COUNT}")).expect_json();
+    assert_eq!(hosts.apply_topology()["moved_node_count"], 3);
+}
+
+#[test]
+fn a_host_with_an_unknown_layout_version_can_be_removed() {
+    let mut hosts = Hosts::start_with(Hosts::add_controller_address);
+    hosts.kill_host("a2");
+    let bundle = hosts.get_path("a2/bundle");
+    let (network, enrollment) = Enrollment::read(&bundle).unwrap().unwrap();
+    let version = LayoutVersion { number: 1_000, tag: 1 };
+    Enrollment { version, ..enrollment }.write(&bundle, network).unwrap();
+    hosts.start_host("a2");
+    hosts.run(APPLY).expect_error(3, "CHANGE_REFUSED", "host a2 has layout version 1000");
+    hosts.edit_topology(|text| {
+        let tables = text.split("[[hosts]]").filter(|table| !table.contains("'a2'"));
+        Vec::from_iter(tables).join("[[hosts]]")
+    });
+    hosts.apply_topology();
+    assert_eq!(hosts.open_deployment().list_hosts(), ["a1", "b1", "c1"]);
 }
 
 #[test]
