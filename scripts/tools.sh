@@ -37,18 +37,20 @@ install_debian_node() {
   npm install --global --prefix "$tools_directory/nodejs" --loglevel error node@22 npm@11
 }
 
+# First, so that a machine that cannot get it fails before anything else is installed.
+report_missing_seaweedfs() {
+  echo "cannot install SeaweedFS, which comes only from conda-forge: put micromamba (one executable, which" \
+    "needs no root), conda or SeaweedFS's weed on the PATH, and run this again" >&2
+  return 1
+}
+install_tool seaweedfs report_missing_seaweedfs weed version
+
 install_tool curl "install_debian_packages curl" curl --version
 install_tool xz "install_debian_packages xz-utils" xz --version
 install_tool python=3.12 "install_debian_packages python3 python3-venv" \
   python3 -c 'import ensurepip, sys; sys.exit(sys.version_info < (3, 11))'
 install_tool nodejs=22 install_debian_node \
   node -e 'process.exit(+(process.version.localeCompare("v20.19.3", "en", { numeric: true }) < 0))'
-
-refuse_debian_seaweedfs() {
-  echo "Debian has no SeaweedFS: install micromamba, or put SeaweedFS's weed on the PATH" >&2
-  return 1
-}
-install_tool seaweedfs refuse_debian_seaweedfs weed version
 
 scripts/install-node-tools
 
