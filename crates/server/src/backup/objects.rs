@@ -54,13 +54,12 @@ impl ObjectDirectory {
         self.0.join(segment.get_object_name())
     }
 
-    /// A file was verified before it got its name, so only [`Self::verify_objects`] reads it again.
-    fn has_object(&self, segment: &ColdSegment) -> bool {
-        fs::metadata(self.get_path(segment)).is_ok_and(|file| file.len() == segment.get_length())
+    async fn has_intact_object(&self, segment: &ColdSegment) -> bool {
+        self.read_object(segment).await.is_ok()
     }
 
-    /// Durably adds the missing objects of `segments`: as links to the files of `base` where that is
-    /// possible, and otherwise from the store of `replica`.
+    /// Durably adds the objects of `segments` that are missing or damaged: as links to the intact files
+    /// of `base` where that is possible, and otherwise from the store of `replica`.
     pub async fn copy_objects(
         &self,
         segments: &[ColdSegment],
@@ -73,10 +72,13 @@ impl ObjectDirectory {
         let client = &ObjectClient::new(endpoint, replica);
         let copy_object = |segment| async move {
             let path = self.get_path(segment);
-            let link_base = |base: &Self| {
-                base.has_object(segment) && fs::hard_link(base.get_path(segment), &path).is_ok()
-            };
-            if self.has_object(segment) || base.is_some_and(link_base) {
+            if self.has_intact_object(segment).await {
+                return Ok(());
+            }
+            if let Some(base) = base
+                && base.has_intact_object(segment).await
+                && fs::hard_link(base.get_path(segment), &path).is_ok()
+            {
                 return Ok(());
             }
             let bytes = client.fetch_object(segment).await;

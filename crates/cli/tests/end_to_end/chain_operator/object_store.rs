@@ -220,6 +220,14 @@ async fn cold_history_survives_an_outage_an_altered_object_and_the_loss_of_every
         "1 of the chains",
     );
     assert!(report.to_string().contains(&format!("{name} is damaged")), "{report}");
+    // A later backup neither links nor keeps a damaged file.
+    fs::copy(&path, get_copy("objects/chain-0")).unwrap();
+    network.run_on_node("backup --output-file later.backup", get_replica(0, 0)).expect_json();
+    let backup = "deploy backup --deployment . --base-directory backup --output-directory later";
+    network.run(backup).expect_json();
+    for directory in ["objects/chain-0", "later/objects/chain-0"] {
+        assert!(fs::read(get_copy(directory)).unwrap() == original, "{directory}");
+    }
     server.overwrite_object(name, &path);
     network
         .wait_for_proof_failure(&receipt, &format!("{name} in the object store does not have"))
