@@ -13,6 +13,7 @@ mod verification;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_storage::{ColdError, ColdSegment, MAX_SEGMENT_BYTES, StorageError};
 use bytes::Bytes;
@@ -28,6 +29,8 @@ use crate::raft_types::Command;
 
 /// A segment is cut this much shorter after each wrong object, which gives it another name.
 const RENAME_STEP_BYTES: u64 = 8 << 10;
+/// After uploading for this long, a leader reports whether its local archive has grown meanwhile.
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 enum OffloadError {
@@ -37,6 +40,11 @@ enum OffloadError {
     Upload(#[from] ColdError),
     #[error("no follower has verified an upload: {0}")]
     Verification(#[from] VerificationError),
+    #[error(
+        "the object store is too slow: it has taken {moved_bytes} bytes while the archive has \
+         grown by {appended_bytes}"
+    )]
+    TooSlow { moved_bytes: u64, appended_bytes: u64 },
 }
 
 struct Offloader {
@@ -44,17 +52,22 @@ struct Offloader {
     /// The offsets of a segment that may be in the store, but is not in the manifest. A retry takes
     /// the same ones, so that it leaves no further object.
     attempted_offsets: Option<Range<u64>>,
+    /// Whether the last step ended at `BACKLOG_CHECK_INTERVAL`, so that the next starts at once.
+    has_backlog: bool,
 }
 
 /// Runs forever, on a replica that has an object store and has passed its gate.
 pub(crate) async fn offload_history(context: Arc<ReplicaContext>) {
     let host = context.peers.endpoint.get_host();
     let mut schedule = OffloadSchedule::new(context.settings.get_offload_delay(), Instant::now());
-    let mut offloader = Offloader { context: context.clone(), attempted_offsets: None };
+    let mut offloader =
+        Offloader { context: context.clone(), attempted_offsets: None, has_backlog: false };
     let tier = context.get_flushed_snapshot().get_cold_tier().clone();
     let run_steps = async {
         loop {
-            sleep(schedule.draw_interval(host.get_random_u64())).await;
+            if !std::mem::take(&mut offloader.has_backlog) {
+                sleep(schedule.draw_interval(host.get_random_u64())).await;
+            }
             let length = context.get_flushed_snapshot().get_current_archive_length();
             let due_end = schedule.record_length(length, Instant::now());
             let result = offloader.offload_segments(due_end).await;
@@ -68,14 +81,36 @@ pub(crate) async fn offload_history(context: Arc<ReplicaContext>) {
     tokio::join!(serve_verifications(context.clone()), serve_objects(context.clone()), run_steps);
 }
 
+/// Fails if the local archive has grown from the offsets `initial` to `current`.
+fn check_backlog(initial: Range<u64>, current: Range<u64>) -> Result<(), OffloadError> {
+    let moved_bytes = current.start.saturating_sub(initial.start);
+    let appended_bytes = current.end.saturating_sub(initial.end);
+    match moved_bytes < appended_bytes {
+        true => Err(OffloadError::TooSlow { moved_bytes, appended_bytes }),
+        false => Ok(()),
+    }
+}
+
 impl Offloader {
     /// While this replica leads, commits segments that end at or below `due_end`.
     async fn offload_segments(&mut self, due_end: u64) -> Result<(), OffloadError> {
+        let (started_at, initial) = (Instant::now(), self.get_local_offsets().await);
         while matches!(*self.context.role.borrow(), Role::Leader { .. })
             && let Some(offsets) = self.select_offsets(due_end).await
-            && self.offload_segment(offsets).await?
-        {}
+        {
+            if started_at.elapsed() >= BACKLOG_CHECK_INTERVAL {
+                self.has_backlog = true;
+                return check_backlog(initial, self.get_local_offsets().await);
+            }
+            if !self.offload_segment(offsets).await? {
+                break;
+            }
+        }
         Ok(())
+    }
+
+    async fn get_local_offsets(&self) -> Range<u64> {
+        self.context.state.lock_state().await.get_store().get_local_offsets()
     }
 
     async fn select_offsets(&self, due_end: u64) -> Option<Range<u64>> {
@@ -122,6 +157,6 @@ impl Offloader {
             _ = raft.client_write(Command(command::encode_command(&segment))) => {}
             _ = role.wait_for(|role| !matches!(role, Role::Leader { .. })) => {}
         }
-        Ok(context.state.lock_state().await.get_store().get_local_offsets().start == end)
+        Ok(self.get_local_offsets().await.start == end)
     }
 }

@@ -131,6 +131,34 @@ fn nothing_is_deleted_while_the_store_is_faulty_and_offloading_resumes() {
 }
 
 #[test]
+fn a_store_that_answers_but_is_slower_than_the_archive_grows_is_reported() {
+    let (mut cluster, store) = start_cluster(9);
+    store.set_fault(Some(Slow(Duration::from_secs(16))));
+    let commit_mebibytes = |cluster: &mut Cluster, count| {
+        for _ in 0..count {
+            let task = cluster.spawn_proposal(0, 1 << 20);
+            cluster.wait_for_task(task).unwrap();
+        }
+    };
+    // A segment takes 32 s. The backlog grows during the first two, and then shrinks.
+    for (mebibyte_count, is_reported) in [(17, None), (9, Some(true)), (0, Some(false))] {
+        let segment_count = cluster.get_cold_status(0).totals.segment_count;
+        commit_mebibytes(&mut cluster, mebibyte_count);
+        cluster.wait_until(|cluster| {
+            cluster.run_for_ms(500);
+            cluster.get_cold_status(0).totals.segment_count > segment_count
+        });
+        cluster.run_for_ms(8_000);
+        let status = cluster.get_cold_status(0);
+        let is_slow = status.problem.iter().any(|cause| cause.contains("too slow"));
+        assert!(is_reported.is_none_or(|expected| expected == is_slow), "{status:?}");
+    }
+    store.set_fault(None);
+    cluster.run_for_ms(20_000);
+    cluster.assert_converged(&[0, 1, 2]);
+}
+
+#[test]
 fn an_upload_that_only_the_leader_can_read_is_never_committed() {
     let (mut cluster, _) = start_cluster(2);
     cluster.set_object_store(1, Some(SimulatedObjectStore::default()));

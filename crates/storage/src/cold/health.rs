@@ -82,8 +82,10 @@ impl ColdHealth {
         let problem = if !is_configured && self.totals.segment_count > 0 {
             Some(ColdError::NotConfigured.to_string())
         } else {
-            let read_failure = self.iterate_failed_reads().next();
-            read_failure.map(|(_, error)| error.to_string()).or(self.upload_failure.clone())
+            let read_failure =
+                self.iterate_failed_reads().next().map(|(_, error)| error.to_string());
+            let causes = read_failure.into_iter().chain(self.upload_failure.clone());
+            causes.reduce(|read_cause, upload_cause| format!("{read_cause}; {upload_cause}"))
         };
         ColdStatus {
             totals: self.totals,
