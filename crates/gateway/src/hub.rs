@@ -82,7 +82,7 @@ fn convert_aggregator_error(error: AggregatorCallError) -> ApiError {
             ErrorCode::Unavailable
         }
         AggregatorCallError::Refused(refusal) => match refusal {
-            NotLeader { .. } => ErrorCode::Unavailable,
+            NotLeader { .. } | Unavailable(_) => ErrorCode::Unavailable,
             Overloaded => ErrorCode::Overloaded,
             // The gateway has authenticated the call, so their registries differ in the chain's key.
             PermissionDenied(_) => ErrorCode::UnknownRegistryVersion,

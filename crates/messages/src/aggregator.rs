@@ -238,6 +238,9 @@ pub enum AggregatorError {
          continue from its certified header, with at least that version"
     )]
     LostHistory(RegistryVersion),
+    /// Retriable. The cause names a missing, altered or unreachable object.
+    #[error("it cannot read a stored checkpoint: {0}")]
+    Unavailable(String),
 }
 
 impl AggregatorError {
@@ -258,6 +261,7 @@ impl AggregatorError {
             Self::AlreadyStored { .. } => "already_stored",
             Self::Halted(_) => "halted",
             Self::LostHistory(_) => "lost_history",
+            Self::Unavailable(_) => "unavailable",
         }
     }
 }

@@ -102,7 +102,10 @@ impl Hub {
             match self.context.aggregator.call(call.clone()).await {
                 Ok(output) => return Ok(output),
                 Err(AggregatorCallError::Refused(error))
-                    if !matches!(error, NotLeader { .. } | Overloaded) =>
+                    if !matches!(
+                        error,
+                        NotLeader { .. } | Overloaded | AggregatorError::Unavailable(_)
+                    ) =>
                 {
                     return Err(error);
                 }

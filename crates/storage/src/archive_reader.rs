@@ -1,14 +1,16 @@
 //! [`ArchiveReader`]: reads records from the archive's files, or from verified pages of its objects.
 //!
 //! A read never waits for the object store. If it lacks pages, it fails with
-//! [`StorageError::NotFetched`]. The caller then awaits [`ArchiveReader::fetch_missing_pages`], on no
-//! thread and under no lock, and repeats the read.
+//! [`StorageError::NotFetched`]. [`ArchiveReader::repeat_read`] then downloads them, on no thread and
+//! under no lock, and runs the read again.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 
 use crate::cold::{ColdPage, list_pages};
@@ -126,16 +128,18 @@ impl ArchiveReader {
         Err(StorageError::NotFetched)
     }
 
-    pub fn has_pages_to_fetch(&self) -> bool {
-        self.cold_pages
-            .as_ref()
-            .map(|state| state.lock())
-            .is_some_and(|state| !(state.missing.is_empty() && state.read_ahead.is_empty()))
+    fn has_pages_to_fetch(&self) -> bool {
+        self.has_missing_pages()
+            || self.cold_pages.as_ref().is_some_and(|state| !state.lock().read_ahead.is_empty())
+    }
+
+    fn has_missing_pages(&self) -> bool {
+        self.cold_pages.as_ref().is_some_and(|state| !state.lock().missing.is_empty())
     }
 
     /// Downloads the pages that the reads so far have lacked, and returns whether there were any. It
-    /// also starts the read-ahead. Each download holds a clone of `permit`, even if the call is cancelled.
-    pub async fn fetch_missing_pages(
+    /// also starts the read-ahead.
+    async fn fetch_missing_pages(
         &self,
         permit: impl Clone + Send + 'static,
     ) -> std::result::Result<bool, ColdError> {
@@ -156,13 +160,33 @@ impl ArchiveReader {
         Ok(!missing.is_empty())
     }
 
-    /// Repeats `read`, on the caller's thread, until it lacks no page. For rare reads that no client causes.
-    pub async fn fetch_and_read<T>(&self, read: impl Fn() -> Result<T>) -> Result<T> {
-        loop {
-            let result = read();
-            if !self.fetch_missing_pages(()).await? {
-                return result;
-            }
+    /// Runs `read`, which uses this reader or its clones, until it lacks no page. `acquire_permit` is
+    /// first polled when a download is due, and returns `None` to refuse it. Each download holds the
+    /// permit, even if the call is cancelled.
+    pub async fn repeat_read<F: Future, P: Send + Sync + 'static>(
+        &self,
+        acquire_permit: impl Future<Output = Option<P>>,
+        mut read: impl FnMut() -> F,
+    ) -> std::result::Result<F::Output, ColdError> {
+        let mut output = read().await;
+        if !self.has_pages_to_fetch() {
+            return Ok(output);
         }
+        let permit = Arc::new(if self.has_missing_pages() {
+            acquire_permit.await.ok_or(ColdError::TooManyReads)?
+        } else {
+            // Only the read-ahead is left, which is not worth a wait.
+            let Some(permit) = acquire_permit.now_or_never().flatten() else { return Ok(output) };
+            permit
+        });
+        while Box::pin(self.fetch_missing_pages(permit.clone())).await? {
+            output = read().await;
+        }
+        Ok(output)
+    }
+
+    /// [`Self::repeat_read`] on the caller's thread and without a permit, for rare reads that no client causes.
+    pub async fn fetch_and_read<T>(&self, read: impl Fn() -> Result<T>) -> Result<T> {
+        self.repeat_read(ready(Some(())), || ready(read())).await?
     }
 }

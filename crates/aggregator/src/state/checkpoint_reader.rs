@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::future::ready;
 use std::ops::Range;
 
 use buttonwood_merkle::log::{compute_root, compute_subtree_hash, list_proof_subtrees};
@@ -41,7 +42,7 @@ fn report_read_failure(error: StorageError) -> AggregatorError {
     if !matches!(error, StorageError::NotFetched) {
         tracing::warn!(%error, "cannot read a stored checkpoint or key log");
     }
-    AggregatorError::Overloaded
+    AggregatorError::Unavailable("a read of its local storage has failed".to_owned())
 }
 
 impl CheckpointReader {
@@ -52,14 +53,13 @@ impl CheckpointReader {
         read: impl StoredRead<T>,
     ) -> Result<T, AggregatorError> {
         let archive = self.store.share_archive();
-        loop {
+        let run_read = move || {
             let (reader, read) = (self.clone(), read.clone());
-            let result = host.run_blocking(move || read(&reader)).await;
-            let fetched = archive.fetch_missing_pages(()).await;
-            if !fetched.map_err(|error| report_read_failure(error.into()))? {
-                return result;
-            }
-        }
+            host.run_blocking(move || read(&reader))
+        };
+        // The callers' read budgets bound the downloads.
+        let result = archive.repeat_read(ready(Some(())), run_read).await;
+        result.map_err(|error| AggregatorError::Unavailable(error.describe_for_client()))?
     }
 
     pub fn read_inclusions<'a>(

@@ -7,8 +7,7 @@ use std::time::Duration;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_runtime::{FairSemaphore, FairSemaphoreLimits};
-use buttonwood_storage::{ArchiveReader, StorageError};
-use futures::FutureExt;
+use buttonwood_storage::{ArchiveReader, ColdError, StorageError};
 
 use super::{BULK_READ_LIMITS, EpochStore, LOOKUP_COST};
 use crate::state::{ChainSnapshot, EpochSource, report_read_failure};
@@ -50,33 +49,16 @@ impl EpochStore {
         archive: ArchiveReader,
         read: impl FnOnce() -> Result<T, ApiError> + Clone + Send + 'static,
     ) -> Result<T, ApiError> {
-        let mut permit = None;
-        loop {
-            let result = self.run_work(client, cost, read.clone()).await;
-            if !archive.has_pages_to_fetch() {
-                return result;
-            }
-            if permit.is_none() {
-                let acquire = self.get_cold_read_limits().fetches.acquire_permit(client.0, 1);
-                // After a success only the read-ahead is left, which is not worth a wait.
-                let guard =
-                    if result.is_ok() { acquire.now_or_never().flatten() } else { acquire.await };
-                permit = guard.map(Arc::new);
-            }
-            let Some(permit) = permit.clone() else {
-                let message = "this client has too many reads waiting for the object store";
-                return result.map_err(|_| ApiError::new(ErrorCode::Overloaded, message));
+        let acquire_permit =
+            async { self.get_cold_read_limits().fetches.acquire_permit(client.0, 1).await };
+        let run_read = move || self.run_work(client, cost, read.clone());
+        archive.repeat_read(acquire_permit, run_read).await.map_err(|error| {
+            let code = match error {
+                ColdError::TooManyReads => ErrorCode::Overloaded,
+                _ => ErrorCode::Unavailable,
             };
-            let was_missing =
-                Box::pin(archive.fetch_missing_pages(permit)).await.map_err(|error| {
-                    let message =
-                        format!("chain {}: {}", self.chain.id, error.describe_for_client());
-                    ApiError::new(ErrorCode::Unavailable, message)
-                })?;
-            if !was_missing {
-                return result;
-            }
-        }
+            ApiError::new(code, format!("chain {}: {}", self.chain.id, error.describe_for_client()))
+        })?
     }
 
     /// [`Self::read_archive`] for the epochs of `source`.

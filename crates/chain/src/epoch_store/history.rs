@@ -6,7 +6,9 @@ use std::sync::Arc;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::listing::EpochSummary;
-use buttonwood_protocol::{Certificate, CertifiedEpoch, Hash, Height};
+use buttonwood_protocol::{
+    Certificate, CertifiedEpoch, EpochTransfers, Hash, Height, TransferKind,
+};
 use buttonwood_runtime::FairLockGuard;
 use futures::future::try_join_all;
 
@@ -23,6 +25,14 @@ const LOOKUPS_PER_EPOCH: usize = 4;
 enum OpenEpoch {
     Loaded(Arc<Epoch>),
     Archived(ArchivedSource),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum EpochAccess {
+    Items,
+    /// As `Items`, and the next epochs are prefetched from the object store.
+    SequentialItems,
+    Whole,
 }
 
 impl EpochStore {
@@ -43,7 +53,33 @@ impl EpochStore {
         + Send
         + 'static,
     ) -> Result<T, ApiError> {
-        let (epoch, certificate) = self.open_epoch(client, height, true).await?;
+        let opened = self.open_epoch(client, height, EpochAccess::Items).await?;
+        self.read_open_epoch(client, opened, item_count, read).await
+    }
+
+    /// [`Self::read_certified`] for a subscriber, which reads the following epochs next.
+    pub async fn list_transfers(
+        &self,
+        client: ClientId,
+        height: Height,
+        kind: TransferKind,
+    ) -> Result<EpochTransfers, ApiError> {
+        let opened = self.open_epoch(client, height, EpochAccess::SequentialItems).await?;
+        let read =
+            move |epoch: &dyn EpochReader, certificate| epoch.list_transfers(kind, certificate);
+        self.read_open_epoch(client, opened, usize::MAX, read).await
+    }
+
+    async fn read_open_epoch<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        (epoch, certificate): (OpenEpoch, Arc<Certificate>),
+        item_count: usize,
+        read: impl FnOnce(&dyn EpochReader, Arc<Certificate>) -> Result<T, ApiError>
+        + Clone
+        + Send
+        + 'static,
+    ) -> Result<T, ApiError> {
         let certificate = self.complete_certificate(client, certificate).await?;
         match epoch {
             OpenEpoch::Loaded(epoch) => read(&*epoch, certificate),
@@ -61,7 +97,7 @@ impl EpochStore {
         client: ClientId,
         height: Height,
     ) -> Result<LoadedEpoch, ApiError> {
-        let (epoch, certificate) = self.open_epoch(client, height, false).await?;
+        let (epoch, certificate) = self.open_epoch(client, height, EpochAccess::Whole).await?;
         let OpenEpoch::Loaded(epoch) = epoch else { unreachable!("the epoch was opened whole") };
         Ok((epoch, self.complete_certificate(client, certificate).await?))
     }
@@ -80,7 +116,7 @@ impl EpochStore {
         client: ClientId,
         height: Height,
     ) -> Result<EpochSummary, ApiError> {
-        let (epoch, certificate) = self.open_epoch(client, height, true).await?;
+        let (epoch, certificate) = self.open_epoch(client, height, EpochAccess::Items).await?;
         let (operation_count, witness_bytes) = match epoch {
             OpenEpoch::Loaded(epoch) => {
                 (epoch.batch.content_hashes.len() as u32, epoch.witness.len() as u32)
@@ -100,7 +136,7 @@ impl EpochStore {
         height: Height,
         level: usize,
     ) -> Result<Hash, ApiError> {
-        Ok(match self.open_epoch(client, height, true).await?.0 {
+        Ok(match self.open_epoch(client, height, EpochAccess::Items).await?.0 {
             OpenEpoch::Loaded(epoch) => epoch.executed.completed_subtrees[level],
             OpenEpoch::Archived(source) => source.location.completed_subtrees[level],
         })
@@ -186,13 +222,13 @@ impl EpochStore {
         &self,
         client: ClientId,
         height: Height,
-        is_partial: bool,
+        access: EpochAccess,
     ) -> Result<(OpenEpoch, Arc<Certificate>), ApiError> {
         self.wait_until_certified(height).await;
         let cached = self.caches.lock().get_epoch(height);
         match cached {
             Some((epoch, certificate)) => Ok((OpenEpoch::Loaded(epoch), certificate)),
-            None => Box::pin(self.open_stored_epoch(client, height, is_partial)).await,
+            None => Box::pin(self.open_stored_epoch(client, height, access)).await,
         }
     }
 
@@ -200,10 +236,14 @@ impl EpochStore {
         &self,
         client: ClientId,
         height: Height,
-        is_partial: bool,
+        access: EpochAccess,
     ) -> Result<(OpenEpoch, Arc<Certificate>), ApiError> {
-        let source = match self.locate_epoch(client, height).await? {
-            EpochSource::Archived(source) if is_partial => {
+        let source = self.locate_epoch(client, height).await?;
+        if access == EpochAccess::SequentialItems {
+            source.get_cold_archive().inspect(|archive| archive.enable_read_ahead());
+        }
+        let source = match source {
+            EpochSource::Archived(source) if access != EpochAccess::Whole => {
                 let certificate = match source.get_certificate() {
                     Some(certificate) => certificate,
                     None => {

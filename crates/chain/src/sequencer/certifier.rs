@@ -185,7 +185,7 @@ fn classify_error(
         AggregatorCallError::Refused(Overloaded) => Ok(None),
         AggregatorCallError::Unreachable(_)
         | AggregatorCallError::MismatchedReply
-        | AggregatorCallError::Refused(NotLeader { .. }) => {
+        | AggregatorCallError::Refused(NotLeader { .. } | Unavailable(_)) => {
             chain.report_problem("aggregator_unreachable", cause);
             Ok(None)
         }

@@ -156,12 +156,7 @@ impl Call<'_> {
         }
         let certified = self.epochs.wait_until_certified(request.from_height);
         let _ = tokio::time::timeout(LONG_POLL_TIMEOUT, certified).await;
-        let read_epoch = |height| {
-            let list_transfers = move |epoch: &dyn EpochReader, certificate| {
-                epoch.list_transfers(request.kind, certificate)
-            };
-            self.epochs.read_certified(self.client, height, usize::MAX, list_transfers)
-        };
+        let read_epoch = |height| self.epochs.list_transfers(self.client, height, request.kind);
         let mut heights = self.list_page_heights(request.from_height);
         let (mut epochs, mut byte_count, mut proof_count) = (Vec::new(), 0, 0);
         let mut reads = FuturesOrdered::from_iter(heights.next().map(read_epoch));

@@ -1,6 +1,7 @@
 //! Calls about history that has moved to the object store, and recoveries that need it.
 
 use buttonwood_messages::ErrorCode;
+use buttonwood_messages::aggregator::AggregatorError;
 use buttonwood_messages::chain::{
     GetClaim, GetClaimProof, GetOperation, ReadEpochs, SubmitOperations,
 };
@@ -8,6 +9,7 @@ use buttonwood_messages::listing::{
     EntryKind, ListExitDestinations, ListExitPositions, ListHistory, Order,
 };
 use buttonwood_messages::recovery::{GetRecoveryStatus, Halt, ReportCheckpoint};
+use buttonwood_node::{AggregatorCallError, AggregatorClient};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     Action, Address, ClaimMode, GroupId, Height, NodeId, OperationReceipt, Output, SignedOperation,
@@ -15,7 +17,8 @@ use buttonwood_protocol::{
 };
 use buttonwood_replication::get_replica_status;
 use buttonwood_runtime::simulation::{Failure, ObjectStoreFault};
-use buttonwood_simulation::{Cluster, Configuration, Target};
+use buttonwood_simulation::{Cluster, Configuration, Target, Workload};
+use buttonwood_storage::ColdStatus;
 use buttonwood_transport::testing::list_replicas;
 use futures::future::join_all;
 
@@ -59,9 +62,9 @@ fn settle_until_cold(cluster: &mut Cluster, height: Height) {
     settle_until_height(cluster, height.0 + COLD_HEIGHT + 40);
 }
 
-fn count_cold_reads(cluster: &mut Cluster, node: NodeId) -> u64 {
+fn read_cold_status(cluster: &mut Cluster, node: NodeId) -> ColdStatus {
     cluster.run_as_operator("reading a status", move |client| async move {
-        get_replica_status(&client.endpoint, node).await.unwrap().cold.read_count
+        *get_replica_status(&client.endpoint, node).await.unwrap().cold
     })
 }
 
@@ -279,7 +282,7 @@ fn a_cold_checkpoint_is_no_evidence_but_another_one_of_its_sequence_is() {
     let signed = withdraw(&mut cluster, 1, 1).1.certificate.inclusion.checkpoint;
     settle_until_height(&mut cluster, 150);
     let leader = cluster.wait_for_leader(GroupId::Aggregator);
-    let read_count = count_cold_reads(&mut cluster, leader);
+    let read_count = read_cold_status(&mut cluster, leader).read_count;
     let halts = cluster.run_as_operator("reporting checkpoints", move |client| async move {
         let mut conflicting = signed.checkpoint;
         conflicting.time_ms += 1;
@@ -296,7 +299,82 @@ fn a_cold_checkpoint_is_no_evidence_but_another_one_of_its_sequence_is() {
         halts,
         [None, Some(Halt::UnknownCheckpoint { sequence: signed.checkpoint.sequence })]
     );
-    assert!(count_cold_reads(&mut cluster, leader) > read_count);
+    assert!(read_cold_status(&mut cluster, leader).read_count > read_count);
+}
+
+#[test]
+fn the_aggregator_names_a_missing_or_altered_object() {
+    let mut cluster = start_cluster(7);
+    let checkpoint = withdraw(&mut cluster, 1, 1).1.certificate.inclusion.checkpoint;
+    settle_until_height(&mut cluster, 150);
+    for (fault, expected) in [
+        (ObjectStoreFault::HidesObjects, "is missing"),
+        (ObjectStoreFault::CorruptsReads, "in the object store does not have"),
+    ] {
+        cluster.object_store.set_fault(Some(fault));
+        let result = cluster.run_as_operator("reporting a checkpoint", move |client| async move {
+            AggregatorClient::new(&client.endpoint).call(ReportCheckpoint { checkpoint }).await
+        });
+        let Err(AggregatorCallError::Refused(AggregatorError::Unavailable(cause))) = result else {
+            panic!("{fault:?}: {result:?}")
+        };
+        let path = cluster.object_store.lock_objects().keys().next().unwrap().clone();
+        let name = path.strip_prefix("aggregator/").unwrap();
+        assert!(cause.contains(&format!("{name} {expected}")), "{cause}");
+    }
+}
+
+/// Runs the random workload during `fault`. The final check exports and audits all history, so it fails
+/// if a replica has deleted what the store lacks.
+fn check_fault_under_load(fault: ObjectStoreFault, expected_problem: &str) {
+    let mut cluster = start_cluster(8);
+    let (workload, group) = (Workload::start(&cluster), GroupId::Chain(SOURCE));
+    let read_leader_status = |cluster: &mut Cluster| {
+        let leader = cluster.wait_for_leader(group);
+        read_cold_status(cluster, leader)
+    };
+    let wait_for_status = |cluster: &mut Cluster, is_expected: &dyn Fn(&ColdStatus) -> bool| {
+        for _ in 0..150 {
+            assert!(measure_withdrawal_ms(cluster, 1) < 1_000);
+            cluster.simulation.run_for(SECOND);
+            let status = read_leader_status(cluster);
+            if is_expected(&status) {
+                return status;
+            }
+        }
+        panic!("{:?}", read_leader_status(cluster));
+    };
+    cluster.object_store.set_fault(Some(fault));
+    let has_problem =
+        |status: &ColdStatus| status.problem.iter().any(|it| it.contains(expected_problem));
+    wait_for_status(&mut cluster, &has_problem);
+    settle_until_cold(&mut cluster, Height(1));
+    let status = read_leader_status(&mut cluster);
+    assert!(has_problem(&status) && status.totals.byte_count == 0, "{status:?}");
+    cluster.object_store.set_fault(None);
+    wait_for_status(&mut cluster, &|it| it.problem.is_none() && it.totals.byte_count > 16 << 10);
+    workload.finish(&mut cluster);
+    settle_and_check(&mut cluster);
+}
+
+#[test]
+fn transfers_settle_and_history_stays_local_while_the_store_is_full() {
+    check_fault_under_load(ObjectStoreFault::Full, "no storage space");
+}
+
+#[test]
+fn transfers_settle_and_history_stays_local_while_the_store_is_down() {
+    check_fault_under_load(ObjectStoreFault::RefusesConnections, "connection refused");
+}
+
+#[test]
+fn transfers_settle_and_history_stays_local_while_the_store_times_out() {
+    check_fault_under_load(ObjectStoreFault::Slow(40 * SECOND), "no response within");
+}
+
+#[test]
+fn transfers_settle_and_history_stays_local_while_the_store_alters_uploads() {
+    check_fault_under_load(ObjectStoreFault::CorruptsWrites, "no follower has verified");
 }
 
 #[test]

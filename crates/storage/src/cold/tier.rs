@@ -40,6 +40,8 @@ pub enum ColdError {
     Altered(String),
     #[error("a request to the object store for object {name} failed: {cause}")]
     Unavailable { name: String, cause: String },
+    #[error("this client has too many reads waiting for the object store")]
+    TooManyReads,
 }
 
 impl ColdError {
