@@ -5,7 +5,6 @@ use std::time::Duration;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::Height;
-use buttonwood_replication::MAX_COMMAND_BYTES;
 use bytes::Bytes;
 use tokio::time::sleep;
 
@@ -20,17 +19,16 @@ const BYTES_PER_SECOND: f64 = (128 << 10) as f64;
 const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Returns the next command, and the pause after it.
-fn prepare_command(snapshot: &ChainSnapshot) -> Result<Option<(Bytes, Duration)>, ApiError> {
+/// Returns the entries of the next command, and the pause after it.
+fn prepare_command(snapshot: &ChainSnapshot) -> Result<Option<(Vec<Bytes>, Duration)>, ApiError> {
     let step = MigrationStep::prepare(&snapshot.view, &snapshot.genesis_chunks);
     let Some(step) = step.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))? else {
         return Ok(None);
     };
     let (byte_count, share) = step.measure_work();
     let pause = Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND);
-    let command = Command::Migrate(step).compress();
-    buttonwood_messages::check_length("the command's bytes", command.len(), MAX_COMMAND_BYTES)?;
-    Ok(Some((command, pause.min(MAX_DURATION.mul_f64(share)))))
+    let entries = Command::Migrate(step).split_into_entries();
+    Ok(Some((entries, pause.min(MAX_DURATION.mul_f64(share)))))
 }
 
 impl EpochStore {
@@ -49,9 +47,11 @@ impl EpochStore {
                 .run_read(MIGRATION_CLIENT, STEP_COST, |state| prepare_command(state))
                 .await
             {
-                Ok(Some((command, pause))) => {
-                    if self.chain.replica.propose(command).await.is_err() {
-                        return;
+                Ok(Some((entries, pause))) => {
+                    for entry in entries {
+                        if self.chain.replica.propose(entry).await.is_err() {
+                            return;
+                        }
                     }
                     has_migrated = true;
                     sleep(pause).await;

@@ -70,7 +70,11 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
             return result;
         }
         tracing::warn!(chain = %chain.id, %height, %cut_height, "discarding lost epochs");
-        chain.replica.propose(Box::pin(step).await.map_err(report_failure)?.compress()).await?;
+        let command = Box::pin(step).await.map_err(report_failure)?;
+        let split = move || command.split_into_entries();
+        for entry in chain.context.get_host().run_blocking(split).await {
+            chain.replica.propose(entry).await?;
+        }
         result = Err(Interruption::Conflict(format!("the chain returned to height {cut_height}")));
     }
 }

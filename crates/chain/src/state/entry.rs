@@ -8,6 +8,7 @@ use buttonwood_protocol::{
 use bytes::Bytes;
 use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
 
+use super::command_part::CommandPart;
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
 use super::{Abandonment, MigrationStep, Recall, RefusalChanges, Rewind};
@@ -25,6 +26,7 @@ pub enum Command {
     Rewind(Rewind),
     Migrate(MigrationStep),
     Recall(Recall),
+    Part(CommandPart),
 }
 
 impl Command {

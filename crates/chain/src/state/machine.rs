@@ -361,6 +361,10 @@ impl StateMachine for ChainMachine {
                 recall.apply_to(store);
                 None
             }
+            Command::Part(part) => {
+                let command = part.assemble_command(store)?;
+                self.apply(store, &command)
+            }
             Command::SetPolicy(next) => {
                 if self.policy.borrow().version.checked_add(1) == Some(next.version) {
                     tables::POLICY.put(store, &(), &next);

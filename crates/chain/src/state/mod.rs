@@ -3,6 +3,7 @@
 mod archived_epoch;
 mod balance_cache;
 mod cache_limit;
+mod command_part;
 mod entry;
 mod epoch;
 mod epoch_reader;

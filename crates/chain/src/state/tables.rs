@@ -11,6 +11,7 @@ use buttonwood_storage::{
     PackedTable, PackedValue, RecordLocation, StorageError, Store, StoreView, Table,
 };
 
+use super::command_part::CommandPart;
 use super::history::{BlockLocation, MigrationProgress, StagedCertificate};
 use super::machine::MachineSnapshot;
 use super::{Refusal, RunId};
@@ -51,6 +52,8 @@ pub const STAGED_CERTIFICATES: Table<Height, StagedCertificate> = Table::new(31)
 pub const BLOCKS: Table<Height, BlockLocation> = Table::new(32);
 /// Absent until the first epoch in compact form.
 pub const MIGRATION: Table<(), MigrationProgress> = Table::new(33);
+/// By index, the parts of a command whose last part is not applied yet.
+pub const COMMAND_PARTS: Table<u32, CommandPart> = Table::new(34);
 /// Absent until the policy is first set.
 pub const POLICY: Table<(), VersionedPolicy> = Table::new(20);
 pub const REFUSALS: Table<OperationKey, Refusal> = Table::new(21);

@@ -3,6 +3,7 @@
 mod layout;
 mod packing;
 mod record_reader;
+mod zero_runs;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

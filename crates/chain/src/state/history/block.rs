@@ -4,6 +4,9 @@
 //! checkpoint once. It needs nothing outside itself to regenerate every record and certificate byte
 //! for byte. See `journal/compact-history.md`.
 
+mod bit_coder;
+mod encoding;
+
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,8 +19,6 @@ use buttonwood_protocol::{
     encode, hash_checkpoint_leaf,
 };
 
-use super::repeats::{remove_repeats, restore_repeats};
-use super::zero_runs::{pack_zero_runs, unpack_zero_runs};
 use crate::state::EpochItems;
 
 const IS_VERIFIED: &str = "a block is verified before it is stored";
@@ -122,7 +123,7 @@ impl EpochBlock {
         let header = &epochs[0].certificate.header;
         let (chain, first_height) = (header.chain, header.height);
         let originals = Vec::from_iter(epochs.iter().map(|epoch| Some(encode(epoch))));
-        let bytes = Self::from_epochs(epochs).map(Self::into_bytes);
+        let bytes = Self::from_epochs(epochs).and_then(Self::into_bytes);
         let verified = bytes.filter(|bytes| {
             let epochs = Self::try_from_bytes(bytes).and_then(Self::try_regenerate_epochs);
             epochs.is_some_and(|epochs| epochs.map(|epoch| Some(encode(&epoch?.0))).eq(originals))
@@ -208,43 +209,6 @@ impl EpochBlock {
 
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self::try_from_bytes(bytes).expect(IS_VERIFIED)
-    }
-
-    fn try_from_bytes(bytes: &[u8]) -> Option<Self> {
-        let mut block: Self =
-            borsh::from_slice(&restore_repeats(&unpack_zero_runs(bytes)?)?).ok()?;
-        block.toggle_common_bits();
-        Some(block)
-    }
-
-    fn into_bytes(mut self) -> Vec<u8> {
-        self.toggle_common_bits();
-        let bytes = remove_repeats(&encode(&self));
-        let mut packed = Vec::with_capacity(bytes.len());
-        pack_zero_runs(&bytes, &mut packed);
-        packed
-    }
-
-    /// XORs times, heights and positions with a nearby one, which zeroes their high bytes. It is its own
-    /// inverse.
-    fn toggle_common_bits(&mut self) {
-        let (time_ms, height) = (self.previous.header.timestamp_ms, self.previous.header.height);
-        let first_sequence = self.checkpoints.first().map_or(0, |it| it.checkpoint.sequence);
-        for SignedCheckpoint { checkpoint, .. } in self.checkpoints.iter_mut().skip(1) {
-            checkpoint.sequence ^= first_sequence;
-            checkpoint.time_ms ^= time_ms;
-        }
-        for epoch in &mut self.epochs {
-            epoch.timestamp_ms ^= time_ms;
-            epoch.stored_height.0 ^= height.0;
-            epoch.operations.iter_mut().for_each(|it| it.operation.valid_until_ms ^= time_ms);
-            for claims in epoch.claims.iter_mut().flat_map(|claims| &mut claims.sources) {
-                for exit in &mut claims.exits {
-                    exit.position.0 ^= claims.source.first_position.0;
-                    exit.range_start.0 ^= claims.source.first_position.0;
-                }
-            }
-        }
     }
 
     /// Executes the epochs of a stored block.

@@ -8,10 +8,8 @@ mod block;
 mod compaction;
 mod migration;
 mod recall;
-mod repeats;
 #[cfg(test)]
 mod tests;
-mod zero_runs;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Certificate, CertifiedEpoch, Height, Witness, encode};
@@ -21,7 +19,6 @@ pub use self::block::EpochBlock;
 pub use self::compaction::Compactor;
 pub use self::migration::{MigrationProgress, MigrationStep};
 pub use self::recall::{Recall, RecallPlan, find_offload_limit};
-pub(super) use self::zero_runs::{pack_zero_runs, unpack_zero_runs};
 use super::Epoch;
 use super::archived_epoch::{
     ArchivableEpoch, EncodedOperations, archive_epoch, encode_for_archive, unpack_record,

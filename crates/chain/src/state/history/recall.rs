@@ -18,7 +18,7 @@ const MAX_RECALL_BYTES: usize = 4 << 20;
 
 /// The field of a row that locates a record. The height is the row's key.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-enum RecordField {
+pub(super) enum RecordField {
     Block(Height),
     Epoch(Height),
     Layout(Height),
@@ -33,7 +33,7 @@ pub struct RecallPlan {
 
 /// Each record is ignored unless its field still has that location.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Recall(Vec<(RecordField, RecordLocation, Vec<u8>)>);
+pub struct Recall(pub(super) Vec<(RecordField, RecordLocation, Vec<u8>)>);
 
 /// Lists the records of the epochs up to `last_height` that have to be local at `height`.
 fn list_needed_records(

@@ -4,10 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use buttonwood_protocol::{ChainId, ExecutedEpoch, TransferKind};
-use buttonwood_replication::StateMachine;
+use buttonwood_replication::{MAX_COMMAND_BYTES, StateMachine};
 use buttonwood_storage::ColdSegment;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
+use super::recall::RecordField;
 use super::*;
+use crate::state::tables::COMMAND_PARTS;
 use crate::state::testing::TestChain;
 use crate::state::{
     ChainMachine, Command, EpochEntry, EpochReader, EpochSource, ItemReader, ProvenKind,
@@ -116,7 +120,7 @@ fn the_bytes_of_blocks_and_packed_epochs_are_frozen() {
     let records = locations.iter().map(|it| it.record).chain([large.record, large.layout]);
     let blocks = records.flat_map(|record| chain.store.get_archive().read_record(record));
     let hash = buttonwood_merkle::hash_parts(&[&Vec::from_iter(blocks)]);
-    assert_eq!(u64::from_be_bytes(*hash.first_chunk().unwrap()), 2858853288243209540);
+    assert_eq!(u64::from_be_bytes(*hash.first_chunk().unwrap()), 16333286543886992681);
 }
 
 #[test]
@@ -293,6 +297,33 @@ fn loading_and_undoing_the_unstored_epochs_need_no_object_store() {
         chain.machine = ChainMachine::load(&chain.store).unwrap();
         // It stops at the parent of the oldest epoch that can be unstored, and takes back certificates.
         chain.machine.rewind_to(&mut chain.store, Height(last_height - 64), drop);
+    }
+}
+
+#[test]
+fn a_record_above_the_largest_command_moves_in_parts_across_snapshots_and_interruptions() {
+    let (mut chain, height) = (TestChain::new(), Height(1));
+    for form in [HistoryForm::Whole, HistoryForm::Compact] {
+        chain.form = form;
+        chain.apply_epoch(0);
+    }
+    let mut record = vec![0; MAX_COMMAND_BYTES + 1];
+    StdRng::seed_from_u64(1).fill(&mut record[..]);
+    let mut location = EPOCHS.get(&chain.store, &height).unwrap();
+    location.record = chain.store.append_record(&record);
+    EPOCHS.put(&mut chain.store, &height, &location);
+    let recall = Recall(vec![(RecordField::Epoch(height), location.record, record.clone())]);
+    let entries = Command::Recall(recall).split_into_entries();
+    assert!(entries.len() == 3 && entries.iter().all(|entry| entry.len() <= MAX_COMMAND_BYTES));
+    for (indexes, is_complete) in [(&[0, 2][..], false), (&[0, 0, 1, 2], true)] {
+        for index in indexes {
+            chain.machine.apply(&mut chain.store, &entries[*index]);
+            reload_from_snapshot(&mut chain);
+        }
+        let moved = EPOCHS.get(&chain.store, &height).unwrap().record;
+        assert_eq!(moved != location.record, is_complete);
+        assert!(chain.store.get_archive().read_record(moved) == record);
+        assert!(COMMAND_PARTS.list_after(&chain.store, None, 1).is_empty());
     }
 }
 
