@@ -30,11 +30,8 @@ pub fn select_mimalloc() {
 pub fn select_mimalloc_without_huge_pages() {
     // With huge pages an idle node takes 20 to 40 MB. The crate's `no_thp` feature would also apply
     // to the load generator when both are built together.
-    // SAFETY: This option takes no pointer, and affects only how later pages are backed.
     #[cfg(target_os = "linux")]
-    unsafe {
-        libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize);
-    }
+    rustix::thread::disable_transparent_huge_pages(true).ok();
     select_mimalloc();
 }
 

@@ -6,22 +6,17 @@ use tokio::net::TcpStream;
 /// stops it from doubling at first. A request or response is usually one segment, so only that timeout
 /// reveals its loss.
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "no library wraps this socket option")]
 pub fn shorten_retransmission_timeout(stream: &TcpStream) {
-    use std::os::fd::AsRawFd;
+    use nix::{setsockopt_impl, sockopt_impl};
 
     const TCP_RTO_MIN_US: libc::c_int = 45;
+    sockopt_impl!(MinTimeoutUs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, libc::c_int);
     if stream.peer_addr().is_ok_and(|address| address.ip().is_loopback()) {
         return;
     }
     socket2::SockRef::from(stream).set_tcp_thin_linear_timeouts(true).ok();
     // The kernel also delays its acknowledgements by less than this, and so does a peer that sets it.
-    let timeout_us: libc::c_int = 20_000;
-    let (value, length) = ((&raw const timeout_us).cast(), size_of_val(&timeout_us) as _);
-    // SAFETY: the descriptor is open, and `value` points to `length` readable bytes.
-    unsafe {
-        libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length);
-    }
+    nix::sys::socket::setsockopt(stream, MinTimeoutUs, &20_000).ok();
 }
 
 #[cfg(not(target_os = "linux"))]
