@@ -33,6 +33,8 @@ impl S3Location {
         let is_endpoint_valid = endpoint.parse::<Uri>().is_ok_and(|uri| {
             matches!(uri.scheme_str(), Some("http" | "https"))
                 && uri.host().is_some_and(|host| !host.is_empty())
+                // `Uri` accepts any text as a port, and then reports none.
+                && (uri.port().is_some() || uri.host() == uri.authority().map(|it| it.as_str()))
                 && uri.path_and_query().is_none_or(|path| path == "/")
                 && !endpoint.contains(['@', '#'])
         });
@@ -89,6 +91,16 @@ mod tests {
             ["", "store.invalid", "s3://b", "https://a.invalid/b", "http://u:p@a.invalid"]
         {
             assert_refused("endpoint", S3Location { endpoint: endpoint.into(), ..valid.clone() });
+        }
+        for port in ["99999", "90O0", ""] {
+            let endpoint = format!("https://a.invalid:{port}");
+            assert_refused("endpoint", S3Location { endpoint, ..valid.clone() });
+        }
+        for endpoint in ["https://a.invalid/", "http://[::1]", "http://[::1]:9000"] {
+            assert_eq!(
+                S3Location { endpoint: endpoint.into(), ..valid.clone() }.validate(),
+                Ok(())
+            );
         }
         for prefix in ["", "/a", "a/", "a/../b", "a b"] {
             assert_refused("prefix", S3Location { prefix: prefix.into(), ..valid.clone() });
