@@ -147,7 +147,13 @@ fn an_entry_of_the_first_release_is_archived_whole_as_that_release_did() {
 /// Returns the size of the rest.
 fn reload_from_snapshot(chain: &mut TestChain) -> u64 {
     chain.machine.prepare_flush(&mut chain.store);
-    let snapshot = chain.store.freeze().run();
+    chain.store.freeze().run();
+    discard_unflushed_writes(chain)
+}
+
+/// [`reload_from_snapshot`] without a flush, as after a crash.
+fn discard_unflushed_writes(chain: &mut TestChain) -> u64 {
+    let snapshot = chain.store.get_flushed_snapshot();
     let (mut exporter, mut importer) = (snapshot.begin_export(), snapshot.begin_import());
     while let Some(chunk) = exporter.read_chunk(1 << 20).unwrap() {
         importer.write_chunk(&chunk).unwrap();
@@ -188,8 +194,12 @@ fn check_migration(kept_height: u64) {
         MigrationStep::prepare(&chain.store.get_view(), chain.machine.get_genesis_chunks()).unwrap()
     };
     while let Some(step) = prepare_step(&chain) {
+        let command = Command::Migrate(step).compress();
+        chain.machine.apply(&mut chain.store, &command);
+        discard_unflushed_writes(&mut chain);
+        assert!(export_history(&chain, last_height) == expected);
         // Two sequencers may each propose it.
-        for command in vec![Command::Migrate(step).compress(); 2] {
+        for _ in 0..2 {
             chain.machine.apply(&mut chain.store, &command);
         }
         chain.apply_epoch(1);
