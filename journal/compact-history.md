@@ -15,7 +15,7 @@ maps grows with history. A pruned state that covers a block of epochs does not.
 | Withdrawals, token operations and `ledger_hash` | From the signed operations |
 | `epoch_exit_root` of a source, `headers_root` of a checkpoint | From the proofs that lead to them |
 | Repeated checkpoints | Claims and certificates refer to one list |
-| The zeros of fixed-width integers | By a run-length code. LZ4 was not used: its output may change with its version, and replicas repair each other by offset. |
+| The zeros of fixed-width integers | By a run-length code at first, and now [bit by bit](#coding-bit-by-bit). LZ4 was not used: its output may change with its version, and replicas repair each other by offset. |
 
 ## Options
 
@@ -101,6 +101,40 @@ about 400 are signatures, keys, addresses, ids and hashes that no coding shorten
 grew by 4.8 kB/s. That computes to 5.9 and 1.2 GB a day over three replicas, so **7.2 GB against a target of 3**, and to 2.4 GB in an object store.
 The earlier estimate, 4.4 GB, had taken 170 B an epoch and left the aggregator out. An idle epoch is its certificate: a signature, two hashes and a
 proof. Only an interval of 7 s instead of 3 would meet the target. It was kept, because a failover has to fit into the rest of the 10 s deadline.
+
+## Coding bit by bit
+
+Three passes over a block's Borsh encoding, the XOR, the references and the run-length code, left about 90 B a transfer that were no signature, key,
+address, id or hash. `c6e9c46` replaces them with one function that walks the block and serves both directions. Each number is its distance from a
+prediction, in Elias delta code. A repeated hash, key or address is an index. Large epochs keep the run-length code.
+
+The blocks of three runs of `0dea60a` on a busy machine were encoded again, and each regenerated its epochs.
+
+| Bytes on one replica of each side | `peak`, 30 chains, a transfer | `peak`, 300 chains, a transfer | `idle`, an epoch |
+|---|---|---|---|
+| Before | 493 | 507 | 269 |
+| **After** | **433** | **454** | **244** |
+| Of that, all numbers, flags and indexes | 27 | 29 | 11 |
+| Checkpoints' signatures and `network_root` | 86 | 44 | 96 |
+| Their `previous_hash` | 23 | 11 | 32 |
+| Proofs in checkpoints | 50 | 93 | 104 |
+| Proofs in the source's epoch, and its `state_hash` | 83 | 112 | |
+
+In the `dev` profile, encoding fell from 3.1 to 2.2 µs a transfer, and decoding rose from 1.4 to 2.3 µs. An id that starts with the time, as the SDKs' do
+and the benchmark's do not, saves about 4 B more. Not built: one multiproof for each checkpoint would save 5 B, and sorting the checkpoints 1 to 2 B.
+
+Applied to the [run on six hosts](#results), 10.5% computes to **1,840 B** over all replicas once the tables have levelled off, 2,000 B for that whole
+run, and 560 B in a store. That run was not repeated. `peak` on 30 chains for 480 s stored 1,600 B, with a p50 of 108 ms; other load
+lengthened the epochs of its second half.
+
+**No coding brings the idle network to 3 GB a day.** This run computes to 6.9 GB, of which the aggregator has 0.6, and to 2.3 GB in a store. It has
+fewer checkpoints and longer proofs than the earlier one. 3 GB allows 116 B for an epoch on a replica, and its checkpoint's signature,
+`network_root` and `previous_hash` are 128 B that the chain cannot compute, before any proof.
+
+| Option, by calculation | Why not |
+|---|---|
+| More or fewer headers in a checkpoint | Each doubling adds 32 B to every proof and halves the aggregator's share. The minimum, at 2 to 4 headers, is 5.8 GB. |
+| Chains keep only a checkpoint's sequence: 2.8 to 3.5 GB | A receipt, an export and a rewind would need the aggregator. A chain's certificates are also the evidence that the aggregator has lost data. |
 
 ## Verification
 

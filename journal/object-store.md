@@ -42,7 +42,14 @@ a call. The store was on loopback, so each round trip to a real one comes on top
 | Subscription from height 1 | 0.7 to 0.9 s | 2.3 to 2.7 s |
 | Catch-up of a wiped replica | 1.6 to 1.9 s | 0.2 to 1.0 s |
 
-A subscription is three times slower because it does not read ahead, as an export does.
+A subscription was three times slower because it did not read ahead, as an export does. It does since `c6e9c46`, and so downloads whole
+epochs instead of their exits. These runs of the same command alternated on a machine with a load average of 50 to 230, so the loopback row shows no clear gain.
+
+| Subscription from height 1, s | Before | Reading ahead | No store |
+|---|---|---|---|
+| A proxy adds 30 ms to each request | 3.1, 4.1 | 1.8, 1.4 | |
+| Loopback | 1.7, 0.94, 1.1, 1.1, 0.79 | 4.2, 0.94, 1.4, 0.82, 0.73 | 0.73, 1.6, 0.56, 0.68, 0.59 |
+| Loopback, 400,000 transfers | 0.50, 0.51, 0.44 | 0.39, 0.38, 0.36 | 0.27 |
 
 **Under load.** One run of `buttonwood-bench`'s `peak` at scale 0.1: 30 chains and 1,500 transfers a second for 12 minutes, on three hosts of 4 cores,
 with the store on the load generator's machine and `offload_delay_ms = 60000`. It found no violation, and no request to the store failed.
@@ -59,8 +66,29 @@ The store held 521 bytes a transfer, and the store and all disks together 899. T
 
 The run also counted 32,583 `UNAVAILABLE` errors. No chain counted one, and multi-host runs without a store have them too. The cause was not found.
 
+**A failing store under load.** `peak` on 30 chains for 480 s, with the code of `c6e9c46`, `offload_delay_ms = 10000` and an HTTP proxy before SeaweedFS. Eight
+more clients each asked for up to five old claim proofs a second. Other work loaded the machine unevenly, so the same trace ran beside it without a
+store or those clients. Both runs passed every check and the audit of all history.
+
+| The store, for 30 to 60 s | Replicas of 93 that reported a failure | The manifests | Old claim proofs | p99 of transfers, ms | Without a store |
+|---|---|---|---|---|---|
+| Works | 0 | Grew | 1,081 answered | 122 | 120 |
+| Takes 20 s a request | 93 | Grew at a sixth of the rate | 2,191 answered, from cached pages | 140 | 140 |
+| Answers writes with 507 | 20 | Unchanged | 1,752 answered | 335 | 356 |
+| Closes connections | 93 | Unchanged | 797 errors that name the object | 445 | 440 |
+| Flips a bit of each read | 93, also as damage | Unchanged | 1,065 errors that name the object | 555 | 542 |
+
+Within 30 s of each fault's end no replica reported a failure, and the manifests had grown again. No proof differed from an earlier one.
+
 ## What was wrong at first
 
+- **A `Recall` or a migration step could exceed the largest Raft entry.** The first stopped the sequencer, and the second blocked the migration and with it all
+  offloading. A command above 8 MiB now travels in parts, which wait in table rows. Appending the parts to the archive would need no rows, but any entry
+  between two of them would split the record.
+- **A store that was slow but within the timeout raised no alert.** The leader now compares its uploads with the archive's growth. A limit on the backlog's
+  age would also have fired for days after a store is added to an old network.
+- **A backup linked its base's objects by their length,** so a decayed file passed into every later backup. It now hashes them, and so reads all history
+  from the backup's disk each time.
 - **Delivery runs one look-up at a time for each relayer,** and retries a failed one for ever. One destination with a cold backlog and a store that is
   down would have stopped every other destination's catch-up. A look-up that takes 250 ms now continues in the background.
 - **One repeated cold transfer id failed its whole call,** into which the gateway had merged the client's new operations. It now fails alone.
@@ -69,8 +97,7 @@ The run also counted 32,583 `UNAVAILABLE` errors. No chain counted one, and mult
 ## Limits
 
 - The background probe reads one random page for each replica every 5 minutes. A full scan would download all history, again and again.
-- A backup links the previous one's objects without reading them. Only `deploy verify-backup` finds one that has decayed.
 - Objects that no manifest names are never removed. A failed attempt is repeated under the same name, so there is about one for each change of leader during an upload.
 - Space is freed by a flush, and often only by the second one, because a reader or the previous snapshot still has the old start.
-- The aggregator answers a missing or altered object as an overload, without the object's name, and its reads are not charged to the caller.
+- The aggregator's downloads are not charged to the caller.
 - Only SeaweedFS over plain HTTP was tested: neither AWS nor TLS.

@@ -63,7 +63,7 @@ checkpoints, offloading, repair and backups.
 | An offload stages the checkpoint of an unstored certificate again. If release 0.1.0 had archived it, and it was among the 64 sequences of the first block, that block had a gap. Every aggregator replica then panicked on the same entry, at every start. It takes an offload before that block, as while an aggregator that was restored from a backup of 0.1.0 is halted. | `a_block_is_written_after_an_offload_has_retained_a_checkpoint_of_the_first_release` failed | Fixed: a block leaves out checkpoints with a record of their own |
 | A descending posting search that had read a bucket's row of over 128 KiB and then a page stopped above its range. The next search repeated it, so a wallet's history never advanced. | `a_search_stops_only_inside_its_range_although_a_large_row_follows_the_pages` failed | Fixed: a search stops only inside its range |
 | An ascending search could stop above its range. As a page token, that skips entries that are certified later. | `archived_pages_keep_the_tables_bounded_and_searches_exact_across_truncations` failed once it checked each cursor | Fixed likewise |
-| A `Recall` carries a whole record, which may exceed the largest command of 16 MiB, since a witness may have 48 MiB. Proposing it would stop the sequencer, so that chain could not return to a cut below that epoch. | Read. No such epoch was built. | Open. The migration has the same limit, and reports an error. |
+| A `Recall` carries a whole record, which may exceed the largest command of 16 MiB, since a witness may have 48 MiB. Proposing it would stop the sequencer, so that chain could not return to a cut below that epoch. | Read. No such epoch was built. | Fixed, for the migration too: a large command travels in parts |
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -82,5 +82,5 @@ Read without a finding:
   A host's bundle has only the credentials of the groups that it runs.
 - The reuse of a backup's parts, the objects that its log adds, the disk guard, inline applying, and the restart of a sequencer after an accepted loss.
 
-Left as it is: the loop that reads, fetches pages and reads again exists three times, with different limits. `Recall` and `MigrationStep` both
+Left as it is: `Recall` and `MigrationStep` both
 move records by a replicated command. `archive/repair.rs` also reads the blocks of an upload.
