@@ -8,6 +8,7 @@ use buttonwood_protocol::{CertifiedEpoch, ChainId, Height, Registry};
 use tokio::task::spawn_blocking;
 
 use crate::auditor::build_registry;
+use crate::epoch_check::EpochChecker;
 use crate::{AuditError, Auditor, ChainOrigin, EpochStatistics, ExportHeader, ExportWriter};
 
 #[derive(Debug, thiserror::Error)]
@@ -114,19 +115,30 @@ pub async fn audit_chain(
     let (mut download, header) = Download::start(client, chain, Height(0), None).await?;
     let mut auditor =
         spawn_blocking(move || Auditor::new(&header.origin)).await.expect(NO_PANIC)?;
-    let mut epochs = download.fetch_epochs().await?;
-    while !epochs.is_empty() {
-        let verification = spawn_blocking(move || {
-            auditor.verify_epochs(&epochs).map(|statistics| (auditor, epochs, statistics))
+    let checker = Arc::new(EpochChecker::new(auditor.checker.registry.clone()));
+    // Three consecutive pages are replayed, checked and fetched at the same time.
+    let (mut checked, mut checks) = (Vec::new(), Vec::new());
+    let mut fetched = download.fetch_epochs().await;
+    while !checked.is_empty() || fetched.as_ref().is_ok_and(|epochs| !epochs.is_empty()) {
+        let replay = spawn_blocking(move || {
+            auditor.replay_epochs(&checked, checks).map(|statistics| (auditor, checked, statistics))
         });
-        let next_epochs = download.fetch_epochs().await;
-        let (returned_auditor, verified, statistics) = verification.await.expect(NO_PANIC)?;
+        let epochs = fetched.as_mut().map(std::mem::take).unwrap_or_default();
+        let checker = checker.clone();
+        let check = spawn_blocking(move || (checker.check_epochs(&epochs), epochs));
+        if fetched.is_ok() {
+            fetched = download.fetch_epochs().await;
+        }
+        let (verified, statistics);
+        (auditor, verified, statistics) = replay.await.expect(NO_PANIC)?;
         verified
             .iter()
             .zip(statistics)
             .for_each(|(epoch, statistics)| observe_epoch(epoch, statistics));
-        (auditor, epochs) = (returned_auditor, next_epochs?);
+        (checks, checked) = check.await.expect(NO_PANIC);
     }
+    // A fault in an earlier page takes precedence over a failed download.
+    fetched?;
     Ok(auditor)
 }
 

@@ -1,6 +1,7 @@
 //! The checks of one epoch that need no other epoch, so that epochs can be checked in parallel.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
 
 use buttonwood_protocol::{
     Address, CertifiedEpoch, CheckpointCache, EpochRecord, Exit, ExitSummary, LedgerBatch,
@@ -14,6 +15,8 @@ use crate::{EpochFault, EpochStatistics, Flow};
 
 /// Large enough to reach the speed of batch verification, small enough to share out a big epoch.
 const SIGNATURE_BATCH_SIZE: usize = 512;
+/// Hours of checkpoints. A full generation fills a hash table of 68 MB.
+const CHECKPOINT_GENERATION_SIZE: usize = 7 << 16;
 
 pub(crate) struct CheckedEpoch {
     pub statistics: EpochStatistics,
@@ -30,12 +33,26 @@ pub(crate) type CheckResult = Result<CheckedEpoch, EpochFault>;
 /// Checks epochs that were exported under one version of the registry.
 pub(crate) struct EpochChecker {
     pub registry: Registry,
-    cache: CheckpointCache,
+    cache: Arc<CheckpointCache>,
+}
+
+/// Returns the cache that the running audits of `network` share: all its chains refer to the same
+/// checkpoints, and a quiet chain has more of their signatures than of wallets'.
+fn get_shared_cache(network: NetworkId) -> Arc<CheckpointCache> {
+    static CACHES: Mutex<Vec<(NetworkId, Weak<CheckpointCache>)>> = Mutex::new(Vec::new());
+    let mut caches = CACHES.lock().expect("no holder of the lock panics");
+    caches.retain(|(_, cache)| cache.strong_count() > 0);
+    let found = caches.iter().filter(|(id, _)| *id == network).find_map(|(_, it)| it.upgrade());
+    found.unwrap_or_else(|| {
+        let cache = Arc::new(CheckpointCache::new(CHECKPOINT_GENERATION_SIZE));
+        caches.push((network, Arc::downgrade(&cache)));
+        cache
+    })
 }
 
 impl EpochChecker {
     pub fn new(registry: Registry) -> Self {
-        Self { registry, cache: CheckpointCache::default() }
+        Self { cache: get_shared_cache(registry.get_network()), registry }
     }
 
     pub fn check_epoch(&self, epoch: &CertifiedEpoch) -> CheckResult {
@@ -114,5 +131,17 @@ fn measure_epoch(CertifiedEpoch { certificate, record }: &CertifiedEpoch) -> Epo
         claim_count: certificate.header.claim_count,
         exit_count: certificate.header.exit_count,
         witness_bytes: witness_bytes as u64,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_audits_of_one_network_share_a_checkpoint_cache() {
+        let [first, same, other] = [1, 1, 2].map(|byte| get_shared_cache(NetworkId([byte; 32])));
+        assert!(Arc::ptr_eq(&first, &same));
+        assert!(!Arc::ptr_eq(&first, &other));
     }
 }

@@ -7,19 +7,31 @@ use crate::keys::verify_batch_deterministically;
 use crate::{Hash, PublicKey, Signature, SignatureCheck};
 
 /// The cache holds two generations of this many entries: about 25 s of checkpoints each.
-const GENERATION_SIZE: usize = 896;
+const DEFAULT_GENERATION_SIZE: usize = 896;
 
 /// The key and the signature are part of an entry, so a hit never accepts what a verification would
 /// refuse.
 pub(crate) type Entry = (Hash, PublicKey, Signature);
 
 /// Serves one network. Can be shared between threads.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct CheckpointCache {
+    generation_size: usize,
     generations: Mutex<[HashSet<Entry>; 2]>,
 }
 
+impl Default for CheckpointCache {
+    fn default() -> Self {
+        Self::new(DEFAULT_GENERATION_SIZE)
+    }
+}
+
 impl CheckpointCache {
+    /// It keeps at least the last `generation_size` entries, and at most twice as many.
+    pub fn new(generation_size: usize) -> Self {
+        Self { generation_size, generations: Mutex::default() }
+    }
+
     /// Returns whether `check`, the verification that `entry` stands for, is valid.
     pub(crate) fn verify_once(&self, (entry, check): (Entry, SignatureCheck)) -> bool {
         if self.contains_entry(&entry) {
@@ -49,7 +61,7 @@ impl CheckpointCache {
     /// The verification that `entry` stands for must have succeeded.
     pub(crate) fn insert_entry(&self, entry: Entry) {
         let mut generations = self.generations.lock();
-        if generations[0].len() >= GENERATION_SIZE {
+        if generations[0].len() >= self.generation_size {
             generations.swap(0, 1);
             generations[0].clear();
         }
