@@ -19,7 +19,7 @@ use crate::trace::{Account, AccountIndex};
 type Sum = Wrapping<u128>;
 
 /// The accounts are checked in this many parts, so that the changes of only one are in memory.
-const PART_COUNT: AccountIndex = 4;
+const PART_COUNT: AccountIndex = 16;
 
 /// One half of a transfer: its debit on the source, or its credit on the destination.
 struct Movement {

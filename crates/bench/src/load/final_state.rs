@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use buttonwood_audit::audit_chain;
+use buttonwood_client::Client;
 use buttonwood_client::messages::chain::{MAX_BATCH_WALLETS, MAX_REPLY_BALANCES};
 use buttonwood_protocol::{ChainId, Height};
 use futures::{StreamExt, stream};
@@ -18,9 +19,8 @@ use crate::trace::{AccountIndex, Trace, TransferIndex};
 
 /// For one read of balances, for one stream's catch-up, and between two status look-ups.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
-/// For one chain, beyond the time that its transfers take.
-const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
-const AUDIT_TIMEOUT_PER_TRANSFER: Duration = Duration::from_micros(200);
+/// For the next epoch of one chain's audit. The first also takes the chain's genesis.
+const AUDIT_EPOCH_TIMEOUT: Duration = Duration::from_secs(180);
 const MAX_CONCURRENT_CHAINS: usize = 32;
 const MAX_CONCURRENT_LOOKUPS: usize = 256;
 
@@ -64,26 +64,36 @@ pub async fn read_final_state(
     transfers.retain(has_honest_source);
     run_while_progressing(transfers.into_iter().map(|index| client.get_status(index))).await;
 
-    let audit_timeout = AUDIT_TIMEOUT + AUDIT_TIMEOUT_PER_TRANSFER * trace.transfers.len() as u32;
     stream::iter(&chains)
         .for_each_concurrent(MAX_CONCURRENT_CHAINS, |&chain| async move {
-            let (errors, last_error) = watch::channel(None);
-            let sdk_client = client.get_unrecorded_client(chain).with_observer(move |attempt| {
-                errors.send_replace(Some(attempt.error.to_string()));
-            });
-            let audit = async move { audit_chain(&sdk_client, chain, |_, _| {}).await.map(drop) };
-            let result = tokio::spawn(timeout(audit_timeout, audit)).await;
-            let error = match result.expect("the audit does not panic") {
-                Ok(result) => result.err().map(|error| error.to_string()),
-                Err(_) => Some(format!(
-                    "the audit did not complete within {audit_timeout:?}; last error: {:?}",
-                    *last_error.borrow()
-                )),
-            };
+            let audit = audit_while_progressing(client.get_unrecorded_client(chain).clone(), chain);
+            let error = tokio::spawn(audit).await.expect("the audit does not panic").err();
             client.get_recorder().record_event(&Event::Audit { chain, error });
         })
         .await;
     Ok(())
+}
+
+async fn audit_while_progressing(client: Client, chain: ChainId) -> Result<(), String> {
+    let (errors, last_error) = watch::channel(None);
+    let client = client.with_observer(move |attempt| {
+        errors.send_replace(Some(attempt.error.to_string()));
+    });
+    let (heights, mut audited_height) = watch::channel(Height(0));
+    let audit = audit_chain(&client, chain, |_, statistics| {
+        heights.send_replace(statistics.height);
+    });
+    let stall =
+        async { while timeout(AUDIT_EPOCH_TIMEOUT, audited_height.changed()).await.is_ok() {} };
+    tokio::select! {
+        result = audit => result.map(drop).map_err(|error| error.to_string()),
+        () = stall => Err(format!(
+            "the audit verified no epoch after height {} within {AUDIT_EPOCH_TIMEOUT:?}; last \
+             error: {:?}",
+            *heights.borrow(),
+            *last_error.borrow()
+        )),
+    }
 }
 
 /// A fixed timeout would leave the rows of a large backlog unknown, and so cause false violations.

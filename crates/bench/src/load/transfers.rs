@@ -37,8 +37,10 @@ pub struct TransferTable {
     recorder: Arc<Recorder>,
     network: NetworkId,
     valid_until_ms: u64,
-    /// By row.
+    /// Of the shard's rows, in order of sender.
     signatures: Vec<Signature>,
+    /// By row: an index into `signatures`, or beyond it for another shard's row.
+    signature_indexes: Vec<u32>,
     /// By row.
     flags: Vec<AtomicU8>,
     added_transfers: RwLock<Vec<(Transfer, AtomicU8)>>,
@@ -71,6 +73,7 @@ impl TransferTable {
             network: genesis.compute_network_id(),
             valid_until_ms: genesis.time_ms + OPERATION_LIFETIME_MS,
             signatures: Vec::new(),
+            signature_indexes: Vec::new(),
             flags: trace.transfers.iter().map(build_flags).collect(),
             added_transfers: RwLock::default(),
             batches: RwLock::default(),
@@ -82,29 +85,33 @@ impl TransferTable {
             wallets,
             recorder,
         };
-        table.signatures = table.sign_rows();
+        (table.signatures, table.signature_indexes) = table.sign_rows();
         table
     }
 
     /// Deriving a key costs as much as a signature, so the rows are signed in order of sender.
-    fn sign_rows(&self) -> Vec<Signature> {
+    fn sign_rows(&self) -> (Vec<Signature>, Vec<u32>) {
         let rows = &self.trace.transfers;
-        let mut signatures = vec![Signature([0; 64]); rows.len()];
-        let slots = rows.iter().map(|row| row.sender).zip(0..).zip(&mut signatures);
-        let mut slots = Vec::from_iter(
-            slots.filter(|((_, index), _)| self.shard.has_row(&rows[*index as usize])),
-        );
-        slots.par_sort_unstable_by_key(|(key, _)| *key);
-        slots.par_chunks_mut(ROWS_PER_SIGNING_TASK).for_each(|slots| {
-            for slots in slots.chunk_by_mut(|left, right| left.0.0 == right.0.0) {
-                let key = self.derive_sender_key(&rows[slots[0].0.1 as usize]);
-                for ((_, index), signature) in slots {
-                    let operation = self.build_operation(*index, &rows[*index as usize]);
-                    **signature = operation.sign(self.network, &key).signature;
+        let own_rows = (0..).zip(rows).filter(|(_, row)| self.shard.has_row(row));
+        let mut order = Vec::from_iter(own_rows.map(|(index, row)| (row.sender, index)));
+        order.par_sort_unstable();
+        let mut signatures = vec![Signature([0; 64]); order.len()];
+        let tasks = signatures.par_chunks_mut(ROWS_PER_SIGNING_TASK);
+        tasks.zip(order.par_chunks(ROWS_PER_SIGNING_TASK)).for_each(|(signatures, order)| {
+            let mut signatures = signatures.iter_mut();
+            for sender_rows in order.chunk_by(|left, right| left.0 == right.0) {
+                let key = self.derive_sender_key(&rows[sender_rows[0].1 as usize]);
+                for (&(_, index), signature) in sender_rows.iter().zip(&mut signatures) {
+                    let operation = self.build_operation(index, &rows[index as usize]);
+                    *signature = operation.sign(self.network, &key).signature;
                 }
             }
         });
-        signatures
+        let mut signature_indexes = vec![u32::MAX; rows.len()];
+        for (signature_index, (_, index)) in (0..).zip(order) {
+            signature_indexes[index as usize] = signature_index;
+        }
+        (signatures, signature_indexes)
     }
 
     fn derive_sender_key(&self, transfer: &Transfer) -> SecretKey {
@@ -236,7 +243,9 @@ impl TransferTable {
     pub fn build_signed_operation(&self, index: TransferIndex) -> SignedOperation {
         let transfer = self.get_transfer(index);
         let operation = self.build_operation(index, &transfer);
-        let Some(&signature) = self.signatures.get(index as usize) else {
+        let signature_index = self.signature_indexes.get(index as usize);
+        let Some(&signature) = signature_index.and_then(|it| self.signatures.get(*it as usize))
+        else {
             return operation.sign(self.network, &self.derive_sender_key(&transfer));
         };
         let signer = WalletKey::Ed25519(self.wallets.get_public_key(transfer.sender));
