@@ -68,29 +68,41 @@ pub struct AttestationCollector<'a> {
 }
 
 impl<'a> AttestationCollector<'a> {
-    /// Asks the checkers that are active in the registry now.
-    pub async fn new(chain: &'a Chain) -> Self {
-        let endpoint = &chain.context.endpoint;
+    /// It has no checker before [`Self::update_checkers`].
+    pub fn new(chain: &'a Chain) -> Self {
+        Self {
+            chain,
+            checkers: Vec::new(),
+            preferred_index: AtomicUsize::new(0),
+            last_check_duration: Mutex::default(),
+            return_time: Mutex::new(Instant::now() + RETURN_INTERVAL),
+        }
+    }
+
+    /// Selects the checkers that are active in the registry now. It keeps their connections, because
+    /// all sequencers get here at once.
+    pub async fn update_checkers(&mut self) {
+        let (chain, endpoint) = (self.chain, &self.chain.context.endpoint);
         let registry = chain.context.registry.get();
-        let checkers = registry.iterate_active_checkers().map(|(id, _)| NodeId::Checker(id.0));
-        let mut pools = <[_; 2]>::from(endpoint.partition_by_distance(checkers.collect()).await);
+        let checkers =
+            Vec::from_iter(registry.iterate_active_checkers().map(|(id, _)| NodeId::Checker(id.0)));
+        let find_client = |node| self.checkers.iter().find(|client| client.get_node_id() == node);
+        if checkers.len() == self.checkers.len()
+            && checkers.iter().all(|node| find_client(*node).is_some())
+        {
+            return;
+        }
+        let mut pools = <[_; 2]>::from(endpoint.partition_by_distance(checkers).await);
         for pool in &mut pools {
             let offset = chain.id.0 as usize % pool.len().max(1);
             pool.rotate_left(offset);
             // A busy chain's witnesses are a fifth of what its sequencer sends.
             pool.sort_by_key(|checker| !endpoint.is_on_same_host(*checker));
         }
-        Self {
-            chain,
-            checkers: pools
-                .into_iter()
-                .flatten()
-                .map(|node| RpcClient::new(endpoint, node))
-                .collect(),
-            preferred_index: AtomicUsize::new(0),
-            last_check_duration: Mutex::default(),
-            return_time: Mutex::new(Instant::now() + RETURN_INTERVAL),
-        }
+        let get_client =
+            |node| find_client(node).cloned().unwrap_or_else(|| RpcClient::new(endpoint, node));
+        self.checkers = pools.into_iter().flatten().map(get_client).collect();
+        *self.preferred_index.get_mut() = 0;
     }
 
     /// Retries until the registry's threshold of checkers has attested `epoch`, and signs it.

@@ -31,8 +31,9 @@ pub async fn run_certifier(
     certified: broadcast::Sender<CertifiedExits>,
 ) -> Result<Infallible, Interruption> {
     let chain = &sequencer.chain;
+    let mut collector = AttestationCollector::new(chain);
     loop {
-        let refusal = certify_epochs(sequencer, &certified).await?;
+        let refusal = certify_epochs(sequencer, &mut collector, &certified).await?;
         let Some(Refusal { registry_version, reason, cause }) = refusal else { continue };
         let next_version = RegistryVersion(registry_version.0 + 1);
         // The aggregator applies a change, such as a checker's removal, before this replica learns of it.
@@ -53,12 +54,13 @@ pub async fn run_certifier(
 /// void the attestations that it holds.
 async fn certify_epochs(
     sequencer: &Sequencer,
+    collector: &mut AttestationCollector<'_>,
     certified: &broadcast::Sender<CertifiedExits>,
 ) -> Result<Option<Refusal>, Interruption> {
     let chain = &*sequencer.chain;
     let mut registry = chain.context.registry.watch();
     let registry_version = registry.borrow_and_update().get_version();
-    let collector = AttestationCollector::new(chain).await;
+    collector.update_checkers().await;
     let mut certification = sequencer.certification.subscribe();
     let (mut attesting, mut submissions) = (FuturesOrdered::new(), FuturesOrdered::new());
     let mut attested = VecDeque::<AttestedHeader>::new();

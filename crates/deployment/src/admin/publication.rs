@@ -6,7 +6,7 @@ use std::time::Duration;
 use buttonwood_node::{MembershipDigest, MembershipUpdate, NodeReport, PushClient, PushScope};
 use buttonwood_protocol::NodeId;
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use super::RegistryAdmin;
 use crate::{Deployment, DeploymentError};
@@ -14,8 +14,9 @@ use crate::{Deployment, DeploymentError};
 /// A node that takes longer pulls the change later.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_PUSHES: usize = 512;
-/// Between the pushes of a gradual publication.
-const PUSH_SPACING: Duration = Duration::from_millis(10);
+/// Between the pushes to two nodes. Each costs a handshake, and after a change two syncs.
+const PUSH_SPACING: Duration = Duration::from_millis(2);
+const GRADUAL_PUSH_SPACING: Duration = Duration::from_millis(10);
 
 pub struct Publication {
     pub updated_count: usize,
@@ -34,12 +35,7 @@ impl RegistryAdmin {
     /// Updates one node after another, for a change that is not urgent. That spreads over time the
     /// verification and the sync that hundreds of new records cost each node.
     pub(crate) async fn publish_gradually(&self) {
-        let nodes = stream::iter(self.list_all_nodes()).then(|node| async move {
-            sleep(PUSH_SPACING).await;
-            node
-        });
-        let update_node = |node| async move { _ = self.update_node(node).await };
-        nodes.for_each_concurrent(MAX_CONCURRENT_PUSHES, update_node).await;
+        self.update_nodes_with_spacing(self.list_all_nodes(), GRADUAL_PUSH_SPACING).await;
     }
 
     /// As [`Self::publish`], without `excluded_nodes`, and also while the aggregator is down.
@@ -74,8 +70,19 @@ impl RegistryAdmin {
         &self,
         nodes: Vec<NodeId>,
     ) -> BTreeMap<NodeId, Result<NodeReport, String>> {
-        let updates =
-            stream::iter(nodes).map(|node| async move { (node, self.update_node(node).await) });
+        self.update_nodes_with_spacing(nodes, PUSH_SPACING).await
+    }
+
+    async fn update_nodes_with_spacing(
+        &self,
+        nodes: Vec<NodeId>,
+        spacing: Duration,
+    ) -> BTreeMap<NodeId, Result<NodeReport, String>> {
+        let started_at = Instant::now();
+        let updates = stream::iter(nodes.into_iter().zip(0..)).map(|(node, index)| async move {
+            sleep_until(started_at + spacing * index).await;
+            (node, self.update_node(node).await)
+        });
         updates.buffer_unordered(MAX_CONCURRENT_PUSHES).collect().await
     }
 
