@@ -35,6 +35,15 @@ aggregator and from that chain. `deploy wait` counts only the operator's own cha
 
 The survey starts at the cursor. An exit that a relayer skipped lies before it and is left to rescans, which use other relayers.
 
+## Replaced nodes
+
+A replaced follower stayed ready, because Raft forgets a leader only in an election, and a refused replica wins no pre-vote. A follower
+that was merely cut off had the same fault. The reported role now drops a leader that has been silent for two election timeouts. The role
+that the failure detector reads is unchanged, so no election depends on this.
+
+A replaced checker or relayer has no leader to miss. But every node pulls the membership from the aggregator, whose handshake refuses an old
+incarnation, so that refusal now fails its readiness. It does not stop the node, because a refusal precedes the server's authentication.
+
 ## Time by stage
 
 The documented p99 was that of one stage, counted by epoch. The destination now counts each credit in all five. The source's

@@ -30,7 +30,7 @@ node with its new credential and its old record.
 ## Stale controllers
 
 A counter alone fails: an older copy publishes when it starts, reaches the hosts' number, and passes it with its next change. So a
-version also has a random tag, the deployment keeps all of its tags, and it stops when a host reports one that it lacks.
+version also has a random tag, the deployment keeps all of its tags, and it serves no host that reports one that it lacks. Two such hosts stop it.
 
 ## Moves
 
@@ -148,10 +148,10 @@ All 449,193 rows passed every check: none was rejected or unfinished. The p99 wa
 The three hosts were above 300 ms before any change. The growth's worst window was in its first batch of moves, during a second of twice
 the rate. Its second worst, 1,061 ms, came while the checkers joined the registry. At each admission and at the listing, 21 to 30 of the 30 source
 chains had rows above 300 ms, with a p99 of 410 to 600 ms for half a second. So the spike of run 3 seems to follow any change of the registry, not only one of the
-checkers. It was not profiled.
+checkers. Its [cause](registry-changes.md) was found later.
 
 The member's three processes kept running after the move, and refused reads with `NOT_SEQUENCER`. Five minutes later, one of them still
-answered `/readyz` with `ready`, as a follower at height 4 of a chain at height 127.
+answered `/readyz` with `ready`, as a follower at height 4 of a chain at height 127. That is [fixed](health.md#replaced-nodes).
 
 ### The highest rate
 

@@ -19,21 +19,34 @@ Each of the first three has a simulation test that failed without its fix.
 The third is the likely cause of the three `CHAIN_STOPPED` answers in [run 3](placement.md#run-3), which removed checkers. That run recorded
 neither their times nor their messages.
 
+### Fixed later
+
+The first three were reproduced in the simulation before their fixes.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A rebuild took effect however late the hosts fetched it, even if the dead host had returned and a peer had failed | The release of a replacement is in the controller's memory, and is renewed in each round for 5 s. The old process runs until the new host has installed it. | `a_decided_rebuild_waits_if_the_dead_host_returns_and_a_peer_fails` |
+| One supervisor with an unknown layout version stopped the controller, and the `deploy apply` that would remove its host | One such host counts as cut off, which was already safe. Two stop the controller. | `one_host_with_an_unknown_layout_version_stops_neither_rebuilds_nor_its_own_repair`, `a_host_with_an_unknown_layout_version_can_be_removed` |
+| An abandoned move left a valid credential, and the copied data, on its target | The next plan moves the replica within its host, and the target deletes the copy | `the_credentials_of_abandoned_moves_are_replaced` |
+| A hosted member's chain at height 0 whose replicas were all unreachable was initialized on empty disks | `member init` leaves a marker. With it, or once the replicas are in bundles, two of them must report an empty log. | `an_initialized_chain_without_a_certificate_is_not_started_on_empty_disks`, written with the fix |
+
+The second check of a rebuild asks only that both peers answer and have data. Requiring that they have caught up would deadlock: a peer
+that restarts after the decision waits at its gate for the very replacement that is withheld.
+
 ## Open
 
 These come from reading. None was reproduced.
 
-- **A rebuild is not checked again once decided.** If the controller is paused, killed or cut off before the hosts fetch it, it takes effect
-  later, even if the dead host has returned and a peer has failed. The group then stops until that peer returns. The old data is kept.
-- A supervisor that reports an unknown layout version stops the controller and `deploy apply`, including the run that would remove its host.
-  Settlement goes on. Stop or cut off that host first.
+- A withheld replacement's record is already in every bundle. A peer that restarts, or an aggregator replica that starts and passes it on,
+  still fences the old process, which cannot restart either. With another peer down, the group then stops until that one returns. The old data is kept.
 - A host can still misreport its own load. That moves its own sequencers, attracts others, or raises the average so that nothing moves.
   A member has no credential for reports, but its real load counts.
 - Sixteen replacements that cannot catch up block every other rebuild.
-- A move's target gets the running replica's credential for the copy. If the move is abandoned, that credential stays valid.
+- A move's target gets the replica's signing key with its directory, also if the move is abandoned. A member's replica keeps its credential if
+  its move into the bundles is abandoned.
 - A hosted member's directory is trusted: symbolic links are followed, and its `node.toml` is kept.
 - While a member's running chain moves in, two of its replicas can briefly share a host, because a target is compared only with the bundles.
-- A hosted member's chain at height 0 whose replicas are all unreachable counts as never started, and is initialized on empty disks.
+- A copy of a member's directory from before `member init` has no marker. Its chain counts as never started if it is at height 0 and unreachable.
 
 An object store credential stays in its replica's directory, and reaches only the hosts that run or copy that replica.
 
@@ -42,12 +55,12 @@ An object store credential stays in its replica's directory, and reaches only th
 Each placement bound of the model has a weakening whose test requires a counterexample, and requires that a commit after the last fault is
 reachable. The model assumes that rebuilds are sequential; it does not contain the controller's decisions.
 
-The simulation's check of a deletion is weaker than the rule. It requires that a later incarnation has started, not that it has caught up,
-and every host returns with its disk. So it would probably miss a deletion that comes too early.
+The simulation's check of a deletion required only that a later incarnation had started. It now also requires that this one has led, or
+has followed a leader after its gate. 120 seeds with changes of placement passed it.
 
 ## Duplicates
 
-Of 27 pairs of similar code added since `cd4a320`, four are the same logic. They were left as they are.
+Of 27 pairs of similar code added since `cd4a320`, four are the same logic. Each is now one function.
 
 | Logic | Places |
 |---|---|
