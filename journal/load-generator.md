@@ -77,9 +77,34 @@ With lanes and hashed ids, at a load average of 50 to 90, one run each:
 A longer purge delay for mimalloc gained nothing at 15,000/s. Checking 2 million rows takes 4 to 5 CPU-seconds. Checking
 the accounts in four parts and reserving the vectors cut its peak from 1,040 to 750 MB.
 
+## Long runs
+
+Runs of over 100 million rows have to fit load machines of 32 GiB. "Before" is `0dea60a` and "after" `0797be9`, on the 32-core VM at a load
+average of 30 to 320, so wall times say little. One run each, unless three are shown.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The balances are checked in 16 parts, not 4 | Peak RSS of `check-history`, `one-source`, 2.0 and 8.1 million rows | 1,049 and 2,886 MiB | 1,006 and 2,293 MiB |
+| | Each further row | 318 B | 223 B |
+| | CPU | 4.4 and 18.4 s | 7.1 and 20.0 s |
+| Audits share their verified checkpoints | User CPU of `reconcile`, 90 chains, 62,743 epochs, alternated | 20.1, 20.1, 20.4 s | 15.7, 15.5, 15.3 s |
+| `audit_chain` replays, checks and fetches three pages at once | Final reads and audits, 2 million rows; the machine's load differed | 71 s | 45 s |
+| A machine holds only its shard's signatures | Computed, for another shard's row | 64 B | 4 B |
+
+The audit's profile is led by Ed25519: wallets' signatures on a busy chain, and checkpoints' on quiet ones. So its cost follows epochs as well as rows:
+25 µs a row in `one-source`, and 89 µs in `peak --scale 0.3`, which had 3 rows an epoch. Two whole runs could not show the shared cache's gain (18 s before, 24 s after),
+because one made 51,000 epochs and the other 84,000. Exporting those 90 chains, 363 MB, took 4 s.
+
+`check-history` of 2.7 million rows and 873,000 epochs took 1,077 MiB. That leaves at most 540 B for an epoch, with the probes' reads.
+
+Signing during the load was not built: it would take CPU from the timed part, and 8 million rows are signed in 11 s.
+
+With three volume servers on loopback addresses, 320 objects of 8 MiB were read back intact, and took 753, 809 and 1,001 MB.
+
 ## Open
 
-- The check holds about 200 bytes a row in memory, and reads the histories on one thread.
-- The audit replays one chain at about 170,000 operations/s, and holds its transfer ids in memory.
+- The check holds every row and epoch in memory, and reads the histories on one thread. Two hours of `peak` may not fit 32 GiB.
+- The audit holds a chain's transfer ids in memory, and fetches its pages one after another. It replayed about 170,000 operations/s before the pipeline.
+- The SDK verifies each page's certificates with its own cache, before the audit does.
 - Once in five runs of `one-source`, the steps after the load had not ended after 270 s, with the generator idle. The cause is
-  not known. An audit's timeout now names its last error.
+  not known, and three runs at 50,000 to 70,000/s did not repeat it. An audit now fails after 3 minutes without progress, with its height and last error.

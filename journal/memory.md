@@ -26,6 +26,31 @@ changes of that hour, and the [unmapping of code](#the-executables-pages) that w
 From minute 2 to minute 5 the growth fell from 93 to 46 MB, so it is **halved, and not zero**. The nodes' CPU time rose from
 578 to 596 s. Peak PSS was 902 and 556 MiB, and p99 306 and 305 ms.
 
+## Thirty minutes with an object store
+
+`peak --scale 0.1 --duration-s 1800` with `--offload-delay-ms 60000` at `0dea60a`, one run, at a load average of 30 to 320. It passed every check, with
+2.7 million rows and 530 bytes of each in the store.
+
+| Mean of a quarter | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| PSS, MiB | 707 | 816 | 857 | 896 |
+| Local disk, MiB | 951 | 1,163 | 1,269 | 1,348 |
+| Writes, MiB/s | 15.4 | 15.0 | 15.5 | 15.3 |
+| p99, ms | 699 | 1,061 | 3,217 | 4,041 |
+| Median of the 7 s intervals' p99, ms | 156 | 125 | 126 | 124 |
+
+| Anonymous MiB, summed | 6 min | 12 min | 18 min | 24 min | 30 min |
+|---|---|---|---|---|---|
+| Chain 0 | 31 | 37 | 42 | 41 | 46 |
+| Chains 1 to 9 | 211 | 231 | 240 | 254 | 257 |
+| Chains 10 to 29 | 412 | 438 | 434 | 453 | 470 |
+| Aggregator | 41 | 54 | 54 | 60 | 68 |
+| Gateways, checkers and relayers | 30 | 30 | 33 | 36 | 35 |
+
+The last quarter's memory and disk are 5% and 6% above the third's. But **memory has not levelled off**: it still rises by 5 MiB a minute, or 3 MiB an hour for
+each node. No heap profile was taken, so the cause is not known. The typical interval's p99 is flat, so the quarters' p99 comes from stalls. Other programs on the machine
+are their likely cause, which one run cannot show.
+
 ## What grew
 
 A quiet follower had 6.7 MB of anonymous memory after 5 minutes, and **1.7 MB of live heap**. So most of it was
