@@ -58,3 +58,34 @@ The last row is why step 2 backs up the aggregator first: its backup is the cut,
 
 Not covered: systemd, separate machines, a member's chain, 0.1.0's Rust SDK other than through its command line, and the deletion of
 old archive files, which needs over 256 MiB of history.
+
+## Second check, with the object store
+
+Two more networks of `c15b583` were upgraded by the same steps, to release builds: one to `0dea60a`, with 1.2 million further exits on one
+chain, and one to `6fbeaaf`. Each had four chains on four loopback hosts. Both SDKs of 0.1.0 kept sending during the upgrade. No operation
+failed, and the slowest took 2.9 s. `deploy apply` then added a fifth host and a SeaweedFS store, under load.
+
+| Check | `0dea60a` | `6fbeaaf` |
+|---|---|---|
+| Balances that equal those computed from the operations | All 32,000 | All 32,000 |
+| Receipts and credits that the old Rust SDK gets again, byte for byte | All 111,400 and 163,719 | All 21,610 and 32,266 |
+| The same with the old TypeScript SDK | All 3,680 and 2,751 | All 1,415 and 1,053 |
+| A sample of both, after the moves and with history in the store | The same | The same |
+| Witnesses, certificates and claim proofs, with both commands | The same bytes | The same bytes |
+| Exports | The same, but for the new checker's registry entry | Likewise |
+| Old page tokens | 17; one page lost an exit that was claimed | 15; one page gained a new entry |
+| Old proof files, a finished payout and a killed one | Paid exactly once | Likewise |
+| `reconcile` on the old audit state, with both commands | `balanced` | `balanced` |
+| Old backups restored to single replicas of groups that use the store | They catch up | They catch up |
+| A restart of each host in turn, under load | See below | None of 62,500 operations failed |
+| Every disk removed, and a recovery from a new backup, and then from those of 0.1.0 | Not run | All 4,576 sampled balances are right both times |
+
+After a recovery, a receipt verifies but has other bytes, as after any rotation of the aggregator's key.
+
+**A change of the block coding needs a new format version.** The first network was restarted host by host from `0dea60a` to `6fbeaaf`.
+Between them, `c6e9c46` changed that coding, which no release had. Each replica codes its blocks itself, so their archives diverged. The followers'
+comparison refused the uploads, repairs copied peers' blocks over a replica's own, and four replicas stayed in `repairing its archive`.
+Nothing refused the mixed builds. The same restart within one build had no such error. So data that a development build before `c6e9c46`
+has written must be discarded.
+
+Not covered: systemd, separate machines and a member's chain.
