@@ -67,3 +67,13 @@ this gain is a log entry in which a loaded sequencer names the epoch's form.
 
 With about 12 cores for 150,000/s, 28 destinations left an honest relayer because their rescans credited exits first, 80 reached no relayer for 5 s, and 27 leaders handed over.
 Each move renews a subscription at every source. That run was stopped before its checks. The run at 170,000/s above logged no warning.
+
+## The three scenarios
+
+`a8b596c` with `--duration-s 10 --seed 3`, one run each, with audits. "Stolen" is the cores' wait for the virtual machine's host. The load generator fell behind in each.
+
+| Scenario | Other cores, and stolen | Settled | p50 | p99 | CPU and writes for a transfer | Peak PSS | Result |
+|---|---|---|---|---|---|---|---|
+| `bursty-rate` | 1 to 3, and up to 3 | All in 21.7 s | 3.8 s | 13.6 s | 180 µs, 3.2 kB | 15.8 GiB | Passed |
+| `invalid-signatures` | Under 1, and none | All in 15.6 s | 2.5 s | 8.4 s | 149 µs, 3.2 kB | 14.6 GiB | Passed |
+| `bursty-overload` | Up to 10, and up to 4 | 5.38 million in 45.8 s, with 563,650 unfinished | 19.5 s | Infinite | 188 µs, 3.0 kB | 23.4 GiB | Inconclusive, without a violation |
