@@ -36,7 +36,7 @@ const MAX_NEGLIGIBLE_RESPONSE_TIME: Duration = Duration::from_millis(10);
 /// The ping timeout is counted in ticks, each scheduled when the previous one fires. A pause of this
 /// process then costs the leader one tick at most.
 const TICKS_PER_TIMEOUT: u32 = 3;
-/// Messages within this time of the first count as one burst.
+/// Entries within this time of the first count as one burst.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(30);
 
 /// What a follower has heard from its leader.
@@ -103,15 +103,15 @@ impl LeaderContact {
         self.0.borrow().message_time
     }
 
-    /// Waits for a pong, or for a second burst of messages. One burst proves nothing: a leader that
-    /// cannot receive still sends on each connection until that lacks an acknowledgement.
+    /// Waits for a pong, or for a second burst of entries. A heartbeat and one burst prove nothing: a
+    /// leader that cannot receive still sends on each connection until that lacks an acknowledgement.
     async fn wait_until_responsive(&self) {
-        let (mut pongs, mut messages) = (self.0.subscribe(), self.0.subscribe());
-        let ContactState { pong_count, message_time, .. } = *self.0.borrow();
+        let (mut pongs, mut entries) = (self.0.subscribe(), self.0.subscribe());
+        let ContactState { pong_count, entry_time, .. } = *self.0.borrow();
         let second_burst = async {
-            _ = messages.wait_for(|state| state.message_time != message_time).await;
-            let burst_end = self.get_message_time() + MAX_BURST_DURATION;
-            _ = messages.wait_for(|state| state.message_time > burst_end).await;
+            _ = entries.wait_for(|state| state.entry_time != entry_time).await;
+            let burst_end = self.0.borrow().entry_time + MAX_BURST_DURATION;
+            _ = entries.wait_for(|state| state.entry_time > burst_end).await;
         };
         tokio::select! {
             biased;
