@@ -69,13 +69,14 @@ impl Verifier<'_> {
 
     /// Saves the ordered stage the filters' cache misses. It decides nothing.
     fn search_flushed_ids(&self, jobs: &mut [VerifiedJob]) {
-        let search = self.id_runs.open_search();
-        for job in jobs {
-            let Job::Operations(job) = job else { continue };
-            for verified in job.operations.as_mut_slice().iter_mut().flatten() {
-                let (sender, transfer_id) = verified.get_key();
-                verified.unflushed = search(sender, transfer_id);
-            }
+        let operations = jobs.iter_mut().filter_map(|job| match job {
+            Job::Operations(job) => Some(job.operations.as_mut_slice()),
+            Job::Claims(_) => None,
+        });
+        let operations = Vec::from_iter(operations.flatten().flatten());
+        let keys = Vec::from_iter(operations.iter().map(|verified| verified.get_key()));
+        for (verified, result) in operations.into_iter().zip(self.id_runs.search_pairs(&keys)) {
+            verified.unflushed = result;
         }
     }
 

@@ -28,15 +28,18 @@ impl StoreView {
 }
 
 impl IdRuns {
-    /// Returns a search for [`StoreView::find_transfer_id_with`]. It finds `None` if the runs have the
-    /// pair, have been replaced or cannot be read. The later look-up then searches them itself.
-    pub fn open_search(&self) -> impl Fn(Address, TransferId) -> Option<UnflushedId> {
-        let runs = self.0.upgrade();
-        move |sender, transfer_id| {
-            let runs = runs.as_ref()?;
-            let fingerprint = runs.key.compute_fingerprint(sender, transfer_id);
-            let location = runs.find_location(transfer_id, fingerprint, u64::MAX).ok()?;
-            location.is_none().then_some(UnflushedId { run_set_number: runs.number, fingerprint })
-        }
+    /// Returns a result for each of `pairs`, for [`StoreView::find_transfer_id_with`]. It is `None` if the
+    /// runs have the pair, have been replaced or cannot be read. The later look-up then searches them itself.
+    pub fn search_pairs(&self, pairs: &[(Address, TransferId)]) -> Vec<Option<UnflushedId>> {
+        let search_runs = |runs: Arc<RunSet>| {
+            let keys = Vec::from_iter(
+                pairs.iter().map(|&(sender, id)| (id, runs.key.compute_fingerprint(sender, id))),
+            );
+            let results = keys.iter().zip(runs.contains_each(&keys).ok()?);
+            Some(Vec::from_iter(results.map(|(&(_, fingerprint), is_found)| {
+                (!is_found).then_some(UnflushedId { run_set_number: runs.number, fingerprint })
+            })))
+        };
+        self.0.upgrade().and_then(search_runs).unwrap_or_else(|| vec![None; pairs.len()])
     }
 }

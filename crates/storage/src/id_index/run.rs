@@ -42,6 +42,12 @@ pub struct RunRecord {
 /// The blocks of a run's filters and page indexes that have been read.
 pub struct TrailerCache(Box<[OnceLock<Box<Block>>]>);
 
+impl TrailerCache {
+    fn get_slot(&self, segment: Segment, index: usize) -> &OnceLock<Box<Block>> {
+        &self.0[segment.index * SEGMENT_TRAILER_BLOCKS + index]
+    }
+}
+
 pub struct Run {
     pub record: RunRecord,
     pub path: Arc<PathBuf>,
@@ -110,7 +116,7 @@ impl Run {
         cache: Option<&TrailerCache>,
         read: impl FnOnce(&Block) -> T,
     ) -> Result<T> {
-        let slot = cache.map(|cache| &cache.0[segment.index * SEGMENT_TRAILER_BLOCKS + index]);
+        let slot = cache.map(|cache| cache.get_slot(segment, index));
         if let Some(block) = slot.and_then(OnceLock::get) {
             return Ok(read(block));
         }
@@ -141,6 +147,18 @@ impl Run {
         self.read_trailer(segment, 1 + bits.select_block(segment), cache, |block| {
             bits.are_set_in(block)
         })
+    }
+
+    /// Returns the filter block that [`Self::may_contain`] would test, if it is in `cache`. It does not
+    /// read the block's memory.
+    pub fn find_cached_filter<'a>(
+        &self,
+        fingerprint: u128,
+        bits: &FilterBits,
+        cache: &'a TrailerCache,
+    ) -> Option<&'a Block> {
+        let segment = self.find_segment(fingerprint);
+        cache.get_slot(segment, 1 + bits.select_block(segment)).get().map(Box::as_ref)
     }
 
     /// Yields the entries from `start` on, and reads one page at a time.

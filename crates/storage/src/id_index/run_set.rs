@@ -46,6 +46,21 @@ impl LiveRun {
     pub fn without_cache(&self) -> Self {
         Self { cache: None, ..self.clone() }
     }
+
+    fn covers_id(&self, id: TransferId) -> bool {
+        (self.run.record.ids.min_id..=self.run.record.ids.max_id).contains(&id)
+    }
+
+    /// `bits` are those of `fingerprint`. Ignores the locations from `end` on.
+    fn find_location(&self, fingerprint: u128, bits: &FilterBits, end: u64) -> Result<Option<u64>> {
+        let cache = self.cache.as_deref();
+        if !self.run.may_contain(fingerprint, bits, cache)? {
+            return Ok(None);
+        }
+        let entry = self.run.iterate_from(fingerprint, cache)?.next().transpose()?;
+        let location = entry.filter(|it| it.fingerprint == fingerprint).map(|it| it.location);
+        Ok(location.filter(|location| *location < end.min(self.location_end)))
+    }
 }
 
 static NEXT_SET_NUMBER: AtomicU64 = AtomicU64::new(0);
@@ -98,9 +113,7 @@ impl RunSet {
     }
 
     fn iterate_covering(&self, id: TransferId) -> impl Iterator<Item = &LiveRun> {
-        self.runs.iter().filter(move |live| {
-            (live.run.record.ids.min_id..=live.run.record.ids.max_id).contains(&id)
-        })
+        self.runs.iter().filter(move |live| live.covers_id(id))
     }
 
     /// Ignores the locations from `end` on.
@@ -111,17 +124,32 @@ impl RunSet {
         end: u64,
     ) -> Result<Option<u64>> {
         let bits = FilterBits::new(fingerprint);
-        for LiveRun { run, location_end, cache } in self.iterate_covering(id) {
-            if run.may_contain(fingerprint, &bits, cache.as_deref())?
-                && let Some(entry) =
-                    run.iterate_from(fingerprint, cache.as_deref())?.next().transpose()?
-                && entry.fingerprint == fingerprint
-                && entry.location < end.min(*location_end)
-            {
-                return Ok(Some(entry.location));
+        for live in self.iterate_covering(id) {
+            if let Some(location) = live.find_location(fingerprint, &bits, end)? {
+                return Ok(Some(location));
             }
         }
         Ok(None)
+    }
+
+    /// Returns for each id and its fingerprint whether [`Self::find_location`] finds any location. It
+    /// tests a run's filter for all of them in one loop, in which their cache misses overlap.
+    pub(super) fn contains_each(&self, keys: &[(TransferId, u128)]) -> Result<Vec<bool>> {
+        let bits = Vec::from_iter(keys.iter().map(|key| FilterBits::new(key.1)));
+        let mut are_found = vec![false; keys.len()];
+        for live in &self.runs {
+            let covered = (0..keys.len()).filter(|index| live.covers_id(keys[*index].0));
+            let mut candidates = Vec::from_iter(covered.map(|index| {
+                let find_block = |it| live.run.find_cached_filter(keys[index].1, &bits[index], it);
+                (index, live.cache.as_deref().and_then(find_block))
+            }));
+            candidates.retain(|(index, block)| block.is_none_or(|it| bits[*index].are_set_in(it)));
+            for (index, _) in candidates {
+                let location = live.find_location(keys[index].1, &bits[index], u64::MAX)?;
+                are_found[index] |= location.is_some();
+            }
+        }
+        Ok(are_found)
     }
 
     /// Returns what [`take_senders`] takes from each run.

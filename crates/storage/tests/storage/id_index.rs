@@ -77,8 +77,11 @@ fn an_early_search_hides_no_id_that_is_inserted_or_flushed_later() {
     insert_keys(&mut store, &mut model, 0..20);
     store.freeze().run();
     let (runs, keys) = (store.get_view().get_id_runs(), Vec::from_iter((0..60).map(build_key)));
-    let search = runs.open_search();
-    let results = Vec::from_iter(keys.iter().map(|(sender, id)| search(*sender, *id)));
+    let results_without_cache = runs.search_pairs(&keys);
+    let results = runs.search_pairs(&keys);
+    assert!(
+        results.iter().map(Option::is_some).eq(results_without_cache.iter().map(Option::is_some))
+    );
     assert!((0..).zip(&results).all(|(number, result)| result.is_some() == (number >= 20)));
     insert_keys(&mut store, &mut model, 20..40);
     for _ in 0..2 {
