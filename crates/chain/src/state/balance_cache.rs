@@ -59,9 +59,12 @@ impl Shard {
         Self { balances: HashMap::default(), first_unloaded_key: Some(first_key) }
     }
 
+    fn is_loaded(&self, key: Key) -> bool {
+        self.first_unloaded_key.is_none_or(|first| key < first)
+    }
+
     fn get_balance(&self, key: Key) -> Option<Amount> {
-        let is_loaded = || self.first_unloaded_key.is_none_or(|first| key < first);
-        self.balances.get(&key).copied().or_else(|| is_loaded().then_some(Amount::ZERO))
+        self.balances.get(&key).copied().or_else(|| self.is_loaded(key).then_some(Amount::ZERO))
     }
 
     fn load_rows(&mut self, store: &StoreView, row_count: usize) {
@@ -111,15 +114,20 @@ impl BalanceCache {
         store: &StoreView,
         keys: impl Iterator<Item = Key>,
     ) -> Vec<(Key, Amount)> {
-        let missing =
-            keys.filter(|key| self.shards[get_shard_index(*key)].get_balance(*key).is_none());
+        let missing = keys.filter(|key| {
+            let shard = &self.shards[get_shard_index(*key)];
+            !shard.is_loaded(*key) && !shard.balances.contains_key(key)
+        });
         missing.map(|key| (key, read_balance(store, key))).collect()
     }
 
     /// Brings the entries of `keys` into the processor's cache. No look-up here depends on another,
     /// so their cache misses overlap, unlike those of the updates that follow.
     pub fn warm_entries(&self, keys: impl Iterator<Item = Key>) {
-        let amounts = keys.filter_map(|key| self.shards[get_shard_index(key)].balances.get(&key));
+        // Reading a key may be a cache miss too.
+        let keys = Vec::from_iter(keys);
+        let amounts =
+            keys.iter().filter_map(|key| self.shards[get_shard_index(*key)].balances.get(key));
         std::hint::black_box(amounts.fold(0, |bits, amount| bits ^ amount.0));
     }
 

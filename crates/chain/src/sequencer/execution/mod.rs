@@ -31,6 +31,7 @@ use self::draft::Draft;
 pub use self::draft::{
     DraftStatus, EpochContent, MAX_EPOCH_BYTES, MIN_EPOCH_BYTES, estimate_job_bytes,
 };
+use self::operations::iterate_debited_keys;
 use self::overlay::Overlay;
 use self::refusal_table::RefusalTable;
 pub use self::view::AppliedView;
@@ -286,11 +287,7 @@ fn prefetch_operations(
         for operation in operations.iter_mut().flatten() {
             operation.applied_location = view.find_operation(operation);
         }
-        let keys = operations.iter().flatten().flat_map(|verified| {
-            let outputs = verified.signed.operation.get_outputs().iter();
-            outputs.map(|output| (verified.hashes.sender, output.token))
-        });
-        ledger.cache.read_missing(&view.store, keys)
+        ledger.cache.read_missing(&view.store, iterate_debited_keys(operations))
     });
     ledger.cache.set_prefetched(rows.into_iter().flatten().collect());
 }

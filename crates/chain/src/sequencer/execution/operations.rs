@@ -2,12 +2,22 @@
 
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Action, Height, LedgerError, LedgerState, TokenId};
+use buttonwood_protocol::{Action, Address, Height, LedgerError, LedgerState, TokenId};
 
 use super::Execution;
 use super::draft::{REFUSAL_BYTES, get_operation_bytes};
 use crate::sequencer::job::{CheckedOperation, OperationJob, PendingReply, VerifiedOperation};
 use crate::state::tables::ItemLocation;
+
+/// Yields the key of the balance that each output of `operations` debits.
+pub fn iterate_debited_keys(
+    operations: &[CheckedOperation],
+) -> impl Iterator<Item = (Address, TokenId)> {
+    operations.iter().flatten().flat_map(|verified| {
+        let outputs = verified.signed.operation.get_outputs().iter();
+        outputs.map(|output| (verified.hashes.sender, output.token))
+    })
+}
 
 impl Execution<'_> {
     /// Returns the job if some of its operations have to wait for the next draft.
@@ -16,6 +26,7 @@ impl Execution<'_> {
         mut job: OperationJob<CheckedOperation>,
     ) -> Option<OperationJob<CheckedOperation>> {
         job.decisions.results.reserve_exact(job.operations.len());
+        self.executor.ledger.cache.warm_entries(iterate_debited_keys(job.operations.as_slice()));
         while let Some(next) = job.operations.as_slice().first() {
             let output_count =
                 next.as_ref().map_or(0, |verified| verified.signed.operation.get_outputs().len());
