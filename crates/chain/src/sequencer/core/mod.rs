@@ -268,7 +268,8 @@ impl Core {
 
     fn seal_draft(&mut self, now: Instant) -> Option<Box<Proposal>> {
         let executor = self.executor.as_mut()?;
-        if !(self.is_seal_due || executor.get_draft_status().is_full) || !self.pipeline.has_room() {
+        let is_full = executor.get_draft_status().is_full;
+        if !(self.is_seal_due || is_full) || !self.pipeline.has_room(is_full) {
             return None;
         }
         self.is_seal_due = false;

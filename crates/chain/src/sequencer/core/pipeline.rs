@@ -15,6 +15,9 @@ use crate::state::SequencerRun;
 
 /// One being encoded, two being replicated and one being applied.
 pub const MAX_UNCOMMITTED_EPOCHS: usize = 4;
+/// The limit for a full draft, which cannot grow while it waits. At 350,000 exits a second, this
+/// many cover a commit of 270 ms.
+pub const MAX_UNCOMMITTED_FULL_EPOCHS: usize = 8;
 /// It counts the uncommitted ones too. Each entry stores every known certificate, so this also
 /// bounds a header's `height - stored_height`.
 pub const MAX_UNCERTIFIED_EPOCHS: usize = 16;
@@ -79,9 +82,11 @@ impl Pipeline {
         }
     }
 
-    pub fn has_room(&self) -> bool {
+    pub fn has_room(&self, is_draft_full: bool) -> bool {
         let PipelineDepth { uncommitted_count, uncertified_count } = self.get_depth();
-        uncommitted_count < MAX_UNCOMMITTED_EPOCHS && uncertified_count < MAX_UNCERTIFIED_EPOCHS
+        let limit =
+            if is_draft_full { MAX_UNCOMMITTED_FULL_EPOCHS } else { MAX_UNCOMMITTED_EPOCHS };
+        uncommitted_count < limit && uncertified_count < MAX_UNCERTIFIED_EPOCHS
     }
 
     pub fn get_certified_timestamp_ms(&self) -> u64 {
