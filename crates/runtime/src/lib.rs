@@ -44,7 +44,7 @@ pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket
 pub use local_time::LocalTime;
 pub use locked_file::LockedFile;
 pub use object_store::ObjectStore;
-pub use parallel::{MIN_PARALLEL_COST, join_computations, map_computations};
+pub use parallel::{join_computations, map_computations};
 pub use rate_limiter::RateLimiter;
 pub use resolver::{NameLookup, look_up_name};
 pub use retransmission::shorten_retransmission_timeout;

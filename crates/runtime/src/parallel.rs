@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Below this, waking other cores costs more than it saves.
-pub const MIN_PARALLEL_COST: Duration = Duration::from_millis(8);
+const MIN_PARALLEL_COST: Duration = Duration::from_millis(8);
 const MAX_THREADS: usize = 6;
 
 static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {

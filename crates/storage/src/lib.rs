@@ -45,6 +45,7 @@ pub use data_directory::{DataDirectory, DirectoryIdentity, FORMAT_VERSION};
 pub use direction::Direction;
 pub use error::{StorageError, indicates_damage};
 pub use id_index::{IdRuns, UnflushedId};
+pub use overlay::TableWriter;
 pub use packed_rows::{pack_rows, unpack_rows};
 pub use packed_table::{PackedTable, PackedValue};
 pub use posting_index::{PostingIndex, PostingMatches, PostingQuery, PostingStorage};

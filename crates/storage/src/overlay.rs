@@ -1,32 +1,115 @@
 //! Unflushed writes, in layers that views share with the store.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use buttonwood_runtime::BlockingDrop;
 use itertools::Itertools;
 
 use crate::tables::KeyRange;
-use crate::{Direction, Key, Value};
+use crate::{Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Value};
 
 /// `None` is a deletion.
 type Layer = BTreeMap<Key, Option<Value>>;
 type SharedLayer = Arc<BlockingDrop<Layer>>;
 
-/// A clone takes no time and never changes. While none exists, this is one B-tree.
+/// The memory of one entry apart from its value's bytes, in a B-tree that is 2/3 full.
+const ENTRY_BYTES: usize = size_of::<(Key, Option<Value>)>() * 3 / 2;
+
+/// A clone copies no entry and never changes.
 #[derive(Clone, Default)]
 pub(crate) struct Overlay {
+    /// In ascending order of the first byte of their keys.
+    tables: Vec<(u8, Arc<TableOverlay>)>,
+}
+
+impl Overlay {
+    fn find_table(&self, prefix: u8) -> Result<usize, usize> {
+        self.tables.binary_search_by_key(&prefix, |(prefix, _)| *prefix)
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&Option<Value>> {
+        self.tables[self.find_table(*key.first()?).ok()?].1.get(key)
+    }
+
+    /// Returns the part that holds the keys that start with `prefix`.
+    pub fn open_table(&mut self, prefix: u8) -> &mut TableOverlay {
+        let index = self.find_table(prefix).unwrap_or_else(|index| {
+            self.tables.insert(index, (prefix, Arc::default()));
+            index
+        });
+        Arc::make_mut(&mut self.tables[index].1)
+    }
+
+    /// Yields the newest entry of each key in `range`.
+    pub fn iterate_range<'a>(
+        &'a self,
+        range: KeyRange<'a>,
+        direction: Direction,
+    ) -> impl Iterator<Item = (&'a Key, &'a Option<Value>)> {
+        let get_prefix = |bound: Bound<&[u8]>| match bound {
+            Bound::Included(key) | Bound::Excluded(key) => key.first().copied(),
+            Bound::Unbounded => None,
+        };
+        let prefixes = get_prefix(range.0).unwrap_or(0)..=get_prefix(range.1).unwrap_or(u8::MAX);
+        direction
+            .orient(self.tables.iter())
+            .filter(move |(prefix, _)| prefixes.contains(prefix))
+            .flat_map(move |(_, table)| table.iterate_range(range, direction))
+    }
+}
+
+/// Changes the keys that start with one byte.
+pub struct TableWriter<'a> {
+    pub(crate) prefix: u8,
+    pub(crate) overlay: &'a mut TableOverlay,
+    pub(crate) unflushed_bytes: &'a mut usize,
+}
+
+impl TableWriter<'_> {
+    /// `key` has 1 to `MAX_KEY_BYTES` bytes, and `value` at most `MAX_VALUE_BYTES`.
+    pub(crate) fn put(&mut self, key: &[u8], value: &[u8]) {
+        let length = value.len();
+        assert!(length <= MAX_VALUE_BYTES, "value length {length} exceeds {MAX_VALUE_BYTES}");
+        self.write_entry(key, Some(Value::new(value)));
+    }
+
+    pub(crate) fn delete(&mut self, key: &[u8]) {
+        self.write_entry(key, None);
+    }
+
+    fn write_entry(&mut self, key: &[u8], value: Option<Value>) {
+        let length = key.len();
+        assert!((1..=MAX_KEY_BYTES).contains(&length), "key length {length} is out of range");
+        assert_eq!(key[0], self.prefix, "the key's first byte is not the writer's prefix");
+        let get_bytes =
+            |value: &Option<Value>| ENTRY_BYTES + value.as_ref().map_or(0, |value| value.len());
+        *self.unflushed_bytes += get_bytes(&value);
+        if let Some(previous) = self.overlay.insert(Key::from_slice(key), value) {
+            *self.unflushed_bytes -= get_bytes(&previous);
+        }
+    }
+}
+
+/// While no clone exists, this is one B-tree.
+#[derive(Clone, Default)]
+pub(crate) struct TableOverlay {
     /// Oldest first. A view that outlives a flush or a merge is a layer's last owner.
     layers: Vec<SharedLayer>,
 }
 
-impl Overlay {
-    pub fn get(&self, key: &[u8]) -> Option<&Option<Value>> {
+impl TableOverlay {
+    pub fn is_empty(&self) -> bool {
+        self.layers.is_empty()
+    }
+
+    fn get(&self, key: &[u8]) -> Option<&Option<Value>> {
         self.layers.iter().rev().find_map(|layer| layer.get(key))
     }
 
     /// Returns the replaced entry, unless a clone has held it since it was written.
-    pub fn insert(&mut self, key: Key, value: Option<Value>) -> Option<Option<Value>> {
+    fn insert(&mut self, key: Key, value: Option<Value>) -> Option<Option<Value>> {
         if self.layers.last().is_none_or(|layer| Arc::strong_count(layer) > 1) {
             // Each shared layer is over twice the next, so there are few, and copies are amortized.
             self.merge_layers(|older, newer| older.len() <= 2 * newer.len());
@@ -45,8 +128,7 @@ impl Overlay {
         }
     }
 
-    /// Yields the newest entry of each key in `range`.
-    pub fn iterate_range<'a>(
+    fn iterate_range<'a>(
         &'a self,
         range: KeyRange<'a>,
         direction: Direction,
@@ -71,7 +153,8 @@ mod tests {
 
     #[test]
     fn clones_keep_their_entries_and_the_layers_stay_few() {
-        let (mut overlay, mut model, mut clones) = (Overlay::default(), Layer::new(), Vec::new());
+        let (mut overlay, mut model, mut clones) =
+            (TableOverlay::default(), Layer::new(), Vec::new());
         for number in 0..2_000u32 {
             let key = Key::from_slice(&(number * 7 % 601).to_be_bytes());
             let value = (number % 5 > 0).then(|| Value::new(&number.to_be_bytes()));
@@ -89,5 +172,31 @@ mod tests {
         }
         overlay.insert(Key::from_slice(&[1]), None);
         assert_eq!(overlay.layers.len(), 1);
+    }
+
+    #[test]
+    fn clones_keep_their_entries_in_ranges_that_span_tables() {
+        let (mut overlay, mut model, mut clones) = (Overlay::default(), Layer::new(), Vec::new());
+        for number in 0..60u8 {
+            let key = Key::from_slice(&[[7, 0, 255, 3][usize::from(number % 4)], number % 7]);
+            let value = (number % 5 > 0).then(|| Value::new(&[number]));
+            model.insert(key.clone(), value.clone());
+            overlay.open_table(key[0]).insert(key, value);
+            clones.extend((number % 3 == 0).then(|| (overlay.clone(), model.clone())));
+        }
+        let keys: [&[u8]; 7] = [&[], &[0, 2], &[3], &[3, 4], &[5], &[7, 1], &[255, 3]];
+        for ((clone, model), (start, end), direction) in itertools::iproduct!(
+            &clones,
+            keys.into_iter().tuple_combinations(),
+            [Direction::Ascending, Direction::Descending]
+        ) {
+            assert_eq!(clone.get(start), model.get(start));
+            let [starts, ends] =
+                [start, end].map(|key| [Bound::Included(key), Bound::Excluded(key), Unbounded]);
+            for range in itertools::iproduct!(starts, ends) {
+                let expected = direction.orient(model.range::<[u8], _>(range));
+                assert!(clone.iterate_range(range, direction).eq(expected), "range {range:?}");
+            }
+        }
     }
 }

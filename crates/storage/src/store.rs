@@ -12,14 +12,11 @@ use parking_lot::RwLock;
 use crate::error::{Result, StorageError};
 use crate::generation::{ARCHIVE_LENGTH_KEY, ARCHIVE_START_KEY, Generation, StateDirectory};
 use crate::id_index::{FingerprintKey, MANIFEST_KEY, RecentIds};
-use crate::overlay::Overlay;
+use crate::overlay::{Overlay, TableWriter};
 use crate::{
-    ArchiveReader, DataDirectory, Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordLocation,
-    SnapshotImporter, StoreSnapshot, StoreView, Value,
+    ArchiveReader, DataDirectory, Direction, Key, RecordLocation, SnapshotImporter, StoreSnapshot,
+    StoreView, Value,
 };
-
-/// The memory of one overlay entry apart from its value's bytes, in a B-tree that is 2/3 full.
-const OVERLAY_ENTRY_BYTES: usize = size_of::<(Key, Option<Value>)>() * 3 / 2;
 
 #[derive(Clone, Copy, Debug)]
 pub struct StoreSettings {
@@ -149,13 +146,31 @@ impl Store {
 
     /// `key` has 1 to `MAX_KEY_BYTES` bytes, and `value` at most `MAX_VALUE_BYTES`.
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
-        let length = value.len();
-        assert!(length <= MAX_VALUE_BYTES, "value length {length} exceeds {MAX_VALUE_BYTES}");
-        self.write_entry(key, Some(Value::new(value)));
+        self.open_writer(key.first().copied().unwrap_or(0)).put(key, value);
     }
 
     pub fn delete(&mut self, key: &[u8]) {
-        self.write_entry(key, None);
+        self.open_writer(key.first().copied().unwrap_or(0)).delete(key);
+    }
+
+    /// Lets `write` change the keys that start with `prefix`, on another thread if `estimated_cost` is
+    /// high, while `work` makes other changes. `work` must neither use those keys nor freeze the store.
+    pub fn write_table_beside<T>(
+        &mut self,
+        prefix: u8,
+        write: impl FnOnce(&mut TableWriter) + Send,
+        estimated_cost: Duration,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let mut overlay = std::mem::take(self.overlay.open_table(prefix));
+        let (initial_bytes, mut final_bytes) = (self.unflushed_bytes, self.unflushed_bytes);
+        let mut writer =
+            TableWriter { prefix, overlay: &mut overlay, unflushed_bytes: &mut final_bytes };
+        let (output, ()) = join_computations(estimated_cost, || work(self), || write(&mut writer));
+        let placeholder = std::mem::replace(self.overlay.open_table(prefix), overlay);
+        assert!(placeholder.is_empty(), "work wrote a key with prefix {prefix}");
+        self.unflushed_bytes = self.unflushed_bytes + final_bytes - initial_bytes;
+        output
     }
 
     /// Adds pairs that the index lacks, for [`StoreView::find_transfer_id`]. Each location is below
@@ -294,16 +309,9 @@ impl Store {
         self.get_flushed_snapshot().begin_import()
     }
 
-    fn write_entry(&mut self, key: &[u8], value: Option<Value>) {
-        let length = key.len();
-        assert!((1..=MAX_KEY_BYTES).contains(&length), "key length {length} is out of range");
-        let get_bytes = |value: &Option<Value>| {
-            OVERLAY_ENTRY_BYTES + value.as_ref().map_or(0, |value| value.len())
-        };
-        self.unflushed_bytes += get_bytes(&value);
-        if let Some(previous) = self.overlay.insert(Key::from_slice(key), value) {
-            self.unflushed_bytes -= get_bytes(&previous);
-        }
+    pub(crate) fn open_writer(&mut self, prefix: u8) -> TableWriter<'_> {
+        let overlay = self.overlay.open_table(prefix);
+        TableWriter { prefix, overlay, unflushed_bytes: &mut self.unflushed_bytes }
     }
 }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Address, ChainId, Hash, Height, Position, TokenId, TransferId, decode};
 
 use crate::error::Result;
-use crate::{Store, StoreView};
+use crate::{Store, StoreView, TableWriter};
 
 pub fn decode_value<V: BorshDeserialize>(bytes: &[u8]) -> V {
     decode(bytes).expect("a checksummed value has the format in which it was stored")
@@ -50,9 +50,15 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
     }
 
     pub fn put(&self, store: &mut Store, key: &K, value: &V) {
+        self.write_row(&mut store.open_writer(self.prefix), key, Some(value));
+    }
+
+    /// `writer` is of this table. A `value` of `None` deletes the row.
+    pub fn write_row(&self, writer: &mut TableWriter, key: &K, value: Option<&V>) {
+        let Some(value) = value else { return writer.delete(&self.build_key(key)) };
         let mut bytes = KeyBuffer::new();
         value.serialize(&mut bytes).expect("a value can be encoded in memory");
-        store.put(&self.build_key(key), &bytes);
+        writer.put(&self.build_key(key), &bytes);
     }
 
     pub fn delete(&self, store: &mut Store, key: &K) {

@@ -3,10 +3,11 @@
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Address, Amount, Height, LedgerState, TokenId, TokenSupply};
-use buttonwood_storage::{Store, StoreView};
+use buttonwood_storage::{Store, StoreView, TableWriter};
 use tokio::time::Instant;
 
 use super::BalanceCache;
@@ -22,15 +23,25 @@ pub struct LedgerChanges {
 
 impl LedgerChanges {
     pub fn write_to(&self, store: &mut Store) {
-        for (key, amount) in &self.balances {
-            match *amount {
-                Amount::ZERO => BALANCES.delete(store, key),
-                _ => BALANCES.put(store, key, amount),
-            }
-        }
+        self.write_beside(store, Duration::ZERO, |_| ());
+    }
+
+    /// Writes the balances while `work`, which must use none, makes other changes.
+    pub fn write_beside<T>(
+        &self,
+        store: &mut Store,
+        estimated_cost: Duration,
+        work: impl FnOnce(&mut Store) -> T,
+    ) -> T {
         for (index, supply) in &self.supplies {
             SUPPLIES.put(store, index, supply);
         }
+        let write_balances = |writer: &mut TableWriter| {
+            for (key, amount) in &self.balances {
+                BALANCES.write_row(writer, key, (*amount != Amount::ZERO).then_some(amount));
+            }
+        };
+        store.write_table_beside(BALANCES.prefix, write_balances, estimated_cost, work)
     }
 }
 

@@ -17,9 +17,7 @@ use buttonwood_protocol::{
     encode,
 };
 use buttonwood_replication::StateMachine;
-use buttonwood_runtime::{
-    MIN_PARALLEL_COST, join_computations, map_computations, report_epoch_size,
-};
+use buttonwood_runtime::{join_computations, map_computations, report_epoch_size};
 use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
@@ -29,7 +27,7 @@ use super::archived_epoch::EncodedOperations;
 use super::history::{self, Compactor, HistoryForm};
 use super::operation_index::{has_table_operations, index_operations_beside};
 use super::prepared_epoch::DerivedOperations;
-use super::tables::{self, CapturedNodes, ClaimRun, ItemLocation, StoredNodes};
+use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
 use super::{
     Command, DraftLedger, Epoch, EpochEntry, PreparedEpochs, RunId, SealedEpoch, SequencerRun,
     WalletIndex,
@@ -228,8 +226,14 @@ impl ChainMachine {
         self.delivery_cursors.extend(take(&mut entry.delivery_cursors));
 
         let (claims, height) = (take(&mut entry.claims), self.get_header().height.next());
+        let sources = claims.iter().flat_map(|claims| &claims.sources);
+        let item_count = entry.operations.len() + sources.map(|it| it.exits.len()).sum::<usize>();
+        report_epoch_size(item_count);
+        let cost = OPERATION_COST * item_count as u32;
         let build_epoch = |store: &mut Store| {
-            self.build_epoch(store, &entry, (claims, stored_height), derived, form)
+            entry.ledger_changes.write_beside(store, cost, |store| {
+                self.build_epoch(store, &entry, (claims, stored_height), derived, form, cost)
+            })
         };
         let epoch = index_operations_beside(
             store,
@@ -241,8 +245,8 @@ impl ChainMachine {
         epoch
     }
 
-    /// Executes and stores `entry` with its `claims`, apart from its transfer ids. For a large one,
-    /// whatever needs no store runs beside the writes.
+    /// Executes and stores `entry` with its `claims`, apart from its transfer ids and ledger changes.
+    /// If its `cost` is high, whatever needs no store runs beside the writes.
     fn build_epoch(
         &mut self,
         store: &mut Store,
@@ -250,24 +254,13 @@ impl ChainMachine {
         (claims, stored_height): (Vec<CheckpointClaims>, Height),
         derived: Option<DerivedOperations>,
         form: HistoryForm,
+        cost: Duration,
     ) -> Arc<Epoch> {
         let operations = &entry.operations;
-        let sources = claims.iter().flat_map(|claims| &claims.sources);
-        let item_count = operations.len() + sources.map(|it| it.exits.len()).sum::<usize>();
-        report_epoch_size(item_count);
-        let cost = OPERATION_COST * item_count as u32;
-        // A view makes each write cost twice, unless a sequencer holds one anyway.
-        let view = (derived.is_some() && cost >= MIN_PARALLEL_COST).then(|| store.get_view());
-        let derive = || {
+        let (mut batch, encoded_operations) = derived.unwrap_or_else(|| {
             let encode_operations = || EncodedOperations::new(operations);
             join_computations(cost, || hash_operations(operations), encode_operations)
-        };
-        let mut write_ledger = || entry.ledger_changes.write_to(store);
-        let (mut batch, encoded_operations) = match derived {
-            Some(derived) if view.is_some() => derived,
-            Some(derived) => (write_ledger(), derived).1,
-            None => join_computations(cost, &mut write_ledger, derive).1,
-        };
+        });
         let input = EpochInput {
             timestamp_ms: entry.timestamp_ms,
             registry_version: entry.registry_version,
@@ -277,13 +270,7 @@ impl ChainMachine {
             token_operations: take(&mut batch.token_operations),
             withdrawals: take(&mut batch.withdrawals),
         };
-        let execution = match view {
-            Some(view) => {
-                let execute = || self.state.execute(&input, &CapturedNodes(&view));
-                join_computations(cost, write_ledger, execute).1
-            }
-            None => self.state.execute(&input, &StoredNodes(store)),
-        };
+        let execution = self.state.execute(&input, &StoredNodes(store));
         let (executed, previous) = execution.expect("a sequencer commits only valid epochs");
         let executed = Arc::new(executed);
         self.header_hash = executed.header.compute_hash();

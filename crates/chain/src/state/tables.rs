@@ -191,15 +191,6 @@ impl NodeSource for StoredNodes<'_> {
     }
 }
 
-/// Likewise from a view, for the applier, which stops at a failed read.
-pub struct CapturedNodes<'a>(pub &'a StoreView);
-
-impl NodeSource for CapturedNodes<'_> {
-    fn load_node(&self, hash: &Hash) -> Option<StoredNode> {
-        MAP_NODES.read_or_stop(self.0, hash)
-    }
-}
-
 /// Likewise from a view. A failed read is a missing node, which fails the map's operation.
 pub struct ViewedNodes<'a>(pub &'a StoreView);
 
