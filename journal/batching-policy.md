@@ -174,3 +174,20 @@ In the fifth run, chain 2 had 788 ms in the second in which the flood cancelled 
 the hosts and other commits differ too. The valid flood keeps at most 20,000 claims in flight, so it sends only what the chain answers.
 
 A window is for one client and gateway, so many addresses together can still build a backlog at a sequencer. That was not measured.
+
+### At full size
+
+`sudden-floods` with 300 chains and 15,000 transfers/s ran on 6 virtual machines of 8 cores in three zones. One more sent the floods, and another the rows. Each row is one run.
+The figures are the p99, in ms, of the rows that touch neither flooded chain, in the 5 s before and after the floods' start. **The target of 100 ms more is missed on fresh hosts.**
+
+| Build | Zones | Hosts | Floods | Before | After |
+|---|---|---|---|---|---|
+| `0dea60a` | Near | Fresh | At 35 s, for 20 s | 189 | **779**, and 187 in the next 5 s |
+| `0dea60a` | Near | Reused | At 10 s, for 8 s | 181 | 249 |
+| `0dea60a` | 60 ms apart | Reused | Only the invalid one. The figures are the report's "others". | 656 | **852**, and over 1,000 after 10 s |
+| A gateway refuses a client's claims beyond 1,024 waiting for one chain | Near | Fresh, without AVX-512 IFMA | At 15 s, for 10 s | 320 | **808** |
+
+- The distant run is not valid: the spamming chain's takeover timed out, for an unknown reason, so the valid flood was skipped. It sent 90,275 of 400,028 invalid claims.
+- A flood keeps at most 20,000 claims in flight. The first run sent 359,903 invalid and 99,559 valid claims, of 400,000 each.
+- The guess was the memory of the calls that wait at the gateways. Refusing them did not meet the target, and failed the test of the window, so it was not kept.
+- In that last run the first second was the worst. The kernel spent 17% of the main thread of chain 2's sequencer, and 3 to 7% of each gateway, preparing new pages. The cause is not isolated.

@@ -146,3 +146,33 @@ Removing `TCP_USER_TIMEOUT` was measured on those hosts, once, at 40,000 transfe
 |---|---|---|
 | Failed attempts, of which about 1,500 are the direct reads | 929,468 | 1,496 |
 | p99 | 20.8 s | 4.2 s |
+
+## One-way cuts, traced
+
+`0dea60a` with debug logs, 300 chains, 15,000 transfers/s and 6 million spam exits a minute, on 6 virtual machines of 8 cores. Each cut lasted 5 s, and took the aggregator's leader.
+Times are in ms after the cut, to within 100 ms. The p99 includes the spamming chain's rows.
+
+| The zone cannot | New chain leaders: median, last | Sequencing: median | p99 of the next 5 s |
+|---|---|---|---|
+| Receive | 488, 1,016 | 567 | **1,205** |
+| Send | 391, about 550 | 663 | **1,037** |
+
+- A leader that cannot receive still sends on each connection, and any message restarts its followers' detection. In the simulation, one entry 170 ms after the cut delays the election to 544 ms.
+- In the second cut, most new sequencers started about 270 ms after their election. Inferred from the code: a follower's idle connection still leads to the aggregator's
+  former leader, which is suspected only after a ping interval and a timeout.
+
+Two changes were tried, and **neither was kept**.
+
+| Change | Result |
+|---|---|
+| Only a pong or a second burst of entries ends a suspicion | In the simulation, three seeds had a leader after 339 to 357 ms. The fourth took 606 ms: the lazy follower's batch and the late entry are two bursts. |
+| The first call on a connection that was unused for 1 s pings after a sixth of the interval | Not measured by itself |
+
+With both, three cuts 20 s apart had 1,013 (cannot receive), 1,924 (cannot send) and 2,086 ms (cannot receive). Those hosts were slower, with a usual p99 of 320 instead of 180 ms, so the runs
+show neither a gain nor a loss.
+
+## Saturated small hosts, again
+
+`0dea60a` ran `highest-rate --scale 0.1 --rate 24000` for 400 s on 6 hosts of 2 cores, of which three were fully busy. No node logged a silent leader. The run was ended during its audit, so its
+answers are unchecked and it has no `election_count`. A sampler with a raised priority once lost 0.4 s on a host whose hypervisor took 0.75 s of CPU time meanwhile. Such a pause of a whole
+machine could explain the two replaced leaders above, but that is not shown.
