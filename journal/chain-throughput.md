@@ -69,12 +69,36 @@ CPU. The three hosts with a gateway were saturated, and the busiest sequencer us
 - **A longer purge delay for mimalloc** (10 s) was set in step 5, and is not separated from it. It was not adopted.
 - A destination's sources still share one relayer, which used 0.1 of a core.
 
+## Shorter ordered stages
+
+A profile of `0dea60a`'s sequencer at 70,000 exits/s had 8% in zeroing pages, 6.4% in the balance cache's look-ups, and about 6% in the overlay's B-trees.
+
+| Change | Evidence |
+|---|---|
+| The overlay has layers for each table, and balances are written beside all of an epoch's other changes | 1.1 µs an exit and 0.5 µs a credit run on another thread. Part of that overlapped before too. |
+| A job's debited balances are loaded in one loop, and the prefetch skips loaded ranges | Not measured alone |
+| Eight full epochs may be uncommitted | No gain shown: commits took 67 ms on average |
+| Each run's filter is tested for a whole chunk | Not measured: the `one-source` run below lacks it |
+
+Each figure is one run of 20 s with seed 1, on six hosts and three load machines of 8 cores. **These AMD EPYC processors lack AVX-512**, so the rates do not
+compare with those above. Rates are the sequencer's counters of commits. The changed builds had stage timers. Every run was stopped before its
+checks, so there is no p99 and no verdict.
+
+| Run | `0dea60a` | Changed | Limit |
+|---|---|---|---|
+| `one-source`, offered 400,000/s, from 2 s on | 177,000/s | 188,000/s | Verifying takes 29 µs, and the sequencer's host uses 7.1 cores |
+| `one-destination`, offered 350,000/s | Not run | 316,000/s | The sources' hosts and the one load machine use about 7 cores each, and the sequencer's host under 3 |
+
+Applying took 2.7 µs an exit, of which 1.3 are the wallet indexes, and executing 3.0 µs. Those are wall times on a saturated host. A credit took 1.0 and 0.8 µs,
+so a task's wait for the applier does not limit a destination. Loading the balances took 2.5 s of the source's first 6 s. An aged chain is not measured.
+
 ## What limits the next tenfold
+
+The figures here precede the changes of the previous section.
 
 - **Applying**, of which 1.4 µs are the two wallet indexes and the merge of the store's layers. A view, which a busy sequencer always holds,
   makes each write enter two B-trees. Indexes that are built behind the commit would leave about 1.5 µs.
 - **Executing** is one thread, and a balance costs 1 µs of cache misses. Beyond 500,000/s both stages need shards by wallet.
 - **A cold start.** Loading 1 million wallets' balances takes 1.1 s of the first two seconds of load, which run at a third of the rate.
 - **A task with claims** still waits for the applier, so a chain that both sends and receives gets less than either figure.
-- **Four uncommitted epochs** of 12,000 exits need a commit within 140 ms for 350,000/s.
 - **Bursts.** Half a second at four times the rate leaves a backlog of 1.5 s of traffic. A p99 under 2 s needs a capacity of about 1.5 times the average.
