@@ -19,8 +19,6 @@ use crate::GatewaySettings;
 /// The calls of one `CallKind` that one client has at one chain at a time. All clients' calls share a
 /// connection and a thread there, so a client's further calls wait here.
 const MAX_FORWARDED_CALLS: usize = 512;
-/// The calls of `Claim` that may wait for one window. Each holds about 20 kB in the HTTP and RPC layers.
-const MAX_WAITING_CLAIMS: usize = 1_024;
 
 /// Each kind has its own window, so that a client's claims do not delay its reads.
 #[derive(Clone, Copy)]
@@ -103,21 +101,6 @@ impl Admission {
     pub fn get_item_counts(&self) -> (usize, u64) {
         let usage = self.0.usage.lock();
         (usage.total, usage.admitted_count)
-    }
-
-    /// Fails if `MAX_WAITING_CLAIMS` of `client` are waiting for its window at `chain`.
-    pub fn check_claim_backlog(&self, client: ClientId, chain: ChainId) -> Result<(), ApiError> {
-        // The table holds one reference, and so does each claim that has or awaits a slot.
-        let claim_count = (self.0.usage.lock().windows.get(&(client, chain)))
-            .and_then(|windows| windows[CallKind::Claim as usize].as_ref())
-            .map_or(0, |window| Arc::strong_count(window) - 1);
-        if claim_count < MAX_FORWARDED_CALLS + MAX_WAITING_CLAIMS {
-            return Ok(());
-        }
-        self.0.refusals.add_count("waiting_claims", 1);
-        let message =
-            format!("{MAX_WAITING_CLAIMS} claims of this client are waiting for chain {chain}");
-        Err(ApiError::new(ErrorCode::Overloaded, message))
     }
 
     pub fn try_acquire(
@@ -221,23 +204,6 @@ mod tests {
         let error = admission.try_acquire(ClientId(0), ChainId(0), 1).err().unwrap();
         assert_eq!(error.code, ErrorCode::Overloaded);
         assert!(admission.try_acquire(ClientId(3), ChainId(0), 10).is_ok());
-    }
-
-    #[test]
-    fn claim_backlog_is_bounded_for_each_client_and_chain() {
-        let (admission, client, chain) = (build_admission(), ClientId(0), ChainId(0));
-        let permit = admission.try_acquire(client, chain, 1).unwrap();
-        let mut claims = Vec::from_iter((0..MAX_FORWARDED_CALLS + MAX_WAITING_CLAIMS).map(|_| {
-            admission.check_claim_backlog(client, chain).unwrap();
-            let mut wait = Box::pin(permit.wait_for_window(CallKind::Claim));
-            (futures::FutureExt::now_or_never(&mut wait), wait)
-        }));
-        let error = admission.check_claim_backlog(client, chain).unwrap_err();
-        assert_eq!(error.code, ErrorCode::Overloaded);
-        admission.check_claim_backlog(ClientId(1), chain).unwrap();
-        admission.check_claim_backlog(client, ChainId(1)).unwrap();
-        claims.pop();
-        admission.check_claim_backlog(client, chain).unwrap();
     }
 
     #[test]

@@ -75,17 +75,6 @@ impl Gateway {
         request: proto::ClaimRequest,
     ) -> CallResult<proto::ClaimResponse> {
         let bundle = parse_bundle(&request)?;
-        self.admission.check_claim_backlog(client, bundle.destination)?;
-        self.claim_bundle(client, request, bundle).await
-    }
-
-    /// `bundle` is the decoded proof of `request`.
-    async fn claim_bundle(
-        &self,
-        client: ClientId,
-        request: proto::ClaimRequest,
-        bundle: ClaimBundle,
-    ) -> CallResult<proto::ClaimResponse> {
         let (chain, exit_count) = (bundle.destination, bundle.exits.len());
         let extra_bytes = request.proof.len().saturating_sub(SMALL_PROOF_BYTES);
         let item_count = exit_count.max(extra_bytes / PROOF_BYTES_PER_ITEM);
@@ -144,11 +133,7 @@ impl Gateway {
     ) -> CallResult<proto::ClaimBatchResponse> {
         check_length("claims", request.claims.len(), MAX_REQUEST_CLAIMS)?;
         let claims = request.claims.into_iter().map(|claim| async move {
-            let call = async {
-                let bundle = parse_bundle(&claim)?;
-                self.claim_bundle(client, claim, bundle).await
-            };
-            call.await.unwrap_or_else(|error| proto::ClaimResponse {
+            self.claim(client, claim).await.unwrap_or_else(|error| proto::ClaimResponse {
                 error: error.into(),
                 ..Default::default()
             })

@@ -5,11 +5,9 @@
 //! liveness, and openraft's election timer remains as the fallback. See
 //! `journal/failure-detection.md`.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join;
 use openraft::raft::TransferLeaderRequest;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -36,8 +34,6 @@ const MAX_NEGLIGIBLE_RESPONSE_TIME: Duration = Duration::from_millis(10);
 /// The ping timeout is counted in ticks, each scheduled when the previous one fires. A pause of this
 /// process then costs the leader one tick at most.
 const TICKS_PER_TIMEOUT: u32 = 3;
-/// Entries within this time of the first count as one burst.
-const MAX_BURST_DURATION: Duration = Duration::from_millis(30);
 
 /// What a follower has heard from its leader.
 pub(crate) struct LeaderContact(watch::Sender<ContactState>);
@@ -45,7 +41,6 @@ pub(crate) struct LeaderContact(watch::Sender<ContactState>);
 struct ContactState {
     message_time: Instant,
     entry_time: Instant,
-    pong_count: u64,
     average_entry_gap: Duration,
     is_ping_requested: bool,
     /// With the time at which it was measured.
@@ -58,7 +53,6 @@ impl LeaderContact {
         Self(watch::Sender::new(ContactState {
             message_time: now,
             entry_time: now,
-            pong_count: 0,
             average_entry_gap: MAX_ENTRY_GAP,
             is_ping_requested: false,
             slowest_response: (Duration::ZERO, now),
@@ -82,10 +76,8 @@ impl LeaderContact {
         self.0.send_if_modified(|state| !std::mem::replace(&mut state.is_ping_requested, true));
     }
 
-    fn record_pong(&self, response_time: Duration) {
-        self.record_message(false);
+    fn record_response_time(&self, response_time: Duration) {
         self.0.send_modify(|state| {
-            state.pong_count += 1;
             let (slowest_time, measured_at) = state.slowest_response;
             if response_time > slowest_time || measured_at.elapsed() > SLOW_RESPONSE_LIFETIME {
                 state.slowest_response = (response_time, Instant::now());
@@ -101,23 +93,6 @@ impl LeaderContact {
 
     pub fn get_message_time(&self) -> Instant {
         self.0.borrow().message_time
-    }
-
-    /// Waits for a pong, or for a second burst of entries. A heartbeat and one burst prove nothing: a
-    /// leader that cannot receive still sends on each connection until that lacks an acknowledgement.
-    async fn wait_until_responsive(&self) {
-        let (mut pongs, mut entries) = (self.0.subscribe(), self.0.subscribe());
-        let ContactState { pong_count, entry_time, .. } = *self.0.borrow();
-        let second_burst = async {
-            _ = entries.wait_for(|state| state.entry_time != entry_time).await;
-            let burst_end = self.0.borrow().entry_time + MAX_BURST_DURATION;
-            _ = entries.wait_for(|state| state.entry_time > burst_end).await;
-        };
-        tokio::select! {
-            biased;
-            _ = pongs.wait_for(|state| state.pong_count != pong_count) => {}
-            () = second_burst => {}
-        }
     }
 
     /// `max_silence` applies to an idle group.
@@ -213,11 +188,11 @@ async fn replace_leader_if_silent(
             _ => Err(Refusal::from_error("the other follower has not confirmed the silence")),
         }
     };
-    let (own_id, other_id) = tokio::select! {
-        biased;
-        () = context.leader_contact.wait_until_responsive() => return Ok(()),
-        log_ids = try_join(confirm_silence(context, vote), ask_other_follower) => log_ids?,
-    };
+    let (own_id, other_id) =
+        tokio::try_join!(biased; confirm_silence(context, vote), ask_other_follower)?;
+    if context.leader_contact.get_message_time() != message_time {
+        return Ok(());
+    }
     // Both followers may get here, and they choose the same successor.
     let is_first = list_peers(leader).next() == Some(peers.own_index);
     let (successor, voter) = match (own_id, is_first) > (other_id, !is_first) {
@@ -239,8 +214,8 @@ async fn replace_leader_if_silent(
     Ok(())
 }
 
-/// Returns this replica's last log id if it follows the leader of `vote`, and that stays unresponsive
-/// until a ping has timed out.
+/// Returns this replica's last log id if it follows the leader of `vote`, and that sends nothing until
+/// a ping has timed out.
 pub(crate) async fn confirm_silence(
     context: &Arc<ReplicaContext>,
     vote: Vote,
@@ -248,11 +223,13 @@ pub(crate) async fn confirm_silence(
     if get_leader_vote(context) != Some(vote) {
         return Err(Refusal::from_error("it does not follow that leader"));
     }
-    let mut response = pin!(context.leader_contact.wait_until_responsive());
+    let mut state = context.leader_contact.0.subscribe();
+    let message_time = state.borrow().message_time;
     spawn_ping(context, vote.voted_for);
     for _ in 0..TICKS_PER_TIMEOUT {
         let tick_interval = compute_ping_timeout(context) / TICKS_PER_TIMEOUT;
-        if timeout(tick_interval, &mut response).await.is_ok() {
+        let next_message = state.wait_for(|state| state.message_time != message_time);
+        if timeout(tick_interval, next_message).await.is_ok() {
             return Err(Refusal::from_error("the leader has answered"));
         }
     }
@@ -278,7 +255,8 @@ fn spawn_ping(context: &Arc<ReplicaContext>, leader: u8) {
             && let Some(context) = context.upgrade()
             && context.peers.accept_reply(leader, reply).is_ok()
         {
-            context.leader_contact.record_pong(started_at.elapsed());
+            context.leader_contact.record_response_time(started_at.elapsed());
+            context.leader_contact.record_message(false);
         }
     });
 }

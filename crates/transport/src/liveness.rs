@@ -14,10 +14,6 @@ const TICKS_PER_TIMEOUT: u32 = 4;
 const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 /// A busy connection is rarely pinged, so one late response would otherwise count for hours.
 const RESPONSE_TIME_LIFETIME: Duration = Duration::from_secs(10);
-/// The peer of a connection that was unused for this long may have been silent since, so the first
-/// ping interval is divided by `FIRST_PING_DIVISOR`. A prompt response still needs no ping.
-const MIN_UNUSED_DURATION: Duration = Duration::from_secs(1);
-const FIRST_PING_DIVISOR: u32 = 6;
 
 /// What a connection's task saw when it tried to read.
 #[derive(Clone, Copy, Default)]
@@ -111,8 +107,7 @@ impl Liveness {
     }
 
     fn choose_action(&mut self, observation: Observation, now: Instant) -> Option<Action> {
-        let ping_interval = observation.ping_interval.unwrap_or(self.ping_interval);
-        let ping_time = now + ping_interval;
+        let ping_time = now + observation.ping_interval.unwrap_or(self.ping_interval);
         let is_pong_due = now >= self.last_send_time + UNSOLICITED_PONG_INTERVAL;
         match self.state {
             State::Backpressured { pong_time }
@@ -126,15 +121,6 @@ impl Liveness {
                 self.state =
                     State::Backpressured { pong_time: start_time + UNSOLICITED_PONG_INTERVAL };
                 is_pong_due.then_some(Action::Pong)
-            }
-            State::Idle
-                if observation.is_monitoring
-                    && !observation.has_received_bytes
-                    && now >= self.last_send_time + MIN_UNUSED_DURATION =>
-            {
-                let tick_time = now + ping_interval / FIRST_PING_DIVISOR;
-                self.state = State::Silent { tick_time, tick_count: 0 };
-                None
             }
             // A new call shortens the interval of a connection that had only long polls.
             State::Silent { tick_time, tick_count: 0 }
@@ -248,15 +234,6 @@ mod tests {
         let mut state = start_liveness(long_poll);
         state.0.update(WAITING, state.1 + Duration::from_millis(500));
         assert_eq!(fire_timers(&mut state, WAITING, 1), [(800, Action::Ping)]);
-    }
-
-    #[test]
-    fn first_call_on_an_unused_connection_pings_sooner() {
-        for (call_time_ms, ping_time_ms) in [(900, 1_200), (1_000, 1_050)] {
-            let mut state = start_liveness(IDLE);
-            state.0.update(WAITING, state.1 + Duration::from_millis(call_time_ms));
-            assert_eq!(fire_timers(&mut state, WAITING, 1), [(ping_time_ms, Action::Ping)]);
-        }
     }
 
     #[test]

@@ -296,19 +296,3 @@ fn a_pause_of_all_replicas_of_a_busy_group_causes_no_election() {
         assert_eq!(cluster.get_role(0), role, "seed {seed}");
     }
 }
-
-#[test]
-fn a_late_entry_of_a_leader_that_cannot_receive_does_not_delay_its_replacement() {
-    for seed in 0..6 {
-        let mut cluster = start_cluster(seed);
-        keep_busy(&mut cluster, 0);
-        let (machines, started_at) = (cluster.machines.clone(), cluster.simulation.get_elapsed());
-        cluster.simulation.block_links(&machines[1..], &machines[..1]);
-        cluster.run_for_ms(170 + 15 * seed);
-        let _proposal = cluster.spawn_proposal(0, 100);
-        cluster.wait_for_leader(&[1, 2]);
-        let delay = cluster.simulation.get_elapsed() - started_at;
-        println!("seed {seed}: {delay:?}");
-        assert!(delay < Duration::from_millis(450), "seed {seed}: {delay:?}");
-    }
-}
