@@ -408,3 +408,78 @@ Reading `crates/bench/src/check` showed these limits:
   payouts, local transfers, token issuance, other lies, lying relayers, abusive clients, stalled disks, and clocks wrong by over 5 s.
 - There was no second client, and `python-checker` did not run. The CSV script leaves out the reserved wallets.
 - P6 beyond witness sizes.
+
+## Sixth check
+
+Commit checked: `6678dfd`, whose `crates/` equals that of `1477858`. The check's author wrote none of that code.
+**No checked record shows a wrong answer or lost data. But only five of nine runs passed, and neither
+`spam-and-random-faults` nor the deployment has a passing run.**
+
+### Method
+
+All runs had 300 chains on one 32-core machine, and 15,000 transfers/s unless stated. Other work saturated the machine during
+runs 2 to 6, so no time here is a benchmark. Besides the check of `buttonwood-bench`, three others ran:
+
+- A script, not in the repository, decoded `history.bin` of every run but run 2. It reported each of eight alterations of a record.
+  Its first version mapped token ids wrongly and flagged most balances. The corrected one passes the same records.
+- A JSON client repeated reads of early epochs in runs 3 to 6, 8 and 9. All 11,260 answers to `IsClaimed` and 19,655 witnesses equalled the first.
+- `python-checker` accepted the export of chain 20 from runs 3 to 6 and 8, with 1,867 epochs.
+
+### Runs
+
+| Run | Scenario | Seed | Faults | Credits | Claim receipts | Reads of a certified claim | Direct replies | Result |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `process-failures` | 893402 | 111 | 890,799 | 83,835 | 803 | 26,580 | Passed |
+| 2 | `spam-and-random-faults` | 893401 | | | | | | **No verdict** |
+| 3 | `final-errors` | 893403 | 5 | 592,374 | 24,816 | 380 | 3,001 | Passed |
+| 4 | `sequencer-failover` | 893404 | 8 | 932,866 | 78,872 | 990 | 871 | Passed |
+| 5 | `disk-loss` | 893405 | 40 | 1,699,503 | 121,491 | 1,448 | 1,360 | **Inconclusive** |
+| 6 | Run 2's trace again | 893401 | 120 of 121 | 2,691,129 | 115,787 | 1,040 | 9,753 | **Failed** |
+| 7 | `highest-rate`, 150,000/s for 20 s | 893407 | 8 | 2,969,223 | 122,773 | 647 | 10,260 | Passed |
+| 8 | Run 5's trace again | 893405 | 40 | 1,731,267 | 85,329 | 1,259 | 1,300 | Passed |
+| 9 | `peak` for 200 s, on a deployment | 893406 | See below | 2,966,595 | 125,082 | 2,590 | 2,387 | **Failed `recovery`** |
+
+- Runs 2 and 6 had an object store with an offload delay of 3 s. It was paused for 15 s, and later killed and restarted.
+- Run 7 had duplicates, replayed claims, a paused sequencer, and kills of a sequencer, the aggregator's leader, a relayer and a gateway.
+  Its p99 was 13.2 s, and its load generator fell behind.
+- Run 9 had six hosts on loopback addresses, and a store that received 3,701 objects, each with the hash in its name. Under load, the
+  operator set a quota, listed a token, paused and resumed a chain, and drained a host. That moved 217 nodes in 188 s, during which a host
+  of 195 nodes was killed for 10 s. No row was unfinished, and the p99 was 1.2 s.
+
+### Evidence for each promise
+
+| Promise | Evidence, from all runs but run 2 |
+|---|---|
+| P1 | No position repeats among 14.5 million credits, and all 757,985 claim receipts are in their epochs. Each of 8 failovers had at least 4,996 unanswered claims. All seven power losses dropped unsynced writes. |
+| P2 | All 2,398 audits passed, and the final balances of 2 million wallets a run are exact. |
+| P3 | No valid claim on an honest chain got a final error. Of 1,004 forged claims, 766 were refused, none was credited, and the rest have no recorded answer. |
+| P4 | All 9,157 reads of a certified claim found it, 2,183 of them directly from a replica. No height or status was stale, and no header forked. |
+| P5 | Losses: honest balances are exact beside 104 million spam exits. Delay: outside faults on the aggregator or all nodes, untargeted chains had a certificate within 3.8 s, except for 28.7 s in run 6. **Only that run had a rogue chain, so its delay of others is unchecked.** |
+| P6 | Every honest witness is at most 2 kB, plus 3 kB for each claim and exit, also under spam. |
+| P7 | In run 3, 100 payments got `INSUFFICIENT_BALANCE` 423 times, and 47 transfers got `EXPIRED` 94 times. None executed. |
+
+### Findings
+
+- **Run 2: `power_loss` did not unmount its image.** The kernel's log shows the second shutdown, and no unmount until the run was ended
+  after 8 minutes. Restarts failed with `EIO`. The harness tries `umount` once, and `run_with_condition` replaces its error with the restart's.
+  A file was probably still open, but its holder is unknown. The trace has a `replace_replica` 650 ms earlier.
+- **Run 5 left 84,100 rows unfinished**, all from chain 0, at a load average of about 100. In the last 10 s before the timeout, that chain
+  certified 133,464 exits, so its backlog was draining. The load generator had fallen behind by 7 s. Run 8 had less other load.
+- **Run 6 skipped its `double_claim` lie and missed 251 deadlines.** The lie got no conclusive answer within 40 s. Every row finished, with a p99
+  of 122 s. The load average reached 197, and the load generator fell behind by 36 s. Saturation is the likely cause, but no run on an idle machine confirms it.
+- **The store's faults had almost no material.** In run 6, the store did not grow from the start of the load until after its restart.
+- **Run 9 has 185 violations of `recovery`.** The drain outlasted the load, so the script killed a second host 5 s after the timed part.
+  The controller rebuilt its 164 nodes, but `buttonwood-bench` reads the nodes' addresses only once after the load. So the equality of these groups' replicas is unchecked.
+- A rehearsal of run 9 with 9 chains also rotated the operator's key, and failed only `recovery`: `buttonwood-bench` keeps the retired
+  credential, which nodes refuse. Run 9 left the rotation out. Its first start failed before any load, because its port range included a port in use.
+- Runs 1 and 6 had a peak PSS of 38 and 63 GiB, against 6 to 13 GiB in the other local runs. Both have `skew_clocks`, which runs the nodes from
+  `buttonwood-bench`. The cause was not investigated.
+
+### Not checked
+
+- Uploads and reads of offloaded history while the store fails. No count shows that any read used an object.
+- Any lie, a rebuild under load at 300 chains, and separate machines.
+- The fixed cadence, an attestation threshold above 1, other key rotations, claim policies, backups, upgrades, payouts, listings, long
+  partitions, abusive clients, and P6 beyond witness sizes.
+- Of the changes since `0dea60a`, only those to the sequencer's execution and pipeline, the ledger's writes, the overlay, the index of transfer ids,
+  the gateway's claim limit and the failure detector were read. That found no defect. The block coding, placement and audit changes were not read.
