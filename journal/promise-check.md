@@ -469,7 +469,9 @@ runs 2 to 6, so no time here is a benchmark. Besides the check of `buttonwood-be
   of 122 s. The load average reached 197, and the load generator fell behind by 36 s. Saturation is the likely cause, but no run on an idle machine confirms it.
 - **The store's faults had almost no material.** In run 6, the store did not grow from the start of the load until after its restart.
 - **Run 9 has 185 violations of `recovery`.** The drain outlasted the load, so the script killed a second host 5 s after the timed part.
-  The controller rebuilt its 164 nodes, but `buttonwood-bench` reads the nodes' addresses only once after the load. So the equality of these groups' replicas is unchecked.
+  The controller rebuilt its 164 nodes, but `buttonwood-bench` reads the nodes' addresses only once after the load, so 163 groups had an
+  unreachable replica. Waiting for the aggregator's used the whole timeout, so each chain was compared only once, and 22 more differed in height.
+  The four that were read had a leader one epoch ahead. None was reported as diverged, but the equality of these 185 groups' replicas is unchecked.
 - A rehearsal of run 9 with 9 chains also rotated the operator's key, and failed only `recovery`: `buttonwood-bench` keeps the retired
   credential, which nodes refuse. Run 9 left the rotation out. Its first start failed before any load, because its port range included a port in use.
 - Runs 1 and 6 had a peak PSS of 38 and 63 GiB, against 6 to 13 GiB in the other local runs. Both have `skew_clocks`, which runs the nodes from
