@@ -4,7 +4,6 @@ use std::time::SystemTime;
 
 use serde_json::Value;
 
-use crate::harness::{run, wait_until};
 use crate::hosts::{HOSTS, Hosts, Load, get_wallet};
 use crate::kills::{kill_repeatedly, run_with_kills};
 
@@ -50,12 +49,7 @@ async fn killed_commands_complete_when_they_are_repeated_beside_a_dead_host() {
     let (directory, add) = (hosts.directory.path(), "add-checker 4 --host a1");
     let command = format!("operator --deployment deployment {add}");
     assert_eq!(kill_repeatedly(directory, &command, || false), None);
-    wait_until("the checker's files are written", || {
-        run(directory, &format!("{command} --json --timeout-seconds 3"))
-            .stdout
-            .contains("to run from")
-    });
-    hosts.update_bundle("a1");
+    hosts.install_checker(4, "a1");
     hosts.apply_change_with_kills(add);
 
     // The directory gets its name last, and is never overwritten.

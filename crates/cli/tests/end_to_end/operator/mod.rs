@@ -15,7 +15,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::harness::Outcome;
+use crate::harness::{Outcome, run, wait_until};
 use crate::hosts::{HOSTS, Hosts};
 
 impl Hosts {
@@ -56,6 +56,22 @@ impl Hosts {
 
     fn update_bundle(&self, host: &str) {
         self.copy_files(&format!("deployment/hosts/{host}"), &format!("{host}/bundle"));
+    }
+
+    /// Lets `add-checker` time out while `host` lacks the checker's files, and then copies them there.
+    fn install_checker(&self, checker: usize, host: &str) {
+        let command = format!(
+            "operator --deployment deployment add-checker {checker} --host {host} --json \
+             --timeout-seconds 3"
+        );
+        let directory = self.get_path(&format!("deployment/hosts/{host}/nodes/checker-{checker}"));
+        wait_until("the checker's files are written", || {
+            let outcome = run(self.directory.path(), &command);
+            let is_waiting_for_checker = outcome.stdout.contains("to run from");
+            outcome.expect_error(4, "NOT_READY", "");
+            is_waiting_for_checker && directory.exists()
+        });
+        self.update_bundle(host);
     }
 
     /// By node name, for the operator's hosts.

@@ -5,7 +5,7 @@ use std::fs;
 use buttonwood_protocol::NodeId;
 
 use super::list_problem_kinds;
-use crate::harness::{run, wait_until};
+use crate::harness::wait_until;
 use crate::hosts::{Hosts, Load};
 
 fn get_height(hosts: &Hosts, chain: usize) -> u64 {
@@ -47,14 +47,7 @@ fn replace_checkers(hosts: &Hosts) {
     let add = format!("add-checker {count}");
     hosts.run_operator("add-checker 99").expect_error(3, "CHANGE_REFUSED", "the next checker id");
     hosts.run_operator(&add).expect_error(3, "CHANGE_REFUSED", "needs a host: one of a1, a2");
-    let early =
-        format!("operator --deployment deployment {add} --host b1 --json --timeout-seconds 3");
-    wait_until("the checker's files are written", || {
-        let outcome = run(hosts.directory.path(), &early);
-        assert_eq!(outcome.exit_code, Some(4), "{outcome:?}");
-        outcome.stdout.contains("to run from")
-    });
-    hosts.update_bundle("b1");
+    hosts.install_checker(count, "b1");
     hosts.apply_change(&format!("{add} --host b1"));
 
     hosts.apply_change(&format!("set-threshold {}", count + 1));

@@ -185,13 +185,7 @@ fn a_removed_checker_is_not_unreached_and_leaves_room_for_another() {
     let hosts = Hosts::start();
     for checker in [4, 5] {
         let add = format!("add-checker {checker} --host a1");
-        let interrupted =
-            format!("operator --deployment deployment {add} --json --timeout-seconds 3");
-        wait_until("the checker's files are written", || {
-            run(hosts.directory.path(), &interrupted).expect_error(4, "NOT_READY", "");
-            hosts.get_path(&format!("deployment/hosts/a1/nodes/checker-{checker}")).exists()
-        });
-        hosts.update_bundle("a1");
+        hosts.install_checker(checker, "a1");
         hosts.run_operator(&add).expect_json();
         hosts.run_operator(&format!("remove-checker {checker}")).expect_json();
         for bundle in ["deployment/hosts/a1", "a1/bundle"] {
