@@ -116,15 +116,18 @@ define_bytes!(
 );
 
 impl TransferId {
+    pub const TIME_PREFIX_BYTES: usize = 6;
+
     /// Replaces the first 48 bits with `time_ms`, as in a version 7 UUID. A chain looks up an id that
     /// starts with the current time only among its recent ids.
     pub fn with_time_prefix(mut self, time_ms: u64) -> Self {
-        self.0[..6].copy_from_slice(&time_ms.to_be_bytes()[2..]);
+        let prefix = &time_ms.to_be_bytes()[size_of::<u64>() - Self::TIME_PREFIX_BYTES..];
+        self.0[..Self::TIME_PREFIX_BYTES].copy_from_slice(prefix);
         self
     }
 
     pub fn get_time_prefix_ms(self) -> u64 {
-        (u128::from_be_bytes(self.0) >> 80) as u64
+        (u128::from_be_bytes(self.0) >> (8 * (self.0.len() - Self::TIME_PREFIX_BYTES))) as u64
     }
 }
 

@@ -16,7 +16,6 @@ use super::{CompactClaims, CompactEpoch, CompactInclusion, EpochBlock};
 
 /// A transfer id that starts with a time this close to its epoch's is coded relative to that.
 const MAX_ID_TIME_DISTANCE_MS: u64 = 1 << 28;
-const ID_TIME_BYTES: usize = 6;
 
 impl EpochBlock {
     /// Returns `None` if an index is outside its Merkle log.
@@ -358,7 +357,7 @@ impl<C: BitCoder> BlockCoder<C> {
         }
         self.bits.code_difference(&mut time_ms, self.last.timestamp_ms)?;
         *id = id.with_time_prefix(time_ms);
-        self.bits.code_literal(&mut id.0[ID_TIME_BYTES..])
+        self.bits.code_literal(&mut id.0[TransferId::TIME_PREFIX_BYTES..])
     }
 }
 
