@@ -19,6 +19,9 @@ use crate::trace::{AccountIndex, Trace, TransferIndex};
 
 /// For one read of balances, for one stream's catch-up, and between two status look-ups.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// For one chain, beyond the time that its transfers take.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
+const AUDIT_TIMEOUT_PER_TRANSFER: Duration = Duration::from_micros(200);
 /// For the next epoch of one chain's audit. The first also takes the chain's genesis.
 const AUDIT_EPOCH_TIMEOUT: Duration = Duration::from_secs(180);
 const MAX_CONCURRENT_CHAINS: usize = 32;
@@ -64,9 +67,11 @@ pub async fn read_final_state(
     transfers.retain(has_honest_source);
     run_while_progressing(transfers.into_iter().map(|index| client.get_status(index))).await;
 
+    let audit_timeout = AUDIT_TIMEOUT + AUDIT_TIMEOUT_PER_TRANSFER * trace.transfers.len() as u32;
     stream::iter(&chains)
         .for_each_concurrent(MAX_CONCURRENT_CHAINS, |&chain| async move {
-            let audit = audit_while_progressing(client.get_unrecorded_client(chain).clone(), chain);
+            let sdk_client = client.get_unrecorded_client(chain).clone();
+            let audit = run_audit(sdk_client, chain, audit_timeout);
             let error = tokio::spawn(audit).await.expect("the audit does not panic").err();
             client.get_recorder().record_event(&Event::Audit { chain, error });
         })
@@ -74,7 +79,7 @@ pub async fn read_final_state(
     Ok(())
 }
 
-async fn audit_while_progressing(client: Client, chain: ChainId) -> Result<(), String> {
+async fn run_audit(client: Client, chain: ChainId, audit_timeout: Duration) -> Result<(), String> {
     let (errors, last_error) = watch::channel(None);
     let client = client.with_observer(move |attempt| {
         errors.send_replace(Some(attempt.error.to_string()));
@@ -87,9 +92,12 @@ async fn audit_while_progressing(client: Client, chain: ChainId) -> Result<(), S
         async { while timeout(AUDIT_EPOCH_TIMEOUT, audited_height.changed()).await.is_ok() {} };
     tokio::select! {
         result = audit => result.map(drop).map_err(|error| error.to_string()),
-        () = stall => Err(format!(
-            "the audit verified no epoch after height {} within {AUDIT_EPOCH_TIMEOUT:?}; last \
-             error: {:?}",
+        result = timeout(audit_timeout, stall) => Err(format!(
+            "the audit {} at height {}; last error: {:?}",
+            match result {
+                Ok(()) => format!("stalled for {AUDIT_EPOCH_TIMEOUT:?}"),
+                Err(_) => format!("timed out after {audit_timeout:?}"),
+            },
             *heights.borrow(),
             *last_error.borrow()
         )),
