@@ -1,6 +1,6 @@
 # Measurements of release 0.2.0
 
-[Performance](../docs/performance.md) has the commands, hardware and targets. Every run here passed its checks.
+[Performance](../docs/performance.md) has the commands, hardware and targets. Every benchmark run here passed its checks.
 "Wait" is the time that the 32 virtual CPUs waited for their host's, summed over a whole run with its set-up and audit.
 
 ## The peak, against 0.1.0
@@ -69,3 +69,32 @@ the commits differ in more. Which aggregator replica led was not recorded.
 
 `peak` for 30 s, seeds 8201 to 8203, alternately. The virtual CPUs waited 363 to 544 s in each run, and every run passed.
 The p99 was 2,264, 1,385 and 1,384 ms for `c15b583`, and 1,144, 1,056 and 608 ms for `d62593c`.
+
+## Six scenarios against 0.1.0
+
+Seeds 9301 to 9303, alternately on a 32-core machine that ran nothing else, both built without LTO. `cd534d4` generated the traces for both.
+Each cell lists the runs in order. No run was discarded.
+
+| | `c15b583` | `cd534d4` |
+|---|---|---|
+| Wait over all six scenarios, s | 31, 7, 769 | 12, 24, 727 |
+| `peak`: p99, ms | 270, 266, 263 | 126, 126, 322 |
+| Its nodes' CPU time, s | 963, 907, 874 | 1,024, 1,020, 1,090 |
+| `shifting-peak`: p99, ms | 278, 269, 272 | 184, 185, 209 |
+| `spam`: p99, ms | 269, 266, 267 | 130, 127, 123 |
+| `peak` beside 16 spinning shells: p99, ms | 683, 641, 821 | 204, 185, 249 |
+| `idle`: CPU time in 21 s | 34, 35, 36 | 23, 23, 22 |
+| `highest-rate --rate 170000`: p99, ms | 2,239, 1,632, 31,707 | 9,592, 5,541, 9,802 |
+| Its nodes' CPU time, s | 481, 486, 689 | 709, 641, 694 |
+
+The last two rows are a regression. [300 busy chains](many-chains.md) has a profile.
+
+## Seeds that stall
+
+At `cd534d4`, 4 of the 10,000 seeds from 9500000 fail on liveness. **None is fixed.** 500 placement seeds from 9600000 pass.
+
+| Seed | Symptom |
+|---|---|
+| 9500032, 9504628 | A replica asks its peers for their state, and both refuse because they have not applied entry 0. In the first, its tables are damaged, all three have restarted, and both peers keep catching up. |
+| 9509259 | A damaged leader keeps resending snapshots, and neither follower has applied the entry that its repair needs. |
+| 9508487 | The aggregator cannot read a checkpoint's object for a retirement proof. It is not diagnosed. |

@@ -411,7 +411,7 @@ Reading `crates/bench/src/check` showed these limits:
 
 ## Sixth check
 
-Commit checked: `6678dfd`, whose `crates/` equals that of `1477858`. The check's author wrote none of that code.
+Commit checked: `cd534d4`, before a rebase that changed no code. The check's author wrote none of that code.
 **No checked record shows a wrong answer or lost data. But only five of nine runs passed, and neither
 `spam-and-random-faults` nor the deployment has a passing run.**
 

@@ -89,3 +89,9 @@ It covers pausing, resuming, closing and admitting a chain, quotas, the threshol
 
 A kill between a command's last step and its exit has two harmless effects: repeating `rotate-key operator` rotates again, and
 repeating `deploy backup` says that the complete backup exists. `add-checker`, `list-token`, `set-time` and `accept-loss` are not in this test.
+
+## Waves of handshakes
+
+An address's rate limiter was dropped with its last pending handshake, on the guess that a peer that waits limits itself. But it then got a new
+burst of 4,096 with each wave. A limiter now stays until it is full again. In the unit test, 14,096 of 101,000 handshakes in 10 s are admitted.
+No flood of real handshakes was timed.
