@@ -16,3 +16,22 @@ The signature is deterministic, because OpenSSL trusts a self-signed leaf only i
 
 Costs: the Rust SDK opens three connections in a row for one, and downloads the genesis once more. A client that knows only
 the network id cannot learn that a credential or an operator key was revoked, since the impostor supplies the registry.
+
+## Retired operator keys
+
+At first any operator key, current or retired, could vouch for a certificate, because a node's record outlived the key that had signed it.
+Each connection also took its registry from the server that it was checking. So a rotation did not help even a client that had seen it:
+`a_client_that_knows_of_a_rotation_refuses_a_certificate_under_the_retired_operator_key` accepted an impostor, as did its TypeScript twin.
+
+| Option | Verdict |
+|---|---|
+| Accept a retired key only for a record that the client already holds, as nodes do | Rejected. The impostor cuts off one gateway, and poses as a second that the client has not used yet. |
+| Pin the valid records in the rotation's registry entry | Rejected. The SDKs of 0.1.0 could not decode the entry. |
+| Give each node a new incarnation | Rejected. That fences every replica, and changes every certificate. |
+| Sign the same records again, and verify with the client's own registry | Chosen. No format changes, and the certificates and CA files stay. |
+
+Nodes compare records without their signatures, and keep the current key's signature in `learned.bin`. The cost: from the rotation until a
+node has its new signature, clients cannot open a connection to it. The command pushes it at once. If the command is killed in between, that lasts until it is repeated.
+
+A new client still accepts an impostor that withholds the rotation. No certificate rule can prevent that, and such an impostor can forge
+receipts too, by rotating the aggregator's key in its own copy of the registry. A CA file prevents it.

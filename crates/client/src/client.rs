@@ -77,6 +77,7 @@ impl Client {
             Verifier::new(&info)
         });
         let verifier = Arc::new(verifier.await?);
+        caller.routes.trust_roots.verifier.get_or_init(|| verifier.clone());
         Ok(Self { caller, verifier, policies: Arc::default(), signing_times: Arc::default() })
     }
 

@@ -93,7 +93,7 @@ pub(crate) async fn connect_with_tls(
         Err(error) if !trust_roots.is_exclusive && is_certificate_error(&*error) => error,
         result => return result,
     };
-    let certificate = fetch_verified_certificate(&uri, trust_roots.expected_network).await;
+    let certificate = fetch_verified_certificate(&uri, &trust_roots).await;
     let certificate = certificate.map_err(|failure| match failure.error.code.is_retriable() {
         true => failure.error.message,
         false => format!("{rejection}, and {}", failure.error.message),

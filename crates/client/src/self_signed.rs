@@ -14,7 +14,7 @@ use rustls::{DigitallySignedStruct, SignatureScheme};
 use crate::connector::{build_stub, build_tls_connector, get_host_and_port};
 use crate::failure::{Failure, accept_field};
 use crate::server::parse_url;
-use crate::trust_roots::start_config;
+use crate::trust_roots::{TrustRoots, start_config};
 use crate::verifier::Verifier;
 
 /// Returns the self-signed certificate of the server at `url`, in DER, once it has verified that the
@@ -25,13 +25,14 @@ pub async fn fetch_tls_certificate(url: &str, network: NetworkId) -> Result<Vec<
         let message = format!("{url} is not an https URL, so it has no certificate");
         return Err(ApiError::new(ErrorCode::InvalidArgument, message));
     }
-    let certificate = fetch_verified_certificate(&uri, Some(network)).await;
+    let trust_roots = TrustRoots::default().with_network(Some(network));
+    let certificate = fetch_verified_certificate(&uri, &trust_roots).await;
     certificate.map_err(|failure| failure.explain_connection(url).error)
 }
 
 pub(crate) async fn fetch_verified_certificate(
     uri: &Uri,
-    expected_network: Option<NetworkId>,
+    trust_roots: &TrustRoots,
 ) -> Result<Vec<u8>, Failure> {
     // The response proves itself, and this connection carries no other call.
     let config = start_config().dangerous().with_custom_certificate_verifier(Arc::new(NoVerifier));
@@ -41,9 +42,12 @@ pub(crate) async fn fetch_verified_certificate(
     let info: NetworkInfo = accept_field(network.try_into())?;
     let signed: SignedTlsCertificate =
         accept_field(decode_field("encoded_certificate", &response.encoded_certificate))?;
-    let registry = Verifier::new(&info)?.get_registry();
+    let registry = match trust_roots.verifier.get() {
+        Some(verifier) => verifier.accept_network_info(&info).map(|()| verifier.get_registry())?,
+        None => Verifier::new(&info)?.get_registry(),
+    };
     let found = registry.get_network();
-    if let Some(expected) = expected_network.filter(|expected| *expected != found) {
+    if let Some(expected) = trust_roots.expected_network.filter(|expected| *expected != found) {
         let message = format!("the server is in network {found}, not {expected}");
         return Err(Failure::new(ErrorCode::InvalidArgument, message));
     }

@@ -1,5 +1,6 @@
 //! The certificate authorities that an `https` server's certificate must chain to.
 
+use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use buttonwood_api::field::refuse_field;
@@ -9,14 +10,25 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier};
 
+use crate::verifier::Verifier;
+
 /// The default is the system's authorities, which are read when the first `https` URL is used, and
 /// the self-signed certificates of the network's own nodes.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct TrustRoots {
     config: Arc<OnceLock<ClientConfig>>,
     /// Whether nothing but `config` is trusted.
     pub(crate) is_exclusive: bool,
     pub(crate) expected_network: Option<NetworkId>,
+    /// Set once the client has connected. Its registry may have rotations that a server withholds.
+    pub(crate) verifier: Arc<OnceLock<Arc<Verifier>>>,
+}
+
+impl fmt::Debug for TrustRoots {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let mut fields = formatter.debug_struct("TrustRoots");
+        fields.field("is_exclusive", &self.is_exclusive).finish_non_exhaustive()
+    }
 }
 
 impl TrustRoots {
@@ -34,11 +46,11 @@ impl TrustRoots {
             return Err(refuse("expected at least one PEM certificate".to_owned()));
         }
         let config = Arc::new(build_config(store).into());
-        Ok(Self { config, is_exclusive: true, expected_network: None })
+        Ok(Self { config, is_exclusive: true, ..Self::default() })
     }
 
     pub(crate) fn with_network(self, expected_network: Option<NetworkId>) -> Self {
-        Self { expected_network, ..self }
+        Self { expected_network, verifier: Arc::default(), ..self }
     }
 
     pub(crate) fn get_config(&self) -> &ClientConfig {

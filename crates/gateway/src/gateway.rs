@@ -11,6 +11,7 @@ use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, SignedTlsCertificate};
 use buttonwood_runtime::SharedFetch;
+use buttonwood_transport::Directory;
 use parking_lot::Mutex;
 
 use crate::admission::{Admission, CallKind, Permit};
@@ -46,7 +47,8 @@ pub(crate) struct Gateway {
     pub survey: tokio::sync::watch::Sender<Option<DeliverySurvey>>,
     pub hub: Hub,
     /// Set before the first call, if the port has a self-signed certificate.
-    pub tls_certificate: OnceLock<SignedTlsCertificate>,
+    /// The directory has the latest signature of the certificate's record.
+    pub tls_certificate: OnceLock<(SignedTlsCertificate, Directory)>,
 }
 
 /// The error for a reply that does not match its request.

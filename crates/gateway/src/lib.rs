@@ -94,7 +94,8 @@ async fn start_server(
         None if settings.serves_tls() => {
             let (signed, key) = self_signed::derive_certificate(&context.endpoint)
                 .map_err(ApiStartError::Settings)?;
-            (Some(Tls::new(vec![signed.certificate.clone().into()], key)), Some(signed))
+            let tls = Tls::new(vec![signed.certificate.clone().into()], key);
+            (Some(tls), Some((signed, context.endpoint.get_directory().clone())))
         }
         None => (None, None),
     };

@@ -71,13 +71,18 @@ impl Gateway {
         _: ClientId,
         _: proto::GetTlsCertificateRequest,
     ) -> CallResult<proto::GetTlsCertificateResponse> {
-        let certificate = self.tls_certificate.get().ok_or_else(|| {
+        let (certificate, directory) = self.tls_certificate.get().ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, "this server has no self-signed certificate")
         })?;
+        let mut certificate = certificate.clone();
+        let known = directory.get_record(certificate.record.record.node);
+        if let Some(known) = known.filter(|known| known.record == certificate.record.record) {
+            certificate.record = known;
+        }
         let (genesis, registry) = (self.backend.get_genesis(), self.backend.get_registry());
         let network = proto::GetNetworkInfoResponse::new(genesis, &registry, None, Vec::new());
         Ok(proto::GetTlsCertificateResponse {
-            encoded_certificate: encode_field(certificate),
+            encoded_certificate: encode_field(&certificate),
             network: network.into(),
         })
     }

@@ -200,15 +200,14 @@ impl MembershipSync {
         let (registry, directory) = (registry.get(), endpoint.get_directory());
         let (network, operator_keys) =
             (registry.get_network(), registry.list_keys(KeyHolder::Operator));
-        let (key, key_index) = (registry.get_operator_key(), registry.get_operator_key_index());
         let has_current_key =
-            |signed: &SignedNodeRecord| signed.verify(network, &key, key_index).is_ok();
+            |signed: &SignedNodeRecord| signed.is_signed_by_current_key(&registry);
         if let Source::Operator(PushScope::AllRecords) = source {
-            let records = update.node_records.iter();
-            let issued = BTreeMap::from_iter(records.map(|signed| (signed.record.node, signed)));
+            let records = update.node_records.iter().map(|signed| &signed.record);
+            let issued = BTreeMap::from_iter(records.map(|record| (record.node, record)));
             let mut others = Vec::new();
             directory.visit_records(|signed| {
-                if issued.get(&signed.record.node) != Some(&signed) {
+                if issued.get(&signed.record.node) != Some(&&signed.record) {
                     others.push(signed.clone());
                 }
             });
@@ -225,7 +224,14 @@ impl MembershipSync {
         for signed in update.node_records {
             let NodeRecord { node, incarnation, .. } = signed.record;
             let known = directory.get_record(node);
-            if known.is_none_or(|known| known.record.incarnation < incarnation) && is_valid(&signed)
+            if known.as_ref().is_some_and(|known| *known != signed && known.record == signed.record)
+            {
+                // A rotation of the operator's key signs each record again.
+                if has_current_key(&signed) {
+                    directory.replace_signature(&signed);
+                }
+            } else if known.is_none_or(|known| known.record.incarnation < incarnation)
+                && is_valid(&signed)
             {
                 directory.insert_record(signed);
             }
@@ -329,8 +335,9 @@ impl MembershipSync {
             return true;
         }
         let (registry, mut node_records) = (self.context.registry.get(), Vec::new());
+        let has_new_signatures = registry.get_operator_key_index() > 0;
         self.context.endpoint.get_directory().visit_records(|signed| {
-            if !self.is_in_first_file(signed) {
+            if has_new_signatures || !self.is_in_first_file(signed) {
                 node_records.push(signed.clone());
             }
         });

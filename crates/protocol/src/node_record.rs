@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{Domain, hash_value};
 use crate::keys::Statement;
-use crate::{ChainId, NetworkId, ParseError, PublicKey, SecretKey, Signature};
+use crate::{ChainId, NetworkId, ParseError, PublicKey, Registry, SecretKey, Signature};
 
 /// The number of replicas in every Raft group.
 pub const REPLICA_COUNT: u8 = 3;
@@ -157,6 +157,11 @@ impl NodeRecord {
 }
 
 impl SignedNodeRecord {
+    pub fn is_signed_by_current_key(&self, registry: &Registry) -> bool {
+        let (key, key_index) = (registry.get_operator_key(), registry.get_operator_key_index());
+        self.verify(registry.get_network(), &key, key_index).is_ok()
+    }
+
     /// `operator_keys` are all of the operator's keys, oldest first.
     pub fn verify_under_any_key(
         &self,

@@ -1,13 +1,11 @@
-//! Binds the self-signed certificate of a public port to the network id: the genesis names the
-//! operator's key, that key signs the node's record, and the record's credential signs the certificate.
+//! Binds the self-signed certificate of a public port to the network id: the registry names the
+//! operator's current key, that key signs the node's record, and the record's credential signs the certificate.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{Domain, hash_value};
 use crate::keys::Statement;
-use crate::{
-    KeyHolder, NetworkId, NodeId, NodeRecordError, Registry, SecretKey, Signature, SignedNodeRecord,
-};
+use crate::{NetworkId, NodeId, Registry, SecretKey, Signature, SignedNodeRecord};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedTlsCertificate {
@@ -19,8 +17,8 @@ pub struct SignedTlsCertificate {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TlsCertificateError {
-    #[error(transparent)]
-    Record(#[from] NodeRecordError),
+    #[error("the record of {0} is not signed by the operator's current key")]
+    InvalidRecordSignature(NodeId),
     #[error("the certificate is not signed by the credential of {0}")]
     InvalidSignature(NodeId),
     #[error("the certificate is of {node}, whose public address is {public_address:?}")]
@@ -57,7 +55,9 @@ impl SignedTlsCertificate {
         port: u16,
     ) -> Result<(), TlsCertificateError> {
         let (network, record) = (registry.get_network(), &self.record.record);
-        self.record.verify_under_any_key(network, &registry.list_keys(KeyHolder::Operator))?;
+        if !self.record.is_signed_by_current_key(registry) {
+            return Err(TlsCertificateError::InvalidRecordSignature(record.node));
+        }
         let statement = build_statement(network, &self.certificate);
         if !statement.to_check(record.credential, self.signature).is_valid() {
             return Err(TlsCertificateError::InvalidSignature(record.node));

@@ -22,7 +22,8 @@ use crate::ConfigErrorCode::{
 use crate::files::{CHAIN_GENESIS, GENESIS, NODE_RECORDS};
 use crate::layout::get_added_key_file;
 use crate::membership_files::{
-    LEARNED_FILE, get_registry_path, read_learned, read_registry, write_learned,
+    LEARNED_FILE, adopt_current_signatures, get_registry_path, read_learned, read_registry,
+    write_learned,
 };
 use crate::object_store::{S3Store, read_credential_file};
 use crate::{ConfigError, ConfigErrorCode, NodeConfig, read_key_file};
@@ -135,6 +136,7 @@ impl LoadedNode {
         let learned = read_learned(&state_directory.join(LEARNED_FILE), network);
         // The node pulls whatever it cannot restore.
         _ = registry.apply_later_entries(&learned.registry_entries);
+        adopt_current_signatures(&mut records, &learned.node_records, &registry);
         records
             .extend(learned.node_records.into_iter().filter(|signed| signed.record.node != node));
         let find_record = |key: &str, node| {

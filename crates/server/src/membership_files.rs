@@ -3,10 +3,11 @@
 //! `registry.bin` is the operator's, and lies beside the file of node records. `learned.bin` is the
 //! node's own, and holds what it has learned while running.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use buttonwood_node::MembershipUpdate;
-use buttonwood_protocol::{Genesis, NetworkId, Registry};
+use buttonwood_protocol::{Genesis, NetworkId, Registry, SignedNodeRecord};
 use buttonwood_runtime::Host;
 
 use crate::ConfigError;
@@ -35,6 +36,25 @@ pub fn read_registry(path: &Path, genesis: &Genesis) -> Result<Registry, ConfigE
 pub fn read_learned(path: &Path, network: NetworkId) -> MembershipUpdate {
     let bytes = Host::real().get_file_system().read_file(path).ok().flatten().unwrap_or_default();
     LEARNED.decode(path, &bytes, Some(network)).map(|(_, learned)| learned).unwrap_or_default()
+}
+
+/// A file of `records` that predates a rotation of the operator's key has the retired key's signatures.
+pub(crate) fn adopt_current_signatures(
+    records: &mut [SignedNodeRecord],
+    learned_records: &[SignedNodeRecord],
+    registry: &Registry,
+) {
+    let learned_by_node =
+        BTreeMap::from_iter(learned_records.iter().map(|signed| (signed.record.node, signed)));
+    for signed in records {
+        if let Some(&learned) = learned_by_node.get(&signed.record.node)
+            && learned != signed
+            && learned.record == signed.record
+            && learned.is_signed_by_current_key(registry)
+        {
+            signed.signature = learned.signature;
+        }
+    }
 }
 
 pub fn write_learned(

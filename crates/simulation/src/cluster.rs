@@ -134,7 +134,8 @@ impl Cluster {
     fn start_new_nodes(&mut self) {
         for record in self.network.files.open_deployment().list_records() {
             let (node, name) = (record.record.node, format_machine_name(&record.record));
-            let is_running = |machine: &MachineId| *self.get_record(*machine) == record;
+            let is_running =
+                |machine: &MachineId| self.get_record(*machine).record == record.record;
             let is_supervised =
                 self.network.configuration.has_controller && !CLIENTS.contains(&node);
             if node == NodeId::Operator
@@ -171,7 +172,8 @@ impl Cluster {
     /// Copies its bundle to `machine` again, unless the bundle is that of its replacement by now.
     pub(crate) fn install_bundle(&self, machine: MachineId) {
         let (files, signed) = (&self.network.files, self.get_record(machine));
-        if files.open_deployment().list_records().contains(signed) {
+        let current = files.open_deployment().get_record(signed.record.node);
+        if current.is_ok_and(|current| current.record == signed.record) {
             files.install_bundle(signed.record.node, &format_machine_name(&signed.record));
         }
     }

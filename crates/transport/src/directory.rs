@@ -52,6 +52,17 @@ impl Directory {
         true
     }
 
+    /// Stores the trusted signature of `signed` if its record is the known one. Connections stay open.
+    pub fn replace_signature(&self, signed: &SignedNodeRecord) {
+        let mut state = self.state.lock();
+        let known = state.records.get_mut(&signed.record.node);
+        if let Some(known) = known.filter(|known| known.record == signed.record) {
+            known.signature = signed.signature;
+            drop(state);
+            self.changes.send_replace(());
+        }
+    }
+
     /// Removes `signed` if it is its node's record, and closes the connections with that node.
     pub fn remove_record(&self, signed: &SignedNodeRecord) {
         let NodeRecord { node, incarnation, .. } = signed.record;

@@ -42,7 +42,8 @@ impl Identity {
         tls_key: PublicKey,
     ) -> Result<(), Refusal> {
         let node = self.record.record.node;
-        let is_known = node != NodeId::Operator && known == Some(&self.record);
+        let is_known = node != NodeId::Operator
+            && known.is_some_and(|known| known.record == self.record.record);
         if self.network != network {
             Err(Refusal::WrongNetwork { expected: network, actual: self.network })
         } else if self.record.record.credential != tls_key {

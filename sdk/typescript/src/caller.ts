@@ -5,6 +5,7 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 import { ButtonwoodError, classifyAttemptError, createUnavailableError } from "./error.js";
 import { LivenessMonitor } from "./liveness.js";
 import { Buttonwood, ErrorSchema } from "./proto.js";
+import type { Registry } from "./protocol/registry.js";
 
 const DEFAULT_TIMEOUT_MS = 60_000;
 /** `setTimeout` fires at once above this. */
@@ -19,13 +20,18 @@ const UNSERVED_CHAIN_CODES = ["UNKNOWN_CHAIN", "WRONG_CHAIN", "NOT_FOUND"];
 /** The generated client of one server. It neither retries nor verifies. */
 export type Service = ConnectClient<typeof Buttonwood>;
 
+export type NetworkFetch = typeof fetch & {
+  /** Verifies later certificates with `registry`, which may have rotations that a server withholds. */
+  followRegistry?: (registry: Registry) => void;
+};
+
 export interface CallerOptions {
   /** Gateways of one network. A failed attempt moves to the next. */
   urls: string[];
   /** How long each call is retried. Default: 60,000. */
   timeoutMs?: number;
   /** Default: the global one. `@buttonwood/sdk/node` has one for self-signed certificates. */
-  fetch?: typeof fetch;
+  fetch?: NetworkFetch;
   /** Sees every failed attempt that will be retried. */
   onRetry?: (error: ButtonwoodError, url: string) => void;
 }

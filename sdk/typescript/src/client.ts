@@ -99,6 +99,7 @@ export class Client {
       const info = await service.getNetworkInfo({}, { signal });
       const verifier = new Verifier(new Registry(options.networkId, info.encodedGenesis));
       verifier.acceptNetworkInfo(info);
+      options.fetch?.followRegistry?.(verifier.registry);
       return new Client(caller, verifier);
     }, options);
   }

@@ -2,12 +2,19 @@
 
 import { X509Certificate } from "node:crypto";
 import { Agent, type Dispatcher, fetch as fetchWithUndici, type RequestInit } from "undici";
-import { createService } from "./caller.js";
-import { checkProof } from "./error.js";
+import { createService, type NetworkFetch } from "./caller.js";
+import { checkProof, createUnavailableError, describeError } from "./error.js";
+import type { GetTlsCertificateResponse } from "./proto.js";
 import { Registry } from "./protocol/registry.js";
 import { verifyTlsCertificate } from "./protocol/tls-certificate.js";
 
 const CERTIFICATE_TIMEOUT_MS = 10_000;
+
+/** A dispatcher that trusts only one certificate, and the operator's key that has vouched for it. */
+interface Pin {
+  dispatcher: Dispatcher;
+  operatorKeyIndex: number;
+}
 
 function bindDispatcher(dispatcher: Dispatcher): typeof fetch {
   return (input, options) =>
@@ -23,50 +30,63 @@ function isSelfSignedError(error: unknown): boolean {
   return cause?.code === "DEPTH_ZERO_SELF_SIGNED_CERT";
 }
 
-/** Returns a dispatcher that trusts only the certificate that `networkId` proves for `url`. */
-async function createPinnedDispatcher(url: URL, networkId: string): Promise<Dispatcher> {
-  // The response proves itself, and this connection carries no other call.
+/** The connection is not authenticated, so its response must prove itself. */
+async function fetchUnverifiedCertificate(url: URL): Promise<GetTlsCertificateResponse> {
   const unverified = new Agent({ connect: { rejectUnauthorized: false } });
   try {
     const service = createService(url.origin, bindDispatcher(unverified));
-    const { network, encodedCertificate } = await service.getTlsCertificate(
-      {},
-      { timeoutMs: CERTIFICATE_TIMEOUT_MS },
-    );
-    checkProof(network !== undefined, `${url.host} sent no genesis with its certificate`);
-    const registry = new Registry(
-      networkId,
-      network.encodedGenesis,
-      network.encodedRegistryEntries,
-    );
-    const certificate = verifyTlsCertificate(registry, url, encodedCertificate);
-    return new Agent({ connect: { ca: new X509Certificate(certificate).toString() } });
+    return await service.getTlsCertificate({}, { timeoutMs: CERTIFICATE_TIMEOUT_MS });
+  } catch (error) {
+    // Connect would pass its own error on as the answer to the caller's request, and anyone on the
+    // path can forge that error.
+    throw createUnavailableError(`${url.host} sent no certificate: ${describeError(error)}`, error);
   } finally {
     await unverified.destroy();
   }
 }
 
 /** Pass the result to `Client.connect` as `fetch`. */
-export function createNetworkFetch(networkId: string): typeof fetch {
+export function createNetworkFetch(networkId: string): NetworkFetch {
   const defaultDispatcher = new Agent();
-  const dispatchersByOrigin = new Map<string, Dispatcher>();
-  return async (input, options) => {
+  const pinsByOrigin = new Map<string, Pin>();
+  let knownRegistry: Registry | undefined;
+
+  async function createPin(url: URL): Promise<Pin> {
+    const { network, encodedCertificate } = await fetchUnverifiedCertificate(url);
+    checkProof(network !== undefined, `${url.host} sent no genesis with its certificate`);
+    const registry = knownRegistry ?? new Registry(networkId, network.encodedGenesis);
+    registry.applyEntries(network.encodedRegistryEntries);
+    const certificate = verifyTlsCertificate(registry, url, encodedCertificate);
+    const dispatcher = new Agent({ connect: { ca: new X509Certificate(certificate).toString() } });
+    return { dispatcher, operatorKeyIndex: registry.operatorKeyIndex };
+  }
+
+  function selectDispatcher(url: URL): Dispatcher {
+    const pin = pinsByOrigin.get(url.origin);
+    const isCurrent = pin && pin.operatorKeyIndex >= (knownRegistry?.operatorKeyIndex ?? 0);
+    return isCurrent ? pin.dispatcher : defaultDispatcher;
+  }
+
+  const fetchFromNetwork: typeof fetch = async (input, options) => {
     const url = new URL(input as string);
     try {
-      return await bindDispatcher(dispatchersByOrigin.get(url.origin) ?? defaultDispatcher)(
-        input,
-        options,
-      );
+      return await bindDispatcher(selectDispatcher(url))(input, options);
     } catch (error) {
       if (!isSelfSignedError(error)) {
         // The server may have changed to an authority's certificate.
-        if (!options?.signal?.aborted) dispatchersByOrigin.delete(url.origin);
+        if (!options?.signal?.aborted) pinsByOrigin.delete(url.origin);
         throw error;
       }
     }
     // The handshake failed, so the request has not been sent.
-    const dispatcher = await createPinnedDispatcher(url, networkId);
-    dispatchersByOrigin.set(url.origin, dispatcher);
-    return bindDispatcher(dispatcher)(input, options);
+    const pin = await createPin(url);
+    pinsByOrigin.set(url.origin, pin);
+    return bindDispatcher(pin.dispatcher)(input, options);
   };
+
+  function followRegistry(registry: Registry): void {
+    if (registry.version >= (knownRegistry?.version ?? 0)) knownRegistry = registry;
+  }
+
+  return Object.assign(fetchFromNetwork, { followRegistry });
 }

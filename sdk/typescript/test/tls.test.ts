@@ -2,26 +2,39 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { appendFile } from "node:fs/promises";
+import { appendFile, readFile } from "node:fs/promises";
+import { createServer as createHttpsServer } from "node:https";
 import { type AddressInfo, connect, createServer } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { after, test } from "node:test";
 import { startDevnet } from "@buttonwood/test-support/devnet";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { hex } from "@scure/base";
+import { Caller } from "../src/caller.js";
+import { ErrorSchema } from "../src/generated/buttonwood/v1/types_pb.js";
 import { Client, Wallet } from "../src/index.js";
 import { createNetworkFetch } from "../src/node.js";
-import { buildWithdrawal, generateAddress, readAliceSecretKey } from "./support.js";
+import { buildStatement, Domain } from "../src/protocol/hashes.js";
+import { registryEntryCoder, registryUpdateCoder } from "../src/protocol/schema.js";
+import {
+  buildWithdrawal,
+  createProxyHandler,
+  generateAddress,
+  readAliceSecretKey,
+} from "./support.js";
 
 const devnet = await startDevnet(2);
 after(devnet.stop);
 
-test("only a server of the pinned network is trusted, at its own address", async () => {
-  const { networkId, directory, urls } = devnet;
-  const configPath = join(directory, "nodes/gateway-0/node.toml");
-  await appendFile(configPath, "\n[gateway]\nself_signed_tls = true\n");
-  await devnet.killNode("gateway-0");
-  const url = new URL(String(urls[0]).replace("http:", "https:"));
+const { networkId, directory, urls } = devnet;
+const configPath = join(directory, "nodes/gateway-0/node.toml");
+await appendFile(configPath, "\n[gateway]\nself_signed_tls = true\n");
+await devnet.killNode("gateway-0");
+const url = new URL(String(urls[0]).replace("http:", "https:"));
 
+test("only a server of the pinned network is trusted, at its own address", async () => {
   const fetch = createNetworkFetch(networkId);
   const client = await Client.connect({ urls: [url.origin], networkId, fetch });
   const alice = await Wallet.fromSecretKey(await readAliceSecretKey(devnet));
@@ -36,4 +49,45 @@ test("only a server of the pinned network is trusted, at its own address", async
   await once(proxy.listen(0, "127.0.0.2").unref(), "listening");
   const proxyUrl = `https://127.0.0.2:${(proxy.address() as AddressInfo).port}`;
   await assert.rejects(fetch(proxyUrl), /is of the node at/);
+});
+
+test("an error from a server that has not proved its certificate is never final", async (context) => {
+  const value = { code: "INSUFFICIENT_BALANCE", message: "forged", retriable: false };
+  const handler = createProxyHandler(devnet, () => ({
+    getTlsCertificate() {
+      throw new ConnectError("forged", Code.Aborted, {}, [{ desc: ErrorSchema, value }]);
+    },
+  }));
+  // A throwaway certificate and its key.
+  const pem = await readFile(join(import.meta.dirname, "self-signed.pem"));
+  const server = createHttpsServer({ cert: pem, key: pem }, handler);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const controller = new AbortController();
+  const caller = new Caller({
+    urls: [`https://127.0.0.1:${(server.address() as AddressInfo).port}`],
+    fetch: createNetworkFetch(networkId),
+    onRetry: controller.abort.bind(controller),
+  });
+  const call = caller.call((service) => service.submitBatch({}), controller);
+  await assert.rejects(call, { code: "UNAVAILABLE", retriable: true, message: /forged/ });
+});
+
+test("a client that knows of a rotation refuses a certificate under the retired key", async () => {
+  const fetch = createNetworkFetch(networkId);
+  const client = await Client.connect({ urls: [url.origin], networkId, fetch });
+  await devnet.runCommand("operator", "rotate-key", "operator");
+  await client.refreshRegistry();
+  await client.refreshRegistry();
+
+  // The gateway lacks this second rotation, as an impostor with the key that it retires would.
+  const key = await readFile(join(directory, "operator/operator.key"), "utf8");
+  const change = { kind: "rotateOperatorKey", key: ed25519.keygen().publicKey } as const;
+  const update = { version: 2, change };
+  const encodedUpdate = registryUpdateCoder.encode(update);
+  const statement = buildStatement(Domain.registryUpdate, hex.decode(networkId), encodedUpdate);
+  const signature = ed25519.sign(statement, hex.decode(key.trim()));
+  const entry = registryEntryCoder.encode({ ...update, signature, retirement: undefined });
+  client.registry.applyEntries([...client.registry.encodedEntries, entry]);
+  await assert.rejects(fetch(url.href), /is not signed by the operator's current key/);
 });

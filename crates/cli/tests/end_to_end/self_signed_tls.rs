@@ -1,15 +1,21 @@
 //! The default TLS of a public port that is not on a loopback address.
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
-use buttonwood_client::{Client, ClientSettings, ErrorCode, Wallet, generate_transfer_id};
+use buttonwood_client::{
+    Client, ClientSettings, ErrorCode, RetryPolicy, Wallet, fetch_tls_certificate,
+    generate_transfer_id,
+};
 use buttonwood_deployment::{
-    ChainSpec, ClusterOptions, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
+    ChainSpec, ClusterOptions, Deployment, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
     generate_network, list_replicas,
 };
 use buttonwood_protocol::{
-    Allocation, Amount, ChainId, ClaimMode, GroupId, NetworkId, NodeId, Output,
+    Address, Allocation, Amount, ChainId, ClaimMode, GroupId, NetworkId, NodeId, Output,
 };
+use buttonwood_runtime::Host;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::curl::{is_ready, run_curl};
@@ -32,10 +38,7 @@ async fn forward_port(host: &str, urls: &[&str]) -> String {
     url
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn exposed_ports_serve_tls_that_clients_verify_from_the_network_id() {
-    let (directory, alice) = (tempfile::tempdir().unwrap(), Wallet::from_seed([1; 32]));
-    let (root, wallet) = (directory.path(), alice.get_address());
+fn generate_exposed_deployment(root: &Path, wallet: Address) -> (Deployment, LoopbackPorts) {
     let allocations = vec![Allocation { wallet, token: TOKEN, amount: Amount(10) }];
     let spec = NetworkSpec::new(vec![ChainSpec::new(wallet, allocations); 2]);
     let mut ports = LoopbackPorts::new(PortRange::Temporary);
@@ -47,7 +50,14 @@ async fn exposed_ports_serve_tls_that_clients_verify_from_the_network_id() {
             .map(|address| address.replace("127.0.0.1", "0.0.0.0"));
         Ok(addresses)
     });
-    let deployment = deployment.unwrap();
+    (deployment.unwrap(), ports)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exposed_ports_serve_tls_that_clients_verify_from_the_network_id() {
+    let (directory, alice) = (tempfile::tempdir().unwrap(), Wallet::from_seed([1; 32]));
+    let (root, wallet) = (directory.path(), alice.get_address());
+    let (deployment, ports) = generate_exposed_deployment(root, wallet);
     let options = ClusterOptions::new(EXECUTABLE);
     let cluster = LocalCluster::start(deployment.clone(), ports, options).await.unwrap();
     let (network, gateway) = (deployment.get_network_id(), NodeId::Gateway(0));
@@ -102,4 +112,49 @@ async fn exposed_ports_serve_tls_that_clients_verify_from_the_network_id() {
         |url| run_curl(&format!("{url}/explorer/"), &["--cacert", ca_file.to_str().unwrap()]);
     assert_eq!(fetch_page(url).unwrap().status, 200);
     fetch_page(replica_url).unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_knows_of_a_rotation_refuses_a_certificate_under_the_retired_operator_key() {
+    let (directory, stolen) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (root, wallet) = (directory.path(), Wallet::from_seed([1; 32]).get_address());
+    let (deployment, ports) = generate_exposed_deployment(root, wallet);
+    let copied = Command::new("cp").arg("-a").arg(root.join(".")).arg(stolen.path()).status();
+    assert!(copied.unwrap().success());
+    let options = ClusterOptions::new(EXECUTABLE);
+    let cluster = LocalCluster::start(deployment.clone(), ports, options).await.unwrap();
+    let (network, gateways) = (deployment.get_network_id(), [0, 1].map(NodeId::Gateway));
+    let urls = gateways.map(|gateway| deployment.get_public_url(gateway).unwrap());
+    let certificate = fetch_tls_certificate(&urls[0], network).await.unwrap();
+
+    // The second gateway misses the rotation, and neither one's files get it.
+    cluster.kill_node(gateways[1]).unwrap();
+    run(root, "operator --deployment . rotate-key operator --json").expect_json();
+    let records_file = "network/node-records.bin";
+    fs::copy(stolen.path().join(records_file), root.join(records_file)).unwrap();
+    fs::remove_file(root.join("network/registry.bin")).unwrap();
+    let settings = ClientSettings { expected_network: Some(network), ..Default::default() };
+    let client = Client::connect(&urls[..1], settings).await.unwrap();
+    assert_eq!(client.get_registry().get_operator_key_index(), 1);
+    cluster.start_node(gateways[1]).unwrap();
+    client.with_urls(&urls[1..]).unwrap().get_network_info().await.unwrap();
+
+    // Without an aggregator, the new signature can only come from the gateway's own disk.
+    cluster.kill_nodes(&Vec::from_iter(list_replicas(GroupId::Aggregator))).unwrap();
+    cluster.restart_node(gateways[0]).unwrap();
+    client.with_urls(&urls[..1]).unwrap().get_network_info().await.unwrap();
+    assert_eq!(fetch_tls_certificate(&urls[0], network).await.unwrap(), certificate);
+
+    // The impostor has a record of the retired key, and withholds the rotation.
+    cluster.kill_node(gateways[0]).unwrap();
+    let stolen = Deployment::open(stolen.path()).unwrap();
+    stolen.issue_replacement(gateways[0], None).unwrap();
+    let impostor = stolen.load_node(gateways[0]).unwrap();
+    let context = impostor.create_context(Host::real()).await.unwrap();
+    let address = urls[0].trim_start_matches("https://");
+    buttonwood_gateway::start(context, address, impostor.get_api_settings()).await.unwrap();
+    assert_ne!(fetch_tls_certificate(&urls[0], network).await.unwrap(), certificate);
+    let client = client.with_urls(&urls[..1]).unwrap().with_retry_policy(RetryPolicy::none());
+    let error = client.get_network_info().await.unwrap_err();
+    assert!(error.message.contains("is not signed by the operator's current key"), "{error}");
 }

@@ -127,12 +127,18 @@ impl RegistryAdmin {
             replace_key_file(&self.get_path(name), key)?;
         }
         self.deployment.insert_records(vec![next.record])?;
-        self.endpoint = self.create_next_endpoint()?.expect("the next identity was just read");
         // Nodes refuse a record of the retired key that they have not seen.
         if let Some(mut editor) = PlacementEditor::open_existing(&self.deployment)? {
             editor.renew_standbys()?;
             self.reopen_deployment()?;
         }
+        // A client trusts a node's TLS certificate only under the current key.
+        let records = self.deployment.list_records().into_iter();
+        let records =
+            records.map(|signed| signed.record.sign(self.registry.get_network(), &next.key));
+        self.deployment.insert_records(records.collect())?;
+        self.endpoint = self.create_next_endpoint()?.expect("the next identity was just read");
+        self.publish().await;
         for path in [NEXT_KEY_FILE, NEXT_CREDENTIAL_FILE].map(|name| self.get_path(name)) {
             fs::remove_file(&path).with_path("remove", &path)?;
             sync_parent_directory(&path)?;

@@ -93,7 +93,6 @@ impl Placement {
     ) -> bool {
         let (node, record) = (standby.get_node(), &standby.signed.record);
         let mut group = node.get_group().into_iter().flat_map(crate::list_replicas).chain([node]);
-        let (key, key_index) = (registry.get_operator_key(), registry.get_operator_key_index());
         deployment
             .get_record(node)
             .is_ok_and(|current| current.record.incarnation < record.incarnation)
@@ -101,7 +100,7 @@ impl Placement {
             && self.find_host(&standby.host).is_some_and(|host| {
                 is_at_host(record, &host.address) && host.roles.contains(&HostRole::from_node(node))
             })
-            && standby.signed.verify(registry.get_network(), &key, key_index).is_ok()
+            && standby.signed.is_signed_by_current_key(registry)
     }
 }
 

@@ -47,7 +47,7 @@ export class Registry {
   readonly #networkId: Uint8Array;
   readonly #encodedEntries: Uint8Array[] = [];
   #operatorKey: Uint8Array;
-  readonly #retiredOperatorKeys: Uint8Array[] = [];
+  #operatorKeyIndex = 0;
   readonly #retiredPeriods: KeyPeriod[] = [];
   #currentPeriod: KeyPeriod;
   /** The `ledger_hash` of each chain's first header, by chain id. */
@@ -91,9 +91,13 @@ export class Registry {
     return [...this.#encodedEntries];
   }
 
-  /** Every key that the operator has had, the current one last. */
-  get operatorKeys(): Uint8Array[] {
-    return [...this.#retiredOperatorKeys, this.#operatorKey];
+  get operatorKey(): Uint8Array {
+    return this.#operatorKey;
+  }
+
+  /** Counts the operator's retired keys. */
+  get operatorKeyIndex(): number {
+    return this.#operatorKeyIndex;
   }
 
   /** The listed tokens, by token id. */
@@ -149,7 +153,7 @@ export class Registry {
     }
     checkProof(!retirement, `registry entry ${version} has a retirement but rotates no key`);
     if (change.kind === "rotateOperatorKey") {
-      this.#retiredOperatorKeys.push(this.#operatorKey);
+      this.#operatorKeyIndex++;
       this.#operatorKey = change.key;
     }
     if (change.kind === "admitChain") this.#chainGenesisHashes.push(change.ledgerHash);

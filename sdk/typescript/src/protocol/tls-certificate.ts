@@ -51,10 +51,9 @@ export function verifyTlsCertificate(
   const networkId = hex.decode(registry.networkId);
   const recordStatement = buildStatement(Domain.nodeRecord, networkId, recordCoder.encode(record));
   checkProof(
-    registry.operatorKeys
-      .slice(Number(record.incarnation / INCARNATIONS_PER_OPERATOR_KEY))
-      .some((key) => isSignatureValid(key, recordStatement, recordSignature)),
-    `the node record of ${url.host} is not signed by this network's operator`,
+    record.incarnation / INCARNATIONS_PER_OPERATOR_KEY <= registry.operatorKeyIndex &&
+      isSignatureValid(registry.operatorKey, recordStatement, recordSignature),
+    `the node record of ${url.host} is not signed by the operator's current key`,
   );
   const statement = buildStatement(
     Domain.tlsCertificate,
