@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use buttonwood_client::{Wallet, generate_transfer_id};
+use buttonwood_client::{ErrorCode, Wallet, generate_transfer_id};
 use buttonwood_protocol::{Action, ChainId, ClaimMode, GroupId, NodeId, Operation, Output, encode};
 use serde_json::{Value, json};
 
@@ -12,9 +12,12 @@ use crate::harness::{FIRST_POSITION, Network, TIMEOUT, TOKEN, wait_until};
 
 pub const ARCHIVE_FILE: &str = "network.tar.xz";
 pub const EXPECTED_FILE: &str = "expected.json";
+pub const NETWORK_BACKUP: &str = "network-backup";
 pub const OPERATOR: &str = "operator --deployment .";
 /// With 1,000 outputs each, they fill a batch of both wallet indexes on both chains.
 const BULK_WITHDRAWAL_COUNT: u128 = 17;
+/// Each takes an epoch on both chains, so each chain has more epochs than a block of history holds.
+const SMALL_WITHDRAWAL_COUNT: u128 = 160;
 
 pub fn run_tar(arguments: &[&str], archive: &Path, directory: &Path) {
     let mut command = Command::new("tar");
@@ -96,13 +99,14 @@ fn run_payout(network: &Network) -> String {
     command.to_owned()
 }
 
-/// Alice pays `BULK_WITHDRAWAL_COUNT` thousand base units to a third wallet.
-async fn run_bulk_withdrawals(network: &Network) {
+/// Alice pays one base unit for each output to a third wallet.
+async fn run_withdrawals(network: &Network, withdrawal_count: u128, output_count: usize) {
     let recipient = Wallet::from_seed([3; 32]).get_address();
     let output = Output { recipient, ..network.build_output(1, ClaimMode::Automatic) };
-    for _ in 0..BULK_WITHDRAWAL_COUNT {
+    for _ in 0..withdrawal_count {
         let (client, transfer_id) = (&network.client, generate_transfer_id());
-        let receipt = client.withdraw(&network.alice, ChainId(0), transfer_id, vec![output; 1000]);
+        let outputs = vec![output; output_count];
+        let receipt = client.withdraw(&network.alice, ChainId(0), transfer_id, outputs);
         client.wait_for_settlement(&receipt.await.unwrap()).await.unwrap();
     }
 }
@@ -116,6 +120,18 @@ async fn record_receipts(network: &Network) -> Value {
     let receipt = client.submit(signed.clone()).await.unwrap();
     let credits = client.wait_for_settlement(&receipt).await.unwrap();
     json!([encode(&signed), encode(&receipt), encode(&credits[0])].map(hex::encode))
+}
+
+/// Returns a signed withdrawal of Bob's that was refused, and that his unclaimed exits would fund.
+async fn record_refusal(network: &Network, balance: u128) -> String {
+    let output = network.build_output(balance + 1, ClaimMode::Automatic);
+    let action = Action::Withdraw { outputs: vec![Output { destination: ChainId(0), ..output }] };
+    let transfer_id = generate_transfer_id();
+    let operation = Operation { chain: ChainId(1), transfer_id, valid_until_ms: u64::MAX, action };
+    let signed = network.bob.sign_operation(network.client.get_network_id(), operation);
+    let error = network.client.submit(signed.clone()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::InsufficientBalance);
+    hex::encode(encode(&signed))
 }
 
 fn record_outputs(network: &Network, mut commands: Vec<String>) -> Value {
@@ -146,9 +162,12 @@ fn record_outputs(network: &Network, mut commands: Vec<String>) -> Value {
     commands.into_iter().map(record_output).collect()
 }
 
-/// Pauses chain 1, so that no certificate follows its backup, and backs up it and the aggregator.
+/// Pauses chain 1, so that no certificate follows its backup, and backs up it, the aggregator and
+/// the whole network.
 async fn write_backups(network: &Network) {
     network.run(&format!("{OPERATOR} pause-chain 1")).expect_json();
+    let command = format!("deploy backup --deployment . --output-directory {NETWORK_BACKUP}");
+    network.run(&command).expect_json();
     for group in [GroupId::Chain(ChainId(1)), GroupId::Aggregator] {
         let node = network.cluster.find_leader(group, TIMEOUT).await.unwrap();
         let command =
@@ -172,7 +191,8 @@ pub async fn record_network(release: &Path) {
     run("keygen encrypted.key --passphrase-file passphrase");
     let mut commands = run_round(&network, 1);
     commands.push(run_payout(&network));
-    run_bulk_withdrawals(&network).await;
+    run_withdrawals(&network, BULK_WITHDRAWAL_COUNT, 1000).await;
+    run_withdrawals(&network, SMALL_WITHDRAWAL_COUNT, 1).await;
     let added = run("add-key aggregator --key-file next.key --deployment .");
     let public_key = added["public_key"].as_str().unwrap();
     run(&format!("{OPERATOR} rotate-key aggregator --public-key {public_key}"));
@@ -191,8 +211,9 @@ pub async fn record_network(release: &Path) {
     commands.extend(run_round(&network, 2));
     let outputs = record_outputs(&network, commands);
     let credited = 3 * 110 + 5 + 1003;
-    let debited = credited + 3 * 1000 + 1000 * BULK_WITHDRAWAL_COUNT;
+    let debited = credited + 3 * 1000 + 1000 * BULK_WITHDRAWAL_COUNT + SMALL_WITHDRAWAL_COUNT;
     network.check_balances(debited, credited).await;
+    let refused_operation = record_refusal(&network, credited).await;
     write_backups(&network).await;
     network.cluster.kill_nodes(&network.cluster.get_deployment().list_nodes()).unwrap();
     assert_eq!(read_versions(), flushed_versions, "round 2 was flushed");
@@ -202,6 +223,7 @@ pub async fn record_network(release: &Path) {
         "credited": credited,
         "unclaimed": 3 * 1000,
         "receipts": receipts,
+        "refused_operation": refused_operation,
         "outputs": outputs,
     });
     fs::write(root.join(EXPECTED_FILE), format!("{expected:#}\n")).unwrap();

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use buttonwood_client::{Client, ClientSettings, Wallet};
+use buttonwood_client::{Client, ClientSettings, ErrorCode, Wallet};
 use buttonwood_deployment::{
     ClusterOptions, Deployment, LocalCluster, LoopbackPorts, PortRange, list_replicas,
     read_key_file,
@@ -13,7 +13,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::list_releases;
-use super::recording::{ARCHIVE_FILE, EXPECTED_FILE, OPERATOR, run_tar};
+use super::recording::{ARCHIVE_FILE, EXPECTED_FILE, NETWORK_BACKUP, OPERATOR, run_tar};
 use crate::harness::{EXECUTABLE, Network, TIMEOUT, TOKEN, run, wait_until};
 
 /// Unpacks the network, and moves each node to free ports as an operator would: with a new record.
@@ -63,6 +63,13 @@ async fn check_recorded_answers(network: &Network, expected: &Value) {
             &format!("`{command}`"),
         );
     }
+}
+
+/// The wallet can pay by now, so only the stored refusal keeps the operation from executing.
+async fn check_recorded_refusal(network: &Network, expected: &Value) {
+    let operation = hex::decode(expected["refused_operation"].as_str().unwrap()).unwrap();
+    let error = network.client.submit(decode(&operation).unwrap()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::InsufficientBalance);
 }
 
 fn claim_old_exits(network: &Network) {
@@ -161,7 +168,8 @@ async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
 
     check_recorded_answers(&network, &expected).await;
     network.check_balances(debited, credited).await;
-    if release.ends_with("0.1.0") {
+    let is_first_release = release.ends_with("0.1.0");
+    if is_first_release {
         for chain in [0, 1].map(ChainId) {
             wait_until_migrated(network.cluster.get_deployment(), chain);
         }
@@ -169,6 +177,10 @@ async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
         check_recorded_answers(&network, &expected).await;
     }
     claim_old_exits(&network);
+    if !is_first_release {
+        check_recorded_refusal(&network, &expected).await;
+        network.run(&format!("deploy verify-backup {NETWORK_BACKUP}")).expect_json();
+    }
     settle_new_transfers(&network);
     network.check_balances(debited + 3, credited + unclaimed + 3).await;
     check_audits(&network);
