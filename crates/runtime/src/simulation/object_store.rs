@@ -91,9 +91,11 @@ impl SimulatedObjectStore {
     }
 }
 
-fn flip_middle_byte(bytes: &mut [u8]) {
+/// Reads and writes use different masks. A read that undid a write's corruption would verify an
+/// object that the store does not have, which amounts to losing it later.
+fn flip_middle_bits(bytes: &mut [u8], mask: u8) {
     if let Some(byte) = bytes.get_mut(bytes.len() / 2) {
-        *byte = !*byte;
+        *byte ^= mask;
     }
 }
 
@@ -104,7 +106,7 @@ impl ObjectStore for SimulatedObjectStore {
             match state.fault {
                 Some(ObjectStoreFault::Full) => return Err(ErrorKind::StorageFull.into()),
                 Some(ObjectStoreFault::LosesWrites) => return Ok(()),
-                Some(ObjectStoreFault::CorruptsWrites) => flip_middle_byte(&mut contents),
+                Some(ObjectStoreFault::CorruptsWrites) => flip_middle_bits(&mut contents, 0x0f),
                 Some(ObjectStoreFault::TruncatesWrites) => _ = contents.pop(),
                 _ => {}
             }
@@ -126,7 +128,7 @@ impl ObjectStore for SimulatedObjectStore {
             let bytes = bytes.get(range.start as usize..range.end as usize);
             let mut bytes = bytes.ok_or(ErrorKind::UnexpectedEof)?.to_vec();
             if state.fault == Some(ObjectStoreFault::CorruptsReads) {
-                flip_middle_byte(&mut bytes);
+                flip_middle_bits(&mut bytes, 0xf0);
             }
             Ok(bytes.into())
         })
