@@ -23,6 +23,20 @@ the commit index. The second option remains for damage that is met at a start or
 A replica that rebuilds at its start must answer the restart gate's probes. Otherwise its restarted peers apply nothing, and
 neither may have a flush that reaches the start of its log. So it runs on an empty substitute store until then.
 
+## A state that ends before the log
+
+A replica forgets its commit index in a restart, and applies nothing until there is a leader. If the damaged replica has the longest
+log, the restart gate allows no other leader, so its peers never reach the entry at which its log starts.
+
+| Option | Why not, or why |
+|---|---|
+| Apply the peer's entries up to the log's start | That entry is not known to be committed. If the log is damaged too, its newest chain can start anywhere. |
+| Start Raft without a state, and claim the log's start as applied | The same, and a leader could send no snapshot |
+| **Prepend the peer's entries to the log** | Logs that share an entry agree on all earlier ones, so it needs no commit index |
+
+Recovery follows the newest chain, so the whole log is written again, and a torn write would lose its end. The batch is therefore
+written with a wrong checksum in its first record, which a second write corrects.
+
 ## Scan rate
 
 A rate for each replica suits either 9 replicas on a machine or 900, not both. The rate is therefore a host's, divided by the

@@ -105,7 +105,8 @@ impl Service for ArchiveCopyService {
     }
 }
 
-/// One request a connection, answered with each `StateChunk` of a flush and then `StateSent`.
+/// One request a connection, answered with each `StateChunk` of a flush, each `LogEntry` between that
+/// flush and the sender's log, and then `StateSent`.
 pub(crate) struct StateCopyService;
 
 impl Service for StateCopyService {
@@ -114,7 +115,7 @@ impl Service for StateCopyService {
     type Request = StateCopyRequest;
     type Response = Reply;
     const MAX_REQUEST_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
-    const MAX_RESPONSE_BYTES: usize = SnapshotService::MAX_REQUEST_BYTES;
+    const MAX_RESPONSE_BYTES: usize = SnapshotService::MAX_REQUEST_BYTES + MAX_COMMAND_BYTES;
     const KEEPALIVE_INTERVAL: Option<Duration> = SnapshotService::KEEPALIVE_INTERVAL;
     const PING_TIMEOUT: Duration = SnapshotService::PING_TIMEOUT;
 
@@ -125,8 +126,10 @@ impl Service for StateCopyService {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StateCopyRequest {
-    /// The flush must contain the entries below this index.
-    pub min_next_index: u64,
+    /// The entry that precedes the sender's log. The flush must reach its index, unless `accepts_entries`.
+    pub purged_id: Option<LogId>,
+    /// Whether an earlier flush will do, with the entries from there to `purged_id`.
+    pub accepts_entries: bool,
     /// The part of the archive that the sender has.
     pub base: buttonwood_storage::PrefixSummary,
 }
@@ -227,6 +230,7 @@ pub(crate) enum Response {
     SilenceConfirmed {
         last_log_id: Option<LogId>,
     },
+    LogEntry(Entry),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -45,6 +45,7 @@ pub(crate) const SYNC_STALL_TIME: Duration = Duration::from_millis(400);
 struct Batch {
     records: Vec<Record>,
     size_bytes: u64,
+    /// Such a batch is written atomically.
     needs_new_segment: bool,
     /// Called once `records` and everything before them is durable.
     callbacks: Vec<Box<dyn FnOnce() + Send>>,
@@ -63,6 +64,17 @@ struct State {
     /// `None` unless a batch is being written.
     sync_started_at: Option<Instant>,
     last_sync_duration: Duration,
+}
+
+impl State {
+    fn queue_entries(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        for entry in entries {
+            let previous_id = self.index.get_last_id();
+            self.index.push_unwritten(entry.clone());
+            self.batch.size_bytes += entry.get_size_bytes() as u64;
+            self.batch.records.push(Record::Entry { previous_id, entry });
+        }
+    }
 }
 
 struct Shared {
@@ -215,16 +227,28 @@ impl Log {
         on_synced: impl FnOnce() + Send + 'static,
     ) {
         let mut state = self.lock_state();
-        for entry in entries {
-            let previous_id = state.index.get_last_id();
-            state.index.push_unwritten(entry.clone());
-            state.batch.size_bytes += entry.get_size_bytes() as u64;
-            state.batch.records.push(Record::Entry { previous_id, entry });
-        }
+        state.queue_entries(entries);
         if state.has_writer {
             state.batch.callbacks.push(Box::new(on_synced));
         }
         self.0.batch_queued.notify_one();
+    }
+
+    /// Before Raft starts, durably extends the log backwards by `entries`, which follow `previous_id`
+    /// and end with the last purged entry. It writes the whole log again, as one atomic batch.
+    pub async fn prepend_entries(
+        &self,
+        previous_id: Option<LogId>,
+        mut entries: Vec<Entry>,
+    ) -> io::Result<()> {
+        assert_eq!(entries.last().map(|entry| entry.id), self.get_purged_id());
+        entries.extend(self.read_entries(0..u64::MAX, usize::MAX).await);
+        {
+            let mut state = self.lock_state();
+            (state.index, state.batch.needs_new_segment) = (Index::new(previous_id), true);
+            state.queue_entries(entries);
+        }
+        self.wait_until_synced().await
     }
 
     /// Waits until all earlier changes are durable. Fails only if the replica is stopping.

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::types::{Entry, HardState, LogId};
 
 const HEADER_BYTES: usize = 8;
+pub(super) const CHECKSUM_OFFSET: usize = 4;
 
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Record {
@@ -41,8 +42,8 @@ pub(super) fn encode_record(sequence: u64, record: &Record, buffer: &mut Vec<u8>
     record.serialize(buffer).expect("a bounded record can be encoded in memory");
     let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
     let length = u32::try_from(payload.len()).expect("MAX_COMMAND_BYTES bounds a record");
-    header[..4].copy_from_slice(&length.to_le_bytes());
-    header[4..].copy_from_slice(&compute_checksum(sequence, payload).to_le_bytes());
+    header[..CHECKSUM_OFFSET].copy_from_slice(&length.to_le_bytes());
+    header[CHECKSUM_OFFSET..].copy_from_slice(&compute_checksum(sequence, payload).to_le_bytes());
 }
 
 /// Returns the checksum and the payload that the header at the start of `bytes` declares.

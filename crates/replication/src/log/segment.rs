@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use buttonwood_runtime::{DIRECT_IO_ALIGNMENT_BYTES, File, FileStatus, FileSystem, WriteRing};
 
-use super::record::{Record, decode_record, encode_record};
+use super::record::{CHECKSUM_OFFSET, Record, decode_record, encode_record};
 
 const BLOCK_BYTES: u64 = DIRECT_IO_ALIGNMENT_BYTES as u64;
 const ZERO_FILL_BYTES: u64 = 256 << 10;
@@ -161,17 +161,29 @@ impl Appender {
 
     /// Appends `records` with one write and one sync, and returns their locations. Fails if the
     /// file has been deleted, replaced or overwritten, because a sync alone would still succeed.
+    ///
+    /// With `is_atomic`, a crash leaves all of `records` or none. That takes a second write and sync.
     pub fn append_records(
         &mut self,
         file_system: &dyn FileSystem,
         records: &[Record],
+        is_atomic: bool,
     ) -> io::Result<Vec<Location>> {
         if !self.is_file_unchanged() {
             // Another program has changed the file. An older copy lacks the last record, and the
             // scan repairs damage to earlier ones.
             self.segment.read_records(self.last_record_offset..self.length)?;
         }
-        let (offset, buffer, locations) = self.encode_records(records);
+        let checksum_index = self.partial_block.len() + CHECKSUM_OFFSET;
+        let (offset, mut buffer, locations) = self.encode_records(records);
+        if is_atomic {
+            // The first invalid record ends a segment, and a write that changes one byte cannot tear.
+            buffer[checksum_index] ^= 1;
+            self.segment.file.write_at(offset, &buffer)?;
+            self.segment.file.sync()?;
+            buffer[checksum_index] ^= 1;
+            buffer.truncate((checksum_index + 1).next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES));
+        }
         self.segment.file.write_at(offset, &buffer)?;
         self.segment.file.sync()?;
         self.status = self.segment.check_path(file_system)?;

@@ -78,7 +78,8 @@ fn an_append_fails_after_an_old_copy_has_overwritten_the_segment_but_not_after_a
     let (file_system, filling) = (&**host.get_file_system(), segment::Filling::Zeros);
     let allocated = segment::Segment::allocate(file_system, directory.path(), 0, 1, filling, None);
     let mut appender = segment::Appender::new(allocated.unwrap());
-    let mut append = || appender.append_records(file_system, &[Record::HardState(Box::default())]);
+    let mut append =
+        || appender.append_records(file_system, &[Record::HardState(Box::default())], false);
     let path = segment::get_segment_path(directory.path(), 0);
     let touch = || std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     append().unwrap();
@@ -121,6 +122,27 @@ async fn unsynced_entries_that_a_start_recovers_survive_a_later_power_loss() {
         let open = OpenLog::open(restarted.disk.copy_after_power_loss(seed), None).await;
         assert_eq!(open.read_all().await.len(), 4);
     }
+}
+
+#[tokio::test]
+async fn a_power_loss_while_entries_are_prepended_loses_no_entry() {
+    let entries = Vec::from_iter((0..12).map(|index| build_entry(1, index, 3000)));
+    let mut start_indexes = std::collections::BTreeSet::new();
+    for operation_count in 0..12 {
+        let open = OpenLog::open(create_disk(), Some(entries[5].id)).await;
+        open.append_synced(entries[6..].to_vec()).await;
+        open.disk.schedule_crash(operation_count);
+        open.log.prepend_entries(Some(entries[1].id), entries[2..6].to_vec()).await.unwrap();
+        assert!(open.read_all().await == entries[2..]);
+        for seed in 0..10 {
+            let disk = open.disk.copy_after_power_loss(seed);
+            let start_id = find_log_start(&disk, DIRECTORY.as_ref()).unwrap();
+            let start_index = get_next_index(start_id) as usize;
+            assert!(OpenLog::open(disk, start_id).await.read_all().await == entries[start_index..]);
+            start_indexes.insert(start_index);
+        }
+    }
+    assert_eq!(start_indexes, [2, 6].into());
 }
 
 #[tokio::test]

@@ -121,14 +121,17 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
                 batch.records.insert(0, Record::HardState(Box::new(log.get_hard_state())));
             }
             let (records, file_system) = (batch.records, pool.host.get_file_system().clone());
-            let suits_ring = batch.size_bytes <= MAX_RING_BATCH_BYTES
+            let is_atomic = batch.needs_new_segment;
+            let suits_ring = !is_atomic
+                && batch.size_bytes <= MAX_RING_BATCH_BYTES
                 && log.estimate_sync_duration() <= MAX_RING_SYNC_DURATION;
             let ring =
                 log.lock_state().write_ring.take_if(|_| suits_ring && appender.can_use_ring());
             let write = async {
                 let Some(ring) = ring else {
                     let write = move || {
-                        (appender.append_records(&*file_system, &records), records, appender)
+                        let result = appender.append_records(&*file_system, &records, is_atomic);
+                        (result, records, appender)
                     };
                     return pool.host.run_blocking(write).await;
                 };

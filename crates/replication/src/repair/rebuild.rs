@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_runtime::Backoff;
-use buttonwood_storage::{ArchivePrefix, ImportedSnapshot, StoreSnapshot};
+use buttonwood_storage::{ArchivePrefix, StoreSnapshot};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::state_copy::copy_state;
+use super::state_copy::{StateCopy, copy_state};
 use super::{RETRY_INTERVAL, StoragePart, wait_for_damage};
 use crate::Role;
-use crate::applier::{Applier, FlushedState};
+use crate::applier::{APPLIED_ID_KEY, Applier, FlushedState, decode_applied_id};
 use crate::context::ReplicaContext;
 use crate::leader_placement::hand_over_before_stop;
 use crate::peers::PeerError;
-use crate::types::{get_next_index, list_peers};
+use crate::types::{LogId, list_peers};
 
 /// The pause after both peers have failed doubles up to this. An attempt may copy a whole state.
 const MAX_COPY_INTERVAL: Duration = Duration::from_secs(16);
@@ -25,7 +25,13 @@ const MAX_COPY_INTERVAL: Duration = Duration::from_secs(16);
 pub(crate) async fn rebuild_state_at_start(context: &ReplicaContext) {
     let log = &context.peers.log;
     let base = select_base(&context.get_flushed_snapshot());
-    let imported = copy_from_any_peer(context, get_next_index(log.get_purged_id()), base).await;
+    let StateCopy { imported, missing_entries } =
+        copy_from_any_peer(context, log.get_purged_id(), base).await;
+    if !missing_entries.is_empty() {
+        let flushed_id = decode_applied_id(imported.get(APPLIED_ID_KEY));
+        let result = log.prepend_entries(flushed_id, missing_entries).await;
+        result.expect("the log's writer runs as long as this task");
+    }
     let mut applier = context.applier.lock_applier().await;
     applier.install_state(context.state.lock_state().await, imported).await;
     log.adopt_flushed_state(applier.get_applied_id());
@@ -62,14 +68,14 @@ fn select_base(snapshot: &StoreSnapshot) -> ArchivePrefix {
 
 async fn copy_from_any_peer(
     context: &ReplicaContext,
-    min_next_index: u64,
+    purged_id: Option<LogId>,
     mut base: ArchivePrefix,
-) -> ImportedSnapshot {
+) -> StateCopy {
     let mut backoff = Backoff::new(RETRY_INTERVAL, MAX_COPY_INTERVAL);
     loop {
         for peer in list_peers(context.peers.own_index) {
-            let error = match copy_state(context, peer, min_next_index, base.clone()).await {
-                Ok(imported) => return imported,
+            let error = match copy_state(context, peer, purged_id, base.clone()).await {
+                Ok(copy) => return copy,
                 Err(error) => error,
             };
             tracing::warn!(peer, %error, "cannot copy a peer's state");
@@ -87,9 +93,10 @@ async fn copy_from_any_peer(
 async fn replace_running_state(context: &ReplicaContext, base: ArchivePrefix) -> io::Result<()> {
     let peers = &context.peers;
     // The flushed state is corrupt, so the log may hold the only intact copy of flushed entries too.
-    let next_index = get_next_index(peers.log.get_purged_id());
-    let _pin = peers.log_pins.pin_entries_after(peers.own_index, next_index.saturating_sub(1));
-    let imported = copy_from_any_peer(context, next_index, base).await;
+    let purged_id = peers.log.get_purged_id();
+    let _pin =
+        peers.log_pins.pin_entries_after(peers.own_index, purged_id.map_or(0, |id| id.index));
+    let imported = copy_from_any_peer(context, purged_id, base).await.imported;
     let state = context.state.clone();
     let load = move || {
         let store = imported.open_store();

@@ -7,6 +7,7 @@ use buttonwood_storage::{ArchivePrefix, ImportedSnapshot};
 use buttonwood_transport::{Receiver, Sender};
 use tokio::time::timeout;
 
+use crate::Role;
 use crate::applier::FlushedState;
 use crate::context::ReplicaContext;
 use crate::messages::{
@@ -14,29 +15,39 @@ use crate::messages::{
 };
 use crate::peers::PeerError;
 use crate::snapshot_transfer::{CHUNK_TIMEOUT, export_chunk};
-use crate::types::get_next_index;
+use crate::types::{Entry, LogId, get_next_index};
 
-/// Imports, beside the current state, a flush of replica `peer` that contains the entries below
-/// `min_next_index`.
+pub(super) struct StateCopy {
+    pub imported: ImportedSnapshot,
+    /// The entries between `imported` and this replica's log. Empty once Raft has started.
+    pub missing_entries: Vec<Entry>,
+}
+
+/// Imports, beside the current state, a flush of replica `peer` for a log that follows `purged_id`.
 pub(super) async fn copy_state(
     context: &ReplicaContext,
     peer: u8,
-    min_next_index: u64,
+    purged_id: Option<LogId>,
     base: ArchivePrefix,
-) -> Result<ImportedSnapshot, PeerError> {
+) -> Result<StateCopy, PeerError> {
     let peers = &context.peers;
     let opening = peers.endpoint.open::<StateCopyService>(peers.get_node_id(peer));
     let (sender, mut receiver) = timeout(CHUNK_TIMEOUT, opening).await??;
     let mut importer = context.get_flushed_snapshot().begin_import().with_base(base.clone());
     let base = context.run_blocking(move || base.summarize()).await;
-    sender.send(&StateCopyRequest { min_next_index, base }).await?;
+    let (accepts_entries, mut missing_entries) = (context.get_raft().is_err(), Vec::new());
+    sender.send(&StateCopyRequest { purged_id, accepts_entries, base }).await?;
     loop {
         match peers.accept_reply(peer, timeout(CHUNK_TIMEOUT, receiver.receive()).await??)? {
             Response::StateChunk(chunk) => {
                 let write = move || importer.write_chunk(&chunk).map(|()| importer);
                 importer = context.run_blocking(write).await?;
             }
-            Response::StateSent => return Ok(context.run_blocking(|| importer.finish()).await?),
+            Response::LogEntry(entry) if accepts_entries => missing_entries.push(entry),
+            Response::StateSent => {
+                let imported = context.run_blocking(|| importer.finish()).await?;
+                return Ok(StateCopy { imported, missing_entries });
+            }
             _ => return Err(PeerError::UnexpectedResponse),
         }
     }
@@ -51,16 +62,21 @@ pub(crate) async fn serve_state_copy(
     let peers = &context.peers;
     let send_chunks = async {
         let request = timeout(CHUNK_TIMEOUT, receiver.receive()).await??;
-        let flushed =
-            timeout(CHUNK_TIMEOUT, prepare_flush(&context, request.min_next_index)).await??;
+        let (flushed, entries) = timeout(CHUNK_TIMEOUT, prepare_copy(&context, &request)).await??;
+        let send_response = async |response| {
+            let reply = peers.serve_request(&peer, async { Ok(response) }).await;
+            Ok::<_, PeerError>(timeout(CHUNK_TIMEOUT, sender.send(&reply)).await??)
+        };
         let mut exporter =
             context.run_blocking(move || flushed.snapshot.resume_export(request.base)).await;
         while let Some((chunk, returned)) =
             export_chunk(peers, exporter, SNAPSHOT_CHUNK_BYTES).await?
         {
             exporter = returned;
-            let reply = peers.serve_request(&peer, async { Ok(Response::StateChunk(chunk)) }).await;
-            timeout(CHUNK_TIMEOUT, sender.send(&reply)).await??;
+            send_response(Response::StateChunk(chunk)).await?;
+        }
+        for entry in entries {
+            send_response(Response::LogEntry(entry)).await?;
         }
         Ok::<_, PeerError>(Response::StateSent)
     };
@@ -72,22 +88,46 @@ pub(crate) async fn serve_state_copy(
     }
 }
 
-/// Returns a flush that contains the entries below `min_next_index`, and makes one if necessary.
-async fn prepare_flush(
+/// Returns a flush, which it makes if necessary, and the entries from there to the sender's log.
+async fn prepare_copy(
     context: &ReplicaContext,
-    min_next_index: u64,
-) -> Result<FlushedState, PeerError> {
+    request: &StateCopyRequest,
+) -> Result<(FlushedState, Vec<Entry>), PeerError> {
     // Only a replica without entries offers the empty state, which a substitute store has as well.
-    let min_next_index = min_next_index.max(context.peers.log.get_last_id().is_some().into());
+    let min_next_index =
+        get_next_index(request.purged_id).max(context.peers.log.get_last_id().is_some().into());
     let is_sufficient = |flushed: &FlushedState| get_next_index(flushed.id) >= min_next_index;
     let mut flushed = context.flushed.subscribe();
     if !is_sufficient(&flushed.borrow()) {
         let mut applier = context.applier.lock_applier().await;
         if get_next_index(applier.get_applied_id()) < min_next_index {
+            drop(applier);
             let cause = format!("it has not applied entry {}", min_next_index - 1);
-            return Err(Refusal::Failed(cause).into());
+            let copy = read_flush_with_entries(context, request).await;
+            return copy.ok_or(Refusal::Failed(cause).into());
         }
         applier.request_flush().await?;
     }
-    Ok(flushed.wait_for(is_sufficient).await.expect("the context holds the sender").clone())
+    let flushed = flushed.wait_for(is_sufficient).await.expect("the context holds the sender");
+    Ok((flushed.clone(), Vec::new()))
+}
+
+/// Returns the last flush with the entries from there to `request.purged_id`, if the log has them.
+///
+/// After a restart, a replica applies nothing without a leader. If the sender has the longest log,
+/// there is none until it has a state.
+async fn read_flush_with_entries(
+    context: &ReplicaContext,
+    request: &StateCopyRequest,
+) -> Option<(FlushedState, Vec<Entry>)> {
+    if !request.accepts_entries || *context.role.borrow() == Role::Rebuilding {
+        return None;
+    }
+    let flushed = context.flushed.borrow().clone();
+    let range = get_next_index(flushed.id)..get_next_index(request.purged_id);
+    let entries = context.peers.log.read_entries(range.clone(), usize::MAX).await;
+    // Two logs that have the same entry agree on all earlier ones.
+    let is_connected = entries.iter().map(|entry| entry.id.index).eq(range)
+        && entries.last().map(|entry| entry.id) == request.purged_id;
+    is_connected.then_some((flushed, entries))
 }

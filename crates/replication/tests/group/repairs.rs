@@ -199,6 +199,33 @@ fn two_replicas_that_start_with_corrupt_tables_keep_their_logs_and_wait_for_the_
 }
 
 #[test]
+fn a_damaged_replica_with_the_longest_log_is_rebuilt_from_peers_that_have_applied_nothing() {
+    for lacks_first_segment in [false, true] {
+        let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+        // They fill the first segment.
+        cluster.commit_commands(0, 300);
+        assert!((1..3).all(|index| cluster.get_status(index).flushed_index.is_none()));
+        let machines = cluster.machines.clone();
+        cluster.simulation.partition_machines(&machines[..1]);
+        cluster.spawn_proposal(0, 8);
+        cluster.run_for_ms(100);
+        for machine in &machines {
+            cluster.simulation.fail_machine(*machine, Failure::PowerLoss);
+        }
+        cluster.get_disk(0).write_file_atomically(TABLES.as_ref(), b"corrupt").unwrap();
+        if lacks_first_segment {
+            cluster.get_disk(0).remove(FIRST_SEGMENT.as_ref()).unwrap();
+        }
+        cluster.simulation.heal_network();
+        machines.iter().for_each(|machine| cluster.simulation.restart_process(*machine));
+        cluster.wait_for_repair(0, StoragePart::Tables);
+        cluster.assert_durable(0);
+        let history = cluster.read_history(0);
+        assert!(history.starts_with(&Vec::from_iter(1..=301)), "{history:?}");
+    }
+}
+
+#[test]
 fn a_read_that_cannot_fail_stops_the_process_only_once() {
     let mut cluster = start_purged_cluster();
     let machine = cluster.machines[0];
