@@ -169,11 +169,21 @@ At `5b9ac30`. Each fails with the same message in the `dev` and `simulation` pro
 | 9300 | Beyond the fault model. One follower lagged and the other was rolled back. Before either had caught up, the leader's state was corrupted, and it held the only copy of the purged entries. | The simulation corrupts no disk of a group that is recovering one. |
 | 1745 | The check. It required equal applied indexes in one poll, but an idle aggregator keeps appending, and its followers learn of a commit late. All three were advancing. | Every replica must reach the highest index of the first poll. |
 
-The opposite order of 9300 is still drawn, because it found 6174: corruption first, then a disk loss beside a lagging
-peer. If the entries were purged before the corruption is detected, such a seed also exceeds the fault model and fails.
+The opposite order of 9300 was kept, because it found 6174: corruption first, then a disk loss beside a lagging
+peer. If the entries were purged before the corruption is detected, such a seed also exceeds the fault model, as 9509259 below did.
 
 Seed 2914 at `eb6b376` had that order, but was a product bug: the lagging peer's missing entries were purged after the detection.
 A rebuild now defers even a purge that openraft had already queued, and accepts any peer's state that connects to its log.
+
+## Four liveness failures in 10,000 seeds
+
+At `cd534d4`.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 9500032, 9504628 | A product bug. After a whole group restarted, the replica with the longest log had corrupt tables. Its peers could not lead, so they applied nothing, and refused it a state. | A peer offers any flush, with the [entries that connect it](repair.md#a-state-that-ends-before-the-log) to the sender's log. |
+| 9509259 | Beyond the fault model. Two disks had entries 40 and 41. The leader had purged them into a state that was corrupt, and the follower's log was then corrupted too. The group stopped, and gave no wrong answer. | With a short log retention, no disk is lost while a peer's state is corrupt, unless that peer is rebuilding and the third replica has what it has purged. So the faults of 6174 and 2914 are still drawn. |
+| 9508487 | The simulated store. Its corrupt reads inverted the same byte as its corrupt writes, so a follower read an intact copy of a corrupt object. No reader can tell that from a store that loses a verified object. Reads then failed with the object's name. | The two faults invert different bits. |
 
 ## Not covered
 

@@ -1,11 +1,11 @@
 //! Faults of disks. A group loses data on one disk at a time: the next only after that replica has
 //! caught up.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId};
-use buttonwood_replication::{Role, get_replica_status};
+use buttonwood_replication::{ReplicationSettings, Role, get_replica_status};
 use buttonwood_runtime::FileSystem;
 use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
 use buttonwood_transport::testing::list_replicas;
@@ -26,6 +26,18 @@ const FULL_DISK_MESSAGE: &str = "no storage space";
 const CORRUPTION_MESSAGE: &str = "checksum mismatch";
 const DELETION_MESSAGES: [&str; 2] = ["cannot write the Raft log", "not found"];
 const STATUS_INTERVAL: Duration = Duration::from_millis(400);
+
+/// A byte that was inverted on the disk of `node`.
+pub(super) struct Corruption {
+    node: NodeId,
+    path: PathBuf,
+    offset: u64,
+    value: Option<u8>,
+}
+
+fn read_byte(disk: &SimulatedDisk, path: &Path, offset: u64) -> Option<u8> {
+    disk.read_file(path).ok()??.get(offset as usize).copied()
+}
 
 impl FaultInjector<'_> {
     /// Copies the disk of one running replica of each group.
@@ -77,6 +89,8 @@ impl FaultInjector<'_> {
                 self.cluster
                     .log_action(format_args!("  on {node}: {} at {offset}", path.display()));
                 disk.corrupt_byte(&path, offset).expect("the file exists");
+                let value = read_byte(&disk, &path, offset);
+                self.corruptions.push(Corruption { node, path, offset, value });
             }
         }
         self.allow_panics(machine, &[CORRUPTION_MESSAGE]);
@@ -170,9 +184,47 @@ impl FaultInjector<'_> {
         });
     }
 
+    /// Returns whether `node` may have the only intact copy of a committed entry: a peer's state is still
+    /// corrupt, and the group's logs are too short to cover a lagging third replica.
+    fn may_hold_last_copy(&self, node: NodeId) -> bool {
+        let configuration = &self.cluster.network.configuration;
+        let settings = match node.get_group().expect("the node is a replica") {
+            GroupId::Aggregator => &configuration.aggregator.replication,
+            GroupId::Chain(chain) => &configuration.chains[chain.0 as usize].replication,
+        };
+        let is_on_peer = |corruption: &Corruption| {
+            let disk = self.cluster.simulation.get_disk(self.cluster.get_machine(corruption.node));
+            corruption.node != node
+                && corruption.node.get_group() == node.get_group()
+                && read_byte(disk, &corruption.path, corruption.offset) == corruption.value
+        };
+        settings.retained_log_bytes < ReplicationSettings::default().retained_log_bytes
+            && self.corruptions.iter().any(is_on_peer)
+    }
+
+    /// Returns whether a peer of `node` is rebuilding its tables, which keeps it from purging, and the
+    /// third replica has every entry that it has purged.
+    fn is_rebuild_independent_of(&mut self, node: NodeId) -> bool {
+        let mut peers = list_replicas(node.get_group().expect("the node is a replica"));
+        peers.retain(|peer| *peer != node);
+        let task = self.cluster.spawn_task(NodeId::Operator, move |client| async move {
+            let statuses = peers.iter().map(|peer| get_replica_status(&client.endpoint, *peer));
+            let [Ok(first), Ok(second)] = &join_all(statuses).await[..] else { return false };
+            [(first, second), (second, first)].iter().any(|(damaged, third)| {
+                damaged.damage.as_ref().is_some_and(|cause| cause.contains("its tables"))
+                    && damaged.purged_index <= third.applied_index
+            })
+        });
+        self.run_until(STEP_TIMEOUT_MS, |_| task.is_finished())
+            && self.cluster.wait_for_task("reading the statuses", task)
+    }
+
     /// Makes `node` lose data in one of five ways, and starts it. A rollback goes to `backup`, or
     /// else to an earlier one.
     fn lose_disk(&mut self, node: NodeId, backup: Option<SimulatedDisk>) {
+        if self.may_hold_last_copy(node) && !self.is_rebuild_independent_of(node) {
+            return self.record_fault("disk loss: skipped beside a corrupt peer");
+        }
         let machine = self.cluster.get_machine(node);
         let backup = backup.or_else(|| Some(choose(&mut self.random, self.backups.get(&node)?)));
         self.cluster.log_action(format_args!("  on {node}"));

@@ -17,6 +17,7 @@ use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
 use buttonwood_transport::testing::list_replicas;
 use rand::{RngExt, SeedableRng};
 
+use self::disks::Corruption;
 pub use self::forgery::forge_checkpoint;
 use self::operator::OperatorState;
 use self::partitions::Links;
@@ -79,6 +80,7 @@ pub(crate) struct FaultInjector<'a> {
     backups: BTreeMap<NodeId, Vec<SimulatedDisk>>,
     /// For each group that has lost a disk, the task that ends when that replica has caught up.
     recoveries: BTreeMap<GroupId, Task<()>>,
+    corruptions: Vec<Corruption>,
     operator: OperatorState,
     skewed_aggregator_machines: BTreeSet<MachineId>,
     /// How much longer faults are injected, for the outages during which nothing ran.
@@ -97,6 +99,7 @@ impl<'a> FaultInjector<'a> {
             allowed_panics: BTreeMap::new(),
             backups: BTreeMap::new(),
             recoveries: BTreeMap::new(),
+            corruptions: Vec::new(),
             operator: OperatorState::default(),
             skewed_aggregator_machines: BTreeSet::new(),
             outage_duration: Duration::ZERO,
