@@ -36,6 +36,15 @@ fn read_hosts(root: &Path) -> Result<BTreeMap<String, BTreeSet<NodeId>>, Deploym
         .collect()
 }
 
+fn read_records(
+    root: &Path,
+    network: NetworkId,
+) -> Result<BTreeMap<NodeId, SignedNodeRecord>, DeploymentError> {
+    let (_, records): (_, Vec<SignedNodeRecord>) =
+        NODE_RECORDS.read(&root.join(layout::NODE_RECORDS_FILE), Some(network))?;
+    Ok(records.into_iter().map(|signed| (signed.record.node, signed)).collect())
+}
+
 /// Clones share the node records.
 #[derive(Clone)]
 pub struct Deployment {
@@ -72,9 +81,7 @@ impl Deployment {
         let root = std::path::absolute(root).with_path("resolve", root)?;
         let genesis = read_genesis(&root.join(layout::GENESIS_FILE), None)?;
         let network = genesis.compute_network_id();
-        let (_, records): (_, Vec<SignedNodeRecord>) =
-            NODE_RECORDS.read(&root.join(layout::NODE_RECORDS_FILE), Some(network))?;
-        let records = records.into_iter().map(|signed| (signed.record.node, signed)).collect();
+        let records = read_records(&root, network)?;
         Ok(Self {
             hosts: Arc::new(read_hosts(&root)?),
             root,
@@ -82,6 +89,13 @@ impl Deployment {
             genesis: Arc::new(genesis),
             records: Arc::new(Mutex::new(records)),
         })
+    }
+
+    /// Adopts the records that another process has issued, such as the controller for a rebuilt node.
+    pub(crate) fn reload_records(&self) -> Result<(), DeploymentError> {
+        let mut records = self.records.lock();
+        *records = read_records(&self.root, self.network)?;
+        Ok(())
     }
 
     /// Excludes the operator's other changes until the file is dropped. Returns the deployment read

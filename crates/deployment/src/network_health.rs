@@ -164,7 +164,7 @@ impl Operator {
         nodes: Vec<NodeId>,
         deadline: Instant,
     ) -> Result<(), DeploymentError> {
-        Self::wait_for_nodes(nodes, deadline, async |nodes| self.check_health(nodes).await).await
+        self.wait_for_nodes(nodes, deadline, async |nodes| self.check_health(nodes).await).await
     }
 
     /// As [`Self::wait_until_caught_up`], with [`Self::check_replication`].
@@ -173,11 +173,12 @@ impl Operator {
         nodes: Vec<NodeId>,
         deadline: Instant,
     ) -> Result<(), DeploymentError> {
-        Self::wait_for_nodes(nodes, deadline, async |nodes| self.check_replication(nodes).await)
+        self.wait_for_nodes(nodes, deadline, async |nodes| self.check_replication(nodes).await)
             .await
     }
 
     async fn wait_for_nodes(
+        &self,
         mut nodes: Vec<NodeId>,
         deadline: Instant,
         check_nodes: impl AsyncFn(&[NodeId]) -> BTreeMap<NodeId, NodeHealth>,
@@ -195,6 +196,7 @@ impl Operator {
             nodes.retain(|node| {
                 causes.contains_key(node) || node.get_group().is_some_and(|it| groups.contains(&it))
             });
+            self.deployment.reload_records()?;
         }
     }
 }

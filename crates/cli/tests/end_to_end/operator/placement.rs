@@ -304,6 +304,15 @@ fn a_members_running_chain_moves_to_the_operators_hosts_while_a_controller_runs(
     assert!(controller.0.try_wait().unwrap().is_none());
 }
 
+#[test]
+fn a_wait_that_starts_before_a_rebuild_follows_the_nodes_to_their_new_hosts() {
+    let mut hosts = Hosts::start_with(Hosts::add_controller_address);
+    let _controller = hosts.run_until(CONTROLLER, "serving the bundles");
+    hosts.kill_host("b1");
+    hosts.run("deploy wait").expect_json();
+    assert!(hosts.list_directories("deployment/hosts/b1/nodes").is_empty());
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_controller_rebuilds_a_dead_host_without_the_operators_key_and_a_second_can_die() {
     let mut hosts = Hosts::start_with(Hosts::add_controller_address);
