@@ -1,9 +1,11 @@
 //! Times what users call beside settlement, on a chain with a history of a given size: reads, old
-//! proofs, listings, export, audit and a wiped replica's catch-up. See `docs/performance.md`.
+//! proofs, listings, export, audit, restarts and a replacement. See `docs/performance.md`.
 
 mod bulk;
 mod calls;
 mod fixture;
+mod load;
+mod recovery;
 
 use std::path::PathBuf;
 
@@ -16,9 +18,21 @@ struct Arguments {
     /// The `buttonwood` binary that the nodes run
     #[arg(long, default_value = "target/release/buttonwood")]
     executable: PathBuf,
-    /// The number of transfers in the chain's history
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
-    transfer_count: u64,
+    /// The number of transfers that are added to the chain's history
+    #[arg(long)]
+    transfer_count: usize,
+    /// The share of them that stays unclaimed
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(0..=100))]
+    manual_percent: u32,
+    /// The most transfers that wait for their receipt
+    #[arg(long, default_value_t = 20_000)]
+    max_in_flight: usize,
+    /// Keeps the network there, and continues with the history of earlier runs
+    #[arg(long)]
+    directory: Option<PathBuf>,
+    /// Measure only the rows whose name contains this
+    #[arg(long)]
+    only: Vec<String>,
     /// Leave out the rows whose name contains this
     #[arg(long)]
     skip: Vec<String>,
@@ -29,12 +43,11 @@ struct Arguments {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let Arguments { executable, transfer_count, skip, object_store } = Arguments::parse();
-    let fixture =
-        Fixture::start(executable.canonicalize()?, transfer_count as usize, skip, object_store)
-            .await?;
+    let fixture = Fixture::start(Arguments::parse()).await?;
+    anyhow::ensure!(!fixture.samples.is_empty(), "no transfer was sent: raise --transfer-count");
     calls::time_calls(&fixture).await?;
     bulk::time_replay(&fixture).await?;
     bulk::time_export_and_audit(&fixture).await?;
-    bulk::time_catch_up(&fixture).await
+    recovery::time_restarts(&fixture).await?;
+    recovery::time_replacement(&fixture).await
 }
