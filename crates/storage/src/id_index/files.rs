@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 
 use buttonwood_runtime::{FileSystem, Host};
 
+use super::cache_budget::CacheBudget;
 use super::fingerprint::FingerprintKey;
 use super::merge::Merge;
 use super::run::{RUN_FILE_PREFIX, Run, RunRecord};
@@ -41,6 +42,7 @@ pub(crate) struct RunFiles {
     file_system: Arc<dyn FileSystem>,
     directory: PathBuf,
     next_number: u64,
+    cache_budget: CacheBudget,
     merges: BTreeMap<Tier, Merge>,
     /// The inputs of finished merges, which a snapshot may still read.
     obsolete_runs: Vec<(Weak<Run>, Arc<PathBuf>)>,
@@ -52,10 +54,11 @@ impl RunFiles {
         let key =
             FingerprintKey(*host.get_random_seed().first_chunk().expect("a seed has 32 bytes"));
         Self {
-            runs: Arc::new(RunSet::new(key, Vec::new())),
+            runs: Arc::new(RunSet::new(key, Vec::new(), CacheBudget::INITIAL)),
             file_system: host.get_file_system().clone(),
             directory,
             next_number: 0,
+            cache_budget: CacheBudget::INITIAL,
             merges: BTreeMap::new(),
             obsolete_runs: Vec::new(),
         }
@@ -120,7 +123,10 @@ impl RunFiles {
             }
         }
         self.sync_directory()?;
-        self.runs = Arc::new(RunSet::new(self.runs.key, runs));
+        if let Some(times_ms) = recent.get_times_ms() {
+            self.cache_budget.record_flush(entry_count as u64, times_ms);
+        }
+        self.runs = Arc::new(RunSet::new(self.runs.key, runs, self.cache_budget));
         Ok(self.runs.encode_manifest())
     }
 

@@ -6,6 +6,7 @@
 //!
 //! The *manifest* lists the runs. It is a row of the tables, so it changes atomically with a flush.
 
+mod cache_budget;
 mod early_lookup;
 mod files;
 mod fingerprint;

@@ -63,13 +63,15 @@ impl EntryTable {
 pub(crate) struct RecentIds {
     entries: Arc<BlockingDrop<RwLock<EntryTable>>>,
     location_end: u64,
+    /// The execution times of the first and of the last insertion.
+    times_ms: Option<(u64, u64)>,
     /// The older entries from this location on have been removed.
     pub(super) older_end: u64,
 }
 
 impl Default for RecentIds {
     fn default() -> Self {
-        Self { entries: Arc::default(), location_end: 0, older_end: u64::MAX }
+        Self { entries: Arc::default(), location_end: 0, times_ms: None, older_end: u64::MAX }
     }
 }
 
@@ -81,10 +83,15 @@ impl RecentIds {
         self.location_end > 0 || self.older_end < u64::MAX
     }
 
+    pub(super) fn get_times_ms(&self) -> Option<RangeInclusive<u64>> {
+        self.times_ms.map(|(first_ms, last_ms)| first_ms..=last_ms)
+    }
+
     /// Inserts fingerprints with their ids and locations.
     pub fn insert_entries(&mut self, entries: &[(u128, TransferId, u64)], time_ms: u64) {
         // Readers wait for one chunk at most, and the lock changes hands rarely.
         for chunk in entries.chunks(ENTRIES_PER_LOCK) {
+            self.times_ms = Some((self.times_ms.map_or(time_ms, |times| times.0), time_ms));
             let mut table = self.entries.write();
             for &(fingerprint, id, location) in chunk {
                 assert!(

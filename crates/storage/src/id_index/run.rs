@@ -101,7 +101,8 @@ impl Run {
 
     /// Returns the most blocks that its cache can hold.
     pub fn count_trailer_blocks(&self) -> usize {
-        self.first_fingerprints.len() * SEGMENT_TRAILER_BLOCKS
+        let last = self.get_segment(self.first_fingerprints.len() - 1);
+        last.index * SEGMENT_TRAILER_BLOCKS + 1 + last.count_filter_blocks()
     }
 
     pub fn create_cache(&self) -> TrailerCache {

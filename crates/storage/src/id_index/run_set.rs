@@ -9,6 +9,7 @@ use buttonwood_protocol::{TransferId, decode, encode};
 use buttonwood_runtime::FileSystem;
 use itertools::Itertools;
 
+use super::cache_budget::CacheBudget;
 use super::fingerprint::{Entry, FingerprintKey, take_senders};
 use super::layout::{BLOCK_BYTES, FilterBits};
 use super::run::{Run, RunRecord, TrailerCache};
@@ -17,9 +18,6 @@ use crate::tables::TableFile;
 
 /// Holds the encoded [`RunManifest`], once an id has been flushed.
 pub(crate) const MANIFEST_KEY: &[u8] = b"\0storage/id_runs";
-/// The filters of about 120 million ids. Those of the largest runs beyond it are read for each
-/// look-up. Only a filter that a look-up has needed takes memory.
-const MAX_CACHED_BYTES: usize = 256 << 20;
 /// Keeps the ids of the runs' files in a scan apart from the tables'.
 const FIRST_FILE_ID: u64 = 1 << 62;
 
@@ -74,13 +72,14 @@ pub(crate) struct RunSet {
 }
 
 impl RunSet {
-    pub(super) fn new(key: FingerprintKey, mut runs: Vec<LiveRun>) -> Self {
+    /// The filters of the largest runs beyond `budget` are read for each look-up.
+    pub(super) fn new(key: FingerprintKey, mut runs: Vec<LiveRun>, budget: CacheBudget) -> Self {
         runs.sort_by_key(|live| (live.run.record.entry_count, live.run.record.number));
         let mut cached_bytes = 0;
         for LiveRun { run, cache, .. } in &mut runs {
-            cached_bytes += run.count_trailer_blocks() * BLOCK_BYTES;
+            cached_bytes += (run.count_trailer_blocks() * BLOCK_BYTES) as u64;
             let get_cache = || cache.take().unwrap_or_else(|| Arc::new(run.create_cache()));
-            *cache = (cached_bytes <= MAX_CACHED_BYTES).then(get_cache);
+            *cache = (cached_bytes <= budget.get_byte_count()).then(get_cache);
         }
         Self { number: NEXT_SET_NUMBER.fetch_add(1, Ordering::Relaxed), key, runs }
     }
@@ -96,7 +95,7 @@ impl RunSet {
         let runs = manifest.runs.into_iter().map(|(record, location_end)| {
             Run::open(file_system, directory, record).map(|run| LiveRun::new(run, location_end))
         });
-        Ok(Self::new(manifest.key, runs.try_collect()?))
+        Ok(Self::new(manifest.key, runs.try_collect()?, CacheBudget::INITIAL))
     }
 
     pub fn encode_manifest(&self) -> Vec<u8> {

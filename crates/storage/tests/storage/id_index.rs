@@ -99,6 +99,41 @@ fn list_run_files(disk: &SimulatedDisk) -> Vec<(PathBuf, u64)> {
     files.filter(|(path, _)| path.to_str().unwrap().contains("/ids-")).collect()
 }
 
+/// A damaged filter shows whether it is read again.
+#[test]
+fn a_large_run_has_its_filter_cached_only_while_ids_arrive_quickly() {
+    const ID_COUNT: u64 = 500_000;
+    /// It follows the first segment's pages and their index.
+    const FILTER_BLOCKS: std::ops::Range<u64> = 256..278;
+    let build_random_key = |number: u64| build_key(2 * SENDERS_PER_ID * number);
+    for (interval_ms, is_cached) in [(1, true), (1_000, false)] {
+        let disk = SimulatedDisk::default();
+        let mut store = open_simulated_store(&disk);
+        for first in (0..ID_COUNT).step_by(1_000) {
+            let ids = (0..1_000u32).map(|index| {
+                let number = first + u64::from(index);
+                let (sender, id) = build_random_key(number);
+                (sender, id, number)
+            });
+            let time_ms = TIME_MS + first * interval_ms;
+            store.insert_transfer_ids_beside(ids, time_ms, Duration::ZERO, |_| ());
+        }
+        store.freeze().run();
+        let view = store.get_view();
+        let check_ids = || {
+            (0..2 * ID_COUNT).step_by(250).try_for_each(|number| {
+                let (sender, id) = build_random_key(number);
+                let expected = (number < ID_COUNT).then_some(number);
+                view.find_transfer_id(sender, id).map(|found| assert_eq!(found, expected))
+            })
+        };
+        check_ids().unwrap();
+        let (path, _) = list_run_files(&disk).into_iter().max_by_key(|file| file.1).unwrap();
+        FILTER_BLOCKS.for_each(|index| disk.corrupt_byte(&path, index * 4_096).unwrap());
+        assert_eq!(check_ids().is_ok(), is_cached, "an id every {interval_ms} ms");
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     Insert(Vec<u64>),
