@@ -88,11 +88,9 @@ impl Spawner {
             .stderr(log)
             // A terminal's Ctrl-C then reaches only the supervisor.
             .process_group(0);
-        if node.get_chain().is_some() {
+        if node.get_group().is_some() {
             let is_unset = |(name, _): &(&str, _)| std::env::var_os(name).is_none();
             command.envs(REPLICA_MALLOC_SETTINGS.into_iter().filter(is_unset));
-        }
-        if node.get_group().is_some() {
             match self.memories.lock().entry(node) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => entry.insert(SupervisorMemory::create()?),
@@ -125,5 +123,25 @@ pub(super) fn format_log_tail(bytes: &[u8]) -> String {
     match bytes {
         [] => "(no output)".to_owned(),
         _ => String::from_utf8_lossy(bytes).trim_end().to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::{ChainId, GroupId};
+
+    use super::*;
+
+    #[test]
+    fn replicas_of_every_group_get_a_fixed_trim_threshold() {
+        let script = "test -n \"$MALLOC_TRIM_THRESHOLD_\"";
+        let arguments = ["-c", script, "sh"].map(OsString::from).into();
+        let command = NodeCommand { program: "sh".into(), arguments, environment: Vec::new() };
+        let spawner = Spawner::new().unwrap();
+        for group in [GroupId::Aggregator, GroupId::Chain(ChainId(0))] {
+            let node = NodeId::Replica { group, index: 0 };
+            let child = spawner.spawn_node(node, &command, Path::new("node.toml"), Stdio::null());
+            assert!(child.unwrap().wait().unwrap().success(), "{node}");
+        }
     }
 }
