@@ -55,6 +55,8 @@ enum Command {
     RogueNode {
         #[arg(long)]
         config: PathBuf,
+        #[arg(long)]
+        state_directory: Option<PathBuf>,
         #[arg(long, required = true)]
         exit_with_parent: bool,
     },
@@ -94,7 +96,9 @@ fn execute_command(command: Command) -> anyhow::Result<Conclusion> {
         Command::Monitor(options) => monitor_host(options).map(|()| Conclusion::Passed),
         Command::MarkFault(options) => mark_fault(options).map(|()| Conclusion::Passed),
         Command::FaultyNode(options) => Ok(run_faulty_node(&options).map(|()| Conclusion::Passed)?),
-        Command::RogueNode { config, .. } => match buttonwood_rogue::run_rogue_node(&config)? {},
+        Command::RogueNode { config, state_directory, .. } => {
+            match buttonwood_rogue::run_rogue_node(&config, state_directory)? {}
+        }
         Command::CheckHistory { result } => {
             let verdict = check_history(&result)?;
             for violation in verdict.violations.list_descriptions() {

@@ -1,7 +1,7 @@
 //! Runs a rogue member as the whole of this process, from the configuration of the node it replaces.
 
 use std::convert::Infallible;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use buttonwood_deployment::{LoadedNode, NodeLifetime, prepare_node_process};
 use buttonwood_protocol::NodeId;
@@ -12,8 +12,11 @@ use crate::relayer::run_lying_relayer;
 use crate::takeover::run_rogue_chain;
 
 /// Runs until the parent process ends. It never opens the node's data directory.
-pub fn run_rogue_node(config_path: &Path) -> Result<Infallible, RogueError> {
-    let node = LoadedNode::load(config_path)?;
+pub fn run_rogue_node(
+    config_path: &Path,
+    state_directory: Option<PathBuf>,
+) -> Result<Infallible, RogueError> {
+    let node = LoadedNode::load_with_state(config_path, state_directory)?;
     let runtime = prepare_node_process(&node.config, NodeLifetime::BoundToParent)?;
     let result = runtime.block_on(async {
         let context = node.create_context(Host::real()).await?;

@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use tokio::task::block_in_place;
@@ -23,6 +24,10 @@ const FORMAT_OPTIONS: &str = "-q -F -m 0 -E lazy_itable_init=1,lazy_journal_init
 const MOUNT_OPTIONS: &str = "noinit_itable,commit=600";
 /// Unmounts when its standard input closes, so also after this process is killed.
 const WATCHDOG_SCRIPT: &str = r#"read -r line; umount -l "$0""#;
+/// This process reads the image too, as when it measures the data directories. Those reads fail once
+/// the file system is shut down, and then close their files.
+const UNMOUNT_TIMEOUT: Duration = Duration::from_secs(30);
+const UNMOUNT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const CANARY_FILE_NAME: &str = "unsynced-canary";
 const CANARY: &[u8] = b"written without a sync";
 /// The name of the count that is 1 if unsynced writes were lost, and 0 if they survived.
@@ -37,6 +42,19 @@ fn run_tool(program: &str, options: &str, paths: &[&OsStr]) -> anyhow::Result<St
     let error_text = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{program} failed: {}", error_text.trim());
     Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
+}
+
+/// Describes each file below `directory` that a process has open.
+fn list_open_files(directory: &Path) -> Vec<String> {
+    let list_entries = |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten();
+    let processes = list_entries("/proc".into()).filter(|entry| !entry.path().is_symlink());
+    let descriptors = processes.flat_map(|process| list_entries(process.path().join("fd")));
+    let describe = |descriptor: fs::DirEntry| {
+        let target =
+            fs::read_link(descriptor.path()).ok().filter(|it| it.starts_with(directory))?;
+        Some(format!("{} is {}", descriptor.path().display(), target.display()))
+    };
+    descriptors.filter_map(describe).collect()
 }
 
 struct Image {
@@ -71,12 +89,25 @@ impl Image {
         mounted.map(drop)
     }
 
-    /// No process may have a file open. Returns whether an unsynced write was lost.
+    fn unmount_file_system(&self, timeout: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + timeout;
+        while let Err(error) = run_tool("umount", "", &[self.mount_point.as_ref()]) {
+            ensure!(
+                Instant::now() < deadline,
+                "{error:#}; open files after {timeout:?}: {:?}",
+                list_open_files(&self.mount_point)
+            );
+            std::thread::sleep(UNMOUNT_RETRY_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// No process may keep a file open. Returns whether an unsynced write was lost.
     fn drop_unsynced_writes(&self) -> anyhow::Result<bool> {
         let canary = self.mount_point.join(CANARY_FILE_NAME);
         fs::write(&canary, CANARY)?;
         self.shut_down_file_system()?;
-        run_tool("umount", "", &[self.mount_point.as_ref()])?;
+        self.unmount_file_system(UNMOUNT_TIMEOUT)?;
         self.mount_file_system()?;
         Ok(!fs::read(&canary).is_ok_and(|contents| contents == CANARY))
     }
@@ -174,5 +205,25 @@ impl Injection<'_> {
             Ok(())
         };
         self.run_with_condition(&nodes, Condition::Killed, lose_writes).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[ignore = "needs root and a loop device"]
+    fn a_power_loss_waits_for_an_open_directory_and_a_timeout_names_it() {
+        let parent = tempfile::tempdir().unwrap();
+        let image = Image::create(&fs::canonicalize(parent.path()).unwrap()).unwrap();
+        let entries = fs::read_dir(image.mount_point.join("lost+found")).unwrap();
+        let error = image.unmount_file_system(Duration::ZERO).unwrap_err().to_string();
+        assert!(error.contains("lost+found"), "{error}");
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_secs(1));
+            drop(entries);
+        });
+        assert!(image.drop_unsynced_writes().unwrap());
     }
 }

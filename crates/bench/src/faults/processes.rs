@@ -1,5 +1,6 @@
 //! The actions that kill or pause processes.
 
+use anyhow::bail;
 use buttonwood_protocol::{GroupId, NodeId};
 use futures::future::join_all;
 
@@ -18,8 +19,11 @@ impl Injection<'_> {
     ) -> anyhow::Result<T> {
         self.harness.nodes.add_condition(self.cluster, nodes, condition)?;
         let result = work.await;
-        self.harness.nodes.remove_condition(self.cluster, nodes, condition)?;
-        result
+        match (result, self.harness.nodes.remove_condition(self.cluster, nodes, condition)) {
+            (result, Ok(())) => result,
+            (Ok(_), Err(error)) => Err(error.into()),
+            (Err(cause), Err(error)) => bail!("{cause:#}; undoing the fault also failed: {error}"),
+        }
     }
 
     /// Kills `node` if it runs, and starts it unless another fault keeps it down.

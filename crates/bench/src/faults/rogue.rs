@@ -89,13 +89,18 @@ async fn prepare_rogue_process(
     node: NodeId,
 ) -> anyhow::Result<()> {
     let _guard = harness.disk_lock.lock().await;
-    // A power loss unmounts the cluster's disk while this process is only paused.
+    // A power loss unmounts the cluster's disk while this process is only paused, so it may write
+    // neither its log nor the records that it learns there.
+    let state_directory = harness.disk.get_parent().join(format!("rogue-chain-{chain}"));
+    fs::create_dir_all(&state_directory)?;
     let log_path = cluster.get_deployment().get_log_path(node);
-    let moved_path = harness.disk.get_parent().join(format!("rogue-chain-{chain}.log"));
+    let moved_path = state_directory.with_extension("log");
     fs::copy(&log_path, &moved_path)?;
     fs::remove_file(&log_path)?;
     symlink(&moved_path, &log_path)?;
-    cluster.set_node_command(node, Some(build_rogue_command()?));
+    let mut command = build_rogue_command()?;
+    command.arguments.extend(["--state-directory".into(), state_directory.into()]);
+    cluster.set_node_command(node, Some(command));
     harness.nodes.add_rogue_process(node);
     Ok(())
 }
