@@ -9,18 +9,16 @@ use buttonwood_messages::chain::{
 use buttonwood_protocol::{ChainId, GroupId};
 use buttonwood_replication::{Role, get_replica_status};
 use buttonwood_transport::{Endpoint, RpcClient};
-use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::FaultContext;
 use crate::history::Event;
 
-/// For all checks together. It covers an empty replica's catch-up.
+/// All groups are compared concurrently until then. It covers an empty replica's catch-up.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_CONCURRENT_CHAINS: usize = 64;
 
 enum Mismatch {
     /// Waiting may resolve it.
@@ -112,17 +110,16 @@ impl FaultContext {
 
         let (deadline, endpoint) =
             (Instant::now() + RECOVERY_TIMEOUT, self.cluster.get_operator().get_endpoint());
-        self.wait_until_identical(GroupId::Aggregator, deadline, || {
+        let check_aggregator = self.wait_until_identical(GroupId::Aggregator, deadline, || {
             compare_aggregator_replicas(endpoint)
-        })
-        .await;
+        });
         let check_chain = |&chain: &ChainId| async move {
             let group = GroupId::Chain(chain);
             let clients =
                 Vec::from_iter(list_replicas(group).map(|node| RpcClient::new(endpoint, node)));
             self.wait_until_identical(group, deadline, || compare_chain_replicas(&clients)).await;
         };
-        stream::iter(honest_chains).for_each_concurrent(MAX_CONCURRENT_CHAINS, check_chain).await;
+        tokio::join!(check_aggregator, join_all(honest_chains.iter().map(check_chain)));
 
         harness.pending_claims.close();
         if timeout_at(deadline, harness.pending_claims.wait()).await.is_err() {
