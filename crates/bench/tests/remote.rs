@@ -63,9 +63,13 @@ fn enable_replica_tls(workspace: &Workspace) {
 }
 
 fn start_host(workspace: &Workspace, index: u16) -> Process {
-    let binary = Path::new(env!("CARGO_BIN_EXE_buttonwood-bench")).with_file_name("buttonwood");
     let arguments =
         format!("host run --bundle network/hosts/host{index} --data-directory data{index}");
+    start_buttonwood(workspace, &arguments)
+}
+
+fn start_buttonwood(workspace: &Workspace, arguments: &str) -> Process {
+    let binary = Path::new(env!("CARGO_BIN_EXE_buttonwood-bench")).with_file_name("buttonwood");
     let mut command = Command::new(binary);
     command.args(arguments.split(' ')).current_dir(workspace.get_path(""));
     Process(command.stdout(Stdio::null()).spawn().unwrap())
@@ -132,6 +136,36 @@ fn two_load_machines_check_a_cluster_with_spam_and_an_operators_fault() {
     assert_eq!(report["hosts"].as_array().unwrap().len(), 3);
     assert!(report["cpu_seconds"]["aggregator"].as_f64().unwrap() > 0.0);
     workspace.run_command("check-history result", 0);
+}
+
+#[test]
+fn a_run_follows_a_replaced_host_and_a_rotation_of_the_operators_key() {
+    let (workspace, mut ports) = (Workspace::new(), LoopbackPorts::new(PortRange::Temporary));
+    let generate = "generate --scenario peak --scale 0.013 --rate 100 --duration-s 2";
+    workspace.run_command(&format!("{generate} --output-directory trace"), 0);
+    workspace.write_file("topology.toml", &build_topology(&mut ports));
+    workspace.run_command("prepare --trace trace --topology topology.toml --deployment network", 0);
+    let mut hosts = Vec::from_iter((1..=HOST_COUNT).map(|index| start_host(&workspace, index)));
+    let mut command =
+        workspace.build_command("run --trace trace --deployment network --output-directory result");
+    let mut coordinator = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    let stderr = BufReader::new(coordinator.0.stderr.take().unwrap());
+    let mut lines = stderr.lines().map(Result::unwrap).inspect(|line| eprintln!("{line}"));
+    assert!(lines.any(|line| line.contains("replaying the trace")));
+
+    // The recovery check waits for the dead host's replicas, so it cannot end before both changes.
+    hosts.remove(1);
+    for arguments in [
+        "operator rotate-key operator",
+        "deploy replace-host host2 --name host4 --address 127.0.0.4 --listen-address 127.0.0.4",
+    ] {
+        let mut process =
+            start_buttonwood(&workspace, &format!("{arguments} --deployment network"));
+        assert!(process.0.wait().unwrap().success(), "{arguments}");
+    }
+    hosts.push(start_host(&workspace, 4));
+    lines.for_each(drop);
+    assert!(coordinator.0.wait().unwrap().success());
 }
 
 #[test]

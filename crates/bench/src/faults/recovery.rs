@@ -26,10 +26,10 @@ enum Mismatch {
     Diverged(String),
 }
 
-async fn compare_chain_replicas(clients: &[RpcClient<ChainService>]) -> Result<(), Mismatch> {
+async fn compare_chain_replicas(endpoint: &Endpoint, group: GroupId) -> Result<(), Mismatch> {
     let request = &ClientRequest { client: ClientId(0), request: GetReplicaStatus.into() };
-    let statuses = try_join_all(clients.iter().map(|client| async move {
-        match client.call(request, CALL_TIMEOUT).await {
+    let statuses = try_join_all(list_replicas(group).map(|node| async move {
+        match RpcClient::<ChainService>::new(endpoint, node).call(request, CALL_TIMEOUT).await {
             Ok(Ok(ChainReply::GetReplicaStatus(status))) => Ok(status),
             Ok(reply) => Err(Mismatch::Lagging(format!("unexpected reply {reply:?}"))),
             Err(error) => Err(Mismatch::Lagging(error.to_string())),
@@ -81,16 +81,18 @@ impl FaultContext {
         self.load.get_recorder().record_event(&Event::RecoveryFailed { description });
     }
 
-    async fn wait_until_identical<F>(
+    async fn wait_until_identical(
         &self,
         group: GroupId,
         deadline: Instant,
-        compare: impl Fn() -> F,
-    ) where
-        F: Future<Output = Result<(), Mismatch>>,
-    {
+        get_endpoint: impl Fn() -> Endpoint,
+    ) {
         let cause = loop {
-            match compare().await {
+            let result = match group {
+                GroupId::Aggregator => compare_aggregator_replicas(&get_endpoint()).await,
+                GroupId::Chain(_) => compare_chain_replicas(&get_endpoint(), group).await,
+            };
+            match result {
                 Ok(()) => return,
                 Err(Mismatch::Lagging(_)) if Instant::now() < deadline => {
                     sleep(RETRY_INTERVAL).await
@@ -101,25 +103,22 @@ impl FaultContext {
         self.record_recovery_failure(format!("the replicas of {group} are not identical: {cause}"));
     }
 
-    /// Call it after the load has ended and before the final state is read.
-    pub async fn check_recovery(&self, honest_chains: &[ChainId]) {
+    /// Call it after the load has ended and before the final state is read. `get_endpoint` returns
+    /// the operator's endpoint, with the current credential and records.
+    pub async fn check_recovery(
+        &self,
+        honest_chains: &[ChainId],
+        get_endpoint: impl Fn() -> Endpoint,
+    ) {
         let harness = &self.harness;
         harness.load_ended.cancel();
         harness.endless_faults.close();
         harness.endless_faults.wait().await;
 
-        let (deadline, endpoint) =
-            (Instant::now() + RECOVERY_TIMEOUT, self.cluster.get_operator().get_endpoint());
-        let check_aggregator = self.wait_until_identical(GroupId::Aggregator, deadline, || {
-            compare_aggregator_replicas(endpoint)
-        });
-        let check_chain = |&chain: &ChainId| async move {
-            let group = GroupId::Chain(chain);
-            let clients =
-                Vec::from_iter(list_replicas(group).map(|node| RpcClient::new(endpoint, node)));
-            self.wait_until_identical(group, deadline, || compare_chain_replicas(&clients)).await;
-        };
-        tokio::join!(check_aggregator, join_all(honest_chains.iter().map(check_chain)));
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let groups = honest_chains.iter().copied().map(GroupId::Chain).chain([GroupId::Aggregator]);
+        join_all(groups.map(|group| self.wait_until_identical(group, deadline, &get_endpoint)))
+            .await;
 
         harness.pending_claims.close();
         if timeout_at(deadline, harness.pending_claims.wait()).await.is_err() {

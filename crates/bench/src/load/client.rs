@@ -35,8 +35,8 @@ pub struct RecordingClient {
     /// Each prefers another gateway. A chain always uses the same one, so its operations batch.
     gateway_clients: Vec<Client>,
     stream_clients: Vec<Client>,
-    replica_urls: HashMap<NodeId, String>,
-    replica_clients: Mutex<HashMap<NodeId, Client>>,
+    /// Each replica's URL, and its client from the first call on.
+    replicas: Mutex<HashMap<NodeId, (String, Option<Client>)>>,
 }
 
 /// The URLs. The load is spread over the nearby gateways, and fails over to the distant ones.
@@ -80,8 +80,9 @@ impl RecordingClient {
                 stream_connection_count.next_multiple_of(gateways.nearby.len()),
             ),
             gateways,
-            replica_urls: replica_urls.into_iter().collect(),
-            replica_clients: Mutex::default(),
+            replicas: Mutex::new(
+                replica_urls.into_iter().map(|(node, url)| (node, (url, None))).collect(),
+            ),
             table,
             recorder,
         })
@@ -102,16 +103,21 @@ impl RecordingClient {
 
     fn get_replica_client(&self, chain: ChainId, index: u8) -> Result<Client, ApiError> {
         let node = NodeId::Replica { group: GroupId::Chain(chain), index };
-        let mut clients = self.replica_clients.lock();
-        if let Some(client) = clients.get(&node) {
+        let mut replicas = self.replicas.lock();
+        let Some((url, client)) = replicas.get_mut(&node) else {
+            // The SDK refuses an empty list, which is the error for a replica that does not exist.
+            return self.gateway_clients[0].with_urls(&[""; 0]);
+        };
+        if let Some(client) = client {
             return Ok(client.clone());
         }
-        // The SDK refuses an empty list, which is the error for a replica that does not exist.
-        let urls = Vec::from_iter(self.replica_urls.get(&node));
-        let client =
-            self.gateway_clients[0].with_urls(&urls)?.with_retry_policy(RetryPolicy::none());
-        clients.insert(node, client.clone());
-        Ok(client)
+        let new_client = self.gateway_clients[0].with_urls(&[url])?;
+        Ok(client.insert(new_client.with_retry_policy(RetryPolicy::none())).clone())
+    }
+
+    /// Sends the later direct calls for the replica `node` to `url`.
+    pub fn set_replica_url(&self, node: NodeId, url: String) {
+        self.replicas.lock().insert(node, (url, None));
     }
 
     /// Returns a client that records each attempt that it is going to retry.

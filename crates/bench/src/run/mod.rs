@@ -1,5 +1,6 @@
 //! `run`: starts a cluster, replays a trace, reads the final state, checks the history and reports.
 
+mod current_operator;
 mod network;
 mod remote;
 
@@ -16,6 +17,7 @@ use buttonwood_deployment::{
 use buttonwood_protocol::ChainId;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{block_in_place, spawn_blocking};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::check::check_history;
 use crate::faults::{ClusterDisk, FaultContext, Harness};
@@ -24,6 +26,7 @@ use crate::load::{Load, RecordingClient, Shard, TransferTable, Wallets, read_fin
 use crate::report::{Report, RunMeasurements, write_outputs};
 use crate::trace::Trace;
 use crate::usage::{HostMonitor, ResourceUsage, StoredBytes, sum_stored_bytes};
+use current_operator::CurrentOperator;
 use remote::{Coordinator, RunPlan};
 pub use remote::{
     JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, join_run, mark_fault,
@@ -328,12 +331,16 @@ impl Run<'_> {
             harness: Arc::new(harness),
             rogue_chains: Default::default(),
         };
+        let operator = Arc::new(CurrentOperator::new(cluster.get_deployment())?);
+        let _reloads = is_remote.then(|| {
+            AbortOnDropHandle::new(tokio::spawn(operator.clone().follow_deployment(load.clone())))
+        });
         faults.prepare_faults().await;
         let count_terms = async || match is_remote {
-            true => remote::count_terms(cluster.get_operator(), &honest_chains).await,
+            true => remote::count_terms(&operator.get_endpoint(), &honest_chains).await,
             false => None,
         };
-        let initial_stored_bytes = sum_stored_bytes(cluster.get_operator(), &honest_chains).await;
+        let initial_stored_bytes = sum_stored_bytes(&operator.get_endpoint(), &honest_chains).await;
         let initial_term_count = count_terms().await;
 
         coordinator.wait_for_shards().await?;
@@ -345,12 +352,9 @@ impl Run<'_> {
         load.wait_until_finished(faults.run_timed_faults(), get_finish_timeout(cadence)).await;
         coordinator.end_load().await?;
         let mut hosts = vec![monitor.stop()];
-        if let Some(root) = &options.deployment {
-            remote::reload_records(root, cluster.get_operator())?;
-        }
         let term_counts = count_terms().await.zip(initial_term_count);
         let election_count = term_counts.map(|(last, first)| last.saturating_sub(first));
-        faults.check_recovery(&honest_chains).await;
+        faults.check_recovery(&honest_chains, || operator.get_endpoint()).await;
         coordinator.wait_for_shards().await?;
 
         progress.print_step(format_args!(
@@ -359,7 +363,7 @@ impl Run<'_> {
         ));
         let barrier = async { coordinator.wait_for_shards().await.map(drop) };
         read_final_state(&load, &honest_chains, barrier).await?;
-        let stored_bytes = sum_stored_bytes(cluster.get_operator(), &honest_chains).await;
+        let stored_bytes = sum_stored_bytes(&operator.get_endpoint(), &honest_chains).await;
         faults.record_exits();
         hosts.extend(coordinator.collect_results(&options.output_directory).await?);
         let mut resources = ResourceUsage::default();

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use buttonwood_deployment::{Operator, list_replicas};
+use buttonwood_deployment::list_replicas;
 use buttonwood_protocol::{ChainId, GroupId, REPLICA_COUNT};
 use buttonwood_replication::{AdminError, get_replica_status, measure_stored_bytes};
+use buttonwood_transport::Endpoint;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -23,8 +24,7 @@ pub struct StoredBytes {
 }
 
 /// Sums what the aggregator and `chains` store, if every replica answers.
-pub async fn sum_stored_bytes(operator: &Operator, chains: &[ChainId]) -> Option<StoredBytes> {
-    let endpoint = operator.get_endpoint();
+pub async fn sum_stored_bytes(endpoint: &Endpoint, chains: &[ChainId]) -> Option<StoredBytes> {
     let measure_replica = |replica| async move {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use buttonwood_client::Client;
-use buttonwood_deployment::{Deployment, Operator, list_replicas};
+use buttonwood_deployment::{Deployment, list_replicas};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use buttonwood_replication::get_replica_status;
+use buttonwood_transport::Endpoint;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
@@ -66,19 +67,9 @@ pub(in crate::run) async fn check_network_is_unused(client: &Client) -> anyhow::
     Ok(())
 }
 
-/// Tells `operator` of the replacements that were issued during the run.
-pub(in crate::run) fn reload_records(root: &Path, operator: &Operator) -> anyhow::Result<()> {
-    let directory = operator.get_endpoint().get_directory();
-    for record in Deployment::open(root)?.list_records() {
-        directory.insert_record(record);
-    }
-    Ok(())
-}
-
 /// Returns the sum of the Raft terms of the aggregator and `chains`, if each has a replica that
 /// answers. Every election and every handover adds at least 1.
-pub(in crate::run) async fn count_terms(operator: &Operator, chains: &[ChainId]) -> Option<u64> {
-    let endpoint = operator.get_endpoint();
+pub(in crate::run) async fn count_terms(endpoint: &Endpoint, chains: &[ChainId]) -> Option<u64> {
     let read_term = |group| async move {
         let calls = list_replicas(group)
             .map(|replica| timeout(STATUS_TIMEOUT, get_replica_status(endpoint, replica)));

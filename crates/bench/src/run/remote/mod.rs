@@ -17,7 +17,7 @@ mod prepare;
 
 pub(super) use coordinator::Coordinator;
 pub(super) use deployment::check_network_is_unused;
-pub(super) use deployment::{count_terms, list_local_nodes, open_deployment, reload_records};
+pub(super) use deployment::{count_terms, list_local_nodes, open_deployment};
 pub use external_faults::{MarkFaultOptions, mark_fault};
 pub(super) use load_machine::RunPlan;
 pub use load_machine::{JoinOptions, join_run};
