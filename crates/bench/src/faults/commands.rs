@@ -37,6 +37,9 @@ pub struct FaultyNodeOptions {
 }
 
 pub fn run_faulty_node(options: &FaultyNodeOptions) -> Result<(), DeploymentError> {
+    // This executable's allocator asks for huge pages, which cost each quiet node tens of megabytes.
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true).ok();
     let host = create_host(&options.config).with_clock_offset_ms(options.clock_offset_ms);
     let host = add_stalling_disk(host, &options.config);
     run_node(LoadedNode::load(&options.config)?, host, NodeLifetime::BoundToParent)
