@@ -8,6 +8,7 @@ use buttonwood_protocol::limits::MAX_CHAINS;
 use buttonwood_protocol::{ChainId, Height};
 use rayon::slice::ParallelSliceMut;
 
+use super::coverage::ReadCounts;
 use super::epochs::check_latest_height;
 use super::facts::{
     BalanceRead, ChainFacts, Credit, Execution, Facts, Headers, Read, SeenHeader, TransferProgress,
@@ -23,10 +24,11 @@ use crate::trace::{AccountIndex, TransferIndex};
 pub(super) struct Ingest {
     facts: Facts,
     violations: Violations,
-    /// These three are of the load machine whose history is being read. Its headers are by chain.
+    /// These four are of the load machine whose history is being read. Its headers are by chain.
     has_load_ended: bool,
     machine_headers: Vec<Headers>,
     machine_height_reads: Vec<Read<Height>>,
+    machine_read_counts: ReadCounts,
 }
 
 impl Ingest {
@@ -145,6 +147,9 @@ impl Ingest {
         let Call { sent_us, received_us, chain, request, result, route } = call;
         self.get_chain(chain)?;
         self.facts.call_count += 1;
+        if self.facts.is_honest(chain) {
+            self.machine_read_counts.add_attempt(&request, route, result.is_ok());
+        }
         self.apply_request(&request, sent_us)?;
         let call = Read { sent_us, received_us, chain, answer: () };
         let reply = match result {
@@ -382,6 +387,7 @@ impl Ingest {
     /// Checks one machine's reads of heights on its own clock, and merges its headers.
     pub fn finish_machine(&mut self) -> anyhow::Result<()> {
         ensure!(std::mem::take(&mut self.has_load_ended), "the load never ended");
+        std::mem::take(&mut self.machine_read_counts).check_replies(&mut self.violations);
         let Self { facts, violations, machine_headers, machine_height_reads, .. } = self;
         machine_headers.iter_mut().for_each(propagate_seen_times);
         machine_height_reads.retain(|read| {

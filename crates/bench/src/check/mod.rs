@@ -2,6 +2,7 @@
 
 mod balances;
 mod claims;
+mod coverage;
 mod epochs;
 mod facts;
 mod ingest;
@@ -44,6 +45,7 @@ pub enum Check {
     NodeExit,
     Recovery,
     Isolation,
+    Coverage,
 }
 
 #[derive(Debug, Default)]
@@ -101,6 +103,7 @@ impl Verdict {
         withdrawals::check_withdrawals(&facts, &mut violations);
         epochs::check_epochs(&facts, &mut violations);
         balances::check_balances(&facts, &mut violations);
+        coverage::check_direct_replies(&facts, &mut violations);
         let mut inconclusive = Violations::default();
         let delays =
             if facts.has_generator_fallen_behind() { &mut inconclusive } else { &mut violations };

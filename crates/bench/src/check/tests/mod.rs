@@ -234,6 +234,7 @@ fn assert_violations(expected: &[Check], alter_history: impl FnOnce(&mut History
     verdict
 }
 
+mod coverage;
 mod finality;
 mod liveness;
 mod machines;
