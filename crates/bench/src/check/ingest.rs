@@ -96,6 +96,9 @@ impl Ingest {
             Event::IsolationViolation { description } => {
                 add_violation!(self.violations, Isolation, "{description}");
             }
+            Event::NothingChecked { description } => {
+                add_violation!(self.violations, Coverage, "{description}");
+            }
             Event::Audit { chain, error } => {
                 self.get_chain(chain)?.is_audited = true;
                 if let Some(error) = error {

@@ -68,6 +68,10 @@ pub enum Event {
     GeneratorBacklog {
         duration_us: u64,
     },
+    /// The run did not exercise something that its options ask for.
+    NothingChecked {
+        description: String,
+    },
 }
 
 #[derive(

@@ -38,6 +38,8 @@ pub struct RunMeasurements {
     pub disk_bytes_stored: Option<u64>,
     /// That of their objects alone.
     pub object_bytes_stored: Option<u64>,
+    /// The totals after the load and after the audits. Empty without an object store.
+    pub object_store_counts: BTreeMap<&'static str, crate::run::ObjectStoreCounts>,
     /// The sums over `hosts`.
     #[serde(flatten)]
     pub resources: ResourceUsage,

@@ -2,8 +2,10 @@
 
 mod current_operator;
 mod network;
+mod object_store;
 mod remote;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -27,6 +29,8 @@ use crate::report::{Report, RunMeasurements, write_outputs};
 use crate::trace::Trace;
 use crate::usage::{HostMonitor, ResourceUsage, StoredBytes, sum_stored_bytes};
 use current_operator::CurrentOperator;
+pub use object_store::ObjectStoreCounts;
+use object_store::{ObjectStoreCounter, has_object_store, read_old_rows};
 use remote::{Coordinator, RunPlan};
 pub use remote::{
     JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, join_run, mark_fault,
@@ -67,6 +71,9 @@ pub struct RunOptions {
     /// The age at which history moves to the object store [default: the replicas']
     #[arg(long, requires = "object_store")]
     pub offload_delay_ms: Option<u32>,
+    /// The least history that moves to the object store at once [default: the replicas']
+    #[arg(long, requires = "object_store")]
+    pub min_segment_bytes: Option<u64>,
     /// Uses this network on other hosts, which `prepare` wrote, instead of starting one.
     #[arg(long, conflicts_with_all = ["attestation_threshold", "keep_data", "data_directory", "object_store"])]
     pub deployment: Option<PathBuf>,
@@ -220,17 +227,20 @@ impl Run<'_> {
         network::apply_settings(&mut spec, &self.trace, epoch_cadence);
         let read_store = |path| ObjectStoreSpec::read(path, spec.chains.len());
         spec.object_store = self.options.object_store.as_deref().map(read_store).transpose()?;
-        if let Some(delay_ms) = self.options.offload_delay_ms {
-            spec.settings.chain.replication.offload_delay_ms = delay_ms;
-            spec.settings.aggregator.replication.offload_delay_ms = delay_ms;
+        let RunOptions { offload_delay_ms, min_segment_bytes, .. } = *self.options;
+        for settings in
+            [&mut spec.settings.chain.replication, &mut spec.settings.aggregator.replication]
+        {
+            settings.offload_delay_ms = offload_delay_ms.unwrap_or(settings.offload_delay_ms);
+            settings.min_segment_bytes = min_segment_bytes.unwrap_or(settings.min_segment_bytes);
         }
         let deployment =
             generate_network(disk.get_root(), spec, |node| ports.allocate_node_addresses(node))?;
         let mut changed_settings =
             network::list_changed_settings(&self.trace, &deployment, epoch_cadence);
-        changed_settings.extend(
-            self.options.offload_delay_ms.map(|delay_ms| format!("offload_delay_ms={delay_ms}")),
-        );
+        changed_settings.extend(offload_delay_ms.map(|value| format!("offload_delay_ms={value}")));
+        changed_settings
+            .extend(min_segment_bytes.map(|value| format!("min_segment_bytes={value}")));
         if rustix::fs::statfs(disk.get_parent())
             .is_ok_and(|info| i128::from(info.f_type) == TMPFS_MAGIC)
         {
@@ -342,6 +352,8 @@ impl Run<'_> {
         };
         let initial_stored_bytes = sum_stored_bytes(&operator.get_endpoint(), &honest_chains).await;
         let initial_term_count = count_terms().await;
+        let uses_store = has_object_store(cluster.get_deployment());
+        let mut store_counter = ObjectStoreCounter::new(&honest_chains);
 
         coordinator.wait_for_shards().await?;
         let monitored = cluster.clone();
@@ -349,9 +361,18 @@ impl Run<'_> {
             HostMonitor::start(move || monitored.list_process_ids(), honest_chains.clone());
         load.start_clock(coordinator.start_load().await?);
         progress.print_step("replaying the trace");
-        load.wait_until_finished(faults.run_timed_faults(), get_finish_timeout(cadence)).await;
+        tokio::select! {
+            () = load.wait_until_finished(faults.run_timed_faults(), get_finish_timeout(cadence)) => {}
+            () = read_old_rows(&load), if uses_store => {}
+            () = store_counter.poll_replicas(|| operator.get_endpoint()), if uses_store => {}
+        }
         coordinator.end_load().await?;
         let mut hosts = vec![monitor.stop()];
+        let mut object_store_counts = BTreeMap::new();
+        if uses_store {
+            let counts = store_counter.update_counts(&operator.get_endpoint()).await;
+            object_store_counts.insert("after_load", counts);
+        }
         let term_counts = count_terms().await.zip(initial_term_count);
         let election_count = term_counts.map(|(last, first)| last.saturating_sub(first));
         faults.check_recovery(&honest_chains, || operator.get_endpoint()).await;
@@ -364,6 +385,14 @@ impl Run<'_> {
         let barrier = async { coordinator.wait_for_shards().await.map(drop) };
         read_final_state(&load, &honest_chains, barrier).await?;
         let stored_bytes = sum_stored_bytes(&operator.get_endpoint(), &honest_chains).await;
+        if uses_store {
+            let counts = store_counter.update_counts(&operator.get_endpoint()).await;
+            object_store_counts.insert("after_audits", counts);
+            if counts.read_count == 0 && options.offload_delay_ms.is_some() {
+                let description = "offload_delay_ms is set, but no replica read an object".into();
+                recorder.record_event(&Event::NothingChecked { description });
+            }
+        }
         faults.record_exits();
         hosts.extend(coordinator.collect_results(&options.output_directory).await?);
         let mut resources = ResourceUsage::default();
@@ -377,6 +406,7 @@ impl Run<'_> {
             election_count,
             disk_bytes_stored: compute_growth(|bytes| bytes.total),
             object_bytes_stored: compute_growth(|bytes| bytes.in_object_store),
+            object_store_counts,
             resources,
             hosts,
         })
