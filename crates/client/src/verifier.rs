@@ -19,11 +19,16 @@ use crate::server::Server;
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// A reading lags by up to the longest interval between idle checkpoints.
 const MAX_CLOCK_LAG: Duration = Duration::from_secs(5);
+/// For this long after the client learns of a rotation of the aggregator's key, an honest server's
+/// response may predate that rotation.
+const MAX_STALE_RESPONSE_AGE: Duration = Duration::from_secs(20);
 
 pub(crate) struct Verifier {
     pub network: NetworkId,
     pub genesis: Arc<Genesis>,
     registry: Mutex<Arc<Registry>>,
+    /// The registry before the last rotation of the aggregator's key, and when it was replaced.
+    superseded_registry: Mutex<Option<(Arc<Registry>, Instant)>>,
     cache: CheckpointCache,
     clock: Mutex<Option<ClockReading>>,
     /// Held during a fetch.
@@ -63,6 +68,7 @@ impl Verifier {
             network: registry.get_network(),
             genesis: info.genesis.clone(),
             registry: Mutex::new(Arc::new(registry)),
+            superseded_registry: Mutex::default(),
             cache: CheckpointCache::default(),
             clock: Mutex::default(),
             last_refresh: Default::default(),
@@ -102,13 +108,19 @@ impl Verifier {
             match registry.get_entries_after(Default::default()).get(index) {
                 Some(known) if known == entry => {}
                 // An entry that differs from a known one fails here, for its version.
-                _ => Arc::make_mut(&mut registry)
-                    .apply_entry(entry.clone())
-                    .map_err(Failure::from_invalid_response)?,
+                _ => {
+                    let superseded = entry.retirement.is_some().then(|| registry.clone());
+                    let applied = Arc::make_mut(&mut registry).apply_entry(entry.clone());
+                    applied.map_err(Failure::from_invalid_response)?;
+                    if let Some(superseded) = superseded {
+                        *self.superseded_registry.lock() = Some((superseded, Instant::now()));
+                    }
+                }
             }
         }
         if let Some(signed) = &info.checkpoint {
-            signed.verify(&[], &registry, &self.cache).map_err(Failure::from_invalid_response)?;
+            let check = |keys: &Registry, cache: &CheckpointCache| signed.verify(&[], keys, cache);
+            check(&registry, &self.cache).map_err(|cause| self.classify_failure(cause, check))?;
             let (time_ms, mut clock) = (signed.checkpoint.time_ms, self.clock.lock());
             if clock.is_none_or(|known| known.time_ms <= time_ms) {
                 *clock = Some(ClockReading { time_ms, read_at: Instant::now() });
@@ -129,12 +141,30 @@ impl Verifier {
             let registry = self.get_registry();
             match check(&registry, &self.cache) {
                 Err(_) if !is_latest => {}
-                result => return result.map_err(Failure::from_invalid_response),
+                result => return result.map_err(|cause| self.classify_failure(cause, check)),
             }
             // Boxed, because this rare path would otherwise enlarge every call's future.
             is_latest =
                 Box::pin(self.refresh_unless_changed(server, Some(registry.get_version()))).await?;
         }
+    }
+
+    /// Tells a response that a rotation has overtaken from an invalid one. Neither is accepted.
+    fn classify_failure<T, E: Display>(
+        &self,
+        cause: E,
+        check: impl Fn(&Registry, &CheckpointCache) -> Result<T, E>,
+    ) -> Failure {
+        let superseded = self.superseded_registry.lock().clone();
+        let is_stale = superseded.is_some_and(|(registry, replaced_at)| {
+            replaced_at.elapsed() < MAX_STALE_RESPONSE_AGE
+                && check(&registry, &CheckpointCache::default()).is_ok()
+        });
+        if !is_stale {
+            return Failure::from_invalid_response(cause);
+        }
+        let message = format!("the response predates a rotation of the aggregator's key: {cause}");
+        Failure::new(ErrorCode::Unavailable, message)
     }
 
     /// Concurrent callers share a fetch that started after they called.

@@ -185,6 +185,26 @@ async fn receipt_under_a_rotated_aggregator_key_is_verified_after_a_registry_fet
 }
 
 #[tokio::test]
+async fn receipt_that_a_rotation_has_overtaken_is_stale_at_first_and_invalid_later() {
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    let withdraw = async |transfer_id| {
+        client.withdraw(&get_wallet(), ChainId(0), transfer_id, vec![build_output(1, 5)]).await
+    };
+    // The mock repeats a transfer id's first receipt, without a retirement proof.
+    let transfer_id = generate_transfer_id();
+    withdraw(transfer_id).await.unwrap();
+    server.lock_chains().network.rotate_aggregator_key();
+    withdraw(generate_transfer_id()).await.unwrap();
+    assert_eq!(withdraw(transfer_id).await.unwrap_err().code, ErrorCode::Unavailable);
+
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(21)).await;
+    tokio::time::resume();
+    assert_eq!(withdraw(transfer_id).await.unwrap_err().code, ErrorCode::InvalidResponse);
+}
+
+#[tokio::test]
 async fn concurrent_receipts_under_a_new_registry_version_share_one_fetch() {
     let server = MockServer::start().await;
     let (client, wallet) = (server.connect().await, get_wallet());
