@@ -17,10 +17,31 @@ Most failures below needed overload: several executables at once, with load aver
 With four `sequencer-failover` runs and the end-to-end tests on each of three machines, 13 of 32 runs
 failed before the change to the polls, and 3 of 118 after it. The first series had more background load.
 
-## Still open
+## The failover test's stalls
 
-The three remaining failures gave the same message after 45 s, at `after_certification`. The sequencer's
-connection to the aggregator missed a ping under the hold, and every later handshake timed out until the
-hold ended. Why the hold passed too little is not known. The first guess was a new sequencer, which needs the
-aggregator before it answers a status call, while the hold passes nothing without an answer. The hold now
-begins after the sequencer's first answer, but the stall remains. No run without overload showed it.
+The three remaining failures gave the same message after 45 s, at `after_certification`. The sequencer's connection to the aggregator
+missed a ping under the hold, and every later handshake timed out. Their cause is a deadlock between the hold and the sequencer:
+
+1. A starved leader hears no follower for an election timeout, and stops leading. Its followers return, and it leads again **in the same term**.
+2. That starts a new sequencer, which answers no read until it has reached the aggregator and certified the epochs that it inherited.
+3. The hold passes a chunk only after a read has shown that the claims are not at their step yet. So it passes nothing.
+4. The role and the term are those of the start, so the harness reports a stall "although it kept leading".
+
+The first guess, a new sequencer, was right. Its fix covered only one that starts before the hold. To the node, the hold is a one-way
+partition, and release 0.1.0 kept such a leader. Since 0.2.0 it [hands over](leader-fitness.md), which ends the deadlock. The harness then
+repeats the fault on the successor. So neither the system nor the test needed a further change.
+
+With polls and roles logged, `c15b583` showed these steps under overload. SIGSTOP of both followers for 4 s during the hold forces them:
+`c15b583` stalled with the same message in 2 of 2 runs. `19794da` passed 3 of 3, and in the run whose logs were kept it handed over with `MissingNeeds([Aggregator])`.
+The logs of the three original runs are gone, so the match rests on their message, step and symptoms.
+
+Each run below is the test's trace and assertions, at alternating cadences, pinned to 8 cores of a busy machine:
+
+| Build | Runs at once | Runs | Stalls | Other failures | Broken promises |
+|---|---|---|---|---|---|
+| `c15b583`, release | 3, beside the next row | 30 | 19 | 0 | 0 |
+| `b76444f` with the re-signed records, debug | 5, then 8 | 70 | 0 | 3 | 0 |
+
+With 11 clusters on 8 cores, the load average was 300 to 500. In the three failures a fault was skipped because the leader changed in each of its three
+attempts. The nodes' logs of that series were not kept. Of 0.1.0's 45 stalled faults, 36 had a second cause, which `41142dd` has removed: the attempts
+shared one deadline, so a retry after a slow first attempt failed at once.

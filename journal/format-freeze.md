@@ -24,6 +24,9 @@ The schema is a set of lines that must stay a subset of the current ones, so add
 - A wrong guess: that a repeated operation gets a byte-identical receipt. After a rotation of the aggregator's key
   the receipt also has a retirement proof, so the compared receipts are recorded after the rotation.
 
+- For 0.2.0 the network also has 160 small epochs on each chain, since a block of history holds at most 128, a stored refusal that
+  the wallet could pay after the upgrade, and a backup of the whole network. It has no object store or controller: only `schema.txt` covers their types.
+
 ## Found
 
 An encrypted key of a newer version was reported as malformed, and was not protected from being replaced by an

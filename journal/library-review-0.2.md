@@ -39,9 +39,34 @@ A model that wrote none of the code read it at `0dea60a`. This extends the revie
 
 - lsm-tree's `ChecksummedWriter` hashes a whole buffer even after a short write. If the rest then succeeds, the scan rebuilds an intact table.
 - object_store limits the size of neither an error page nor a body that exceeds its range. Only our timeout bounds them.
-- A client accepts a self-signed certificate under a retired operator key. So the thief of such a key, if on the path, can still forge errors.
 
-No short write was injected into the ring. The users of rustls, h2 and connectrpc were read, but not those libraries' source again.
+No short write was injected into the ring.
+
+## rustls, hyper, h2 and connectrpc
+
+Another model read their users' changes since `c15b583` at `b76444f`, beside the source of rustls 0.23.49, rustls-webpki 0.103.17,
+hyper-rustls 0.27.11, hyper 1.13.1, h2 0.4.21, connectrpc 0.10.0 and connect-web 2.1.2. That covers the Rust SDK's connector and silence
+detector, the gateway's TLS, bodies and subscriptions, the object store's HTTP client and the TypeScript SDK's `fetch`.
+
+| Wrong assumption | Checked in | Effect | Outcome |
+|---|---|---|---|
+| An error that `fetch` throws counts as a transport failure | connect's `ConnectError.from` returns a `ConnectError` unchanged, with its details | The TypeScript SDK fetches a certificate inside `fetch`, on an unauthenticated connection. That call's error became the answer to the caller's submission. **Anyone on the path could forge a final error, with no key**, and cause a second payment. | Fixed. `an error from a server that has not proved its certificate is never final` got `INSUFFICIENT_BALANCE` before. |
+| A certificate with `CA:FALSE` vouches only for itself | webpki's `anchor_from_trusted_cert` keeps only the subject, key and name constraints | Each node in a CA file can issue a certificate for any host. The SDKs' own pins are per server, so they are not affected. | Documented. Not reproduced. |
+
+The same reading closed the gap of [retired operator keys](public-tls.md#retired-operator-keys).
+
+| Confirmed | Checked in |
+|---|---|
+| The Rust SDK lacks that forgery | connectrpc's `find_connect_error_in_chain` would pass such an error on too, but `connect_with_tls` returns only its text |
+| The unverified connection's session is never resumed by a verified one | rustls `compatible_config` compares the verifier, and each configuration has its own cache |
+| `is_certificate_error` finds rustls's error, and an IPv6 literal is a valid name | hyper-rustls wraps it in a further `io::Error`, and strips the brackets |
+| `with_tls_config` does not panic | It asserts an empty ALPN list, and sets the list only on its own copy |
+| A cancelled call leaves no connection attempt half done, and two servers that probe each other cannot deadlock | connectrpc's `SharedState::reconnect` runs the attempt on its own task, under `establishment_timeout` |
+| A pre-encoded page has the call's format | connectrpc chooses a stream's codec with the same `Protocol::detect` |
+| A stalled body is not polled, and holds a bounded amount | hyper `PipeToSendStream` holds one chunk, and h2 `Stream::capacity` up to 400 KiB more. The client's account counts both. |
+
+Left alone: the silence detector's probe is an ordinary stream, so it waits when a connection has all 8,192 streams open. A live server can then count as
+silent until hyper's next ping is answered. That costs a retry, and was not reproduced.
 
 ## The failover test's harness
 
