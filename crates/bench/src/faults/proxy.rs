@@ -17,8 +17,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-/// The proxies have their own threads, so that the load generator's work does not delay them.
-const WORKER_THREAD_COUNT: usize = 2;
+/// The proxies have their own threads, so that the load generator's work does not delay them. They may
+/// carry all of the aggregator's traffic, and on a saturated machine each gets only part of a core.
+const WORKER_THREAD_COUNT: usize = 8;
 const MAX_CHUNK_BYTES: usize = 64 << 10;
 const LISTEN_BACKLOG: u32 = 1_024;
 /// A TLS record with only a ping or a pong is shorter.
