@@ -10,6 +10,7 @@ mod trie;
 
 use std::ops::RangeInclusive;
 
+use foldhash::{HashMap, HashMapExt};
 use node::{Content, Node};
 pub use node::{StoredNode, compute_empty_root};
 pub use pruned::{PrunedMap, PrunedNode};
@@ -46,6 +47,8 @@ pub struct MerkleMap {
     tracker: Tracker,
     /// The last recording before the last [`Self::store_changes`].
     stored_recording_id: u64,
+    /// About how many nodes the next recording visits, so that its table does not have to grow.
+    expected_visit_count: usize,
 }
 
 impl MerkleMap {
@@ -59,7 +62,12 @@ impl MerkleMap {
         if pruned.nodes == [PrunedNode::Hash(compute_empty_root())] {
             return Err(MapError::Malformed("an empty map is encoded without nodes"));
         }
-        Ok(Self { root: pruned.build_trie()?, ..Self::default() })
+        let visited = pruned.nodes.iter().filter(|node| !matches!(node, PrunedNode::Hash(_)));
+        Ok(Self {
+            root: pruned.build_trie()?,
+            expected_visit_count: visited.count(),
+            ..Self::default()
+        })
     }
 
     pub fn compute_root(&mut self) -> Hash {
@@ -124,13 +132,14 @@ impl MerkleMap {
     pub fn start_recording(&mut self) {
         self.recorded_root = self.root.as_mut().map(Node::compute_hash);
         self.tracker.recording_id += 1;
-        self.tracker.visited = Some(Default::default());
+        self.tracker.visited = Some(HashMap::with_capacity(self.expected_visit_count));
     }
 
     /// Returns the smallest copy of the map, as it was at [`Self::start_recording`], on which the
     /// operations since then can be repeated.
     pub fn finish_recording(&mut self) -> PrunedMap {
         let visited = self.tracker.visited.take().unwrap_or_default();
+        self.expected_visit_count = visited.len();
         PrunedMap::from_visited(self.recorded_root, &visited)
     }
 
