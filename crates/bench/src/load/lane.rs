@@ -1,5 +1,6 @@
 //! [`Lane`]: sends, retries and records many rows' withdrawals, from one task.
 
+use std::cmp::Reverse;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -16,8 +17,9 @@ use crate::trace::TransferIndex;
 /// Enough that no single core has to send and verify all rows.
 const MIN_LANE_COUNT: usize = 8;
 const MAX_LANE_COUNT: usize = 32;
-/// A lane handles five times this average, which leaves room for bursts.
-const LANE_ROWS_PER_SECOND: usize = 20_000;
+/// A lane handles ten times this average on a whole core. That leaves room for bursts on a saturated
+/// machine, where it gets less than half of one.
+const LANE_ROWS_PER_SECOND: usize = 10_000;
 
 /// Spreads the shard's rows evenly over lanes. A chain's rows stay in one lane, where they batch,
 /// unless they would fill more than half of it.
@@ -31,14 +33,30 @@ pub(super) fn assign_rows(client: &RecordingClient) -> Vec<Vec<TransferIndex>> {
     let lane_count =
         (row_count / duration_s / LANE_ROWS_PER_SECOND).clamp(MIN_LANE_COUNT, MAX_LANE_COUNT);
     let mut lanes = vec![Vec::new(); lane_count.next_multiple_of(client.get_gateway_count())];
-    let max_row_count = row_count / lanes.len() / 2;
+    let lane_by_chain = assign_chains(&row_counts, lanes.len());
     for (index, row) in rows {
-        let source = row.source.0 as usize;
-        let key = if row_counts[source] > max_row_count { index as usize } else { source };
-        let lane_index = key % lanes.len();
+        let lane_index =
+            lane_by_chain[row.source.0 as usize].unwrap_or(index as usize % lanes.len());
         lanes[lane_index].push(index);
     }
     lanes
+}
+
+/// Returns each chain's lane, or `None` for a chain whose rows all lanes share. From the busiest on, each
+/// chain joins the lane with the fewest rows.
+fn assign_chains(row_counts: &[usize], lane_count: usize) -> Vec<Option<usize>> {
+    let max_row_count = row_counts.iter().sum::<usize>() / lane_count;
+    let mut chains = Vec::from_iter(0..row_counts.len());
+    chains.retain(|chain| row_counts[*chain] <= max_row_count / 2);
+    chains.sort_by_key(|chain| Reverse(row_counts[*chain]));
+    let (mut lane_row_counts, mut lane_by_chain) =
+        (vec![0; lane_count], vec![None; row_counts.len()]);
+    for chain in chains {
+        let lane_index = (0..lane_count).min_by_key(|index| lane_row_counts[*index]);
+        lane_row_counts[lane_index.expect("lane_count is positive")] += row_counts[chain];
+        lane_by_chain[chain] = lane_index;
+    }
+    lane_by_chain
 }
 
 type RowCall<'a> = (Attempt, PendingCall<'a>);
@@ -137,5 +155,16 @@ impl<'a> Lane<'a> {
         self.last_header
             .get_or_insert_with(|| (certificate.clone(), (&certificate.header).into()))
             .1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_chain_is_shared_and_the_others_fill_the_lanes_evenly() {
+        let lane_by_chain = assign_chains(&[60, 20, 5, 10, 5], 2);
+        assert_eq!(lane_by_chain, [None, Some(0), Some(1), Some(1), Some(1)]);
     }
 }
