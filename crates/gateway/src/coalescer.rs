@@ -27,6 +27,10 @@ use crate::receipts::{ReceiptFormat, build_response};
 const UNSPACED_CALL_COUNT: u32 = 3;
 /// What each further call in flight adds to the time between two calls.
 const SPACING_PER_CALL: Duration = Duration::from_millis(2);
+/// More calls than this are in flight only to a sequencer with long epochs, to which a wait adds little.
+const MAX_FAST_CHAIN_CALL_COUNT: u32 = 9;
+/// What each call beyond those adds as well.
+const EXTRA_SPACING_PER_CALL: Duration = Duration::from_millis(12);
 const MAX_SPACING: Duration = Duration::from_millis(100);
 /// A call of this many items leaves at once, so that the spacing never limits the throughput.
 const FULL_CALL_ITEMS: usize = 512;
@@ -140,7 +144,8 @@ impl Route {
     }
 
     fn schedule_call(&mut self, batch: Batch, now: Instant) -> ScheduledCall {
-        let spacing = SPACING_PER_CALL * self.call_count.saturating_sub(UNSPACED_CALL_COUNT);
+        let spacing = SPACING_PER_CALL * self.call_count.saturating_sub(UNSPACED_CALL_COUNT)
+            + EXTRA_SPACING_PER_CALL * self.call_count.saturating_sub(MAX_FAST_CHAIN_CALL_COUNT);
         let send_time = self.send_time + spacing.min(MAX_SPACING);
         if send_time <= now || batch.item_count >= FULL_CALL_ITEMS {
             self.send_time = now;
@@ -266,12 +271,13 @@ mod tests {
     fn calls_are_spaced_by_the_number_in_flight() {
         let calls = describe_calls(3, &[(0, 1), (2, 1), (3, 1), (4, 1)]);
         assert_eq!(calls, ["1 items", "1 items", "at 6ms", ""]);
-        assert_eq!(describe_calls(1_000, &[(0, 1)]), ["at 100ms"]);
+        let spacings = [9, 11, 1_000].map(|call_count| describe_calls(call_count, &[(0, 1)]));
+        assert_eq!(spacings, [["at 12ms"], ["at 40ms"], ["at 100ms"]]);
     }
 
     #[test]
     fn full_call_leaves_at_once_and_after_earlier_operations() {
         let calls = describe_calls(9, &[(0, 600), (1, 500), (1, 12), (2, 1), (2, 10_000)]);
-        assert_eq!(calls, ["600 items", "at 14ms", "512 items", "", "1 items, 10000 items"]);
+        assert_eq!(calls, ["600 items", "at 26ms", "512 items", "", "1 items, 10000 items"]);
     }
 }
