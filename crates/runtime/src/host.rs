@@ -70,6 +70,10 @@ pub trait Platform: Send + Sync {
     fn get_congestion_factor(&self) -> f64 {
         1.0
     }
+    /// Returns how long the calling thread has recently waited for a CPU after a wake-up, on average.
+    fn get_wakeup_delay(&self) -> Duration {
+        Duration::ZERO
+    }
     fn fill_random(&self, bytes: &mut [u8]);
     /// Runs `work` without blocking the caller's thread, and propagates its panic.
     fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;

@@ -47,6 +47,20 @@ fn read_run_queue_counters() -> Option<RunQueueCounters> {
     Some(RunQueueCounters { wait_ns: counters.run_delay, wakeup_count: counters.pcount })
 }
 
+/// Takes a sample first, if one is due.
+fn read_congestion<T>(read: fn(&CongestionEstimator) -> T) -> T {
+    CONGESTION.with_borrow_mut(|(estimator, sampled_at)| {
+        let elapsed = sampled_at.elapsed();
+        if elapsed >= SAMPLE_INTERVAL {
+            *sampled_at += elapsed;
+            if let Some(sample) = read_run_queue_counters() {
+                estimator.add_sample(sample, elapsed);
+            }
+        }
+        read(estimator)
+    })
+}
+
 fn configure_stream(stream: TcpStream) -> io::Result<Socket> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
@@ -71,16 +85,11 @@ impl Platform for NativePlatform {
     }
 
     fn get_congestion_factor(&self) -> f64 {
-        CONGESTION.with_borrow_mut(|(estimator, sampled_at)| {
-            let elapsed = sampled_at.elapsed();
-            if elapsed >= SAMPLE_INTERVAL {
-                *sampled_at += elapsed;
-                if let Some(sample) = read_run_queue_counters() {
-                    estimator.add_sample(sample, elapsed);
-                }
-            }
-            estimator.get_factor()
-        })
+        read_congestion(CongestionEstimator::get_factor)
+    }
+
+    fn get_wakeup_delay(&self) -> Duration {
+        read_congestion(CongestionEstimator::get_wakeup_delay)
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {

@@ -16,6 +16,7 @@ pub struct Proposal {
     pub stored_height: Height,
     pub inclusions: Vec<CheckpointInclusion>,
     pub draft: SealedDraft,
+    pub skips_block: bool,
 }
 
 impl Proposal {
@@ -37,7 +38,14 @@ impl Proposal {
         };
         let (run, height, stored_height) = (self.run.id, content.height, self.stored_height);
         PreparedEpoch::new(
-            SealedEpoch { run, height, stored_height, entry, refusals },
+            SealedEpoch {
+                run,
+                height,
+                stored_height,
+                entry,
+                refusals,
+                skips_block: self.skips_block,
+            },
             &content.operation_hashes,
         )
     }

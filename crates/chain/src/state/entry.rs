@@ -63,6 +63,8 @@ pub struct SealedEpoch {
     /// Its `parent_hash` is the run's `base_hash`.
     pub entry: EpochEntry,
     pub refusals: RefusalChanges,
+    /// Archives even a small epoch alone. The log says so, because all replicas' archives must be equal.
+    pub skips_block: bool,
 }
 
 /// All that a replica needs to build the same header and witness as every other.

@@ -328,7 +328,9 @@ impl StateMachine for ChainMachine {
                 .then(|| self.apply_entry(store, entry, None, HistoryForm::Whole)),
             Command::SealedEpoch(sealed) => self.is_next_epoch(&sealed).then(|| {
                 sealed.refusals.write_to(store);
-                let epoch = self.apply_entry(store, sealed.entry, derived, HistoryForm::Compact);
+                let form =
+                    if sealed.skips_block { HistoryForm::Packed } else { HistoryForm::Compact };
+                let epoch = self.apply_entry(store, sealed.entry, derived, form);
                 self.last_run = Some((sealed.run, self.header_hash));
                 epoch
             }),

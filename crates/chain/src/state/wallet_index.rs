@@ -94,7 +94,7 @@ impl WalletIndex {
     ) {
         let storage = match form {
             HistoryForm::Whole => PostingStorage::Tables,
-            HistoryForm::Compact => PostingStorage::TablesAndArchive,
+            HistoryForm::Compact | HistoryForm::Packed => PostingStorage::TablesAndArchive,
         };
         let height = epoch.header.height;
         let build_id = |kind, index| EntryLocation { height, kind, index }.to_id().0;

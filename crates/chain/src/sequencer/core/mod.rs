@@ -10,6 +10,7 @@
 //! pending reply, and its successor starts from the committed state.
 
 mod intake;
+mod overload;
 mod pipeline;
 mod schedule;
 #[cfg(test)]
@@ -17,10 +18,11 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_protocol::Certificate;
+use buttonwood_protocol::{Certificate, ExitSummary, Position};
 use tokio::time::Instant;
 
 use self::intake::Intake;
@@ -40,6 +42,9 @@ const MAX_CONCURRENT_CHUNKS: usize = 6;
 /// No chunk is started while this much waits for the draft, so a backlog stays in the fair queues.
 /// It exceeds a full epoch, so that one execution task, which waits for the applier once, fills one.
 const MAX_VERIFIED_BYTES: usize = 6 << 20;
+/// Under overload, an epoch of this size joins no block of history. That saves each replica a second
+/// execution. A smaller epoch would take much more space alone.
+const MIN_UNCOMPACTED_EPOCH_BYTES: usize = 8 << 10;
 
 /// Counts a core's chunks from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,8 +58,11 @@ pub enum Event {
     /// In any order.
     Verified(ChunkNumber, VerifiedChunk),
     Executed(ExecutionResult),
-    /// The oldest uncommitted proposal is committed and applied.
-    Committed,
+    /// The oldest uncommitted proposal is committed and applied. The core's thread has recently waited
+    /// `wakeup_delay` for a CPU after each wake-up.
+    Committed {
+        wakeup_delay: Duration,
+    },
     /// The oldest uncertified epochs have these certificates, which left this much quota.
     Certified(Vec<Arc<Certificate>>, QuotaLevel),
 }
@@ -182,6 +190,12 @@ impl Core {
                 Vec::new()
             }
             Event::Verified(number, VerifiedChunk { jobs, refusals }) => {
+                for job in &jobs {
+                    let Job::Claims(ClaimJob { bundle, .. }) = job else { continue };
+                    let ExitSummary { chain, first_position, exit_count, .. } = bundle.source;
+                    let end = Position(first_position.0.saturating_add(exit_count.into()));
+                    self.schedule.overload.record_exit_end(chain, end, now);
+                }
                 self.chunks[(number.0 - self.first_chunk.0) as usize] = Some(jobs);
                 while let Some(Some(jobs)) = self.chunks.pop_front_if(|chunk| chunk.is_some()) {
                     self.first_chunk.0 += 1;
@@ -201,7 +215,10 @@ impl Core {
                 let hold_reply = |(height, reply)| self.pipeline.hold_reply(height, reply);
                 replies.into_iter().filter_map(hold_reply).collect()
             }
-            Event::Committed => self.pipeline.record_commit(),
+            Event::Committed { wakeup_delay } => {
+                self.schedule.overload.update_delay(wakeup_delay, now);
+                self.pipeline.record_commit()
+            }
             Event::Certified(certificates, quota) => {
                 let mut replies = Vec::new();
                 for certificate in certificates {
@@ -275,6 +292,8 @@ impl Core {
         self.is_seal_due = false;
         self.schedule.record_seal(now);
         let draft = executor.seal_draft(self.pipeline.get_certified_timestamp_ms());
-        Some(Box::new(self.pipeline.add_epoch(draft, now)))
+        let skips_block = self.schedule.overload.is_overloaded()
+            && draft.content.byte_count >= MIN_UNCOMPACTED_EPOCH_BYTES;
+        Some(Box::new(self.pipeline.add_epoch(draft, skips_block, now)))
     }
 }

@@ -110,7 +110,7 @@ impl Pipeline {
         None
     }
 
-    pub fn add_epoch(&mut self, draft: SealedDraft, now: Instant) -> Proposal {
+    pub fn add_epoch(&mut self, draft: SealedDraft, skips_block: bool, now: Instant) -> Proposal {
         self.epochs.push_back(PendingEpoch {
             sealed_at: Some(now),
             byte_count: draft.content.byte_count,
@@ -118,7 +118,13 @@ impl Pipeline {
             exit_count: draft.content.exit_count,
         });
         let inclusions = std::mem::take(&mut self.unstored_inclusions);
-        Proposal { run: self.run, stored_height: self.certified_height, inclusions, draft }
+        Proposal {
+            run: self.run,
+            stored_height: self.certified_height,
+            inclusions,
+            draft,
+            skips_block,
+        }
     }
 
     /// Returns the epoch's replies to relayers, which return credit to their sources.

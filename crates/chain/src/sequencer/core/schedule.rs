@@ -10,6 +10,8 @@ use std::time::Duration;
 use buttonwood_protocol::ChainId;
 use tokio::time::Instant;
 
+use super::intake::CHUNK_COST;
+use super::overload::OverloadEstimate;
 use super::pipeline::{MAX_UNCERTIFIED_EPOCHS, PipelineDepth};
 use crate::sequencer::execution::DraftStatus;
 use crate::{ChainSettings, EpochCadence};
@@ -39,7 +41,8 @@ const MAX_HELD_BATCH_ITEMS: u64 = 512;
 const LATENCY_WINDOW: Duration = Duration::from_secs(30);
 /// From this size on, an epoch's fixed cost is too small a share for a longer delay to save work.
 const MIN_LARGE_EPOCH_BYTES: usize = 256 << 10;
-/// A chain is quiet while its batches have at most this many operations and exits.
+/// A chain is quiet while its batches have at most this many operations and exits, or a chunk of them
+/// under overload.
 const MAX_QUIET_BATCH_ITEMS: u64 = 48;
 
 pub struct Schedule {
@@ -59,6 +62,7 @@ pub struct Schedule {
     /// As the last closed batch left it.
     draft_status: DraftStatus,
     queueing: QueueingEstimate,
+    pub overload: OverloadEstimate,
 }
 
 /// How long recent epochs have waited in queues, between their seal and their certificate.
@@ -103,6 +107,7 @@ impl Schedule {
                 min_latencies: [Duration::MAX; 2],
                 window_end: now,
             },
+            overload: OverloadEstimate::new(now),
         }
     }
 
@@ -117,7 +122,8 @@ impl Schedule {
     }
 
     pub fn is_quiet(&self) -> bool {
-        self.batch_item_counts.iter().all(|count| *count <= MAX_QUIET_BATCH_ITEMS)
+        let limit = if self.overload.is_overloaded() { CHUNK_COST } else { MAX_QUIET_BATCH_ITEMS };
+        self.batch_item_counts.iter().all(|count| *count <= limit)
     }
 
     pub fn close_batch(&mut self, now: Instant) {
@@ -133,7 +139,8 @@ impl Schedule {
         .max(depth.uncommitted_count.saturating_sub(1));
         let depth_delay = self.seal_delay * ((1 << doubling_count) - 1);
         let earliest = self.batch_opened_at? + self.seal_delay;
-        let mut deadline = earliest + depth_delay.max(self.queueing.delay).min(MAX_ADDED_DELAY);
+        let added_delay = depth_delay.max(self.queueing.delay).max(self.overload.get_delay());
+        let mut deadline = earliest + added_delay.min(MAX_ADDED_DELAY);
         if self.is_batch_held_at(deadline) {
             deadline = earliest + MAX_ADDED_DELAY;
         }

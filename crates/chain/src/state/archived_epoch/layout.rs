@@ -136,7 +136,7 @@ pub fn encode_for_archive(
         operation_group_roots: epoch.batch.operation_log.get_level(GROUP_LEVEL).to_vec(),
     };
     let mut layout = encode(&layout);
-    if form == HistoryForm::Compact {
+    if form != HistoryForm::Whole {
         for (offset, count) in operations.withdrawing {
             erase_payments(&mut bytes[epoch.witness.len() + offset as usize..], count as usize);
         }

@@ -38,7 +38,10 @@ const OPERATION_BYTES: usize = 180;
 pub enum HistoryForm {
     /// For an entry of release 0.1.0, which another replica may have archived with that release.
     Whole,
+    /// In a block if the epoch is small, and otherwise packed.
     Compact,
+    /// Archived alone, whatever its size.
+    Packed,
 }
 
 /// The consecutive epochs that form a block, or are going to.
@@ -104,7 +107,7 @@ pub fn encode_epoch(
 /// Stores the next epoch.
 pub fn append_epoch(store: &mut Store, epoch: &Epoch, encoded: &EncodedEpoch, form: HistoryForm) {
     let height = epoch.get_header().height;
-    if form == HistoryForm::Compact {
+    if form != HistoryForm::Whole {
         migration::begin_migration(store, Height(height.0 - 1));
     }
     match encoded {

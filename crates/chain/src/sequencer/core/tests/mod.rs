@@ -2,6 +2,7 @@
 
 mod driver;
 mod failover;
+mod overload;
 
 use self::driver::{BALANCE, Driver};
 use crate::sequencer::MIN_EPOCH_BYTES;
