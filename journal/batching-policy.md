@@ -16,7 +16,7 @@ The stage metrics named the cause. With `--scale 0.25` on 8 cores, the mean time
 Waiting for a CPU cost a few milliseconds, and the reaction to it hundreds. The controller integrated its error, so any lasting wait above
 0.5 ms, which a neighbour can cause whatever the nodes do, drove it to the limit. Inside its band it never came back.
 
-The run-queue signal now lengthens only timeouts.
+By itself, the run-queue signal now lengthens only timeouts. It lengthens epochs only [in a busy network](many-chains.md#the-overload-delay).
 
 Unless stated otherwise, runs are 10 to 20 s on an 8-core AMD EPYC virtual machine, at `--scale` 0.17 to 0.25, with every check. Variants alternate on one
 machine. Its host's load changed the p99 of one variant by up to a factor of two, so single runs resolve only large effects. The *burst trace* takes a

@@ -30,7 +30,7 @@ minus jitter, so a bound of 10 s on each gap would fail about every second epoch
 phase, tried every 20 ms, gives every slot a certificate. It needs nothing from the sequencer's schedule.
 
 **Lanes, not a task for each row.** A lane sends, verifies and retries its rows through one `Submitter`. There is one
-for each 20,000 rows/s, from 8 to 32. A lane has at most 4,096 retries in flight to a chain, so a backlog costs a few
+for each 10,000 rows/s, from 8 to 32, and chains are [balanced over them](many-chains.md#smaller-changes). A lane has at most 4,096 retries in flight to a chain, so a backlog costs a few
 bytes a row.
 
 **A transfer id is a Feistel permutation of its row index.** It is as random to a store as a real client's id, and the

@@ -1,7 +1,7 @@
 # 300 busy chains on one machine
 
-**Problem.** `bursty-rate` should settle 300,000 transfers a second on 32 cores with a p99 of 2 s, and write 1.5 kB for each. It misses both,
-and neither change below is adopted.
+**Problem.** `bursty-rate` should settle 300,000 transfers a second on 32 cores with a p99 of 2 s, and write 1.5 kB for each. It misses both.
+The first sections are of experiments that were not adopted. [The overload delay](#the-overload-delay) is, and brings 170,000/s back to about the p99 of release 0.1.0.
 
 **Method.** A 32-core AMD EPYC virtual machine that also ran compilers and tests. "Other cores" is what those took during the load. Runs are 15 or 20 s, of `0dea60a`
 with frame pointers and a switch for each variant. They skipped the audit, and passed every other check.
@@ -47,7 +47,7 @@ Four variants of `--scale 0.2` ran at the same time, each on its own six cores, 
 It saves 15% of the chains' CPU, but other programs take what it saves, and the p99 is worse. A sequencer's own queueing does not tell it who is using the CPU.
 
 At full size and 170,000/s, quiet epochs grew to 330 to 630 ms. That run had 6 to 13 other cores, cost the chains 141 µs a transfer, and had a p99 of 20.8 s.
-**It was not measured on a machine that ran nothing else**, which is where it should gain.
+On a machine that ran nothing else, [it failed too](#the-overload-delay).
 
 ## Fewer blocks
 
@@ -77,3 +77,75 @@ Each move renews a subscription at every source. That run was stopped before its
 | `bursty-rate` | 1 to 3, and up to 3 | All in 21.7 s | 3.8 s | 13.6 s | 180 µs, 3.2 kB | 15.8 GiB | Passed |
 | `invalid-signatures` | Under 1, and none | All in 15.6 s | 2.5 s | 8.4 s | 149 µs, 3.2 kB | 14.6 GiB | Passed |
 | `bursty-overload` | Up to 10, and up to 4 | 5.38 million in 45.8 s, with 563,650 unfinished | 19.5 s | Infinite | 188 µs, 3.0 kB | 23.4 GiB | Inconclusive, without a violation |
+
+## The overload delay
+
+At `cd534d4`, `highest-rate --rate 170000` had a p99 of 5.5 to 9.8 s and took 640 to 710 CPU seconds on the nodes. Release 0.1.0 had 1.6 to 2.2 s and 480, apart from one outlier.
+
+**Method.** That scenario with `--duration-s 20 --seed 1`, on three fresh 32-core AMD EPYC virtual machines that ran nothing else, A, B and C. Each row is one run of a build with a
+switch for each variant. These runs skipped the final reads and the audits. All have the [balanced lanes and the presized recording](#smaller-changes). Neither `cd534d4` nor 0.1.0 ran on these machines.
+"Cold" is a machine's first run at this rate, whose 18 GiB are touched for the first time. C's memory was touched beforehand.
+
+| Machine | Delay | Other changes | Nodes' CPU, s | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| A, cold | 16 times the queueing, as [above](#a-longer-delay-under-lasting-overload) | | 680 | 3,188 | 13,172 |
+| A | The same | No blocks from 16 KiB on | 605 | 1,328 | 9,789 |
+| A | Always 400 ms more | The same | 485 | 977 | 5,545 |
+| A | The same | Also sleeping through batches of 511 items, and calls spaced by 8 ms | **454** | 707 | **1,534** |
+| A | The same | Also mimalloc without huge pages in every replica | 470 | 755 | 1,926 |
+| B, cold | 16 times the queueing, and kept while the thread waits for a CPU | Marked epochs and sleeping | 616 | 2,898 | 16,702 |
+| B | The same | Also calls spaced by 8 ms | 571 | 1,018 | 6,714 |
+| C | **Waits for a CPU in a busy network** | Marked epochs and sleeping | 520 | 878 | 3,805 |
+| C | The same, two runs | Also a spacing that grows with the cube of the calls | 506, 508 | 741, 690 | **2,072, 1,983** |
+
+So long epochs save 20%, skipping blocks up to 11%, and sleeping with the spacing 6%, of which the spacing has about 2.5. The 11% include the gain from warm memory, and blocks were 10% of a profile.
+Skipping them stored 4% more in one pair of runs on a busy machine.
+
+### Why a chain's own queueing fails
+
+Both rules that follow queueing left the machine saturated. The scheduler serves short tasks first, so quiet chains queued too little to keep long epochs, while chain 0's p99 was 8 to 19 s. The mean wait of a
+quiet leader's wake-up does not separate the cases either:
+
+| | `shifting-peak` | `busy-neighbours` | 170,000/s with 400 ms | 170,000/s, saturated |
+|---|---|---|---|---|
+| Wait, ms | 0.22 to 0.24 | 0.40 to 0.45 | 0.58 to 0.72 | 1.0 to 1.5 |
+
+The delay must stay at 0.6 ms and must not start at 0.45 ms, and each chain's estimate is noisy. Nor does its own rate tell: chain 10 at the peak is as busy as chain 100 here.
+
+What differs is the whole network's rate, and a destination already knows it. Each verified bundle names its source's last position, which counts the exits to every destination.
+So the delay rises while those positions together advance by 50,000 a second and the thread waits for a CPU. A source counts for at most 12,500, so spam cannot start it, and neither can `peak`
+with its bursts. It needs no message and no machine-wide counter. The two thresholds were chosen on this type of machine.
+
+| Not built | Why |
+|---|---|
+| The nodes' share of the machine, from the supervisor | It is the machine-wide controller again, and a node that is started by hand would lack it |
+| The sources' stage durations, which bundles carry | They rise only once a backlog exists, and they include the sources' own delay |
+| A low priority for followers' applying | A thread cannot raise its priority again, and one that holds the state's lock would delay a failover beside other busy programs |
+
+C ran with a threshold of 0.4 ms and a half-life of 2 s for the fall. Its steady seconds had a p99 of 0.9 s instead of the 1.1 s of a constant delay, so some chains kept shorter epochs, and it took 12% more CPU. The adopted
+0.3 ms and 4 s lie between those two. The adopted spacing is linear from the tenth call on, so that the peak's seven calls in flight are not affected, and is about the cubic one for an epoch of 400 ms.
+
+### Other rates
+
+Machine C, for 15 s, one run each:
+
+| Offered | Spacing | Nodes' CPU, s | p50, ms | p99, ms | Written |
+|---|---|---|---|---|---|
+| 90,000/s | As before | 380 | 282 | 738 | 4.3 kB |
+| 200,000/s | As before | 415 | 988 | 4,864 | 2.9 kB |
+| 200,000/s | Cubic | 409 | 878 | 4,081 | 2.9 kB |
+
+At 200,000/s the steady seconds have a p99 of 1.0 to 1.2 s, and the burst's backlog takes 6 s to clear. **So the highest rate with a p99 of 2 s is about 170,000/s**, at 3.05 kB written.
+
+### Smaller changes
+
+| Change | Evidence |
+|---|---|
+| The load generator balances chains over twice as many lanes | By chain id, one of eight lanes had chain 2 on top of its share. In a run with a constant delay it was 13 s behind, and its chains were the eight slowest sources. Since then, that lag is 0.8 to 2.9 s in such runs. |
+| A Merkle map sizes its table of visited nodes before a recording | Growing hash tables, this one among them, were 1.8% of a profile. Not measured alone. |
+
+### What is left
+
+With long epochs the profile is flat. On a busy machine with a constant delay, the chains had 77% of the samples, the load generator 9%, the gateways 6%, the relayers 4% and the checkers 3%. Applying was 17%,
+signatures 3%, and preparing new pages 13%, over half of it for the huge pages of the busiest replicas. The nodes' PSS grows to 12 to 16 GiB, and a cold machine pays most for that. Neither that growth nor the
+log as the archive, which the target of 1.5 kB needs, was worked on.
