@@ -135,6 +135,11 @@ fewer checkpoints and longer proofs than the earlier one. 3 GB allows 116 B for 
 |---|---|
 | More or fewer headers in a checkpoint | Each doubling adds 32 B to every proof and halves the aggregator's share. The minimum, at 2 to 4 headers, is 5.8 GB. |
 | Chains keep only a checkpoint's sequence: 2.8 to 3.5 GB | A receipt, an export and a rewind would need the aggregator. A chain's certificates are also the evidence that the aggregator has lost data. |
+| An idle interval of 7 s: 3.0 GB | It leaves 3 s of the 10 s deadline for a failover, and a [sick sequencer](measurements-0.2.md#abuse-and-sick-nodes) has delayed transfers by 7.5 s. |
+| The aggregator drops its signatures and signs again on demand | It saves 0.3 GB, and a retired key is gone. |
+
+A second reading of the tables, without a new run, found no other cost. An empty epoch keeps no row once its block is stored, and the block has one row for 128 of them.
+The aggregator keeps two roots and a signature for each checkpoint, and one row for 64. So nothing was changed.
 
 ## Verification
 

@@ -47,10 +47,26 @@ The prototype looked up a new random id among 100 million in 0.43 µs, on a quie
 searches for a segment and follows a pointer. The guess that the filters' cache misses did not overlap was wrong: testing all filters in a
 loop of their own gave 2.75 µs against 2.80 in the same run, and was dropped.
 
+## The filters' cache
+
+It was 256 MiB for every chain, which was wrong at both ends. A busy chain read its largest runs' filters from their files after 120 million random ids. A quiet
+sequencer's [memory grew](memory.md#what-still-grew) by 2 bytes for each such id, computed as 110 MB an hour for the network at the customer's peak.
+
+Each flush now sets the limit to 16 KiB for each id a second, by its epochs' times, from 1 MiB to 4 GiB. It decays with a time constant of 60 s. The
+customer's peak computes to at most 550 MB over 300 sequencers. `measure_id_index 300 random`, which simulates 100,000 ids a second, one run of each at the
+same time, at a load average of about 200:
+
+| 300 million random ids | A new id | An old id | Resident |
+|---|---|---|---|
+| 256 MiB | 10.8 µs | 14.8 µs | 201 MiB |
+| By the rate | 2.6 µs | 9.5 µs | 614 MiB |
+
+The cost is that a quiet chain with a long history of random ids reads filters from files, as in the first row, and keeps doing so for up to two flushes of a sudden
+burst. That burst was not measured. Until the first flush after a start the limit is the maximum.
+
 ## What limits the next tenfold
 
-The index keeps 26 bytes for each id on the local disk. Past about 120 million random ids, the filters exceed their 256 MiB, and each
-of the largest runs costs a 4 KiB read for every look-up. That was not measured.
+The index keeps 26 bytes for each id on the local disk. Past about 2 billion random ids, the filters exceed their 4 GiB.
 
 With an object store, this index is what still grows on a replica, and what a replacement copies: 26 GB after a billion operations. The archive cannot take
 its runs, because they differ between replicas by key and by flush. About 6 bytes an id would do if a match could be false, but then the executor
