@@ -25,7 +25,39 @@ pub struct AggregatorSettings {
     /// adaptive cadence honest chains already cause far more, so it would save
     /// nothing. See `journal/aggregator.md`.
     pub submission_interval_ms: Option<u64>,
+    #[serde(deserialize_with = "ReplicationTable::deserialize")]
     pub replication: ReplicationSettings,
+}
+
+/// One group saves little by batching, and every transfer waits for two of its commits.
+fn build_replication_defaults() -> ReplicationSettings {
+    ReplicationSettings {
+        follower_apply_interval_ms: 0,
+        lazy_follower_interval_ms: 0,
+        ..ReplicationSettings::default()
+    }
+}
+
+/// Gives the keys that a table omits the aggregator's defaults instead of a chain's.
+#[derive(Deserialize)]
+#[serde(
+    remote = "ReplicationSettings",
+    default = "build_replication_defaults",
+    deny_unknown_fields
+)]
+struct ReplicationTable {
+    heartbeat_interval_ms: u64,
+    election_timeout_ms: u64,
+    flush_interval_bytes: u64,
+    min_flush_interval_ms: u32,
+    retained_log_bytes: u64,
+    follower_apply_interval_ms: u16,
+    lazy_follower_interval_ms: u16,
+    use_io_uring: bool,
+    scan_bytes_per_second: u64,
+    offload_delay_ms: u32,
+    min_segment_bytes: u64,
+    preferred_leader: Option<u8>,
 }
 
 impl Default for AggregatorSettings {
@@ -36,12 +68,7 @@ impl Default for AggregatorSettings {
             headers_per_second: 250,
             header_burst: 4 * MAX_UNSTORED_EPOCHS,
             submission_interval_ms: None,
-            // One group saves little by batching, and every transfer waits for two of its commits.
-            replication: ReplicationSettings {
-                follower_apply_interval_ms: 0,
-                lazy_follower_interval_ms: 0,
-                ..ReplicationSettings::default()
-            },
+            replication: build_replication_defaults(),
         }
     }
 }

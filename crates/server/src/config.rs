@@ -190,3 +190,17 @@ fn remove_defaults(table: &mut Table, defaults: &Table) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_partial_replication_table_keeps_the_aggregators_other_defaults() {
+        let settings: AggregatorSettings =
+            toml::from_str("replication.preferred_leader = 1").unwrap();
+        let mut expected = AggregatorSettings::default().replication;
+        expected.preferred_leader = Some(1);
+        assert_eq!(settings.replication, expected);
+    }
+}
