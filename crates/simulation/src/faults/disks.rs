@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId};
-use buttonwood_replication::{ReplicationSettings, Role, get_replica_status};
+use buttonwood_replication::{ReplicaStatus, ReplicationSettings, Role, get_replica_status};
 use buttonwood_runtime::FileSystem;
 use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
 use buttonwood_transport::testing::list_replicas;
@@ -25,6 +25,7 @@ const FULL_DISK_MESSAGE: &str = "no storage space";
 /// A replica exits if it cannot apply an entry without a corrupt block.
 const CORRUPTION_MESSAGE: &str = "checksum mismatch";
 const DELETION_MESSAGES: [&str; 2] = ["cannot write the Raft log", "not found"];
+const STOPPED_GROUP_TIMEOUT_MS: u64 = 30_000;
 const STATUS_INTERVAL: Duration = Duration::from_millis(400);
 
 /// A byte that was inverted on the disk of `node`.
@@ -205,25 +206,54 @@ impl FaultInjector<'_> {
     /// Returns whether a peer of `node` is rebuilding its tables, which keeps it from purging, and the
     /// third replica has every entry that it has purged.
     fn is_rebuild_independent_of(&mut self, node: NodeId) -> bool {
-        let mut peers = list_replicas(node.get_group().expect("the node is a replica"));
-        peers.retain(|peer| *peer != node);
-        let task = self.cluster.spawn_task(NodeId::Operator, move |client| async move {
-            let statuses = peers.iter().map(|peer| get_replica_status(&client.endpoint, *peer));
-            let [Ok(first), Ok(second)] = &join_all(statuses).await[..] else { return false };
-            [(first, second), (second, first)].iter().any(|(damaged, third)| {
-                damaged.damage.as_ref().is_some_and(|cause| cause.contains("its tables"))
-                    && damaged.purged_index <= third.applied_index
-            })
+        self.check_statuses(node, |_, damaged, third| {
+            damaged.damage.as_ref().is_some_and(|cause| cause.contains("its tables"))
+                && damaged.purged_index <= third.applied_index
+        })
+    }
+
+    /// Returns whether `condition` holds for the statuses of `node` and of its peers, in either order.
+    fn check_statuses(
+        &mut self,
+        node: NodeId,
+        condition: fn(&ReplicaStatus, &ReplicaStatus, &ReplicaStatus) -> bool,
+    ) -> bool {
+        let mut replicas = list_replicas(node.get_group().expect("the node is a replica"));
+        replicas.sort_by_key(|replica| *replica != node);
+        let task = self.cluster.spawn_task(NodeId::Operator, move |mut client| async move {
+            client.reload_operator_files();
+            let statuses = replicas.iter().map(|node| get_replica_status(&client.endpoint, *node));
+            matches!(&join_all(statuses).await[..], [Ok(own), Ok(first), Ok(second)]
+                if condition(own, first, second) || condition(own, second, first))
         });
         self.run_until(STEP_TIMEOUT_MS, |_| task.is_finished())
             && self.cluster.wait_for_task("reading the statuses", task)
     }
 
+    /// Puts a lost disk back if its group has stopped because an entry is on no other disk, apart from a
+    /// damaged state. Two disks have then lost that entry, which is beyond the fault model.
+    pub(super) fn return_last_copies(&mut self) {
+        for (group, (node, disk)) in std::mem::take(&mut self.last_copies) {
+            let recovery = self.recoveries[&group].clone();
+            if !self.run_until(STOPPED_GROUP_TIMEOUT_MS, |_| recovery.is_finished())
+                && self.check_statuses(node, |own, damaged, third| {
+                    damaged.damage.is_some()
+                        && damaged.purged_index > own.last_log_index.max(third.last_log_index)
+                })
+            {
+                self.record_fault("disk loss: undone for the last copy of an entry");
+                self.install_disk(self.cluster.get_machine(node), disk);
+            }
+        }
+    }
+
     /// Makes `node` lose data in one of five ways, and starts it. A rollback goes to `backup`, or
     /// else to an earlier one.
     fn lose_disk(&mut self, node: NodeId, backup: Option<SimulatedDisk>) {
+        let group = node.get_group().expect("the node is a replica");
         if self.may_hold_last_copy(node) && !self.is_rebuild_independent_of(node) {
-            return self.record_fault("disk loss: skipped beside a corrupt peer");
+            self.record_fault("disk loss beside a corrupt peer");
+            self.last_copies.insert(group, (node, self.copy_disk(node)));
         }
         let machine = self.cluster.get_machine(node);
         let backup = backup.or_else(|| Some(choose(&mut self.random, self.backups.get(&node)?)));
@@ -245,7 +275,7 @@ impl FaultInjector<'_> {
             }
             wait_for_catch_up(client, node).await;
         });
-        self.recoveries.insert(node.get_group().expect("the node is a replica"), recovery);
+        self.recoveries.insert(group, recovery);
     }
 
     /// Like the next two, it returns a task that finishes when the replica starts without its data.

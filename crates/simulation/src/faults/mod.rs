@@ -81,6 +81,8 @@ pub(crate) struct FaultInjector<'a> {
     /// For each group that has lost a disk, the task that ends when that replica has caught up.
     recoveries: BTreeMap<GroupId, Task<()>>,
     corruptions: Vec<Corruption>,
+    /// Each group's last lost disk that may have had the only intact copy of an entry.
+    last_copies: BTreeMap<GroupId, (NodeId, SimulatedDisk)>,
     operator: OperatorState,
     skewed_aggregator_machines: BTreeSet<MachineId>,
     /// How much longer faults are injected, for the outages during which nothing ran.
@@ -100,6 +102,7 @@ impl<'a> FaultInjector<'a> {
             backups: BTreeMap::new(),
             recoveries: BTreeMap::new(),
             corruptions: Vec::new(),
+            last_copies: BTreeMap::new(),
             operator: OperatorState::default(),
             skewed_aggregator_machines: BTreeSet::new(),
             outage_duration: Duration::ZERO,
@@ -140,14 +143,20 @@ impl<'a> FaultInjector<'a> {
     /// Undoes every fault. Replaced incarnations that are still running are left running.
     pub fn heal_cluster(mut self) {
         self.cluster.log_action(format_args!("healing"));
-        // A restart also cancels a scheduled crash, and completes a planned stop.
-        while let Some((_, undo)) = self.undos.pop_first() {
-            undo(&mut self);
-            self.schedule_restarts();
-        }
+        self.undo_faults();
+        self.return_last_copies();
+        self.undo_faults();
         self.finish_commands();
         for (group, task) in self.recoveries {
             self.cluster.wait_for_task(&format!("recovering a lost disk of {group}"), task);
+        }
+    }
+
+    fn undo_faults(&mut self) {
+        // A restart also cancels a scheduled crash, and completes a planned stop.
+        while let Some((_, undo)) = self.undos.pop_first() {
+            undo(self);
+            self.schedule_restarts();
         }
     }
 
