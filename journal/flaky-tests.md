@@ -41,7 +41,8 @@ Each run below is the test's trace and assertions, at alternating cadences, pinn
 |---|---|---|---|---|---|
 | `c15b583`, release | 3, beside the next row | 30 | 19 | 0 | 0 |
 | `b76444f` with the re-signed records, debug | 5, then 8 | 70 | 0 | 3 | 0 |
+| `19794da`, debug | 5 | 205 | 0 | 0 | 0 |
 
 With 11 clusters on 8 cores, the load average was 300 to 500. In the three failures a fault was skipped because the leader changed in each of its three
-attempts. The nodes' logs of that series were not kept. Of 0.1.0's 45 stalled faults, 36 had a second cause, which `41142dd` has removed: the attempts
-shared one deadline, so a retry after a slow first attempt failed at once.
+attempts. The nodes' logs of that series were not kept. In the last series, 21 runs repeated a fault after a change of leader.
+Of 0.1.0's 45 stalled faults, 36 were such retries. Its attempts shared one deadline, which left a retry little or no time. Since `41142dd` each has its own.
