@@ -8,7 +8,7 @@ use buttonwood_deployment::{Deployment, DeploymentError, Operator};
 use buttonwood_protocol::NodeId;
 use buttonwood_transport::Endpoint;
 use parking_lot::Mutex;
-use tokio::task::block_in_place;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::load::{Load, RecordingClient};
@@ -57,7 +57,10 @@ impl CurrentOperator {
     pub async fn follow_deployment(self: Arc<Self>, load: Arc<Load>) {
         loop {
             sleep(RELOAD_INTERVAL).await;
-            if let Err(error) = block_in_place(|| self.reload_deployment(load.get_client())) {
+            // After `block_in_place`, this task could poll its timer in a runtime that has shut down.
+            let (operator, load) = (self.clone(), load.clone());
+            let reload = spawn_blocking(move || operator.reload_deployment(load.get_client()));
+            if let Ok(Err(error)) = reload.await {
                 eprintln!("warning: cannot read the deployment again: {error}");
             }
         }
