@@ -238,11 +238,15 @@ impl FaultInjector<'_> {
             if !self.run_until(STOPPED_GROUP_TIMEOUT_MS, |_| recovery.is_finished())
                 && self.check_statuses(node, |own, damaged, third| {
                     damaged.damage.is_some()
-                        && damaged.purged_index > own.last_log_index.max(third.last_log_index)
+                        && damaged.purged_index > own.applied_index.max(third.applied_index)
                 })
             {
                 self.record_fault("disk loss: undone for the last copy of an entry");
-                self.install_disk(self.cluster.get_machine(node), disk);
+                self.cluster.simulation.replace_disk(self.cluster.get_machine(node), &disk);
+                // A leader that is sending a snapshot does not notice that the follower's log has grown.
+                for machine in self.cluster.list_machines(&list_replicas(group)) {
+                    self.restart_machine(machine);
+                }
             }
         }
     }
