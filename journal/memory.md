@@ -48,8 +48,36 @@ From minute 2 to minute 5 the growth fell from 93 to 46 MB, so it is **halved, a
 | Gateways, checkers and relayers | 30 | 30 | 33 | 36 | 35 |
 
 The last quarter's memory and disk are 5% and 6% above the third's. But **memory has not levelled off**: it still rises by 5 MiB a minute, or 3 MiB an hour for
-each node. No heap profile was taken, so the cause is not known. The typical interval's p99 is flat, so the quarters' p99 comes from stalls. Other programs on the machine
+each node. [A later profile](#what-still-grew) has the causes. The typical interval's p99 is flat, so the quarters' p99 comes from stalls. Other programs on the machine
 are their likely cause, which one run cannot show.
+
+## What still grew
+
+Two runs of 30 minutes on 6 chains with a store, in which each chain sealed 29,000 to 37,000 epochs, as many as an idle one in a day. A preloaded library sampled
+one allocation in each 16 KiB with its stack, and wrote the live ones, `mallinfo2` and `RssAnon` every 30 s. Both passed every check, at a load average of 50 to 350.
+
+The first was `peak --scale 0.02 --rate 400` on `b76444f`. Between minutes 10 to 15 and minutes 25 to 30, **a chain replica's live heap was
+level**, at 3,079 and 3,061 KiB, while its anonymous memory rose. There were three causes.
+
+| Cause | Evidence | Now |
+|---|---|---|
+| The sequencer's filters of the id index | The largest rise of any stack, 47 KiB in the mean of all replicas. It would have continued to 256 MiB. | [Bounded by the rate](transfer-id-index.md#the-filters-cache): 1 MiB for a quiet chain. No run here reached that limit. |
+| The aggregator had no fixed trim threshold, so each arena kept its peak | 7.8 to 14.2 MiB, with a live heap of 2.2. In a run of 20 minutes, a follower with the threshold had 5.0, 6.7, 6.6 and 6.6 MiB, and the other 6.7, 8.7, 9.5 and 10.2. | It gets the chains' thresholds. Its highest rate was not measured again. |
+| Free blocks in partly used pages and in glibc's thread caches | The rest, by subtraction | Unchanged |
+
+The second run had the first two changes, and 25 transfers/s from each chain. Three chains had `MALLOC_ARENA_MAX=1`. A sequencer is taken to be the replica with the most threads.
+
+| Mean anonymous MiB of a process, until minute | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|
+| Follower | 5.3 | 6.2 | 6.2 | 6.4 | 6.6 | 6.6 |
+| With one arena | 4.5 | 5.4 | 5.4 | 5.5 | 5.7 | 5.7 |
+| Sequencer | 9.5 | 12.7 | 13.3 | 13.3 | 13.7 | 13.8 |
+| With one arena | 6.6 | 8.3 | 9.1 | 9.2 | 9.5 | 9.5 |
+| Aggregator, two replicas | 6.1 | 7.3 | 7.8 | 7.7 | 8.0 | 7.9 |
+
+The last 10 minutes are 3 to 5% above the 10 before. From minute 15 on that is still 1.6 MiB an hour for a follower and 2 for a sequencer, so **these runs do not show
+where it ends**. The live heap rose by 65 KiB meanwhile, 56 of them in the block cache, which holds up to 4 MiB, and 19 in the filters. One arena lowers the level and hardly the
+slope. It was not adopted, because it was not timed on a busy chain.
 
 ## What grew
 
