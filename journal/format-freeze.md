@@ -26,6 +26,7 @@ The schema is a set of lines that must stay a subset of the current ones, so add
 
 - For 0.2.0 the network also has 160 small epochs on each chain, since a block of history holds at most 128, a stored refusal that
   the wallet could pay after the upgrade, and a backup of the whole network. It has no object store or controller: only `schema.txt` covers their types.
+  Inverting the block coder's flags in both directions, which no round trip notices, failed `released_data_directories_open_whole_and_keep_settling`.
 
 ## Found
 

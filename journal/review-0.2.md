@@ -84,3 +84,28 @@ Read without a finding:
 
 Left as it is: `Recall` and `MigrationStep` both
 move records by a replicated command. `archive/repair.rs` also reads the blocks of an upload.
+
+## The last changes
+
+Another model read the code changes of `b76444f..692296d` that it had not written, but only part of the `user_calls` example. It found no wrong answer
+and no loss of data. Its own changes, `8f63a33` ([retired operator keys](public-tls.md#retired-operator-keys)) and `9d84b5c`, have had no second reader.
+
+| Finding | Status |
+|---|---|
+| `87bf5d8` added a serde attribute, which failed `every_released_definition_is_unchanged` | Fixed in `fixtures/0.1.0/schema.txt`. The keys and their types are unchanged. |
+| Only an overloaded sequencer sets `skips_block`, and the simulated wake-up delay is always zero. So no seed, and no run at 15,000 transfers/s, has small packed epochs between staged ones. | Open. A unit test compares two replicas' rows. Rewinds, offloads and repairs of such a history were only read. |
+| A rebuild holds the entries between a peer's flush and its own log in memory, and has no named bound for them | Left. The peer's log bounds them. |
+| `ReplicationTable` repeats the fields of `ReplicationSettings` | Left. The compiler refuses a difference. |
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| Simulation: a disk loss beside a corrupt peer | `9da8fbc` skipped it. Since `3753b95` it is injected, and undone if the group stays stopped for 30 s. | **Less strict** since `92b1847`, which compares applied indexes instead of logs. It also excuses a group whose peer has the entry but has not applied it, the state that `c879c5f` fixed. That needs a short log retention, a corruption and a disk loss in one group. A group test covers `c879c5f`. |
+| Simulation: the store's corrupt reads and writes | They invert different bits | As strict. Each still corrupts. |
+| Benchmark: the recovery check | Compares all groups concurrently, with the current records and credential | As strict: the same 90 s and conditions |
+| Benchmark: `coverage` | New. It fails a run whose reads all failed. | Stricter |
+| Benchmark: `retriable_errors` | Since `9d84b5c` the SDK reports a response as `UNAVAILABLE` if it verifies under the registry before a rotation that the client learned of within 20 s | Less strict in that window, in which an honest node's response can be stale. No such response is accepted. |
+| Benchmark: more proxy threads and lanes, and a repeated `umount` | Capacity of the harness | No limit, workload or assertion changed |
+| The gateway's spacing of calls | New expected times | Follows the intended change, and has two more cases |
+
+Read without a finding: the atomic rewrite of a log that is extended backwards, and its recovery after a crash; the choice of a history form by a
+replicated flag; the arithmetic of the overload delay and of the filters' cache; and `deploy wait`'s reload of the records.

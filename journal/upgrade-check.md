@@ -89,3 +89,24 @@ Nothing refused the mixed builds. The same restart within one build had no such 
 has written must be discarded.
 
 Not covered: systemd, separate machines and a member's chain.
+
+## Third check, on the frozen code
+
+A new network of `c15b583` was upgraded by the changelog's steps to a debug build of `692296d`. It had four chains on four loopback hosts,
+and ran on 4 cores of a busy machine. 0.1.0's TypeScript SDK sent 2,875 operations before the upgrade, beside two payouts.
+
+| Check | Result |
+|---|---|
+| The old SDK keeps sending while every host stops and starts | None of 1,480 operations failed, and the slowest took 3.5 s |
+| Four page tokens, 16 witnesses and their certificates, a claim proof, and 200 epochs of each chain's export | The same bytes with the old command just after the start, and with both commands after the migration |
+| The old SDK resends all 4,601 operations, and fetches 16,391 credits | The same receipts, byte for byte |
+| Balances that equal those computed from the operations | All 804 |
+| An old proof file, and 52 manual exits | Claimed |
+| A finished payout of 3,000 rows, with both commands | Pays nothing |
+| A payout of 40,000 rows that was killed after 19,933 | Pays the rest. The recipient holds exactly the files' sums. |
+| Old backups restored to one replica of a chain and one of the aggregator, and then a rotation of the operator's key, under load | Both catch up, all 27 nodes are updated, and none of 246 operations failed |
+| `reconcile` on the old audit state with both commands, and of whole exports | `balanced` |
+| `deploy backup` just after the start | Verifies |
+
+A first attempt ended before the upgrade, because the script exported 200 epochs of a chain that had only 113.
+Not covered in this check: an object store, a controller, a recovery of the whole network, TLS and 0.1.0's Rust SDK other than through its command line.
