@@ -182,7 +182,7 @@ At `cd534d4`.
 | Seed | Cause | Change |
 |---|---|---|
 | 9500032, 9504628 | A product bug. After a whole group restarted, the replica with the longest log had corrupt tables. Its peers could not lead, so they applied nothing, and refused it a state. | A peer offers any flush, with the [entries that connect it](repair.md#a-state-that-ends-before-the-log) to the sender's log. |
-| 9509259 | Beyond the fault model. Two disks had entry 41. The leader had purged it into a state that was corrupt, and the follower's log was then corrupted too. The group stopped, and gave no wrong answer. | Every such fault is still injected. If the group then stays stopped, and a damaged replica has purged an entry that neither peer has applied, the lost disk is put back, the group is restarted, and every check must pass. That does not apply if the rebuild had started and was independent of the lost disk, as in 6174. Skipping those losses instead dropped 3 of 61 in 50 seeds, which the review found less strict. |
+| 9509259 | Beyond the fault model. Two disks had entry 41. The leader had purged it into a state that was corrupt, and the follower's log was then corrupted too. The group stopped, and gave no wrong answer. | Every such fault is still injected. If the group then stays stopped, and a damaged replica has purged an entry that neither peer has, the lost disk is put back, the group is restarted, and every check must pass. That does not apply if the rebuild had started and was independent of the lost disk, as in 6174. Skipping those losses instead dropped 3 of 61 in 50 seeds, which the review found less strict. |
 | 9508487 | The simulated store. Its corrupt reads inverted the same byte as its corrupt writes, so a follower read an intact copy of a corrupt object. No reader can tell that from a store that loses a verified object. Reads then failed with the object's name. | The two faults invert different bits. |
 
 ## Not covered

@@ -237,8 +237,13 @@ impl FaultInjector<'_> {
             let recovery = self.recoveries[&group].clone();
             if !self.run_until(STOPPED_GROUP_TIMEOUT_MS, |_| recovery.is_finished())
                 && self.check_statuses(node, |own, damaged, third| {
+                    // A follower applies what it shares with its leader, so its later entries conflict.
+                    let get_end_index = |peer: &ReplicaStatus| match damaged.role {
+                        Role::Leader { .. } => peer.applied_index,
+                        _ => peer.last_log_index,
+                    };
                     damaged.damage.is_some()
-                        && damaged.purged_index > own.applied_index.max(third.applied_index)
+                        && damaged.purged_index > get_end_index(own).max(get_end_index(third))
                 })
             {
                 self.record_fault("disk loss: undone for the last copy of an entry");
