@@ -88,7 +88,7 @@ move records by a replicated command. `archive/repair.rs` also reads the blocks 
 ## The last changes
 
 Another model read the code changes of `b76444f..692296d` that it had not written, but only part of the `user_calls` example. It found no wrong answer
-and no loss of data. Its own changes, `8f63a33` ([retired operator keys](public-tls.md#retired-operator-keys)) and `9d84b5c`, have had no second reader.
+and no loss of data. Its own changes, `8f63a33` ([retired operator keys](public-tls.md#retired-operator-keys)) and `9d84b5c`, were then read by a second model, without a finding.
 
 | Finding | Status |
 |---|---|
@@ -99,7 +99,7 @@ and no loss of data. Its own changes, `8f63a33` ([retired operator keys](public-
 
 | Test or check | Change | Verdict |
 |---|---|---|
-| Simulation: a disk loss beside a corrupt peer | `9da8fbc` skipped it. Since `3753b95` it is injected, and undone if the group stays stopped for 30 s. | **Less strict** since `92b1847`, which compares applied indexes instead of logs. It also excuses a group whose peer has the entry but has not applied it, the state that `c879c5f` fixed. That needs a short log retention, a corruption and a disk loss in one group. A group test covers `c879c5f`. |
+| Simulation: a disk loss beside a corrupt peer | `9da8fbc` skipped it. Since `3753b95` it is injected, and undone if the group stays stopped for 30 s. | **Less strict** since `92b1847`, which compares applied indexes instead of logs. It also excuses a group whose peer has the entry but has not applied it, the state that `c879c5f` fixed. That needs a short log retention, a corruption and a disk loss in one group. A group test covers `c879c5f`. Mended since: it compares logs, and applied indexes only while the damaged replica leads. |
 | Simulation: the store's corrupt reads and writes | They invert different bits | As strict. Each still corrupts. |
 | Benchmark: the recovery check | Compares all groups concurrently, with the current records and credential | As strict: the same 90 s and conditions |
 | Benchmark: `coverage` | New. It fails a run whose reads all failed. | Stricter |
