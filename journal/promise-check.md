@@ -485,3 +485,101 @@ runs 2 to 6, so no time here is a benchmark. Besides the check of `buttonwood-be
   partitions, abusive clients, and P6 beyond witness sizes.
 - Of the changes since `0dea60a`, only those to the sequencer's execution and pipeline, the ledger's writes, the overlay, the index of transfer ids,
   the gateway's claim limit and the failure detector were read. That found no defect. The block coding, placement and audit changes were not read.
+
+## Seventh check
+
+Commit checked: `692296d`, both the nodes and `buttonwood-bench`. The check's author wrote none of the product's code, but made the
+harness changes below. **All 13 runs passed at their first attempt, and no client saw a broken promise.** All ran on one machine.
+
+### Changes to the harness
+
+| Defect of the sixth check | Cause | Commit |
+|---|---|---|
+| `power_loss` did not unmount its image | Two holders are possible: the sampler's walk of the data directories, and a paused rogue process that writes `learned.bin`. Which one it was is unknown. Both are handled, and the error now names the open files. | `a940a2e` |
+| One group's wait used every group's timeout | The groups were compared in turn | `3275b37` |
+| Moved replicas and a rotated operator key failed `recovery` | The deployment was read once after the load. It is now read every second. | `672e4ac`, `fe97095` |
+| 38 to 63 GiB of PSS with `skew_clocks` | The harness: its mimalloc heap has huge pages. Without them, 54 nodes took 692 instead of 1,631 MiB. Runs 1 and 5 still take 24 and 18 GiB, against 6 to 12 GiB at this rate without `skew_clocks`. That remainder is not explained. | `7df1231` |
+| A run passed although all direct reads failed | They lacked TLS until `6e5e325`, and the checks ignore a retriable error. The check `coverage` now fails such a run. | `f92fe56` |
+| The store's faults had no material | Only recent transfers were read, and segments need 1 MiB. Runs now read old rows, take `--min-segment-bytes`, and count the reads of objects. | `2950084` |
+
+### Rehearsals that failed
+
+These used earlier commits, while other work raised the load average to between 80 and 490.
+
+| Run | Failure | Cause |
+|---|---|---|
+| Deployment, 15 chains | `deploy wait` timed out 110 s after a rebuild had ended | **Product:** it read the records once. Fixed in `ee338ee`. |
+| Deployment, 15 chains, twice | 3 and 5 valid calls got `INVALID_RESPONSE` during a rotation of the aggregator's key | **Product:** the SDK reported a response that the rotation had overtaken as invalid. Fixed in `9d84b5c`. |
+| Deployment, 45 chains | `recovery`: the aggregator's followers stayed behind | **Product:** any key in `settings.aggregator.replication` reset two of its defaults from 0 to the chains' 500 ms. Fixed in `87bf5d8`. |
+| Deployment, 15 chains, twice | The spamming process exited, so its fault was skipped | Harness: it exits at any refusal of a checker or the aggregator. Probably a checker's removal or rekeying; its log was lost. Not fixed: run 2 keeps those changes out of the spam. |
+| Deployment, 15 chains | `buttonwood-bench` panicked before its check | Harness: a defect of `672e4ac`, fixed in `fe97095` |
+| `spam-and-random-faults`, 300 chains, twice | The proxies ran out of 20,000 open files | Harness, probably its two starved threads. `81635f1` gives it eight; that change's own effect was not measured. |
+| The same, seed 7008 | Inconclusive: 107 missed deadlines, and no other violation | The nodes got 11 cores, and the load generator fell behind by 40 s |
+
+### Method
+
+Every run had 300 chains and a new seed, and 15,000 transfers/s unless stated. They ran one at a time on 32 cores. The machine was not quiet: a simulation ran on
+16 threads at idle priority, and compilations at low priority, at least during the first runs. So no time here is a benchmark.
+
+A second program, not in the repository, checked each `history.bin` again, and shares only the decoder. It found nothing. On a rehearsal's record it reported each of five
+alterations: a double credit, a lost credit, a forked header, a claim read as unclaimed and a stale certificate. `python-checker` accepted 3,629 epochs of chain 20 from run 2.
+
+### Runs
+
+| Run | Scenario | Seed | Faults | Credits | Claim receipts | Reads of a certified claim | Direct replies | p99 | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `spam-and-random-faults`, with a store | 947101 | 120 | 2,388,669 | 165,426 | 2,146 | 19,791 | 32 s | Passed |
+| 2 | `spam` for 270 s on a deployment, with a store | 947102 | See below | 4,361,694 | 178,172 | 6,331 | 3,964 | 1.6 s | Passed |
+| 3 | `highest-rate`, 150,000/s for 30 s | 947103 | 10 | 4,451,942 | 228,172 | 896 | 30,239 | 15 s | Passed |
+| 4 | `final-errors` | 947104 | 5 | 594,065 | 24,564 | 316 | 3,177 | 23 s | Passed |
+| 5 | `process-failures` | 947105 | 111 | 890,427 | 82,977 | 773 | 25,762 | 23 s | Passed |
+| 6 | `sequencer-failover` | 947106 | 8 | 930,592 | 78,052 | 885 | 924 | 209 ms | Passed |
+| 7 | `disk-loss` | 947107 | 40 | 1,732,302 | 85,564 | 1,426 | 1,569 | 8.6 s | Passed |
+| 8 | `partitions` | 947108 | 13 | 2,673,120 | 113,425 | 2,466 | 2,631 | 142 s | Passed |
+| 9 | `abuse` | 947109 | 15 | 1,598,294 | 37,580 | 886 | 950 | 268 ms | Passed |
+| 10 | `sick-sequencers` | 947110 | 6 | 889,592 | 38,096 | 873 | 957 | 208 ms | Passed |
+| 11 | `sick-aggregator` | 947111 | 3 | 2,006,176 | 85,075 | 1,875 | 2,077 | 2.4 s | Passed |
+| 12 | `floods` | 947112 | 4 | 2,562,709 | 38,617 | 936 | 947 | 527 ms | Passed |
+| 13 | `sequencer-failover`, fixed cadence, 2 attestations | 947113 | 8 | 930,629 | 77,464 | 1,053 | 1,088 | 18 s | Passed |
+
+The p99 includes the rows of the faults' targets, and outages of the whole network.
+
+- In runs 1 and 2, history moved to the store after 2 s, in segments from 64 KiB. The store was paused for 15 s, and later killed for 6 s. During the load the replicas
+  made 32,186 and 140,443 reads of objects, and 2,383 and 24,703 reads or uploads failed.
+- Run 2 had nine hosts on loopback addresses. All of this happened under load, in this order:
+  1. The operator set a quota, listed a token, paused and resumed a chain, rotated the keys of chain 0, a checker and the aggregator, and raised and lowered the threshold.
+  2. Spam began. A drain moved 161 nodes in 102 s.
+  3. A host was killed. The controller rebuilt its 94 nodes, and the network had caught up after 62 s.
+  4. A second host was killed for 6 s, while the first returned.
+  5. After the spam, the operator rotated its own key.
+- Run 3 had duplicates, replayed claims, a wiped disk, a paused sequencer, and kills of a sequencer, the aggregator's leader, a relayer, a gateway and a checker.
+
+### Evidence for each promise
+
+| Promise | Evidence |
+|---|---|
+| P1 | No position repeats among 26.0 million credits, and all 1,233,184 claim receipts are in their epochs. Each of the 16 failovers of runs 6 and 13 had at least 4,919 unanswered claims. All seven power losses dropped unsynced writes. |
+| P2 | All 3,893 audits passed, and the final balances of 2 million wallets a run are exact. Run 1's overdrawing epoch was refused. |
+| P3 | No valid claim on an honest chain got a final error, also in `partitions`. Of 380,686 forged claims, 375,150 were refused and none was credited; the rest got a retriable error or have no recorded answer. |
+| P4 | All 20,862 reads of a certified claim found it: 4,319 directly from a replica, and 2,292 over 30 s after the credit. No height or status was stale, and no header forked. |
+| P5 | Honest balances are exact beside 287 million spam exits. Outside faults on the aggregator or all nodes, untargeted chains had a certificate within 5.5 s, and in every slot at the fixed cadence. Every row between honest chains finished. |
+| P6 | Every honest witness among 3.9 million epochs is at most 2 kB, plus 3 kB for each claim and exit, also under spam. |
+| P7 | In run 4, 100 payments got `INSUFFICIENT_BALANCE` 450 times, and 46 transfers got `EXPIRED` 92 times. None executed. |
+
+### Findings
+
+- **The load generator fell behind** by 9 s in run 1, 38 s in run 3 and 7 s in run 5. No deadline was missed and no row unfinished, so they are not inconclusive. But run 3's 4.5 million rows took
+  41 s instead of 30, so it does not show that 150,000 transfers/s are sustained under faults.
+- **Run 1's power losses lasted 9 to 12 s**, against 0.6 to 2.9 s in the trace, because the harness restarts 912 nodes on one machine. They suspend `deadline` for 49 of its 130 s.
+- **Run 2 missed the target of a p99 within 300 ms while placement changes:** 2.9 s during the drain and 633 ms during the rebuild, with nine hosts and the spam on one machine.
+- Run 2 left 163 rows unfinished, all to the spamming chain and due in the last 10 s, when the operator's key was rotated. The errors are `UNKNOWN_REGISTRY_VERSION`, so the rogue process
+  probably does not adopt a new registry version.
+- In run 12, only 101,237 of 400,007 due valid flooding claims were sent, because the flood bounds its calls in flight.
+
+### Not checked
+
+- Separate machines, and a real loss of power. A disk's own cache is not modelled.
+- Spam, random faults, operator actions, moves and a failing store all in one run: runs 1 and 2 divide them. A store that loses or alters objects.
+- Lies at full size other than `overdraw`, oversized errors and a lying relayer.
+- Admitting a member, adding a host, faults of the controller, claim policies, backups, upgrades, payouts, listings, the other SDKs, and P6 beyond witness sizes.
+- The product's changes since `cd534d4` were not read.
