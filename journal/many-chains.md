@@ -125,8 +125,8 @@ with its bursts. It needs no message and no machine-wide counter. The two thresh
 C ran with a threshold of 0.4 ms and a half-life of 2 s for the fall. Its steady seconds had a p99 of 0.9 s instead of the 1.1 s of a constant delay, so some chains kept shorter epochs, and it took 12% more CPU. The adopted
 0.3 ms and 4 s lie between those two. The adopted spacing is linear from the tenth call on, so that the peak's seven calls in flight are not affected, and is about the cubic one for an epoch of 400 ms.
 
-**The adopted values were not timed on a machine that ran nothing else.** They ran once at 170,000/s beside compilers that took 11 cores. That run passed every check and audit, with 506 CPU seconds on the nodes,
-2.9 kB written and 1.65 kB stored a transfer, and a p99 of 18.9 s. `peak` and `busy-neighbours` were not rerun with them.
+The adopted values have [alternating runs against 0.1.0](measurements-0.2.md#after-the-overload-delay). They first ran at 170,000/s beside compilers that took 11 cores. That run passed every check and audit, with 506 CPU seconds on the nodes,
+2.9 kB written and 1.65 kB stored a transfer, and a p99 of 18.9 s.
 
 ### Other rates
 

@@ -87,14 +87,26 @@ Each cell lists the runs in order. No run was discarded.
 | `highest-rate --rate 170000`: p99, ms | 2,239, 1,632, 31,707 | 9,592, 5,541, 9,802 |
 | Its nodes' CPU time, s | 481, 486, 689 | 709, 641, 694 |
 
-The last two rows are a regression. [300 busy chains](many-chains.md) has a profile.
+The last two rows are a regression. [300 busy chains](many-chains.md) has a profile, and the change that ended it.
 
-## Seeds that stall
+## After the overload delay
 
-At `cd534d4`, 4 of the 10,000 seeds from 9500000 fail on liveness. **None is fixed.** 500 placement seeds from 9600000 pass.
+Seeds 9401 to 9403, alternately, after one untimed run at 170,000/s of each commit. Each commit generated its own traces. Every run passed, and none was discarded.
 
-| Seed | Symptom |
-|---|---|
-| 9500032, 9504628 | A replica asks its peers for their state, and both refuse because they have not applied entry 0. In the first, its tables are damaged, all three have restarted, and both peers keep catching up. |
-| 9509259 | A damaged leader keeps resending snapshots, and neither follower has applied the entry that its repair needs. |
-| 9508487 | The aggregator cannot read a checkpoint's object for a retirement proof. It is not diagnosed. |
+| | `c15b583` | `692296d` |
+|---|---|---|
+| Wait over all three scenarios, s | 356, 67, 84 | 331, 100, 285 |
+| `peak`: p99, ms | 476, 270, 269 | 264, 162, 281 |
+| `peak` beside 16 spinning shells: p99, ms | 1,167, 941, 1,168 | 508, 313, 225 |
+| `highest-rate --rate 170000`: p99, ms | 5,691, 7,226, 6,785 | 3,303, 2,267, 1,896 |
+| Its nodes' PSS, GiB | 11.3, 10.7, 11.5 | 14.1, 11.8, 12.8 |
+
+The peak was far above the 126 ms of `cd534d4`. The suspect was the gateway's wider spacing of calls, which a burst could start. So another machine ran
+`peak` for 30 s with and without it, on seeds 9410 to 9412. The spacing did no harm, and the p99 followed the host's wait.
+
+| | `692296d` without `00ac490` | `692296d` |
+|---|---|---|
+| Wait, s | 5, 63, 18 | 2, 1, 6 |
+| p99, ms | 131, 165, 153 | 129, 129, 135 |
+| The worst chain's p99, ms | 153, 200, 180 | 148, 153, 165 |
+| The nodes' cores | 15.1, 15.6, 15.5 | 14.2, 13.9, 14.7 |

@@ -185,6 +185,9 @@ At `cd534d4`.
 | 9509259 | Beyond the fault model. Two disks had entry 41. The leader had purged it into a state that was corrupt, and the follower's log was then corrupted too. The group stopped, and gave no wrong answer. | Every such fault is still injected. If the group then stays stopped, and a damaged replica has purged an entry that neither peer has, the lost disk is put back, the group is restarted, and every check must pass. That does not apply if the rebuild had started and was independent of the lost disk, as in 6174. Skipping those losses instead dropped 3 of 61 in 50 seeds, which the review found less strict. |
 | 9508487 | The simulated store. Its corrupt reads inverted the same byte as its corrupt writes, so a follower read an intact copy of a corrupt object. No reader can tell that from a store that loses a verified object. Reads then failed with the object's name. | The two faults invert different bits. |
 
+With these changes, the product of `692296d` passes the 10,000 seeds from 9700000, and 500 placement seeds from 9800000. They had 227 disk losses beside a corrupt
+peer, and one disk was put back. The first 4,500 ran before `a9fc728` narrowed that condition, so the 500 that include that seed ran again, with the same result.
+
 ## Not covered
 
 - The SDKs, streams, and TLS on the public port.
