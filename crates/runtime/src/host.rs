@@ -74,6 +74,10 @@ pub trait Platform: Send + Sync {
     fn get_wakeup_delay(&self) -> Duration {
         Duration::ZERO
     }
+    /// Returns whether new indexes shorten their hashes, so that a simulation meets collisions.
+    fn has_hash_collisions(&self) -> bool {
+        false
+    }
     fn fill_random(&self, bytes: &mut [u8]);
     /// Runs `work` without blocking the caller's thread, and propagates its panic.
     fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;

@@ -100,6 +100,7 @@ impl Configuration {
                 blocking_delay_ms: 0..=choose(random, &[0, 2, 10]),
                 sync_ms: 0..=choose(random, &[1, 5, 30]),
                 is_supervised: !seed.is_multiple_of(4),
+                has_hash_collisions: seed % 5 == 1,
                 ..SimulationSettings::default()
             },
             chains: (0..choose(random, &[2, 2, 3])).map(|_| draw_chain_settings(random)).collect(),

@@ -3,10 +3,14 @@
 
 use buttonwood_protocol::{Address, NetworkId, NodeId, TransferId};
 use buttonwood_runtime::Host;
-use buttonwood_storage::{DataDirectory, DirectoryIdentity, Store, Table};
+use buttonwood_storage::{
+    DataDirectory, DirectoryIdentity, IdMatch, LOCATION_INDEX_BITS, Store, Table,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 const IDS_PER_FLUSH: u64 = 200_000;
+const IDS_PER_EPOCH: u64 = 4_000;
+const IDS_PER_BATCH: u64 = 500;
 const LOOKUP_COUNT: u64 = 200_000;
 const SENDER_COUNT: u64 = 100_000;
 const ROWS: Table<(Address, TransferId), (u64, u32)> = Table::new(1);
@@ -44,10 +48,11 @@ fn main() {
         Store::open(&DataDirectory::open(&Host::real(), root.path(), identity).unwrap()).unwrap();
     let insert_us = measure_cpu_us(id_count, |number| {
         let (sender, id) = build_key(number, has_time_prefix);
+        let location = (number / IDS_PER_EPOCH) << LOCATION_INDEX_BITS | (number % IDS_PER_EPOCH);
         match uses_table {
             true => ROWS.put(&mut store, &(sender, id), &(number, 0)),
             false => store.insert_transfer_ids_beside(
-                [(sender, id, number)].into_iter(),
+                [(sender, id, location)].into_iter(),
                 get_time_ms(number),
                 std::time::Duration::ZERO,
                 |_| (),
@@ -58,25 +63,33 @@ fn main() {
         }
     });
     let written_bytes = read_counter("io", "wchar:") / id_count as f64;
-    let stored_bytes = store.get_flushed_snapshot().measure_stored_bytes() / id_count;
-    println!("insert: {insert_us:.2} us, {written_bytes:.0} B written, {stored_bytes} B stored");
+    let stored_bytes = store.get_flushed_snapshot().measure_stored_bytes() as f64 / id_count as f64;
+    println!("insert: {insert_us:.2} us, {written_bytes:.0} B written, {stored_bytes:.1} B stored");
     let view = store.get_view();
     let is_found = |number| {
         let (sender, id) = build_key(number, has_time_prefix);
         match uses_table {
             true => ROWS.read(&view, &(sender, id)).unwrap().is_some(),
-            false => view.find_transfer_id(sender, id).unwrap().is_some(),
+            false => view.find_transfer_id(sender, id, None).unwrap() != IdMatch::Absent,
         }
     };
+    let mut false_match_count = 0;
     for (round, name) in [(0, "first new ids"), (1, "later new ids")] {
         let miss_us = measure_cpu_us(LOOKUP_COUNT, |index| {
-            assert!(!is_found(id_count + round * LOOKUP_COUNT + index))
+            false_match_count += u64::from(is_found(id_count + round * LOOKUP_COUNT + index));
         });
         println!(
             "{name}: {miss_us:.2} us, {:.0} MiB resident",
             read_counter("status", "VmRSS:") / 1024.0
         );
     }
+    println!("{false_match_count} false matches");
+    let batch_us = measure_cpu_us(LOOKUP_COUNT / IDS_PER_BATCH, |batch| {
+        let numbers = (0..IDS_PER_BATCH).map(|index| 2 * id_count + batch * IDS_PER_BATCH + index);
+        let pairs = Vec::from_iter(numbers.map(|number| build_key(number, has_time_prefix)));
+        std::hint::black_box(view.get_id_runs().search_pairs(&pairs));
+    });
+    println!("new ids in batches: {:.2} us", batch_us / IDS_PER_BATCH as f64);
     let hit_us =
         measure_cpu_us(LOOKUP_COUNT, |index| assert!(is_found(index * 1_000_003 % id_count)));
     println!("old ids: {hit_us:.2} us");

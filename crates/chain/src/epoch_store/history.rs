@@ -10,17 +10,19 @@ use buttonwood_protocol::{
     Certificate, CertifiedEpoch, EpochTransfers, Hash, Height, TransferKind,
 };
 use buttonwood_runtime::FairLockGuard;
+use buttonwood_storage::StorageError;
 use futures::future::try_join_all;
 
 use super::caches::find_epoch;
 use super::{EpochStore, LOOKUP_COST, MAX_READ_LOOKUPS, acquire_permit};
 use crate::sequencer::lacks_retirement_proof;
 use crate::state::{
-    ArchivedSource, Epoch, EpochReader, EpochSource, ItemReader, LoadedEpoch, report_read_failure,
+    ArchivedSource, ChainSnapshot, Epoch, EpochReader, EpochSource, ItemReader, LoadedEpoch,
+    report_read_failure,
 };
 
 /// What it takes to locate an epoch and read its certificate.
-const LOOKUPS_PER_EPOCH: usize = 4;
+pub(super) const LOOKUPS_PER_EPOCH: usize = 4;
 
 enum OpenEpoch {
     Loaded(Arc<Epoch>),
@@ -33,6 +35,24 @@ enum EpochAccess {
     /// As `Items`, and the next epochs are prefetched from the object store.
     SequentialItems,
     Whole,
+}
+
+/// Consecutive items that one source has.
+type ItemGroup<I> = (EpochSource, Vec<(Height, I)>);
+
+/// Groups as many of the first `items` as `MAX_READ_LOOKUPS` can locate.
+pub(super) fn group_items<I: Copy>(
+    snapshot: &ChainSnapshot,
+    mut items: &[(Height, I)],
+) -> Result<Vec<ItemGroup<I>>, StorageError> {
+    let mut groups = Vec::new();
+    while !items.is_empty() && groups.len() < MAX_READ_LOOKUPS / LOOKUPS_PER_EPOCH {
+        let source = snapshot.locate_epoch(items[0].0)?;
+        let count = items.iter().take_while(|item| source.has_epoch(item.0)).count();
+        groups.push((source, items[..count].to_vec()));
+        items = &items[count..];
+    }
+    Ok(groups)
 }
 
 impl EpochStore {
@@ -184,24 +204,26 @@ impl EpochStore {
         while outputs.len() < items.len() {
             let items = items[outputs.len()..].to_vec();
             let groups = self.read_snapshot(client, MAX_READ_LOOKUPS, move |snapshot| {
-                let (mut groups, mut items) = (Vec::new(), &items[..]);
-                while !items.is_empty() && groups.len() < MAX_READ_LOOKUPS / LOOKUPS_PER_EPOCH {
-                    let source = snapshot.locate_epoch(items[0].0)?;
-                    let count = items.iter().take_while(|item| source.has_epoch(item.0)).count();
-                    groups.push((source, items[..count].to_vec()));
-                    items = &items[count..];
-                }
-                Ok(groups)
+                group_items(snapshot, &items)
             });
-            let mut reads = Vec::new();
-            for (source, items) in groups.await? {
-                let cost = source.estimate_item_cost(items.len());
-                let read_items = move |source: EpochSource| source.read_items(&items, read);
-                reads.push(self.read_source(client, cost, source, read_items));
-            }
+            let reads = self.read_groups(client, groups.await?, read);
             outputs.extend(try_join_all(reads).await?.into_iter().flatten());
         }
         Ok(outputs)
+    }
+
+    /// Returns for each of `groups` the future that calls `read` on its items.
+    pub(super) fn read_groups<I: Copy + Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        client: ClientId,
+        groups: Vec<ItemGroup<I>>,
+        read: impl Fn(&dyn ItemReader, I) -> Result<T, ApiError> + Copy + Send + 'static,
+    ) -> Vec<impl Future<Output = Result<Vec<T>, ApiError>>> {
+        Vec::from_iter(groups.into_iter().map(|(source, items)| {
+            let cost = source.estimate_item_cost(items.len());
+            let read_items = move |source: EpochSource| source.read_items(&items, read);
+            self.read_source(client, cost, source, read_items)
+        }))
     }
 
     /// Adds the retirement proof if the certificate's key is retired.

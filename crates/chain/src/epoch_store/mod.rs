@@ -7,6 +7,7 @@ mod cold_reads;
 mod exit_history;
 mod history;
 mod migration;
+mod operation_search;
 mod queue;
 
 use std::sync::{Arc, OnceLock};

@@ -6,7 +6,7 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::{
     ClaimBundle, Height, OperationHashes, SignedOperation, TransferId, VerifiedClaims,
 };
-use buttonwood_storage::UnflushedId;
+use buttonwood_storage::{IdMatch, UnflushedId};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -29,7 +29,7 @@ pub struct VerifiedOperation {
     /// Set if the flushed ids lacked it when it was verified.
     pub unflushed: Option<UnflushedId>,
     /// Where the applied state has its transfer id. Each execution task looks that up first.
-    pub applied_location: Option<ItemLocation>,
+    pub applied_match: IdMatch<ItemLocation>,
 }
 
 pub struct OperationJob<O = SignedOperation> {
@@ -50,6 +50,11 @@ pub struct OperationDecisions {
     pub required_height: Height,
     /// How many of the operations were executed for the first time.
     pub executed_count: usize,
+    /// The caller has confirmed that no epoch up to this height has any of the job's transfer ids.
+    pub searched_height: Height,
+    /// The operations that the id index may have above that height, each with the index of its retriable
+    /// error in `results`.
+    pub possible_repeats: Vec<(usize, VerifiedOperation)>,
 }
 
 /// Tells a repeat from a conflict.

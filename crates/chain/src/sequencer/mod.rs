@@ -38,7 +38,7 @@ pub use chain::{Chain, Progress};
 pub use execution::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES, find_policy_hold};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-pub use job::{ClaimJob, ClaimOrigin, Job, OperationJob, SubmittedContent};
+pub use job::{ClaimJob, ClaimOrigin, Job, OperationDecisions, OperationJob, SubmittedContent};
 use parking_lot::Mutex;
 pub use retirement::lacks_retirement_proof;
 use tokio::sync::{broadcast, watch};

@@ -8,7 +8,7 @@ use buttonwood_protocol::{
     ChainId, CheckpointCache, ClaimBundle, ClaimMode, Registry, SignedOperation, VerifiedClaims,
     WalletVerifier,
 };
-use buttonwood_storage::IdRuns;
+use buttonwood_storage::{IdMatch, IdRuns};
 
 use super::job::{
     CheckedOperation, ClaimJob, ClaimOrigin, Job, OperationJob, PendingReply, VerifiedJob,
@@ -99,7 +99,7 @@ impl Verifier<'_> {
             hashes: signed.compute_hashes(),
             signed,
             unflushed: None,
-            applied_location: None,
+            applied_match: IdMatch::Absent,
         })
     }
 

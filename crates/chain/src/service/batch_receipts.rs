@@ -8,7 +8,6 @@ use buttonwood_messages::{ApiError, check_length};
 use super::Call;
 use crate::epoch_store::MAX_READ_LOOKUPS;
 use crate::state::ProvenKind;
-use crate::state::operation_index;
 use crate::state::tables::{self, ItemLocation};
 
 impl Call<'_> {
@@ -18,15 +17,9 @@ impl Call<'_> {
     ) -> Result<ProvenItems, ApiError> {
         check_length("transfer_ids", transfer_ids.len(), MAX_PROVEN_ITEMS)?;
         self.confirm_recency().await?;
-        let mut locations = Vec::with_capacity(transfer_ids.len());
-        for ids in transfer_ids.chunks(MAX_READ_LOOKUPS).map(<[_]>::to_vec) {
-            let found = self.epochs.read_snapshot(self.client, ids.len(), move |state| {
-                ids.into_iter()
-                    .map(|id| operation_index::find_operation(&state.view, &(sender, id)))
-                    .collect()
-            });
-            locations.append(&mut found.await?);
-        }
+        let keys = Vec::from_iter(transfer_ids.into_iter().map(|id| (sender, id)));
+        let results = self.epochs.find_operations(self.client, &keys).await?.results;
+        let locations = results.into_iter().collect::<Result<_, _>>()?;
         self.prove_items(ProvenKind::Operations, locations).await
     }
 

@@ -1,7 +1,5 @@
 //! Paged reads of a chain as a whole: a transfer id's senders, certificates and the balance tree.
 
-use std::sync::Arc;
-
 use buttonwood_merkle::map::MapError;
 use buttonwood_messages::listing::{
     BalanceTreePage, CursorPage, EpochSummary, GetBalanceTree, ListCertificates, ListSenders,
@@ -12,9 +10,8 @@ use buttonwood_protocol::{Address, BalanceTree, Height, TokenId};
 
 use super::Call;
 use super::exports::MAX_PAGE_RETIREMENT_PROOFS;
-use crate::state::operation_index::list_sender_candidates;
 use crate::state::tables::ViewedNodes;
-use crate::state::{ChainMachine, ChainSnapshot, EpochSource, report_read_failure};
+use crate::state::{ChainMachine, report_read_failure};
 
 fn list_holdings(
     tree: &mut BalanceTree,
@@ -40,32 +37,8 @@ impl Call<'_> {
         let max_count = max_count.max(1) as usize;
         check_length("senders", max_count, MAX_PAGE_ITEMS)?;
         self.confirm_recency().await?;
-        // One snapshot, because an uncertified epoch may be replaced.
-        let locate = move |state: &Arc<ChainSnapshot>| {
-            let candidates =
-                list_sender_candidates(&state.view, transfer_id, after, max_count + 1)?;
-            let mut locations =
-                Vec::from_iter(candidates.iter().map(|item| (item.height, item.index)));
-            locations.sort_unstable();
-            let groups = locations.chunk_by(|left, right| left.0 == right.0);
-            groups.map(|group| Ok((state.locate_epoch(group[0].0)?, group.to_vec()))).collect()
-        };
-        let groups: Vec<_> =
-            self.epochs.read_snapshot(self.client, 16 + max_count / 2, locate).await?;
-        let mut items = Vec::new();
-        for (source, locations) in groups {
-            let (height, cost) = (locations[0].0, source.estimate_item_cost(locations.len()));
-            let read = move |source: EpochSource| {
-                source.read_items(&locations, |epoch, index| epoch.read_operation(index))
-            };
-            for signed in self.epochs.read_source(self.client, cost, source, read).await? {
-                let sender = signed.compute_sender();
-                if signed.operation.transfer_id == transfer_id && Some(sender) > after {
-                    items.push((sender, height));
-                }
-            }
-        }
-        items.sort_unstable();
+        let mut items =
+            self.epochs.list_senders(self.client, transfer_id, after, max_count + 1).await?;
         let next = (items.len() > max_count).then(|| items[max_count - 1].0);
         items.truncate(max_count);
         Ok(CursorPage { items, next })

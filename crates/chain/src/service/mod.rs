@@ -9,6 +9,7 @@ mod payments;
 mod policy;
 mod reads;
 mod recency;
+mod repeats;
 mod shared_proofs;
 mod submissions;
 mod wallet_history;

@@ -6,8 +6,6 @@ use buttonwood_protocol::{Action, ChainId};
 
 use super::Call;
 use crate::epoch_store::MAX_READ_LOOKUPS;
-use crate::state::operation_index;
-use crate::state::tables::ItemLocation;
 
 impl Call<'_> {
     /// Waits for no certificate, so it also answers on a paused chain.
@@ -16,23 +14,8 @@ impl Call<'_> {
         GetAction { sender, transfer_id }: GetAction,
     ) -> Result<Option<Action>, ApiError> {
         self.confirm_leadership().await?;
-        // One snapshot, because an uncertified epoch may be replaced.
-        let located = self.epochs.read_snapshot(self.client, 4, move |state| {
-            let location = operation_index::find_operation(&state.view, &(sender, transfer_id))?;
-            location.map(|item| Ok((item, state.locate_epoch(item.height)?))).transpose()
-        });
-        let Some((ItemLocation { height, index }, source)) = located.await? else {
-            return Ok(None);
-        };
-        let operations = self.epochs.read_source(
-            self.client,
-            source.estimate_item_cost(1),
-            source,
-            move |source| {
-                source.read_items(&[(height, index)], |epoch, index| epoch.read_operation(index))
-            },
-        );
-        Ok(operations.await?.pop().map(|signed| signed.operation.action))
+        let signed = self.epochs.read_operation(self.client, (sender, transfer_id)).await?;
+        Ok(signed.map(|signed| signed.operation.action))
     }
 
     pub(super) async fn list_exit_destinations(

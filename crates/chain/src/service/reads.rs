@@ -11,7 +11,6 @@ use buttonwood_protocol::{Certificate, ChainId, ClaimReceipt, Height, Position};
 
 use super::Call;
 use crate::sequencer::find_policy_hold;
-use crate::state::operation_index;
 use crate::state::tables::{self, ItemLocation};
 
 impl Call<'_> {
@@ -20,11 +19,7 @@ impl Call<'_> {
         GetOperation { sender, transfer_id }: GetOperation,
     ) -> Result<OperationStatus, ApiError> {
         self.confirm_recency().await?;
-        let find_operation = || {
-            self.epochs.read_snapshot(self.client, 1, move |state| {
-                operation_index::find_operation(&state.view, &(sender, transfer_id))
-            })
-        };
+        let find_operation = || self.epochs.find_operation(self.client, (sender, transfer_id));
         let (mut location, mut certified_timestamp_ms) = (find_operation().await?, 0);
         if location.is_none() {
             self.confirm_certified_height().await?;

@@ -51,7 +51,7 @@ pub(super) fn build_operation_receipt(
     Err(ApiError::new(ErrorCode::TransferIdConflict, message))
 }
 
-fn report_dropped_job(_: oneshot::error::RecvError) -> ApiError {
+pub(super) fn report_dropped_job(_: oneshot::error::RecvError) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, "the sequencer stopped before it decided the request")
 }
 
@@ -70,7 +70,11 @@ impl Call<'_> {
         self.sequencer.renew_time().await;
         let (job, decisions) = OperationJob::new(self.client, operations, received_at);
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
-        let decisions = decisions.await.map_err(report_dropped_job)??;
+        let mut decisions = decisions.await.map_err(report_dropped_job)??;
+        if !decisions.possible_repeats.is_empty() {
+            // Boxed, because this rare path would otherwise enlarge every call's future.
+            Box::pin(self.resolve_repeats(&mut decisions, received_at)).await;
+        }
         self.charge_invalid_items(prepayment, decisions.executed_count);
         self.confirm_resubmission(&decisions.results, decisions.executed_count).await?;
 

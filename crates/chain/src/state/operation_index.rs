@@ -4,24 +4,22 @@
 //! table [`OPERATIONS`].
 
 use buttonwood_protocol::{Address, Height, SignedOperation, TransferId};
-use buttonwood_storage::{StorageError, Store, StoreView, UnflushedId, decode_value};
+use buttonwood_storage::{
+    IdMatch, LOCATION_INDEX_BITS, StorageError, Store, StoreView, UnflushedId, decode_value,
+};
 
 use super::machine::OPERATION_COST;
 use super::tables::{ItemLocation, OPERATIONS, OperationKey};
 
-/// A stored location is the height, followed by this many bits of the index in the epoch.
-const OPERATION_INDEX_BITS: u32 = 24;
-const _: () = assert!(crate::sequencer::MAX_EPOCH_BYTES / 64 < 1 << OPERATION_INDEX_BITS);
-/// A listing reads this many more operations, in case some are of another id with the same hash.
-const SPARE_CANDIDATE_COUNT: usize = 4;
+const _: () = assert!(crate::sequencer::MAX_EPOCH_BYTES / 64 < 1 << LOCATION_INDEX_BITS);
 
 fn encode_location(height: Height, index: u32) -> u64 {
-    height.0 << OPERATION_INDEX_BITS | u64::from(index)
+    height.0 << LOCATION_INDEX_BITS | u64::from(index)
 }
 
 fn decode_location(number: u64) -> ItemLocation {
-    let index = (number % (1 << OPERATION_INDEX_BITS)) as u32;
-    ItemLocation { height: Height(number >> OPERATION_INDEX_BITS), index }
+    let index = (number % (1 << LOCATION_INDEX_BITS)) as u32;
+    ItemLocation { height: Height(number >> LOCATION_INDEX_BITS), index }
 }
 
 /// Indexes the `operations` of the epoch at `height`, while `work` makes the epoch's other changes.
@@ -53,34 +51,40 @@ pub fn find_indexed_operation(
     view: &StoreView,
     &(sender, transfer_id): &OperationKey,
     unflushed: Option<UnflushedId>,
-) -> Result<Option<ItemLocation>, StorageError> {
-    Ok(view.find_transfer_id_with(sender, transfer_id, unflushed)?.map(decode_location))
+) -> Result<IdMatch<ItemLocation>, StorageError> {
+    Ok(match view.find_transfer_id(sender, transfer_id, unflushed)? {
+        IdMatch::Absent => IdMatch::Absent,
+        IdMatch::Exact(number) => IdMatch::Exact(decode_location(number)),
+        IdMatch::Candidates(numbers) => {
+            IdMatch::Candidates(numbers.into_iter().map(decode_location).collect())
+        }
+    })
 }
 
 pub fn find_operation(
     view: &StoreView,
     key: &OperationKey,
-) -> Result<Option<ItemLocation>, StorageError> {
+) -> Result<IdMatch<ItemLocation>, StorageError> {
     match find_indexed_operation(view, key, None)? {
-        None => OPERATIONS.read(view, key),
-        location => Ok(location),
+        found @ IdMatch::Exact(_) => Ok(found),
+        found => Ok(OPERATIONS.read(view, key)?.map_or(found, IdMatch::Exact)),
     }
 }
 
-/// Locates the operations of the first `count` senders of `transfer_id` above `after`, among others.
+/// Returns [`StoreView::list_transfer_id_locations`], and the table's first `count` senders above `after`.
 pub fn list_sender_candidates(
     view: &StoreView,
     transfer_id: TransferId,
     after: Option<Address>,
     count: usize,
-) -> Result<Vec<ItemLocation>, StorageError> {
+    max_count: usize,
+) -> Result<Option<Vec<ItemLocation>>, StorageError> {
     let [mut start, mut end] = [after.unwrap_or(Address([0; _])), Address([u8::MAX; _])]
         .map(|sender| OPERATIONS.build_key(&(sender, transfer_id)));
     // A key followed by a zero byte is its successor.
     start.extend(after.map(|_| 0));
     end.push(0);
     let rows = view.scan(&start, &end, count)?.into_iter().map(|(_, value)| decode_value(&value));
-    let indexed =
-        view.list_transfer_id_locations(transfer_id, after, count + SPARE_CANDIDATE_COUNT)?;
-    Ok(indexed.into_iter().map(decode_location).chain(rows).collect())
+    let indexed = view.list_transfer_id_locations(transfer_id, after, count, max_count)?;
+    Ok(indexed.map(|numbers| numbers.into_iter().map(decode_location).chain(rows).collect()))
 }

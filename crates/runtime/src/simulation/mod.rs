@@ -49,6 +49,8 @@ pub struct SimulationSettings {
     pub start_unix_time_ms: u64,
     /// Whether each machine has a supervisor, whose memory lasts until a power loss.
     pub is_supervised: bool,
+    /// Whether most transfer ids share their fingerprint with others.
+    pub has_hash_collisions: bool,
 }
 
 impl Default for SimulationSettings {
@@ -60,6 +62,7 @@ impl Default for SimulationSettings {
             sync_ms: 0..=4,
             start_unix_time_ms: 1_800_000_000_000,
             is_supervised: false,
+            has_hash_collisions: false,
         }
     }
 }

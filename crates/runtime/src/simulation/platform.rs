@@ -78,6 +78,10 @@ impl Platform for Arc<ProcessContext> {
         true_time_ms.saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed))
     }
 
+    fn has_hash_collisions(&self) -> bool {
+        self.settings.lock().has_hash_collisions
+    }
+
     fn fill_random(&self, bytes: &mut [u8]) {
         self.use_random(|random| random.fill(bytes));
     }

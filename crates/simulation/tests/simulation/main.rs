@@ -6,6 +6,7 @@ mod compaction;
 mod final_errors;
 mod floods;
 mod full_disks;
+mod id_collisions;
 mod object_store;
 mod operator;
 mod partitions;

@@ -56,7 +56,7 @@ fn withdraw(
 }
 
 /// Settles transfers until the epochs up to `height` are in the object store and on no disk.
-fn settle_until_cold(cluster: &mut Cluster, height: Height) {
+pub fn settle_until_cold(cluster: &mut Cluster, height: Height) {
     settle_until_height(cluster, height.0 + COLD_HEIGHT);
     cluster.simulation.run_for(2 * SECOND);
     settle_until_height(cluster, height.0 + COLD_HEIGHT + 40);

@@ -4,9 +4,9 @@
 
 use std::ops::RangeInclusive;
 
-/// 100,000 ids a second get the filters of 750 million.
+/// 100,000 ids a second get the filters of 800 million.
 const BYTES_PER_ID_PER_SECOND: u64 = 16 << 10;
-/// The filters of about 480,000 ids.
+/// The filters of about 500,000 ids.
 const MIN_BYTES: u64 = 1 << 20;
 /// Those of about 2 billion.
 const MAX_BYTES: u64 = 4 << 30;

@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use buttonwood_protocol::{Address, TransferId};
 
 use super::RunSet;
+use super::fingerprint::LongFingerprint;
 use crate::StoreView;
 
 /// The runs of a view. It does not keep them alive.
@@ -18,7 +19,7 @@ pub struct IdRuns(Weak<RunSet>);
 #[derive(Clone, Copy)]
 pub struct UnflushedId {
     pub(super) run_set_number: u64,
-    pub(super) fingerprint: u128,
+    pub(super) long: LongFingerprint,
 }
 
 impl StoreView {
@@ -28,17 +29,22 @@ impl StoreView {
 }
 
 impl IdRuns {
-    /// Returns a result for each of `pairs`, for [`StoreView::find_transfer_id_with`]. It is `None` if the
-    /// runs have the pair, have been replaced or cannot be read. The later look-up then searches them itself.
+    /// Returns a result for each of `pairs`, for [`StoreView::find_transfer_id`]. It is `None` if the
+    /// runs may have the pair, have been replaced or cannot be read. The later look-up then searches them itself.
     pub fn search_pairs(&self, pairs: &[(Address, TransferId)]) -> Vec<Option<UnflushedId>> {
         let search_runs = |runs: Arc<RunSet>| {
-            let keys = Vec::from_iter(
-                pairs.iter().map(|&(sender, id)| (id, runs.key.compute_fingerprint(sender, id))),
-            );
-            let results = keys.iter().zip(runs.contains_each(&keys).ok()?);
-            Some(Vec::from_iter(results.map(|(&(_, fingerprint), is_found)| {
-                (!is_found).then_some(UnflushedId { run_set_number: runs.number, fingerprint })
-            })))
+            let (keys, mut results): (Vec<_>, Vec<_>) = pairs
+                .iter()
+                .map(|&(sender, id)| {
+                    let long = runs.key.compute_fingerprint(sender, id);
+                    (
+                        (id, long.fingerprint),
+                        Some(UnflushedId { run_set_number: runs.number, long }),
+                    )
+                })
+                .unzip();
+            runs.search_keys(&keys, |index, _| results[index] = None).ok()?;
+            Some(results)
         };
         self.0.upgrade().and_then(search_runs).unwrap_or_else(|| vec![None; pairs.len()])
     }

@@ -51,8 +51,7 @@ pub(crate) struct RunFiles {
 impl RunFiles {
     /// Returns an empty index with a new key, without IO.
     pub fn new(host: &Host, directory: PathBuf) -> Self {
-        let key =
-            FingerprintKey(*host.get_random_seed().first_chunk().expect("a seed has 32 bytes"));
+        let key = FingerprintKey::generate(host);
         Self {
             runs: Arc::new(RunSet::new(key, Vec::new(), CacheBudget::INITIAL)),
             file_system: host.get_file_system().clone(),

@@ -1,65 +1,108 @@
-//! A fingerprint has 48 bits of a keyed hash of the id, the sender's first 32 bits, and 48 bits of a
-//! keyed hash of both. So the senders of one id are adjacent and nearly in order, and no client can
-//! aim at another's fingerprint or at one part of a filter.
+//! A fingerprint has 34 bits of a keyed hash of the id, the sender's first 14 bits, and 16 bits of a
+//! keyed hash of both, its *tag*. So the senders of one id are adjacent and nearly in order, and no
+//! client can compute another's fingerprint. Different pairs may share one.
+
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Address, TransferId};
+use buttonwood_runtime::Host;
 use siphasher::sip::SipHasher24;
 
-const HASH_BITS: u32 = 48;
-const ID_SHIFT: u32 = HASH_BITS + u32::BITS;
+pub const TAG_BITS: u32 = u16::BITS;
+const SENDER_BITS: u32 = 14;
+const ID_SHIFT: u32 = SENDER_BITS + TAG_BITS;
+/// Leaves 3 bits of the id's hash, the sender's bits, and 1 bit of the tag.
+const COLLIDING_MASK: u64 = 0b111 << 61 | ((1 << SENDER_BITS) - 1) << TAG_BITS | 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Entry {
-    pub fingerprint: u128,
+    pub fingerprint: u64,
     pub location: u64,
+}
+
+/// A fingerprint, followed by 16 more bits of the id's hash and 48 of the pair's. Two senders of one id
+/// share it with a probability of at most 2^-64, and any other two pairs with at most 2^-114.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LongFingerprint {
+    pub fingerprint: u64,
+    pub extension: u64,
 }
 
 /// Random for each new store. A snapshot carries it along with the runs.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct FingerprintKey(pub [u8; 16]);
+pub struct FingerprintKey {
+    secret: [u8; 16],
+    /// The bits of a fingerprint that are used: all, except in a simulation.
+    mask: u64,
+}
 
 impl FingerprintKey {
-    fn compute_hash(&self, bytes: &[u8]) -> u128 {
-        (SipHasher24::new_with_key(&self.0).hash(bytes) >> (u64::BITS - HASH_BITS)).into()
+    pub fn generate(host: &Host) -> Self {
+        Self {
+            secret: *host.get_random_seed().first_chunk().expect("a seed has 32 bytes"),
+            mask: if host.get_platform().has_hash_collisions() { COLLIDING_MASK } else { u64::MAX },
+        }
     }
 
-    /// Returns the fingerprint without its last hash.
-    pub fn compute_lower_bound(&self, sender: Address, transfer_id: TransferId) -> u128 {
-        let prefix = u32::from_be_bytes(*sender.0.first_chunk().expect("an address has 20 bytes"));
-        self.compute_hash(&transfer_id.0) << ID_SHIFT | u128::from(prefix) << HASH_BITS
-    }
-
-    pub fn compute_fingerprint(&self, sender: Address, transfer_id: TransferId) -> u128 {
+    pub fn compute_fingerprint(&self, sender: Address, transfer_id: TransferId) -> LongFingerprint {
         let mut pair = [0; 36];
         pair[..20].copy_from_slice(&sender.0);
         pair[20..].copy_from_slice(&transfer_id.0);
-        self.compute_lower_bound(sender, transfer_id) | self.compute_hash(&pair)
+        let hasher = SipHasher24::new_with_key(&self.secret);
+        let (id_hash, pair_hash) = (hasher.hash(&transfer_id.0), hasher.hash(&pair));
+        let prefix = u16::from_be_bytes([sender.0[0], sender.0[1]]) >> (u16::BITS - SENDER_BITS);
+        let tag_mask = u64::from(u16::MAX);
+        let fingerprint =
+            id_hash >> ID_SHIFT << ID_SHIFT | u64::from(prefix) << TAG_BITS | pair_hash & tag_mask;
+        LongFingerprint {
+            fingerprint: fingerprint & self.mask,
+            extension: id_hash << (u64::BITS - TAG_BITS) | pair_hash >> TAG_BITS,
+        }
+    }
+
+    /// Returns the fingerprints that `transfer_id` can have with `first_sender` or a higher one.
+    pub fn compute_sender_range(
+        &self,
+        first_sender: Address,
+        transfer_id: TransferId,
+    ) -> RangeInclusive<u64> {
+        let first = self.compute_fingerprint(first_sender, transfer_id).fingerprint;
+        first >> TAG_BITS << TAG_BITS..=first | ((1 << ID_SHIFT) - 1)
     }
 }
 
 /// Returns the part of `fingerprint` that depends only on the id.
-pub fn get_id_hash(fingerprint: u128) -> u64 {
-    (fingerprint >> ID_SHIFT) as u64
+pub fn get_id_hash(fingerprint: u64) -> u64 {
+    fingerprint >> ID_SHIFT
 }
 
-/// Of the `entries` that ascend from `start` and share its id, takes those with its sender's prefix,
-/// `count` more, and all that share the last one's prefix. It skips the locations from `end` on.
-pub fn take_senders(
-    entries: impl IntoIterator<Item = Entry>,
-    start: u128,
-    count: usize,
-    end: u64,
-) -> Vec<Entry> {
-    let (first_prefix, mut last_prefix, mut taken_count) =
-        (start >> HASH_BITS, start >> HASH_BITS, 0);
-    let is_taken = |entry: &Entry| {
-        let prefix = entry.fingerprint >> HASH_BITS;
-        let is_within_count = taken_count < count || prefix == last_prefix;
-        (last_prefix, taken_count) = (prefix, taken_count + usize::from(prefix != first_prefix));
-        is_within_count
-    };
-    let of_id =
-        entries.into_iter().take_while(|entry| entry.fingerprint >> ID_SHIFT == start >> ID_SHIFT);
-    of_id.filter(|entry| entry.location < end).take_while(is_taken).collect()
+/// Selects the entries of an id's first senders.
+#[derive(Clone)]
+pub struct SenderQuery {
+    /// From [`FingerprintKey::compute_sender_range`].
+    pub fingerprints: RangeInclusive<u64>,
+    pub sender_count: usize,
+    pub max_entry_count: usize,
+}
+
+impl SenderQuery {
+    /// Of the `entries` that ascend from the start of its range, takes those with the first sender's
+    /// prefix, `sender_count` more, and all that share the last one's prefix, up to `max_entry_count`. It
+    /// skips the locations from `end` on.
+    pub fn take_entries(&self, entries: impl IntoIterator<Item = Entry>, end: u64) -> Vec<Entry> {
+        let first_prefix = self.fingerprints.start() >> TAG_BITS;
+        let (mut last_prefix, mut taken_count) = (first_prefix, 0);
+        let is_taken = |entry: &Entry| {
+            let prefix = entry.fingerprint >> TAG_BITS;
+            let is_within_count = taken_count < self.sender_count || prefix == last_prefix;
+            (last_prefix, taken_count) =
+                (prefix, taken_count + usize::from(prefix != first_prefix));
+            is_within_count
+        };
+        let of_id =
+            entries.into_iter().take_while(|it| self.fingerprints.contains(&it.fingerprint));
+        let taken = of_id.filter(|entry| entry.location < end).take_while(is_taken);
+        taken.take(self.max_entry_count).collect()
+    }
 }

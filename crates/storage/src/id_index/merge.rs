@@ -10,8 +10,6 @@ use super::run_set::LiveRun;
 use super::run_writer::{RunOutput, RunWriter};
 use crate::error::Result;
 
-const PAGES_PER_READ: usize = 32;
-
 pub struct Merge {
     /// As they were at the start.
     pub inputs: Vec<LiveRun>,
@@ -27,13 +25,9 @@ pub struct Merge {
 impl Merge {
     pub fn start(inputs: Vec<LiveRun>, output: RunOutput) -> Result<Self> {
         let ranges = inputs.iter().map(|input| input.run.record.ids);
-        let ids = ranges.reduce(|left, right| IdRange {
-            min_id: left.min_id.min(right.min_id),
-            max_id: left.max_id.max(right.max_id),
-            ..left
-        });
+        let ids = ranges.reduce(IdRange::merge_range);
         let mut cursors = Vec::from_iter(
-            inputs.iter().map(|input| RunCursor::new(input.run.clone(), PAGES_PER_READ)),
+            inputs.iter().map(|input| RunCursor::new(input.run.clone(), 0..=u64::MAX)),
         );
         let mut heads = BinaryHeap::new();
         for (index, cursor) in cursors.iter_mut().enumerate() {

@@ -7,9 +7,11 @@ use std::sync::Arc;
 use buttonwood_protocol::TransferId;
 use buttonwood_runtime::BlockingDrop;
 use foldhash::HashMap;
+use itertools::Itertools;
 use parking_lot::RwLock;
 
-use super::fingerprint::{Entry, get_id_hash, take_senders};
+use super::fingerprint::{Entry, LongFingerprint, SenderQuery, get_id_hash};
+use super::location::LocationRange;
 use super::run::IdRange;
 
 /// An id has a time prefix if that is at most a day before its execution, and a minute after it.
@@ -18,10 +20,16 @@ const ENTRIES_PER_LOCK: usize = 4_096;
 
 #[derive(Clone, Copy)]
 struct RecentEntry {
-    fingerprint: u128,
+    long: LongFingerprint,
     location: u64,
     id: TransferId,
     has_time_prefix: bool,
+}
+
+impl RecentEntry {
+    fn to_entry(self) -> Entry {
+        Entry { fingerprint: self.long.fingerprint, location: self.location }
+    }
 }
 
 /// Most ids have one sender, so an insertion, or the look-up of a new id, costs one cache miss.
@@ -32,29 +40,27 @@ struct EntryTable {
     /// By the hash of an id, the index in `entries` of its first sender.
     first_senders: HashMap<u64, u32>,
     /// By fingerprint, the index of each further sender.
-    further_senders: BTreeMap<u128, u32>,
+    further_senders: BTreeMap<LongFingerprint, u32>,
 }
 
 impl EntryTable {
     fn push_entry(&mut self, entry: RecentEntry) {
         let index = u32::try_from(self.entries.len()).expect("a flush bounds the entries");
-        if *self.first_senders.entry(get_id_hash(entry.fingerprint)).or_insert(index) != index {
-            self.further_senders.insert(entry.fingerprint, index);
+        if *self.first_senders.entry(get_id_hash(entry.long.fingerprint)).or_insert(index) != index
+        {
+            self.further_senders.insert(entry.long, index);
         }
         self.entries.push(entry);
     }
 
-    fn get_entry(&self, index: u32) -> Entry {
-        let RecentEntry { fingerprint, location, .. } = self.entries[index as usize];
-        Entry { fingerprint, location }
-    }
-
-    /// Yields, in ascending order, at least the entries from `start` on that share its id.
-    fn iterate_senders(&self, start: u128) -> impl Iterator<Item = Entry> {
-        let first = self.first_senders.get(&get_id_hash(start)).map(|index| self.get_entry(*index));
+    /// Yields, in ascending order, at least the entries from `start` on that share its id's hash.
+    fn iterate_senders(&self, start: LongFingerprint) -> impl Iterator<Item = &RecentEntry> {
+        let get_entry = |index: &u32| &self.entries[*index as usize];
+        let first = self.first_senders.get(&get_id_hash(start.fingerprint)).map(get_entry);
         let further = first.into_iter().flat_map(move |_| self.further_senders.range(start..));
-        let first = first.filter(|entry| entry.fingerprint >= start);
-        itertools::merge(first, further.map(|(_, index)| self.get_entry(*index)))
+        let first = first.filter(|entry| entry.long >= start).into_iter();
+        first
+            .merge_by(further.map(move |it| get_entry(it.1)), |left, right| left.long <= right.long)
     }
 }
 
@@ -88,19 +94,19 @@ impl RecentIds {
     }
 
     /// Inserts fingerprints with their ids and locations.
-    pub fn insert_entries(&mut self, entries: &[(u128, TransferId, u64)], time_ms: u64) {
+    pub fn insert_entries(&mut self, entries: &[(LongFingerprint, TransferId, u64)], time_ms: u64) {
         // Readers wait for one chunk at most, and the lock changes hands rarely.
         for chunk in entries.chunks(ENTRIES_PER_LOCK) {
             self.times_ms = Some((self.times_ms.map_or(time_ms, |times| times.0), time_ms));
             let mut table = self.entries.write();
-            for &(fingerprint, id, location) in chunk {
+            for &(long, id, location) in chunk {
                 assert!(
                     location >= self.location_end,
                     "location {location} is below an earlier one"
                 );
                 let offset_ms = i128::from(id.get_time_prefix_ms()) - i128::from(time_ms);
                 let has_time_prefix = PREFIX_OFFSETS_MS.contains(&offset_ms);
-                table.push_entry(RecentEntry { fingerprint, location, id, has_time_prefix });
+                table.push_entry(RecentEntry { long, location, id, has_time_prefix });
                 self.location_end = location + 1;
             }
         }
@@ -116,28 +122,29 @@ impl RecentIds {
         (self.location_end, self.older_end) = (self.location_end.min(end), self.older_end.min(end));
     }
 
-    pub(super) fn find_location(&self, fingerprint: u128) -> Option<u64> {
-        let entry = self.entries.read().iterate_senders(fingerprint).next()?;
-        (entry.fingerprint == fingerprint && entry.location < self.location_end)
-            .then_some(entry.location)
+    pub(super) fn find_location(&self, long: LongFingerprint) -> Option<u64> {
+        let entry = *self.entries.read().iterate_senders(long).next()?;
+        (entry.long == long && entry.location < self.location_end).then_some(entry.location)
     }
 
-    pub(super) fn list_senders(&self, start: u128, count: usize, end: u64) -> Vec<Entry> {
+    pub(super) fn list_senders(&self, query: &SenderQuery, end: u64) -> Vec<Entry> {
         let table = self.entries.read();
-        take_senders(table.iterate_senders(start), start, count, end.min(self.location_end))
+        let start = LongFingerprint { fingerprint: *query.fingerprints.start(), extension: 0 };
+        let entries = table.iterate_senders(start).map(|entry| entry.to_entry());
+        query.take_entries(entries, end.min(self.location_end))
     }
 
     /// Returns the sorted entries of one kind of id, if there are any.
     pub(super) fn list_entries(&self, has_time_prefixes: bool) -> Option<(Vec<Entry>, IdRange)> {
-        let (mut entries, mut min_id, mut max_id) =
-            (Vec::new(), TransferId([u8::MAX; _]), TransferId([0; _]));
-        for entry in &self.entries.read().entries {
-            if entry.has_time_prefix == has_time_prefixes {
-                entries.push(Entry { fingerprint: entry.fingerprint, location: entry.location });
-                (min_id, max_id) = (min_id.min(entry.id), max_id.max(entry.id));
-            }
-        }
+        let table = self.entries.read();
+        let of_kind = table.entries.iter().filter(|it| it.has_time_prefix == has_time_prefixes);
+        let ranges = of_kind.clone().map(|&RecentEntry { id, location, .. }| {
+            let locations = LocationRange::new(location);
+            IdRange { has_time_prefixes, min_id: id, max_id: id, locations }
+        });
+        let ids = ranges.reduce(IdRange::merge_range)?;
+        let mut entries = Vec::from_iter(of_kind.map(|entry| entry.to_entry()));
         entries.sort_unstable();
-        (!entries.is_empty()).then_some((entries, IdRange { has_time_prefixes, min_id, max_id }))
+        Some((entries, ids))
     }
 }

@@ -9,10 +9,10 @@ use buttonwood_protocol::{TransferId, decode, encode};
 use buttonwood_runtime::FileSystem;
 use itertools::Itertools;
 
+use super::bloom_filter::BloomBlock;
 use super::cache_budget::CacheBudget;
-use super::fingerprint::{Entry, FingerprintKey, take_senders};
-use super::layout::{BLOCK_BYTES, FilterBits};
-use super::run::{Run, RunRecord, TrailerCache};
+use super::fingerprint::{Entry, FingerprintKey, SenderQuery};
+use super::run::{FilterCache, Run, RunCursor, RunRecord};
 use crate::error::{Result, StorageError};
 use crate::tables::TableFile;
 
@@ -33,7 +33,7 @@ pub struct LiveRun {
     pub run: Arc<Run>,
     /// Its entries from this location on have been removed.
     pub location_end: u64,
-    cache: Option<Arc<TrailerCache>>,
+    cache: Option<Arc<FilterCache>>,
 }
 
 impl LiveRun {
@@ -47,17 +47,6 @@ impl LiveRun {
 
     fn covers_id(&self, id: TransferId) -> bool {
         (self.run.record.ids.min_id..=self.run.record.ids.max_id).contains(&id)
-    }
-
-    /// `bits` are those of `fingerprint`. Ignores the locations from `end` on.
-    fn find_location(&self, fingerprint: u128, bits: &FilterBits, end: u64) -> Result<Option<u64>> {
-        let cache = self.cache.as_deref();
-        if !self.run.may_contain(fingerprint, bits, cache)? {
-            return Ok(None);
-        }
-        let entry = self.run.iterate_from(fingerprint, cache)?.next().transpose()?;
-        let location = entry.filter(|it| it.fingerprint == fingerprint).map(|it| it.location);
-        Ok(location.filter(|location| *location < end.min(self.location_end)))
     }
 }
 
@@ -77,7 +66,7 @@ impl RunSet {
         runs.sort_by_key(|live| (live.run.record.entry_count, live.run.record.number));
         let mut cached_bytes = 0;
         for LiveRun { run, cache, .. } in &mut runs {
-            cached_bytes += (run.count_trailer_blocks() * BLOCK_BYTES) as u64;
+            cached_bytes += run.count_cache_bytes() as u64;
             let get_cache = || cache.take().unwrap_or_else(|| Arc::new(run.create_cache()));
             *cache = (cached_bytes <= budget.get_byte_count()).then(get_cache);
         }
@@ -115,56 +104,52 @@ impl RunSet {
         self.runs.iter().filter(move |live| live.covers_id(id))
     }
 
-    /// Ignores the locations from `end` on.
-    pub(super) fn find_location(
+    /// Calls `add_match` with the index of an id and its fingerprint in `keys`, for each location that has
+    /// the fingerprint. Each dependent memory access has a short loop of its own, in which the cache
+    /// misses overlap.
+    pub(super) fn search_keys(
         &self,
-        id: TransferId,
-        fingerprint: u128,
-        end: u64,
-    ) -> Result<Option<u64>> {
-        let bits = FilterBits::new(fingerprint);
-        for live in self.iterate_covering(id) {
-            if let Some(location) = live.find_location(fingerprint, &bits, end)? {
-                return Ok(Some(location));
+        keys: &[(TransferId, u64)],
+        mut add_match: impl FnMut(usize, u64),
+    ) -> Result<()> {
+        let bits = Vec::from_iter(keys.iter().map(|key| BloomBlock::new(key.1)));
+        let mut probes = Vec::with_capacity(self.runs.len().max(keys.len()));
+        // One key's probes of all runs overlap, or else all keys' probes of one run.
+        for runs in self.runs.chunks((self.runs.len() / keys.len().max(1)).max(1)) {
+            for live in runs {
+                let covered = (0..keys.len()).filter(|index| live.covers_id(keys[*index].0));
+                probes.extend(covered.map(|index| (live, index, None)));
+            }
+            for (live, index, _) in &probes {
+                live.cache.iter().for_each(|it| live.run.prefetch_segment(keys[*index].1, it));
+            }
+            for (live, index, block) in &mut probes {
+                let find_block = |cache| live.run.find_cached_block(keys[*index].1, cache);
+                *block = live.cache.as_deref().and_then(find_block);
+            }
+            probes
+                .retain(|(_, index, block)| block.is_none_or(|it| it.contains_bits(&bits[*index])));
+            for (live, index, _) in probes.drain(..) {
+                let entries = live.run.find_entries(keys[index].1, live.cache.as_deref())?;
+                let valid = entries.iter().filter(|entry| entry.location < live.location_end);
+                valid.for_each(|entry| add_match(index, entry.location));
             }
         }
-        Ok(None)
+        Ok(())
     }
 
-    /// Returns for each id and its fingerprint whether [`Self::find_location`] finds any location. It
-    /// tests a run's filter for all of them in one loop, in which their cache misses overlap.
-    pub(super) fn contains_each(&self, keys: &[(TransferId, u128)]) -> Result<Vec<bool>> {
-        let bits = Vec::from_iter(keys.iter().map(|key| FilterBits::new(key.1)));
-        let mut are_found = vec![false; keys.len()];
-        for live in &self.runs {
-            let covered = (0..keys.len()).filter(|index| live.covers_id(keys[*index].0));
-            let mut candidates = Vec::from_iter(covered.map(|index| {
-                let find_block = |it| live.run.find_cached_filter(keys[index].1, &bits[index], it);
-                (index, live.cache.as_deref().and_then(find_block))
-            }));
-            candidates.retain(|(index, block)| block.is_none_or(|it| bits[*index].are_set_in(it)));
-            for (index, _) in candidates {
-                let location = live.find_location(keys[index].1, &bits[index], u64::MAX)?;
-                are_found[index] |= location.is_some();
-            }
-        }
-        Ok(are_found)
-    }
-
-    /// Returns what [`take_senders`] takes from each run.
+    /// Returns what `query` takes from each run. Ignores the locations from `end` on.
     pub(super) fn list_senders(
         &self,
         id: TransferId,
-        start: u128,
-        count: usize,
+        query: &SenderQuery,
         end: u64,
     ) -> Result<Vec<Entry>> {
         let mut found = Vec::new();
-        for LiveRun { run, location_end, cache } in self.iterate_covering(id) {
-            let entries = run.iterate_from(start, cache.as_deref())?;
-            found.extend(entries.process_results(|entries| {
-                take_senders(entries, start, count, end.min(*location_end))
-            })?);
+        for LiveRun { run, location_end, .. } in self.iterate_covering(id) {
+            let entries = RunCursor::new(run.clone(), query.fingerprints.clone());
+            let end = end.min(*location_end);
+            found.extend(entries.process_results(|entries| query.take_entries(entries, end))?);
         }
         Ok(found)
     }

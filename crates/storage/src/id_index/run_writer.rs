@@ -7,12 +7,11 @@ use buttonwood_runtime::{File, FileSystem};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::fingerprint::Entry;
-use super::layout::{
-    BLOCK_BYTES, BLOCK_FINGERPRINTS, Block, FilterBits, PAGE_ENTRIES, SEGMENT_ENTRIES, Segment,
-    encode_fingerprints, encode_page, write_checksum,
-};
+use super::layout::{PAGE_ENTRIES, SEGMENT_ENTRIES, Segment, compute_checksum};
 use super::run::{IdRange, RunRecord, build_run_path};
 use crate::error::{IoContext, Result};
+
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// A run's file while it is written, with the checksum of its bytes so far.
 pub struct RunOutput {
@@ -49,13 +48,17 @@ pub struct RunWriter {
     /// Of the segment that is not written yet.
     entries: Vec<Entry>,
     written_count: u64,
-    /// By written segment.
-    first_fingerprints: Vec<u128>,
+    /// By encoded segment.
+    last_fingerprints: Vec<u64>,
+    /// The encoded bytes that follow those of `output`.
+    buffer: Vec<u8>,
 }
 
 impl RunWriter {
+    /// `ids` covers every entry that will be added.
     pub fn new(output: RunOutput, ids: IdRange) -> Self {
-        Self { output, ids, entries: Vec::new(), written_count: 0, first_fingerprints: Vec::new() }
+        let (entries, last_fingerprints, buffer) = Default::default();
+        Self { output, ids, entries, written_count: 0, last_fingerprints, buffer }
     }
 
     pub fn add_entry(&mut self, entry: Entry) -> Result<()> {
@@ -64,38 +67,35 @@ impl RunWriter {
     }
 
     fn write_segment(&mut self) -> Result<()> {
-        let Some(first) = self.entries.first() else { return Ok(()) };
+        let Some(last) = self.entries.last() else { return Ok(()) };
+        let start = self.last_fingerprints.last().copied().unwrap_or(0);
         let segment =
-            Segment { index: self.first_fingerprints.len(), entry_count: self.entries.len() };
-        self.first_fingerprints.push(first.fingerprint);
-        let pages = self.entries.chunks(PAGE_ENTRIES);
-        let mut blocks = Vec::with_capacity(segment.get_end_block() - segment.get_first_block());
-        blocks.extend(pages.clone().map(encode_page));
-        blocks.push(encode_fingerprints(pages.map(|page| page[0].fingerprint)));
-        let filter_start = blocks.len();
-        blocks.resize(filter_start + segment.count_filter_blocks(), [0; _]);
-        for entry in self.entries.drain(..) {
-            let bits = FilterBits::new(entry.fingerprint);
-            bits.add_to(&mut blocks[filter_start + bits.select_block(segment)]);
-        }
+            Segment::new(self.entries.len(), start..=last.fingerprint, self.ids.locations);
+        self.last_fingerprints.push(last.fingerprint);
+        let mut payloads = vec![segment.encode_filter(&self.entries)];
+        payloads.extend(self.entries.chunks(PAGE_ENTRIES).map(|page| segment.encode_page(page)));
+        payloads.iter().for_each(|payload| self.append_payload(payload));
+        self.entries.clear();
         self.written_count += segment.entry_count as u64;
-        self.write_blocks(blocks)
+        if self.buffer.len() >= WRITE_BUFFER_BYTES { self.write_buffer() } else { Ok(()) }
     }
 
-    fn write_blocks(&mut self, mut blocks: Vec<Block>) -> Result<()> {
-        for (block, index) in blocks.iter_mut().zip(self.output.length as usize / BLOCK_BYTES..) {
-            write_checksum(block, self.output.number, index);
-        }
-        self.output.append_bytes(blocks.as_flattened())
+    fn append_payload(&mut self, payload: &[u8]) {
+        let offset = self.output.length + self.buffer.len() as u64;
+        self.buffer.extend(payload);
+        self.buffer.extend(compute_checksum(payload, self.output.number, offset));
+    }
+
+    fn write_buffer(&mut self) -> Result<()> {
+        self.output.append_bytes(&self.buffer).map(|()| self.buffer.clear())
     }
 
     /// Syncs the file. The record is invalid if the run has no entry.
     pub fn finish(mut self) -> Result<RunRecord> {
         self.write_segment()?;
-        let footer = self.first_fingerprints.chunks(BLOCK_FINGERPRINTS);
-        self.write_blocks(
-            footer.map(|chunk| encode_fingerprints(chunk.iter().copied())).collect(),
-        )?;
+        let footer = Vec::from_iter(self.last_fingerprints.iter().flat_map(|it| it.to_le_bytes()));
+        self.append_payload(&footer);
+        self.write_buffer()?;
         let (number, checksum) = (self.output.number, self.output.sync_file()?);
         Ok(RunRecord { number, entry_count: self.written_count, ids: self.ids, checksum })
     }

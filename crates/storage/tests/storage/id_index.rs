@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use buttonwood_protocol::{Address, TransferId};
-use buttonwood_storage::{FlushJob, StoreView, TableScan};
+use buttonwood_storage::{FlushJob, IdMatch, LOCATION_INDEX_BITS, StoreView, TableScan};
 use proptest::prelude::*;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -16,7 +16,7 @@ const TIME_MS: u64 = 1_800_000_000_000;
 const KEY_COUNT: u64 = 240;
 const SENDERS_PER_ID: u64 = 12;
 
-/// The location of each key, by its number.
+/// The location of each key, by its number. That number is also the location's index.
 type Model = BTreeMap<u64, u64>;
 
 /// Consecutive keys share an id, and their senders ascend. Every three senders share a prefix, and
@@ -31,7 +31,8 @@ fn build_key(number: u64) -> (Address, TransferId) {
 
 fn insert_keys(store: &mut Store, model: &mut Model, numbers: impl IntoIterator<Item = u64>) {
     for number in numbers {
-        let ((sender, id), location) = (build_key(number), model.len() as u64);
+        let (sender, id) = build_key(number);
+        let location = (model.len() as u64) << LOCATION_INDEX_BITS | number;
         model.entry(number).or_insert_with(|| {
             let ids = [(sender, id, location)].into_iter();
             store.insert_transfer_ids_beside(ids, TIME_MS, Duration::ZERO, |_| ());
@@ -40,14 +41,29 @@ fn insert_keys(store: &mut Store, model: &mut Model, numbers: impl IntoIterator<
     }
 }
 
-fn truncate_keys(store: &mut Store, model: &mut Model, end: u64) {
+fn truncate_keys(store: &mut Store, model: &mut Model, kept_count: u64) {
+    let end = kept_count << LOCATION_INDEX_BITS;
     store.truncate_transfer_ids(end);
     model.retain(|_, location| *location < end);
 }
 
+/// Confirms the candidates for key `number`, as a chain does with the stored operations.
+fn confirm_match(found: IdMatch, number: u64) -> Option<u64> {
+    match found {
+        IdMatch::Absent => None,
+        IdMatch::Exact(location) => Some(location),
+        IdMatch::Candidates(mut locations) => {
+            assert!(locations.len() <= 3, "only three keys share an id and a prefix");
+            locations.retain(|location| location % (1 << LOCATION_INDEX_BITS) == number);
+            assert!(locations.len() <= 1, "key {number} has several locations");
+            locations.pop()
+        }
+    }
+}
+
 fn find_key(view: &StoreView, number: u64) -> Result<Option<u64>, StorageError> {
     let (sender, id) = build_key(number);
-    view.find_transfer_id(sender, id)
+    view.find_transfer_id(sender, id, None).map(|found| confirm_match(found, number))
 }
 
 fn read_model(view: &StoreView, key_count: u64) -> Model {
@@ -61,20 +77,23 @@ fn check_view(view: &StoreView, model: &Model) {
         let list_from = |start| {
             Vec::from_iter(model.range(start..first + SENDERS_PER_ID).map(|entry| *entry.1))
         };
-        let found = view.list_transfer_id_locations(id, Some(sender), 2).unwrap();
+        let found = view.list_transfer_id_locations(id, Some(sender), 2, 100).unwrap().unwrap();
         assert!(list_from(number + 1).iter().take(2).all(|location| found.contains(location)));
         assert!(
             found.len() <= 7 && found.iter().all(|location| list_from(first).contains(location))
         );
-        let all = view.list_transfer_id_locations(id, None, 100).unwrap();
-        assert_eq!(all.len(), list_from(first).len());
+        let list_all =
+            |max_count| view.list_transfer_id_locations(id, None, 100, max_count).unwrap();
+        let count = list_from(first).len();
+        assert_eq!(list_all(count).unwrap().len(), count);
+        assert!(count == 0 || list_all(count - 1).is_none());
     }
 }
 
 #[test]
 fn an_early_search_hides_no_id_that_is_inserted_or_flushed_later() {
     let (mut store, mut model) = (open_simulated_store(&SimulatedDisk::default()), Model::new());
-    insert_keys(&mut store, &mut model, 0..20);
+    insert_keys(&mut store, &mut model, 0..21);
     store.freeze().run();
     let (runs, keys) = (store.get_view().get_id_runs(), Vec::from_iter((0..60).map(build_key)));
     let results_without_cache = runs.search_pairs(&keys);
@@ -82,12 +101,12 @@ fn an_early_search_hides_no_id_that_is_inserted_or_flushed_later() {
     assert!(
         results.iter().map(Option::is_some).eq(results_without_cache.iter().map(Option::is_some))
     );
-    assert!((0..).zip(&results).all(|(number, result)| result.is_some() == (number >= 20)));
-    insert_keys(&mut store, &mut model, 20..40);
+    assert!((0..).zip(&results).all(|(number, result)| result.is_some() == (number >= 21)));
+    insert_keys(&mut store, &mut model, 21..40);
     for _ in 0..2 {
         let view = store.get_view();
         for (number, (&(sender, id), result)) in (0..).zip(keys.iter().zip(&results)) {
-            let found = view.find_transfer_id_with(sender, id, *result).unwrap();
+            let found = confirm_match(view.find_transfer_id(sender, id, *result).unwrap(), number);
             assert_eq!(found, model.get(&number).copied());
         }
         store.freeze().run();
@@ -99,12 +118,64 @@ fn list_run_files(disk: &SimulatedDisk) -> Vec<(PathBuf, u64)> {
     files.filter(|(path, _)| path.to_str().unwrap().contains("/ids-")).collect()
 }
 
+#[test]
+fn an_id_takes_under_ten_bytes_at_any_height() {
+    const ID_COUNT: u64 = 100_000;
+    let disk = SimulatedDisk::default();
+    let mut store = open_simulated_store(&disk);
+    let build_entry = |number: u32| {
+        let (sender, id) = build_key(2 * SENDERS_PER_ID * u64::from(number));
+        let height = (1 << 39) + u64::from(number / 300);
+        (sender, id, height << LOCATION_INDEX_BITS | u64::from(number % 300))
+    };
+    let entries = (0..ID_COUNT as u32).map(build_entry);
+    store.insert_transfer_ids_beside(entries.clone(), TIME_MS, Duration::ZERO, |_| ());
+    store.freeze().run();
+    assert!(list_run_files(&disk).iter().map(|file| file.1).sum::<u64>() < 10 * ID_COUNT);
+    let view = store.get_view();
+    for (sender, id, location) in entries.step_by(97) {
+        let found = view.find_transfer_id(sender, id, None).unwrap();
+        assert!(matches!(found, IdMatch::Candidates(locations) if locations.contains(&location)));
+    }
+}
+
+/// 4,000 senders of one id with one address prefix share 65,536 fingerprints.
+#[test]
+fn colliding_pairs_are_exact_in_memory_and_only_candidates_in_runs() {
+    let (mut store, id) = (open_simulated_store(&SimulatedDisk::default()), TransferId([1; _]));
+    let build_sender = |number: u32| {
+        let mut sender = Address([0; _]);
+        sender.0[16..].copy_from_slice(&number.to_be_bytes());
+        sender
+    };
+    let find_sender =
+        |store: &Store, number| store.get_view().find_transfer_id(build_sender(number), id, None);
+    for numbers in [0..3_000, 3_000..4_000] {
+        let ids = numbers.clone().map(|number| (build_sender(number), id, number.into()));
+        store.insert_transfer_ids_beside(ids, TIME_MS, Duration::ZERO, |_| ());
+        for number in numbers {
+            assert_eq!(find_sender(&store, number).unwrap(), IdMatch::Exact(number.into()));
+        }
+        store.freeze().run();
+    }
+    let mut false_match_count = 0;
+    for number in 0..8_000 {
+        match find_sender(&store, number).unwrap() {
+            IdMatch::Candidates(locations) => {
+                assert!(locations.iter().rev().is_sorted());
+                assert_eq!(locations.contains(&number.into()), number < 4_000);
+                false_match_count += usize::from(number >= 4_000);
+            }
+            found => assert!(found == IdMatch::Absent && number >= 4_000),
+        }
+    }
+    assert!((100..400).contains(&false_match_count), "{false_match_count}");
+}
+
 /// A damaged filter shows whether it is read again.
 #[test]
 fn a_large_run_has_its_filter_cached_only_while_ids_arrive_quickly() {
-    const ID_COUNT: u64 = 500_000;
-    /// It follows the first segment's pages and their index.
-    const FILTER_BLOCKS: std::ops::Range<u64> = 256..278;
+    const ID_COUNT: u64 = 550_000;
     let build_random_key = |number: u64| build_key(2 * SENDERS_PER_ID * number);
     for (interval_ms, is_cached) in [(1, true), (1_000, false)] {
         let disk = SimulatedDisk::default();
@@ -120,17 +191,19 @@ fn a_large_run_has_its_filter_cached_only_while_ids_arrive_quickly() {
         }
         store.freeze().run();
         let view = store.get_view();
-        let check_ids = || {
-            (0..2 * ID_COUNT).step_by(250).try_for_each(|number| {
-                let (sender, id) = build_random_key(number);
-                let expected = (number < ID_COUNT).then_some(number);
-                view.find_transfer_id(sender, id).map(|found| assert_eq!(found, expected))
-            })
+        let is_readable = |number: u64| {
+            let (sender, id) = build_random_key(number);
+            let expected = (number < ID_COUNT).then_some(number);
+            let found = view.find_transfer_id(sender, id, None);
+            found.map(|found| assert_eq!(confirm_match(found, number), expected)).is_ok()
         };
-        check_ids().unwrap();
+        assert!((0..2 * ID_COUNT).step_by(50).all(is_readable));
         let (path, _) = list_run_files(&disk).into_iter().max_by_key(|file| file.1).unwrap();
-        FILTER_BLOCKS.for_each(|index| disk.corrupt_byte(&path, index * 4_096).unwrap());
-        assert_eq!(check_ids().is_ok(), is_cached, "an id every {interval_ms} ms");
+        // The file starts with a filter.
+        disk.corrupt_byte(&path, 0).unwrap();
+        // About 40 of these need that filter. If it is cached, only a false positive reads it.
+        let failures = (ID_COUNT..2 * ID_COUNT).step_by(50).filter(|it| !is_readable(*it));
+        assert_eq!(failures.count() < 6, is_cached, "an id every {interval_ms} ms");
     }
 }
 
@@ -268,7 +341,7 @@ fn a_corrupt_run_is_reported_by_reads_scans_and_exports_and_never_hides_an_id() 
     let disk = SimulatedDisk::default();
     build_store_before_merge(&disk).0.freeze().run();
     let (path, length) = list_run_files(&disk).remove(0);
-    for offset in (5..length).step_by(1_021) {
+    for offset in (5..length).step_by(7) {
         let disk = disk.copy();
         let store = open_simulated_store(&disk);
         disk.corrupt_byte(&path, offset).unwrap();
@@ -279,7 +352,7 @@ fn a_corrupt_run_is_reported_by_reads_scans_and_exports_and_never_hides_an_id() 
                 .iter()
                 .all(|result| matches!(result, Ok(Some(_)) | Err(StorageError::Corrupt { .. })))
         );
-        let is_in_footer = offset >= length - 4_096;
+        let is_in_footer = offset >= length - 16;
         assert_eq!(results.iter().all(Result::is_ok), is_in_footer, "offset {offset}");
         assert!(TableScan::default().scan_files(&snapshot, 1 << 20).is_err());
         assert!(snapshot.watch_damage().borrow().rebuild_cause.is_some());
@@ -301,9 +374,9 @@ fn a_corrupt_run_stops_its_merge_but_not_the_flush() {
 #[test]
 fn an_import_refuses_a_run_that_is_missing_repeated_or_changed() {
     let (mut store, _) = build_store_before_merge(&SimulatedDisk::default());
-    let chunks = export_chunks(&store.freeze().run(), 10_000);
+    let chunks = export_chunks(&store.freeze().run(), 800);
     assert!(import_chunks(&store, &chunks).is_ok());
-    // Two runs of 16 KiB are the first four chunks.
+    // Two runs of about 1,250 bytes are the first four chunks.
     for index in 0..4 {
         let mut variants = [(); 4].map(|()| chunks.clone());
         variants[0].remove(index);

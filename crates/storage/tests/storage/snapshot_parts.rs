@@ -60,8 +60,9 @@ fn check_history(backup: &Backup, locations: &[RecordLocation], first_index: usi
     let store = restore_store(backup);
     for (number, location) in (0u8..).zip(locations).skip(first_index) {
         assert!(store.get_archive().read_record(*location) == [number; RECORD_BYTES]);
-        let found = store.get_view().find_transfer_id(Address([1; _]), TransferId([number; _]));
-        assert_eq!(found.unwrap(), Some(number.into()));
+        let found =
+            store.get_view().find_transfer_id(Address([1; _]), TransferId([number; _]), None);
+        assert_eq!(found.unwrap(), buttonwood_storage::IdMatch::Candidates(vec![number.into()]));
     }
 }
 

@@ -285,7 +285,7 @@ fn prefetch_operations(
     let cost = LOOKUP_COST * groups.iter().map(|group| group.len() as u32).sum();
     let rows = map_computations(cost, groups, |operations| {
         for operation in operations.iter_mut().flatten() {
-            operation.applied_location = view.find_operation(operation);
+            operation.applied_match = view.find_operation(operation);
         }
         ledger.cache.read_missing(&view.store, iterate_debited_keys(operations))
     });

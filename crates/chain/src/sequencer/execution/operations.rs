@@ -3,6 +3,7 @@
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Action, Address, Height, LedgerError, LedgerState, TokenId};
+use buttonwood_storage::IdMatch;
 
 use super::Execution;
 use super::draft::{REFUSAL_BYTES, get_operation_bytes};
@@ -40,7 +41,20 @@ impl Execution<'_> {
             let count_before = self.executor.draft.content.operations.len();
             let result = job.operations.next()?.and_then(|verified| {
                 let content = (verified.signed.operation.transfer_id, verified.hashes);
-                let result = self.add_operation(job.client, verified);
+                let result = match (self.find_exact_match(&verified), &verified.applied_match) {
+                    (Some(location), _) => Ok(location),
+                    (None, IdMatch::Candidates(locations))
+                        if locations.iter().any(|it| it.height > job.decisions.searched_height) =>
+                    {
+                        job.decisions
+                            .possible_repeats
+                            .push((job.decisions.results.len(), verified));
+                        let message =
+                            "the sequencer has yet to confirm that the transfer id is new";
+                        Err(ApiError::new(ErrorCode::Unavailable, message))
+                    }
+                    (None, _) => self.add_operation(job.client, verified),
+                };
                 let height = match &result {
                     Ok(location) => location.height,
                     Err(error) if error.is_retriable() => Height(0),
@@ -61,7 +75,16 @@ impl Execution<'_> {
         None
     }
 
-    /// Returns the location of the operation that has this transfer id, adding it if it is new.
+    /// Returns the location of the operation that has this transfer id, if that needs no confirmation.
+    fn find_exact_match(&self, verified: &VerifiedOperation) -> Option<ItemLocation> {
+        let key = verified.get_key();
+        match verified.applied_match {
+            IdMatch::Exact(location) => Some(location),
+            _ => self.executor.iterate_overlays().find_map(|overlay| overlay.find_operation(&key)),
+        }
+    }
+
+    /// Adds an operation whose transfer id is new, and returns its location.
     fn add_operation(
         &mut self,
         client: ClientId,
@@ -69,11 +92,6 @@ impl Execution<'_> {
     ) -> Result<ItemLocation, ApiError> {
         let (key, operation, time) =
             (verified.get_key(), &verified.signed.operation, self.rules.time);
-        let find_unapplied =
-            || self.executor.iterate_overlays().find_map(|overlay| overlay.find_operation(&key));
-        if let Some(location) = verified.applied_location.or_else(find_unapplied) {
-            return Ok(location);
-        }
         // Neither time ever decreases, so an expiry is final without a record.
         let time_ms = self.executor.draft.content.timestamp_ms.max(time.confirmed_ms);
         operation.check_expiry(time_ms)?;

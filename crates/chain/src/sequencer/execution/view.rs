@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use buttonwood_protocol::{Action, Amount, ChainId, Gap, Height, Position, TokenId};
-use buttonwood_storage::{IdRuns, Store, StoreView};
+use buttonwood_storage::{IdMatch, IdRuns, Store, StoreView};
 use foldhash::HashMap;
 
 use crate::sequencer::job::{Job, VerifiedJob, VerifiedOperation};
@@ -83,7 +83,7 @@ impl AppliedView {
         Gap { start, end }
     }
 
-    pub(super) fn find_operation(&self, verified: &VerifiedOperation) -> Option<ItemLocation> {
+    pub(super) fn find_operation(&self, verified: &VerifiedOperation) -> IdMatch<ItemLocation> {
         self.store.stop_on_failure(match self.has_table_operations {
             true => find_operation(&self.store, &verified.get_key()),
             false => find_indexed_operation(&self.store, &verified.get_key(), verified.unflushed),
