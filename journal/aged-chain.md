@@ -55,5 +55,5 @@ Export was not repeated: [cold history exports as fast as local](object-store.md
 - **A replacement copies the id index,** 26 bytes an operation, here at 230 to 420 MB/s. A billion operations compute to 65 to 120 s, which misses the target.
   With [short fingerprints](transfer-id-index.md#short-fingerprints) it is 8.8 bytes, and about 1 more for the rest of the state: 24 to 43 s. This run was not repeated.
 - **A group uploads, verifies and commits one segment at a time.** A backlog of 0.5 GB moved at about 45 MB/s, which is 230,000 of these transfers a second. The
-  three faster runs outran it. A distant store is slower. Several segments in flight would lift that, and leave more unnamed objects after a failure. That was not built.
+  three faster runs outran it. A distant store is slower. Several segments in flight would lift that, and leave more unnamed objects after a failure. That was [built later](object-store.md#concurrent-segments).
 - **A list by wallet scans linearly.** An unused wallet's history took 187 ms, with a p99 of 365. A page of unclaimed transfers took 300 to 333 ms, with a p99 of 479.

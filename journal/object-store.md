@@ -80,6 +80,23 @@ store or those clients. Both runs passed every check and the audit of all histor
 
 Within 30 s of each fault's end no replica reported a failure, and the manifests had grown again. No proof differed from an earlier one.
 
+## Concurrent segments
+
+One segment at a time moved 45 MB/s, which [a busy chain outran](aged-chain.md#what-limits-the-next-tenfold). A round now hashes, uploads and verifies up to
+four at once, and commits those before the first failure. Each step starts with one segment, so a store that fails gets no more requests or unnamed
+objects than before. A round of over 5 s is also followed by one, because on a narrow link four would share the bandwidth until all time out.
+
+`user_calls` sent 2.5 million withdrawals while SeaweedFS was down. Copies of that network then started alternately with each build and an empty store.
+The rate is the growth of the store's directory over 403 MB. The builds used the `dev` profile, on eight cores that they shared with the store and two other processes.
+
+| MB/s | | | |
+|---|---|---|---|
+| One segment | 43 | 42 | 41 |
+| Rounds of four | 77 | 80 | 80 |
+
+The chain was nearly idle meanwhile, and a distant store was not measured. A sliding window would also overlap one round's uploads with the previous
+one's verification. It was not built, because a failure would have to cancel and cut again segments that are in flight.
+
 ## What was wrong at first
 
 - **A `Recall` or a migration step could exceed the largest Raft entry.** The first stopped the sequencer, and the second blocked the migration and with it all

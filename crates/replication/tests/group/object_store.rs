@@ -68,6 +68,13 @@ impl Cluster {
         self.commit_commands(leader, command_count);
     }
 
+    fn commit_mebibytes(&mut self, count: usize) {
+        for _ in 0..count {
+            let task = self.spawn_proposal(0, 1 << 20);
+            self.wait_for_task(task).unwrap();
+        }
+    }
+
     fn has_deleted_first_record(&self, machine: usize) -> bool {
         let archive =
             self.simulation.get_disk(self.machines[machine]).read_file(Path::new(ARCHIVE));
@@ -134,16 +141,10 @@ fn nothing_is_deleted_while_the_store_is_faulty_and_offloading_resumes() {
 fn a_store_that_answers_but_is_slower_than_the_archive_grows_is_reported() {
     let (mut cluster, store) = start_cluster(9);
     store.set_fault(Some(Slow(Duration::from_secs(16))));
-    let commit_mebibytes = |cluster: &mut Cluster, count| {
-        for _ in 0..count {
-            let task = cluster.spawn_proposal(0, 1 << 20);
-            cluster.wait_for_task(task).unwrap();
-        }
-    };
     // A segment takes 32 s. The backlog grows during the first two, and then shrinks.
     for (mebibyte_count, is_reported) in [(17, None), (9, Some(true)), (0, Some(false))] {
         let segment_count = cluster.get_cold_status(0).totals.segment_count;
-        commit_mebibytes(&mut cluster, mebibyte_count);
+        cluster.commit_mebibytes(mebibyte_count);
         cluster.wait_until(|cluster| {
             cluster.run_for_ms(500);
             cluster.get_cold_status(0).totals.segment_count > segment_count
@@ -156,6 +157,44 @@ fn a_store_that_answers_but_is_slower_than_the_archive_grows_is_reported() {
     store.set_fault(None);
     cluster.run_for_ms(20_000);
     cluster.assert_converged(&[0, 1, 2]);
+}
+
+/// Returns once the first of five segments is committed, and the others are uploaded but not verified.
+fn start_concurrent_round(seed: u64) -> (Cluster, SimulatedObjectStore) {
+    let (mut cluster, store) = start_cluster(seed);
+    store.set_fault(Some(RefusesConnections));
+    cluster.commit_mebibytes(34);
+    cluster.run_for_ms(2_000);
+    store.set_fault(Some(Slow(Duration::from_millis(500))));
+    cluster.wait_until(|_| store.lock_objects().len() == 5);
+    assert_eq!(cluster.get_cold_status(0).totals.segment_count, 1);
+    (cluster, store)
+}
+
+#[test]
+fn a_round_commits_only_the_segments_before_a_missing_or_altered_object_and_then_retries() {
+    for (index, is_altered) in [(1, false), (3, false), (2, true)] {
+        let (mut cluster, store) = start_concurrent_round(10);
+        let failure_count = cluster.get_cold_status(0).failure_count;
+        let name = store.lock_objects().keys().nth(index).unwrap().clone();
+        store.lock_objects().get_mut(&name).unwrap()[20] ^= 1;
+        store.lock_objects().retain(|key, _| is_altered || *key != name);
+        cluster.wait_until(|cluster| cluster.get_cold_status(0).failure_count > failure_count);
+        assert_eq!(cluster.get_cold_status(0).totals.segment_count, index as u64);
+        store.set_fault(None);
+        cluster.wait_until(|cluster| cluster.get_cold_status(0).totals.byte_count > 33 << 20);
+        assert!(is_altered || store.lock_objects().len() == 5, "a retry has the same names");
+        cluster.wait_until_cold(1);
+        cluster.assert_converged(&[0, 1, 2]);
+    }
+}
+
+#[test]
+fn a_power_loss_during_a_concurrent_round_loses_nothing() {
+    let (mut cluster, store) = start_concurrent_round(11);
+    cluster.simulation.fail_machine(cluster.machines[0], Failure::PowerLoss);
+    store.set_fault(None);
+    recover_and_check(cluster, &[0]);
 }
 
 #[test]
