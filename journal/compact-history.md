@@ -141,6 +141,32 @@ fewer checkpoints and longer proofs than the earlier one. 3 GB allows 116 B for 
 A second reading of the tables, without a new run, found no other cost. An empty epoch keeps no row once its block is stored, and the block has one row for 128 of them.
 The aggregator keeps two roots and a signature for each checkpoint, and one row for 64. So nothing was changed.
 
+## The idle interval's slack
+
+300 idle chains certify 8.64 million epochs a day, so each byte of one costs 25.9 MB over three replicas. From the run above:
+
+| Part | Bytes an epoch | GB a day |
+|---|---|---|
+| The checkpoint's signature, `network_root` and `previous_hash` | 128 | 3.3 |
+| The proof in the checkpoint | 104 | 2.7 |
+| Numbers and flags | 11 | 0.3 |
+| The aggregator's checkpoints | | 0.6 |
+| Indexes | One row for 128 epochs | About 0.01 |
+
+The first row alone exceeds the target, so only fewer epochs, or certificates that are not local, can meet it. The second contradicts the promise that an
+epoch is checked from local data alone. For the first, the guess was that the 6.6 s of an isolated leader delay transfers but not certificates, and leave room. So
+the simulation's idle network of two chains got each fault at 15 phases of the 3 s interval, with the failure detection of `39cdd3f`.
+
+| Longest time between two certificates, s | The sequencer | The aggregator's leader | Both |
+|---|---|---|---|
+| Loses power | 3.9 | 3.6 | 4.0 |
+| Has a stalled disk | 3.1 | 3.1 | 3.1 |
+| Reaches only its own group | 5.3 | 5.2 | |
+
+A single fault thus adds up to 2.3 s, with no CPU wait, which stretches the timeouts up to twelvefold. The 7 s that the target needs would cut the slack from 4.7 s to
+0.7 s. A sequencer's confirmed time is also renewed after 3.5 s, so half of a quiet chain's operations would first wait for the aggregator. The interval stays, and the target is
+missed without an object store.
+
 ## Verification
 
 History cannot be replaced, so every replica decodes and executes a block, and compares the result with the staged epochs, before it
