@@ -8,7 +8,8 @@ use buttonwood_api::proto;
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{ChainId, EpochTransfers, Hash, Height, TransferKind};
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
+use futures::{StreamExt, TryFutureExt};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Client;
 use crate::failure::{Failure, accept_field, check_match};
@@ -99,9 +100,11 @@ impl Subscription {
         // A task receives each response. It waits for locks that all calls share, the connection's
         // and the verifier's, and a future that a cancelled caller no longer polls would keep them.
         let responses = futures::stream::try_unfold(state, move |state| {
-            let (task, response) = receive_response(state).remote_handle();
-            tokio::spawn(task);
-            response
+            let task = AbortOnDropHandle::new(tokio::spawn(receive_response(state)));
+            task.unwrap_or_else(|error| match error.try_into_panic() {
+                Ok(payload) => std::panic::resume_unwind(payload),
+                Err(_) => Err(Failure::from_lost_connection("the runtime has shut down")),
+            })
         });
         Self { server, responses: responses.boxed() }
     }

@@ -147,6 +147,21 @@ async fn streams_that_are_cancelled_while_they_connect_do_not_block_other_calls(
     withdraw_once(&client.with_retry_policy(policy), 0).await.unwrap();
 }
 
+/// A runtime that shuts down cancels its tasks in any order, while its workers still poll others.
+#[tokio::test]
+async fn stream_resumes_after_a_runtime_has_cancelled_its_task() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let mut stream = client.subscribe_transfers(ChainId(0), TransferKind::Credits, Height(1));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let context = runtime.enter();
+    assert!(stream.receive_epoch().now_or_never().is_none());
+    drop(context);
+    runtime.shutdown_background();
+    server.lock_chains().certify_epoch(ChainId(0), Vec::new(), Vec::new());
+    assert_eq!(stream.receive_epoch().await.unwrap().certificate.header.height, Height(1));
+}
+
 /// Forwards one connection.
 #[cfg(target_os = "linux")]
 struct PausableProxy {
