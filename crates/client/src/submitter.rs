@@ -40,6 +40,7 @@ pub(crate) struct Attempt<T> {
     pub operation: SignedOperation,
     pub server: Arc<Server>,
     pub started_at: Instant,
+    is_timeout_queued: bool,
 }
 
 /// The outcome of one attempt, for [`Submitter::verify_answer`].
@@ -105,7 +106,7 @@ impl<T> Submitter<T> {
         let server = self.client.caller.select_server(Some(operation.operation.chain));
         let (encoded, reply) =
             (encode_operation(&operation), Reply::Keyed(key, self.sender.clone()));
-        let attempt = Attempt { tag, operation, server, started_at };
+        let attempt = Attempt { tag, operation, server, started_at, is_timeout_queued: false };
         let attempt = self.pending.entry(key).insert_entry(attempt);
         match encoded {
             Ok(encoded) => {
@@ -167,10 +168,12 @@ impl<T> Submitter<T> {
         (attempt, result)
     }
 
-    fn queue_timeouts(&self, now: Instant) {
+    fn queue_timeouts(&mut self, now: Instant) {
         let limit = self.attempt_timeout;
-        for (key, attempt) in &self.pending {
-            if now.saturating_duration_since(attempt.started_at) >= limit {
+        for (key, attempt) in &mut self.pending {
+            if now.saturating_duration_since(attempt.started_at) >= limit
+                && !std::mem::replace(&mut attempt.is_timeout_queued, true)
+            {
                 self.sender.send((*key, Err(report_timeout(&attempt.server, limit)))).ok();
             }
         }
