@@ -14,10 +14,7 @@ pub struct CallerCheck {
 
 impl CallerCheck {
     pub fn new(endpoint: &Endpoint) -> Self {
-        Self {
-            chains: PoolProbe::new(endpoint, |node| node.get_chain().is_some()),
-            gateways: PoolProbe::new(endpoint, |node| matches!(node, NodeId::Gateway(_))),
-        }
+        Self { chains: PoolProbe::new(endpoint), gateways: PoolProbe::new(endpoint) }
     }
 }
 
@@ -30,8 +27,9 @@ impl LeaderCheck for CallerCheck {
     fn list_missing_needs(&self) -> BoxFuture<'_, Vec<LeaderNeed>> {
         Box::pin(async {
             let (has_chain, has_gateway) = tokio::join!(
-                self.chains.reaches_any(MAX_LEADER_CHECK_TIME),
-                self.gateways.reaches_any(MAX_LEADER_CHECK_TIME)
+                self.chains.reaches_any(|node| node.get_chain().is_some(), MAX_LEADER_CHECK_TIME),
+                self.gateways
+                    .reaches_any(|node| matches!(node, NodeId::Gateway(_)), MAX_LEADER_CHECK_TIME)
             );
             LeaderNeed::list_missing([
                 (LeaderNeed::Chains, has_chain),

@@ -3,14 +3,10 @@
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::GetChain;
-use buttonwood_messages::checker::CheckerService;
 use buttonwood_node::{AggregatorCallError, PoolProbe};
 use buttonwood_protocol::{Height, NodeId};
 use buttonwood_replication::{LeaderCheck, LeaderNeed, MAX_LEADER_CHECK_TIME};
 use buttonwood_runtime::BoxFuture;
-use buttonwood_transport::RpcClient;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -23,6 +19,7 @@ pub struct SequencerCheck {
     handle: ChainHandle,
     gateways: PoolProbe,
     relayers: PoolProbe,
+    checkers: PoolProbe,
     /// As of the last call of `has_symptom`.
     certified_height: Mutex<Option<Height>>,
     probed_at: Mutex<Instant>,
@@ -32,8 +29,9 @@ impl SequencerCheck {
     pub fn new(handle: ChainHandle) -> Self {
         let endpoint = &handle.chain.context.endpoint;
         Self {
-            gateways: PoolProbe::new(endpoint, |node| matches!(node, NodeId::Gateway(_))),
-            relayers: PoolProbe::new(endpoint, |node| matches!(node, NodeId::Relayer(_))),
+            gateways: PoolProbe::new(endpoint),
+            relayers: PoolProbe::new(endpoint),
+            checkers: PoolProbe::new(endpoint),
             handle,
             certified_height: Mutex::default(),
             probed_at: Mutex::new(Instant::now()),
@@ -50,23 +48,20 @@ impl SequencerCheck {
     }
 
     async fn reaches_enough_checkers(&self) -> bool {
-        let context = &self.handle.chain.context;
-        let registry = context.registry.get();
+        let registry = self.handle.chain.context.registry.get();
         let threshold = usize::from(registry.get_attestation_threshold());
         let nodes =
             Vec::from_iter(registry.iterate_active_checkers().map(|(id, _)| NodeId::Checker(id.0)));
-        let attempts = FuturesUnordered::from_iter(nodes.into_iter().map(|node| async move {
-            RpcClient::<CheckerService>::new(&context.endpoint, node).connect().await.ok()
-        }));
-        let count = attempts.filter_map(std::future::ready).take(threshold).count();
-        timeout(MAX_LEADER_CHECK_TIME, count).await == Ok(threshold)
+        self.checkers.reaches_enough(nodes, threshold, MAX_LEADER_CHECK_TIME).await
     }
 
     async fn probe_pools(&self) -> (bool, bool) {
         *self.probed_at.lock() = Instant::now();
+        let is_gateway = |node: &NodeId| matches!(node, NodeId::Gateway(_));
+        let is_relayer = |node: &NodeId| matches!(node, NodeId::Relayer(_));
         tokio::join!(
-            self.gateways.reaches_any(MAX_LEADER_CHECK_TIME),
-            self.relayers.reaches_any(MAX_LEADER_CHECK_TIME)
+            self.gateways.reaches_any(is_gateway, MAX_LEADER_CHECK_TIME),
+            self.relayers.reaches_any(is_relayer, MAX_LEADER_CHECK_TIME)
         )
     }
 }

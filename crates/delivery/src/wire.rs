@@ -34,8 +34,10 @@ impl Service for SubscriptionService {
     const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
     const MAX_CONNECTIONS_PER_PEER: usize = 2;
     const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
-    /// A destination that has traffic sends a [`RelayRequest::Probe`] much sooner.
-    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_millis(1500));
+    /// A destination sends a [`RelayRequest::Probe`], and leaves a silent relayer once another one answers.
+    /// Closing the connection sooner would discard the bundles of a relayer that is only overloaded.
+    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(3));
+    const PING_TIMEOUT: Duration = Duration::from_secs(7);
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         client.get_chain().is_some() && matches!(server, NodeId::Relayer(_))
@@ -77,6 +79,8 @@ impl Service for PublisherService {
     const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
     /// A failover does not wait for it, because the new sequencer announces itself.
     const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(3));
+    /// Closing the connection discards its bundles in flight.
+    const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         SubscriptionService::is_allowed(server, client)

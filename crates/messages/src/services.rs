@@ -54,6 +54,9 @@ impl Service for AggregatorService {
     const MAX_REQUEST_BYTES: usize = 128 << 10;
     const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
     const MAX_RESPONSE_BYTES: usize = 64 << 20;
+    /// A hedge passes a silent leader much sooner. If every chain reconnected to one that only waits for a
+    /// CPU, their handshakes would depose it.
+    const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
     fn is_allowed(_: NodeId, server: NodeId) -> bool {
         matches!(server, NodeId::Replica { group: GroupId::Aggregator, .. })

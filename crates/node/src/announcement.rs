@@ -31,8 +31,10 @@ impl Service for AnnouncementService {
     /// An announcement and a `PoolProbe`.
     const MAX_CONNECTIONS_PER_PEER: usize = 2;
     const MAX_IN_FLIGHT_BYTES: usize = 4 << 10;
+    /// A `PoolProbe` counts an answer that is this late.
+    const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
-    /// Returns whether `server` dials `client`. A group's replicas exchange their records at the
+    /// Returns whether `server` dials `client`, or is probed by it. A group's replicas exchange their records at the
     /// restart gate, and the operator issues them.
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         match (client, server) {
@@ -40,7 +42,7 @@ impl Service for AnnouncementService {
             (_, NodeId::Replica { group: GroupId::Aggregator, .. }) => false,
             (NodeId::Replica { group: GroupId::Aggregator, .. }, _) => true,
             (NodeId::Replica { .. }, _) => {
-                matches!(server, NodeId::Gateway(_) | NodeId::Relayer(_))
+                matches!(server, NodeId::Gateway(_) | NodeId::Relayer(_) | NodeId::Checker(_))
             }
             (NodeId::Checker(_) | NodeId::Relayer(_), _) => server.get_chain().is_some(),
             // Gateways tell clients the public addresses of the others.

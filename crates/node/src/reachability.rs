@@ -1,59 +1,217 @@
-//! [`PoolProbe`]: finds out whether this node can reach any node of some kind.
+//! [`PoolProbe`]: finds out whether this node can reach enough nodes of some kind.
+//!
+//! Every leader probes an overloaded pool at once, and more often than a healthy one. So a repeated probe
+//! causes no handshake, and a slow pool counts as reachable. See `journal/overload.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use buttonwood_protocol::NodeId;
-use buttonwood_transport::{Endpoint, RpcClient};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use buttonwood_transport::{Endpoint, RpcClient, Service};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::announcement::AnnouncementService;
 
-/// How long the node that answered last has before others are asked as well.
+/// How long the nodes that answered last have before others are asked as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// Beyond the required count.
 const MAX_SAMPLED_NODES: usize = 16;
+/// An answer that came too late for its probe counts for the next one, if it is at most this old.
+const MAX_ANSWER_AGE: Duration = Duration::from_secs(5);
+/// A probe closes the connections that no probe has used for this long.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 pub struct PoolProbe {
     endpoint: Endpoint,
-    is_member: fn(&NodeId) -> bool,
-    /// It keeps its connection, so that a probe usually costs one round trip.
-    last_responder: Mutex<Option<(NodeId, RpcClient<AnnouncementService>)>>,
+    state: Mutex<State>,
+    /// When each member last answered.
+    answer_times: watch::Sender<BTreeMap<NodeId, Instant>>,
+}
+
+#[derive(Default)]
+struct State {
+    members: BTreeMap<NodeId, Member>,
+    last_responders: Vec<NodeId>,
+    /// The start of the last probe, if that failed.
+    failed_probe_time: Option<Instant>,
+}
+
+struct Member {
+    client: RpcClient<AnnouncementService>,
+    /// At most one, which outlasts its probe.
+    calls: JoinSet<()>,
+    used_at: Instant,
 }
 
 impl PoolProbe {
-    /// The members must be nodes that dial this one, because the probe is an announcement.
-    pub fn new(endpoint: &Endpoint, is_member: fn(&NodeId) -> bool) -> Self {
-        Self { endpoint: endpoint.clone(), is_member, last_responder: Mutex::default() }
+    pub fn new(endpoint: &Endpoint) -> Self {
+        let (state, answer_times) = Default::default();
+        Self { endpoint: endpoint.clone(), state, answer_times }
     }
 
-    /// Returns whether the last responder, or one of a random sample, answers within `max_duration`.
-    pub async fn reaches_any(&self, max_duration: Duration) -> bool {
-        let last_responder = self.last_responder.lock().clone();
-        let last_node = last_responder.as_ref().map(|(node, _)| *node);
-        let call = |(node, client): (NodeId, RpcClient<AnnouncementService>)| async move {
-            client.call(&(), max_duration).await.ok().map(|()| (node, client))
+    /// [`Self::reaches_enough`] for one of the directory's nodes for which `is_member` holds.
+    pub async fn reaches_any(
+        &self,
+        is_member: fn(&NodeId) -> bool,
+        max_duration: Duration,
+    ) -> bool {
+        let mut nodes = self.endpoint.get_directory().list_nodes();
+        nodes.retain(is_member);
+        self.reaches_enough(nodes, 1, max_duration).await
+    }
+
+    /// Returns whether `required_count` of `nodes` answer within `max_duration`, or have answered the
+    /// previous probe after it failed. It asks the last responders, and then a random sample.
+    pub async fn reaches_enough(
+        &self,
+        nodes: Vec<NodeId>,
+        required_count: usize,
+        max_duration: Duration,
+    ) -> bool {
+        let started_at = Instant::now();
+        let (first_nodes, failed_probe_time) = {
+            let mut state = self.state.lock();
+            state.members.retain(|_, member| started_at < member.used_at + MAX_IDLE_TIME);
+            state.last_responders.retain(|node| nodes.contains(node));
+            (state.last_responders.clone(), state.failed_probe_time)
         };
-        let ask_sample = async {
-            sleep(HEDGE_DELAY * last_node.is_some().into()).await;
-            let mut nodes = self.endpoint.get_directory().list_nodes();
-            nodes.retain(|node| (self.is_member)(node) && Some(*node) != last_node);
-            nodes.sort_by_cached_key(|_| self.endpoint.get_host().get_random_u64());
-            let clients =
-                nodes.into_iter().map(|node| (node, RpcClient::new(&self.endpoint, node)));
-            let calls = FuturesUnordered::from_iter(clients.take(MAX_SAMPLED_NODES).map(call));
-            calls.filter_map(std::future::ready).next().await
+        self.answer_times
+            .send_modify(|times| times.retain(|_, time| started_at <= *time + MAX_ANSWER_AGE));
+        let wait_for_responders = async || {
+            let (mut answer_times, mut responders) = (self.answer_times.subscribe(), Vec::new());
+            let has_enough = |times: &BTreeMap<NodeId, Instant>| {
+                let answers = times.iter().filter(|(node, time)| {
+                    **time >= failed_probe_time.unwrap_or(started_at) && nodes.contains(node)
+                });
+                responders = answers.map(|(node, _)| *node).take(required_count).collect();
+                responders.len() == required_count
+            };
+            _ = answer_times.wait_for(has_enough).await;
+            responders
         };
-        let find_responder = async {
-            tokio::select! {
-                biased;
-                Some(responder) = async { call(last_responder?).await } => Some(responder),
-                Some(responder) = ask_sample => Some(responder),
-                else => None,
+        let find_responders = async {
+            self.start_calls(&first_nodes);
+            if first_nodes.len() >= required_count
+                && let Ok(responders) = timeout(HEDGE_DELAY, wait_for_responders()).await
+            {
+                return responders;
             }
+            let mut sample = nodes.clone();
+            sample.sort_by_cached_key(|_| self.endpoint.get_host().get_random_u64());
+            sample.truncate(required_count + MAX_SAMPLED_NODES);
+            self.start_calls(&sample);
+            wait_for_responders().await
         };
-        let responder = timeout(max_duration, find_responder).await.ok().flatten();
-        responder.map(|responder| *self.last_responder.lock() = Some(responder)).is_some()
+        let responders = timeout_at(started_at + max_duration, find_responders).await;
+        let mut state = self.state.lock();
+        state.failed_probe_time = responders.is_err().then_some(started_at);
+        responders.map(|responders| state.last_responders = responders).is_ok()
+    }
+
+    /// Calls each of `nodes` that has no call in flight.
+    fn start_calls(&self, nodes: &[NodeId]) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        for &node in nodes {
+            let member = state.members.entry(node).or_insert_with(|| {
+                let client = RpcClient::new(&self.endpoint, node);
+                Member { client, calls: JoinSet::new(), used_at: now }
+            });
+            member.used_at = now;
+            member.calls.try_join_next();
+            if member.calls.is_empty() {
+                let (client, answer_times) = (member.client.clone(), self.answer_times.clone());
+                member.calls.spawn(async move {
+                    if client.call(&(), AnnouncementService::PING_TIMEOUT).await.is_ok() {
+                        answer_times.send_modify(|times| _ = times.insert(node, Instant::now()));
+                    }
+                });
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use buttonwood_protocol::{ChainId, GroupId, NodeRecord};
+    use buttonwood_transport::serve_rpc;
+    use buttonwood_transport::testing::TestNetwork;
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    const CHECKERS: [NodeId; 3] = [NodeId::Checker(0), NodeId::Checker(1), NodeId::Checker(2)];
+    /// Long enough for a probe to ask every checker.
+    const SHORT_TIMEOUT: Duration = Duration::from_millis(250);
+    const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+
+    struct Pool {
+        probe: PoolProbe,
+        /// A checker takes a permit for each answer.
+        answers: Arc<Semaphore>,
+        /// For each connection that has carried a call, the server's record of its peer.
+        connections: Arc<Mutex<Vec<Arc<NodeRecord>>>>,
+        _endpoints: Vec<Endpoint>,
+    }
+
+    impl Pool {
+        async fn start() -> Self {
+            let sequencer = NodeId::Replica { group: GroupId::Chain(ChainId(0)), index: 0 };
+            let nodes = [&[sequencer], &CHECKERS[..]].concat();
+            let endpoints = TestNetwork::default().start_endpoints(&nodes).await;
+            let (answers, connections) =
+                (Arc::new(Semaphore::new(0)), Arc::new(Mutex::new(vec![])));
+            for endpoint in &endpoints[1..] {
+                let (answers, connections) = (answers.clone(), connections.clone());
+                tokio::spawn(serve_rpc::<AnnouncementService>(endpoint, move |peer, ()| {
+                    connections.lock().retain(|known| !Arc::ptr_eq(known, &peer));
+                    connections.lock().push(peer);
+                    let permit = answers.clone().acquire_owned();
+                    async { permit.await.unwrap().forget() }
+                }));
+            }
+            let probe = PoolProbe::new(&endpoints[0]);
+            Self { probe, answers, connections, _endpoints: endpoints }
+        }
+
+        async fn run_probe(&self, required_count: usize, max_duration: Duration) -> bool {
+            self.probe.reaches_enough(CHECKERS.into(), required_count, max_duration).await
+        }
+    }
+
+    #[tokio::test]
+    async fn repeated_probes_of_a_slow_pool_open_one_connection_to_each_node() {
+        let pool = Pool::start().await;
+        for _ in 0..3 {
+            assert!(!pool.run_probe(1, SHORT_TIMEOUT).await);
+        }
+        pool.answers.add_permits(100);
+        assert!(pool.run_probe(CHECKERS.len(), LONG_TIMEOUT).await);
+        assert_eq!(pool.connections.lock().len(), CHECKERS.len());
+    }
+
+    #[tokio::test]
+    async fn late_answer_counts_for_only_the_next_probe() {
+        let pool = Pool::start().await;
+        assert!(!pool.run_probe(1, SHORT_TIMEOUT).await);
+        pool.answers.add_permits(1);
+        let mut answer_times = pool.probe.answer_times.subscribe();
+        timeout(LONG_TIMEOUT, answer_times.changed()).await.unwrap().unwrap();
+        assert!(pool.run_probe(1, SHORT_TIMEOUT).await);
+        assert!(!pool.run_probe(1, SHORT_TIMEOUT).await);
+    }
+
+    #[tokio::test]
+    async fn probe_needs_required_count_of_different_nodes() {
+        let pool = Pool::start().await;
+        pool.answers.add_permits(100);
+        assert!(pool.run_probe(CHECKERS.len(), LONG_TIMEOUT).await);
+        for _ in 0..2 {
+            assert!(!pool.run_probe(CHECKERS.len() + 1, SHORT_TIMEOUT).await);
+        }
     }
 }

@@ -38,6 +38,8 @@ const BACKOFF_RESET_TIME: Duration = Duration::from_secs(15);
 /// A leader that certifies but misses gateways or relayers waits for as long as congestion stretches this.
 /// On a saturated machine their probes time out at random, and a handover only adds load.
 const CONGESTION_PAUSE: Duration = Duration::from_millis(500);
+/// Likewise for a stalled sync, whose thread may only be waiting for a CPU.
+const SYNC_CONGESTION_PAUSE: Duration = Duration::from_millis(100);
 
 /// What a leader needs besides its quorum and its key, the least important first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -132,6 +134,10 @@ async fn watch_syncs(context: &ReplicaContext, backoff: &mut Backoff) -> (u8, Im
         while !is_stalled() {
             log.wait_for_stall().await;
         }
+        pause_if_congested(context, SYNC_CONGESTION_PAUSE).await;
+        if !is_stalled() {
+            continue;
+        }
         backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
         let impairment = Impairment::StalledSync { age_ms: log.get_sync_age().as_millis() as u64 };
         if let Some(successor) = find_fitter_peer(context, &impairment).await
@@ -178,9 +184,7 @@ async fn watch_symptoms(
                 continue;
             }
             if needs.iter().all(|need| *need <= LeaderNeed::Relayers) {
-                let host = context.peers.endpoint.get_host();
-                sleep(host.stretch_interval(CONGESTION_PAUSE).saturating_sub(CONGESTION_PAUSE))
-                    .await;
+                pause_if_congested(context, CONGESTION_PAUSE).await;
             }
             backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
             let impairment = Impairment::MissingNeeds(needs.clone());
@@ -191,6 +195,12 @@ async fn watch_symptoms(
             }
         }
     }
+}
+
+/// Waits for as long as congestion lengthens `interval`.
+async fn pause_if_congested(context: &ReplicaContext, interval: Duration) {
+    sleep(context.peers.endpoint.get_host().stretch_interval(interval).saturating_sub(interval))
+        .await;
 }
 
 /// Returns the first peer that reports that it is free of `impairment`.

@@ -15,7 +15,7 @@ use buttonwood_protocol::{GroupId, NodeId, REPLICA_COUNT};
 use buttonwood_runtime::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::leader_search::LeaderSearch;
 use crate::{Endpoint, LeaderService, RpcClient, TransportError};
@@ -220,11 +220,11 @@ impl<S: LeaderService> GroupClient<S> {
 
     async fn wait_for_candidate(&self) -> u8 {
         loop {
-            let random = self.0.endpoint.get_host().get_random_u64();
-            let choice = self.0.search.lock().choose_replica(Instant::now(), random);
+            let (host, now) = (self.0.endpoint.get_host(), Instant::now());
+            let choice = self.0.search.lock().choose_replica(now, host.get_random_u64());
             match choice {
                 Ok(index) => return index,
-                Err(next_round_time) => sleep_until(next_round_time).await,
+                Err(next_round_time) => sleep(host.stretch_interval(next_round_time - now)).await,
             }
         }
     }

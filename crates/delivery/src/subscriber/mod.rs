@@ -27,13 +27,16 @@ use crate::{
     Subscription, compute_bundle_credit,
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A longer time without a relayer is a problem, and is logged once.
 pub const MAX_RELAYER_OUTAGE: Duration = Duration::from_secs(5);
 /// With the most gaps and the largest filter, this many still fit in a message.
 const MAX_REQUEST_SUBSCRIPTIONS: usize = 256;
 
 const MIN_RESCAN_INTERVAL: Duration = Duration::from_secs(4);
+/// The interval is at least this, stretched by congestion. On a saturated machine a rescan mostly repeats
+/// bundles that are in flight, and then blames an honest relayer for them.
+const CONGESTED_RESCAN_INTERVAL: Duration = Duration::from_millis(1_500);
 const RESCAN_JITTER_MS: u64 = 2000;
 /// Added after this many consecutive rounds without a delivery or a closed gap. The next round can
 /// then find only a first exit that the primary relayer withholds.
@@ -200,7 +203,9 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         let host = self.context.get_host();
         let compute_round_end = || {
             let jitter = Duration::from_millis(host.get_random_u64() % RESCAN_JITTER_MS);
-            Instant::now() + MIN_RESCAN_INTERVAL + jitter
+            let interval =
+                host.stretch_interval(CONGESTED_RESCAN_INTERVAL).max(MIN_RESCAN_INTERVAL);
+            Instant::now() + interval + jitter
         };
         let mut planner = RescanPlanner::new(self.sink.get_cursors().await);
         let mut round_end = compute_round_end();

@@ -23,13 +23,14 @@ const STAGGER_INTERVAL: Duration = Duration::from_millis(300);
 /// For this long after a bundle, a silence of [`PROBE_INTERVAL`] is answered with a probe.
 const ACTIVE_DURATION: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Then the probe's answer races a connection to another relayer.
 const HEDGE_DELAY: Duration = Duration::from_millis(70);
 /// The hedge waits longer by this multiple of the longest recent wait for a probe's answer. A move
 /// renews a subscription at every source, which slows overloaded relayers further.
 const PROBE_WAIT_MULTIPLIER: f64 = 4.0;
 const PROBE_WAIT_HALF_LIFE: Duration = Duration::from_secs(10);
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 
 /// How long other relayers are preferred to one that has failed, or has lied.
 const FAILURE_PENALTY: Duration = Duration::from_secs(60);
@@ -159,12 +160,15 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         loop {
             let (message_at, bundle_at) =
                 self.state.read(|state| (state.last_message_at, state.last_bundle_at));
-            let probe_at =
-                message_at.map_or(connected_at, |time| time.max(connected_at)) + PROBE_INTERVAL;
-            if bundle_at.is_none_or(|time| time.elapsed() > ACTIVE_DURATION) {
-                self.state.wait_until(move |state| state.last_bundle_at != bundle_at).await;
-            } else if Instant::now() < probe_at {
-                sleep_until(probe_at).await;
+            let is_idle = bundle_at.is_none_or(|time| time.elapsed() > ACTIVE_DURATION);
+            let probe_at = message_at.map_or(connected_at, |time| time.max(connected_at))
+                + if is_idle { IDLE_PROBE_INTERVAL } else { PROBE_INTERVAL };
+            if Instant::now() < probe_at {
+                tokio::select! {
+                    biased;
+                    () = self.state.wait_until(move |state| state.last_bundle_at != bundle_at), if is_idle => {}
+                    () = sleep_until(probe_at) => {}
+                }
             } else {
                 // A relayer that lets the queue fill up is as good as silent.
                 let _ = sender.try_send(&RelayRequest::Probe);

@@ -143,3 +143,21 @@ fn destination_stays_with_a_slow_relayer_after_it_has_left_another_slow_one() {
     cluster.publish_exits(SOURCE, 1);
     cluster.wait_for_credits(DESTINATION, 3, Duration::from_millis(40));
 }
+
+#[test]
+fn subscription_outlasts_a_pause_of_all_relayers() {
+    let mut cluster = start_with_one_credit();
+    let set_relayers_paused = |cluster: &mut Cluster, is_paused| {
+        for relayer in [PRIMARY_RELAYER, OTHER_RELAYER] {
+            cluster.simulation.set_paused(cluster.machines[&relayer], is_paused);
+        }
+    };
+    let lookup_count = cluster.get_chain(SOURCE).lock_state().lookup_count;
+    set_relayers_paused(&mut cluster, true);
+    (0..5).for_each(|_| cluster.publish_exits(SOURCE, 1));
+    cluster.run_for_ms(4_000);
+    set_relayers_paused(&mut cluster, false);
+    cluster.wait_for_credits(DESTINATION, 6, SUBSCRIPTION_TIMEOUT);
+    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(cluster.get_chain(SOURCE).lock_state().lookup_count, lookup_count);
+}
