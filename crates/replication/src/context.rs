@@ -58,6 +58,8 @@ pub(crate) struct ReplicaContext {
     pub commit_batcher: Mutex<CommitBatcher>,
     /// Notified by a pre-vote that cannot win, because this replica has a longer log.
     pub shorter_log_campaigned: Notify,
+    /// The term of the last candidate that this replica has refused for a shorter log.
+    pub outdated_candidate_term: watch::Sender<u64>,
     pub applier: SharedApplier,
     pub storage_health: StorageHealth,
     pub role: watch::Sender<Role>,
@@ -144,6 +146,7 @@ impl ReplicaContext {
         let apply_interval = Duration::from_millis(settings.follower_apply_interval_ms.into());
         let context = Arc::new(Self {
             shorter_log_campaigned: Notify::new(),
+            outdated_candidate_term: watch::Sender::new(0),
             commit_batcher: Mutex::new(CommitBatcher::new(apply_interval, Instant::now())),
             peers: Arc::new(peers),
             preferred_leader: watch::Sender::new(settings.preferred_leader),

@@ -1,4 +1,5 @@
-//! Starts an election without waiting for a timeout when the leader's process has ended.
+//! Starts an election without waiting for a timeout when the leader's process has ended, or a candidate
+//! cannot win.
 //!
 //! This only affects liveness. No read relies on a lease, and the election starts with a pre-vote,
 //! which the other follower refuses unless it has lost the leader too.
@@ -18,9 +19,10 @@ const FIRST_CANDIDATE_DELAY: Duration = Duration::from_millis(20);
 /// The time that the first candidate gets to win before the second one campaigns.
 const SECOND_CANDIDATE_DELAY: Duration = Duration::from_millis(200);
 
-/// The peers of a restarted leader may still be behind their gates.
-const RESTARTED_LEADER_ATTEMPTS: u32 = 8;
-const RESTARTED_LEADER_INTERVAL: Duration = Duration::from_millis(100);
+/// The peers of a restarted leader may still be behind their gates, and a voter's first pre-vote only
+/// tells it the candidate's term.
+const CAMPAIGN_ATTEMPTS: u32 = 8;
+const CAMPAIGN_INTERVAL: Duration = Duration::from_millis(100);
 
 /// `vote` is for another replica. Calls to `raft` fail only if it has stopped.
 async fn drop_lease(raft: &Raft, vote: Vote) {
@@ -56,12 +58,27 @@ pub(crate) async fn campaign_if_former_leader(
     let is_own_leadership =
         |vote: &Vote| vote.is_committed && vote.voted_for == context.peers.own_index;
     let Some(vote) = vote.filter(is_own_leadership) else { return };
+    campaign_until_after_term(context, raft, vote.term).await;
+}
+
+/// A silent leader's last entry can reach the voter after the successor has begun its election, which
+/// that then loses. The voter campaigns instead. A live leader's lease prevents that. Runs forever.
+pub(crate) async fn replace_outdated_candidates(context: &ReplicaContext, raft: &Raft) {
+    let mut terms = context.outdated_candidate_term.subscribe();
+    while terms.changed().await.is_ok() {
+        let term = *terms.borrow_and_update();
+        campaign_until_after_term(context, raft, term).await;
+    }
+}
+
+/// Sends pre-votes until this replica's term exceeds `term`, at most [`CAMPAIGN_ATTEMPTS`] times.
+async fn campaign_until_after_term(context: &ReplicaContext, raft: &Raft, term: u64) {
     let get_term = || context.peers.log.get_vote().map(|vote| vote.term);
-    for _ in 0..RESTARTED_LEADER_ATTEMPTS {
-        if get_term() == Some(vote.term) && context.may_campaign() {
+    for _ in 0..CAMPAIGN_ATTEMPTS {
+        if get_term() <= Some(term) && context.may_campaign() {
             _ = raft.trigger().elect(true).await;
         }
-        sleep(RESTARTED_LEADER_INTERVAL).await;
+        sleep(CAMPAIGN_INTERVAL).await;
     }
 }
 

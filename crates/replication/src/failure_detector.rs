@@ -1,20 +1,22 @@
 //! Replaces a leader that is silent: paused, cut off, or on a host without power.
 //!
 //! A follower pings its leader when a message is overdue, or when a client asks it who leads. If
-//! neither follower gets an answer, the one with the longer log campaigns. This only affects
+//! neither follower gets an answer, the one with the longer log campaigns. A leader that cannot receive
+//! still sends entries and heartbeats, so only a pong or a new commit is an answer. This only affects
 //! liveness, and openraft's election timer remains as the fallback. See
 //! `journal/failure-detection.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use openraft::raft::TransferLeaderRequest;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Role;
 use crate::context::ReplicaContext;
-use crate::messages::{ControlRequest, Refusal, Response};
+use crate::messages::{AppendRequest, ControlRequest, Refusal, Response};
 use crate::types::{LogId, Vote, list_peers};
 
 /// A leader whose last message is more recent than this is not pinged.
@@ -40,6 +42,12 @@ pub(crate) struct LeaderContact(watch::Sender<ContactState>);
 
 struct ContactState {
     message_time: Instant,
+    /// Of the last message, except those that left this follower's earlier entries uncommitted.
+    progress_time: Instant,
+    /// The leader has received something since it sent the message that arrived at this time.
+    reception_time: Instant,
+    /// The highest that a leader has reported.
+    committed_id: Option<LogId>,
     entry_time: Instant,
     average_entry_gap: Duration,
     is_ping_requested: bool,
@@ -52,6 +60,9 @@ impl LeaderContact {
         let now = Instant::now();
         Self(watch::Sender::new(ContactState {
             message_time: now,
+            progress_time: now,
+            reception_time: now,
+            committed_id: None,
             entry_time: now,
             average_entry_gap: MAX_ENTRY_GAP,
             is_ping_requested: false,
@@ -59,11 +70,20 @@ impl LeaderContact {
         }))
     }
 
-    pub fn record_message(&self, has_entries: bool) {
+    /// `last_log_id` is this follower's, before `request`.
+    pub fn record_append(&self, request: &AppendRequest, last_log_id: Option<LogId>) {
         let now = Instant::now();
         self.0.send_modify(|state| {
-            (state.message_time, state.is_ping_requested) = (now, false);
-            if has_entries {
+            let has_new_commit = request.committed_id > state.committed_id;
+            if has_new_commit {
+                (state.committed_id, state.reception_time) =
+                    (request.committed_id, state.message_time);
+            }
+            if has_new_commit || state.committed_id >= last_log_id {
+                (state.progress_time, state.is_ping_requested) = (now, false);
+            }
+            state.message_time = now;
+            if !request.entries.is_empty() {
                 let gap = MAX_ENTRY_GAP.min(now - std::mem::replace(&mut state.entry_time, now));
                 let total = state.average_entry_gap * (AVERAGE_SAMPLE_COUNT - 1) + gap;
                 state.average_entry_gap = total / AVERAGE_SAMPLE_COUNT;
@@ -76,11 +96,14 @@ impl LeaderContact {
         self.0.send_if_modified(|state| !std::mem::replace(&mut state.is_ping_requested, true));
     }
 
-    fn record_response_time(&self, response_time: Duration) {
+    fn record_pong(&self, response_time: Duration) {
+        let now = Instant::now();
         self.0.send_modify(|state| {
+            (state.message_time, state.progress_time, state.reception_time) = (now, now, now);
+            state.is_ping_requested = false;
             let (slowest_time, measured_at) = state.slowest_response;
             if response_time > slowest_time || measured_at.elapsed() > SLOW_RESPONSE_LIFETIME {
-                state.slowest_response = (response_time, Instant::now());
+                state.slowest_response = (response_time, now);
             }
         });
     }
@@ -111,12 +134,31 @@ impl ContactState {
     fn compute_deadline(&self, max_silence: Duration) -> Instant {
         let silence = if self.is_ping_requested {
             MIN_SILENCE
-        } else if self.message_time < self.entry_time + MAX_ENTRY_GAP {
+        } else if self.progress_time < self.entry_time + MAX_ENTRY_GAP {
             MIN_SILENCE.max(OVERDUE_GAP_COUNT * self.average_entry_gap)
         } else {
             max_silence
         };
-        self.message_time + silence.min(max_silence)
+        self.progress_time + silence.min(max_silence)
+    }
+}
+
+/// Decides whether a leader has answered since it was suspected.
+struct Suspicion {
+    started_at: Instant,
+    /// Without a connection, the ping waits for a handshake that its timeout does not cover. Any message
+    /// is then an answer.
+    is_connected: bool,
+}
+
+impl Suspicion {
+    fn new(context: &ReplicaContext, leader: u8) -> Self {
+        let connection = context.peers.get_control_client(leader).connect().now_or_never();
+        Self { started_at: Instant::now(), is_connected: connection == Some(Ok(())) }
+    }
+
+    fn is_refuted(&self, state: &ContactState) -> bool {
+        self.started_at < if self.is_connected { state.reception_time } else { state.message_time }
     }
 }
 
@@ -179,7 +221,7 @@ async fn replace_leader_if_silent(
     other: u8,
 ) -> Result<(), Refusal> {
     let (peers, leader) = (&context.peers, vote.voted_for);
-    let message_time = context.leader_contact.get_message_time();
+    let suspicion = Suspicion::new(context, leader);
     let ask_other_follower = async {
         // Most pings are answered by then.
         sleep(compute_ping_timeout(context) / TICKS_PER_TIMEOUT).await;
@@ -188,18 +230,21 @@ async fn replace_leader_if_silent(
             _ => Err(Refusal::from_error("the other follower has not confirmed the silence")),
         }
     };
-    let (own_id, other_id) =
+    let (_, other_id) =
         tokio::try_join!(biased; confirm_silence(context, vote), ask_other_follower)?;
-    if context.leader_contact.get_message_time() != message_time {
+    if suspicion.is_refuted(&context.leader_contact.0.borrow()) {
         return Ok(());
     }
-    // Both followers may get here, and they choose the same successor.
+    // Both followers may get here, and they choose the same successor. Entries may have arrived since this
+    // one's confirmation, and with its earlier log id each could choose the other.
+    let own_id = peers.log.get_last_id();
     let is_first = list_peers(leader).next() == Some(peers.own_index);
     let (successor, voter) = match (own_id, is_first) > (other_id, !is_first) {
         true => (peers.own_index, other),
         false => (other, peers.own_index),
     };
-    tracing::warn!(leader, successor, silence = ?message_time.elapsed(), "the leader is silent");
+    let silence = context.leader_contact.0.borrow().progress_time.elapsed();
+    tracing::warn!(leader, successor, ?silence, "the leader is silent");
     // A handover on the leader's behalf. The successor is told first, so that the voter cannot campaign
     // before it.
     for index in [successor, voter] {
@@ -214,8 +259,8 @@ async fn replace_leader_if_silent(
     Ok(())
 }
 
-/// Returns this replica's last log id if it follows the leader of `vote`, and that sends nothing until
-/// a ping has timed out.
+/// Returns this replica's last log id if it follows the leader of `vote`, and that does not answer
+/// until a ping has timed out.
 pub(crate) async fn confirm_silence(
     context: &Arc<ReplicaContext>,
     vote: Vote,
@@ -224,12 +269,17 @@ pub(crate) async fn confirm_silence(
         return Err(Refusal::from_error("it does not follow that leader"));
     }
     let mut state = context.leader_contact.0.subscribe();
-    let message_time = state.borrow().message_time;
+    let suspicion = Suspicion::new(context, vote.voted_for);
     spawn_ping(context, vote.voted_for);
-    for _ in 0..TICKS_PER_TIMEOUT {
+    for tick_index in 0..=TICKS_PER_TIMEOUT {
         let tick_interval = compute_ping_timeout(context) / TICKS_PER_TIMEOUT;
-        let next_message = state.wait_for(|state| state.message_time != message_time);
-        if timeout(tick_interval, next_message).await.is_ok() {
+        // A leader that resumes may send its entries before its pong, so a recent message adds a tick.
+        if tick_index == TICKS_PER_TIMEOUT && state.borrow().message_time.elapsed() > tick_interval
+        {
+            break;
+        }
+        let answer = state.wait_for(|state| suspicion.is_refuted(state));
+        if timeout(tick_interval, answer).await.is_ok() {
             return Err(Refusal::from_error("the leader has answered"));
         }
     }
@@ -255,8 +305,7 @@ fn spawn_ping(context: &Arc<ReplicaContext>, leader: u8) {
             && let Some(context) = context.upgrade()
             && context.peers.accept_reply(leader, reply).is_ok()
         {
-            context.leader_contact.record_response_time(started_at.elapsed());
-            context.leader_contact.record_message(false);
+            context.leader_contact.record_pong(started_at.elapsed());
         }
     });
 }

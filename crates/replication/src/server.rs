@@ -95,7 +95,7 @@ async fn handle_append(
 ) -> Result<Response, Refusal> {
     check_append(&request, get_peer_index(peer))?;
     if context.peers.log.get_vote().is_none_or(|vote| vote.term <= request.vote.term) {
-        context.leader_contact.record_message(!request.entries.is_empty());
+        context.leader_contact.record_append(&request, context.peers.log.get_last_id());
     }
     let (raft, entry_bytes) = (context.get_raft()?, request.get_size_bytes());
     request.committed_id = context.commit_batcher.lock().filter_commit(
@@ -185,6 +185,13 @@ async fn handle_vote(
         let no_vote = Vote { term: 0, voted_for: context.peers.own_index, is_committed: false };
         let vote = log.get_vote().unwrap_or(no_vote);
         return Ok(Response::Vote { vote, is_granted: false, last_log_id: log.get_last_id() });
+    }
+    let log = &context.peers.log;
+    if !is_pre_vote
+        && request.last_log_id < log.get_last_id()
+        && log.get_vote().is_some_and(|vote| vote.is_committed && vote.term < request.vote.term)
+    {
+        context.outdated_candidate_term.send_replace(request.vote.term);
     }
     let request = request.into();
     let result = if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await };

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::Role;
 use crate::context::ReplicaContext;
-use crate::failover::campaign_if_former_leader;
+use crate::failover::{campaign_if_former_leader, replace_outdated_candidates};
 use crate::failure_detector::replace_silent_leaders;
 use crate::gate::Report;
 use crate::leader_fitness::hand_over_when_impaired;
@@ -50,6 +50,8 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
     tasks.spawn(replace_silent_leaders(context.clone()));
     let (task_context, task_raft) = (context.clone(), raft.clone());
     tasks.spawn(async move { hand_over_when_impaired(&task_context, &task_raft).await });
+    let (task_context, task_raft) = (context.clone(), raft.clone());
+    tasks.spawn(async move { replace_outdated_candidates(&task_context, &task_raft).await });
     tokio::join!(
         biased;
         enable_elections_after_catch_up(&context, raft),

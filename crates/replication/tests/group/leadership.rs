@@ -223,6 +223,59 @@ fn a_busy_leader_that_falls_silent_is_replaced_within_450_ms() {
     }
 }
 
+#[test]
+fn late_entries_of_a_leader_that_cannot_receive_do_not_delay_its_replacement() {
+    for seed in 0..40 {
+        let mut cluster = start_cluster(seed);
+        keep_busy(&mut cluster, 0);
+        let (machines, started_at) = (cluster.machines.clone(), cluster.simulation.get_elapsed());
+        cluster.simulation.block_links(&machines[1..], &machines[..1]);
+        // Over the seeds, the second entry arrives in every step of the detection.
+        let _first_proposal = cluster.spawn_proposal(0, 100);
+        cluster.run_for_ms(100 + 6 * seed);
+        let _second_proposal = cluster.spawn_proposal(0, 100);
+        let leader = cluster.wait_for_leader(&[1, 2]);
+        let delay = cluster.simulation.get_elapsed() - started_at;
+        println!("seed {seed}: {delay:?}");
+        // An entry that reaches only the voter costs a second election.
+        let is_first_election = cluster.get_role(leader) == Some(Role::Leader { term: 2 });
+        let limit = Duration::from_millis(if is_first_election { 450 } else { 600 });
+        assert!(delay < limit, "seed {seed}: {delay:?}");
+        cluster.commit_commands(leader, 1);
+        cluster.assert_converged(&[1, 2]);
+    }
+}
+
+#[test]
+fn a_distant_leader_with_slow_commits_survives_continuous_ping_requests() {
+    for seed in 0..4 {
+        let timing = SimulationSettings {
+            network_delay_ms: 30..=40,
+            sync_ms: 0..=100 * seed,
+            ..SimulationSettings::default()
+        };
+        let mut cluster = Cluster::start(seed, timing, ReplicationSettings::default());
+        cluster.initialize_group(0).unwrap();
+        let leader = cluster.wait_for_leader(&[0, 1, 2]);
+        let role = cluster.get_role(leader);
+        let _ping_requests = [0, 1, 2].map(|index| {
+            cluster.spawn_on_replica(index, |replica| async move {
+                for _ in 0..2_000 {
+                    replica.request_leader_ping();
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+            })
+        });
+        let proposals = [(); 200].map(|()| {
+            let interval_ms = cluster.simulation.draw_random(1..=300);
+            cluster.run_for_ms(interval_ms);
+            cluster.spawn_proposal(leader, 100)
+        });
+        proposals.into_iter().for_each(|task| cluster.wait_for_task(task).unwrap());
+        assert_eq!(cluster.get_role(leader), role, "seed {seed}");
+    }
+}
+
 /// Pauses replica 0, and returns the time until another one leads.
 fn measure_failover_from_paused_leader(cluster: &mut Cluster) -> Duration {
     let started_at = cluster.simulation.get_elapsed();
