@@ -14,6 +14,10 @@ const TICKS_PER_TIMEOUT: u32 = 4;
 const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 /// A busy connection is rarely pinged, so one late response would otherwise count for hours.
 const RESPONSE_TIME_LIFETIME: Duration = Duration::from_secs(10);
+/// An unmonitored peer may have been silent for long. After this time without its bytes, the first ping
+/// interval is divided by [`IDLE_INTERVAL_DIVISOR`].
+const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
+const IDLE_INTERVAL_DIVISOR: u32 = 6;
 
 /// What a connection's task saw when it tried to read.
 #[derive(Clone, Copy, Default)]
@@ -46,6 +50,7 @@ pub(crate) struct Liveness {
     pub ping_timeout: Duration,
     state: State,
     last_send_time: Instant,
+    last_receive_time: Instant,
     /// Of the ping after which no bytes have arrived.
     ping_time: Option<Instant>,
     last_response_time: Duration,
@@ -61,6 +66,7 @@ impl Liveness {
             ping_timeout,
             state: State::Idle,
             last_send_time: now,
+            last_receive_time: now,
             ping_time: None,
             last_response_time: Duration::ZERO,
             last_response_expiry: now,
@@ -95,6 +101,9 @@ impl Liveness {
             self.last_response_time = now - ping_time;
             self.last_response_expiry = now + RESPONSE_TIME_LIFETIME;
         }
+        if observation.has_received_bytes {
+            self.last_receive_time = now;
+        }
         let action = self.choose_action(observation, now);
         if action == Some(Action::Ping) {
             self.ping_time = Some(now);
@@ -107,7 +116,11 @@ impl Liveness {
     }
 
     fn choose_action(&mut self, observation: Observation, now: Instant) -> Option<Action> {
-        let ping_time = now + observation.ping_interval.unwrap_or(self.ping_interval);
+        let mut ping_interval = observation.ping_interval.unwrap_or(self.ping_interval);
+        if matches!(self.state, State::Idle) && now >= self.last_receive_time + MIN_IDLE_TIME {
+            ping_interval /= IDLE_INTERVAL_DIVISOR;
+        }
+        let ping_time = now + ping_interval;
         let is_pong_due = now >= self.last_send_time + UNSOLICITED_PONG_INTERVAL;
         match self.state {
             State::Backpressured { pong_time }
@@ -234,6 +247,17 @@ mod tests {
         let mut state = start_liveness(long_poll);
         state.0.update(WAITING, state.1 + Duration::from_millis(500));
         assert_eq!(fire_timers(&mut state, WAITING, 1), [(800, Action::Ping)]);
+    }
+
+    #[test]
+    fn only_the_first_call_after_an_idle_time_pings_early() {
+        let mut state = start_liveness(IDLE);
+        state.0.update(WAITING, state.1 + MIN_IDLE_TIME);
+        assert_eq!(fire_timers(&mut state, WAITING, 1), [(1_050, Action::Ping)]);
+        let answer = Observation { has_received_bytes: true, ..IDLE };
+        state.0.update(answer, state.1 + Duration::from_millis(1_060));
+        state.0.update(WAITING, state.1 + Duration::from_millis(2_000));
+        assert_eq!(fire_timers(&mut state, WAITING, 1), [(2_300, Action::Ping)]);
     }
 
     #[test]

@@ -20,8 +20,8 @@ fn assert_delay_below(limit_ms: u64, choose_node: impl Fn(&mut Cluster) -> NodeI
 }
 
 #[test]
-fn a_paused_sequencer_delays_a_withdrawal_by_less_than_800_ms() {
-    assert_delay_below(800, |cluster| cluster.wait_for_leader(GroupId::Chain(SOURCE)));
+fn a_paused_sequencer_delays_a_withdrawal_by_less_than_700_ms() {
+    assert_delay_below(700, |cluster| cluster.wait_for_leader(GroupId::Chain(SOURCE)));
 }
 
 #[test]
