@@ -10,6 +10,10 @@ use buttonwood_runtime::add_jitter;
 use tokio::time::Instant;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(70);
+/// A handover takes less than [`ROUND_INTERVAL`]. So after the loss of a known leader, the interval starts
+/// at the first value, and grows by the second with each round.
+const HANDOVER_ROUND_INTERVAL: Duration = Duration::from_millis(20);
+const ROUND_INTERVAL_STEP: Duration = Duration::from_millis(5);
 /// An outage of more rounds than this is longer than an election, and is probed less often.
 const MAX_FAST_ROUNDS: u32 = 70;
 const SLOW_ROUND_INTERVAL: Duration = Duration::from_millis(300);
@@ -19,12 +23,20 @@ pub(crate) struct LeaderSearch {
     is_tried: [bool; REPLICA_COUNT as usize],
     next_round_time: Instant,
     failed_round_count: u32,
+    /// Until [`MAX_FAST_ROUNDS`].
+    round_interval: Duration,
 }
 
 impl LeaderSearch {
     pub fn new(now: Instant) -> Self {
         let is_tried = [true; REPLICA_COUNT as usize];
-        Self { next_index: 0, is_tried, next_round_time: now, failed_round_count: 0 }
+        Self {
+            next_index: 0,
+            is_tried,
+            next_round_time: now,
+            failed_round_count: 0,
+            round_interval: ROUND_INTERVAL,
+        }
     }
 
     /// Returns the replica to try, or the time at which the next round starts.
@@ -34,7 +46,8 @@ impl LeaderSearch {
                 return Err(self.next_round_time);
             }
             let is_fast = self.failed_round_count < MAX_FAST_ROUNDS;
-            let interval = if is_fast { ROUND_INTERVAL } else { SLOW_ROUND_INTERVAL };
+            let interval = if is_fast { self.round_interval } else { SLOW_ROUND_INTERVAL };
+            self.round_interval = ROUND_INTERVAL.min(self.round_interval + ROUND_INTERVAL_STEP);
             self.next_round_time = now + add_jitter(interval, random);
             self.failed_round_count = self.failed_round_count.saturating_add(1);
             self.is_tried.fill(false);
@@ -56,7 +69,7 @@ impl LeaderSearch {
     /// Ends the round.
     pub fn record_success(&mut self) {
         self.is_tried.fill(true);
-        self.failed_round_count = 0;
+        (self.failed_round_count, self.round_interval) = (0, HANDOVER_ROUND_INTERVAL);
     }
 }
 
@@ -75,5 +88,18 @@ mod tests {
         let next_round_time = search.choose_replica(now, 0).unwrap_err();
         assert!(next_round_time > now + ROUND_INTERVAL / 2);
         assert_eq!(search.choose_replica(next_round_time, 0), Ok(2));
+    }
+
+    #[test]
+    fn first_rounds_after_the_loss_of_a_known_leader_are_shorter() {
+        let mut now = Instant::now();
+        let mut search = LeaderSearch::new(now);
+        search.record_success();
+        let intervals = [(); 12].map(|()| {
+            let next_time = (0..).find_map(|_| search.choose_replica(now, 0).err()).unwrap();
+            next_time - std::mem::replace(&mut now, next_time)
+        });
+        assert!(intervals[0] < ROUND_INTERVAL / 2 && intervals.is_sorted(), "{intervals:?}");
+        assert_eq!(intervals[11], add_jitter(ROUND_INTERVAL, 0));
     }
 }
