@@ -17,8 +17,8 @@ use crate::{ClaimSink, DeliveryPath, list_relayers};
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const STABLE_DURATION: Duration = Duration::from_secs(5);
-/// Longer than a handshake between distant zones, so that a live relayer is rarely passed over.
-const STAGGER_INTERVAL: Duration = Duration::from_millis(300);
+/// An earlier attempt continues, so a relayer is passed over only if its handshake is this much slower.
+const STAGGER_INTERVAL: Duration = Duration::from_millis(80);
 
 /// For this long after a bundle, a silence of [`PROBE_INTERVAL`] is answered with a probe.
 const ACTIVE_DURATION: Duration = Duration::from_secs(3);
