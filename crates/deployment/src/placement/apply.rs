@@ -13,6 +13,9 @@ use crate::files::remove_path;
 use crate::{Deployment, DeploymentError, HostReport, Operator, RegistryAdmin, Topology};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Nodes and clients space their fetches of the registry. Transfers would wait for the next fetch if a
+/// change followed another sooner than this.
+const REGISTRY_CHANGE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Application<'a> {
     pub admin: RegistryAdmin,
@@ -161,8 +164,10 @@ impl Application<'_> {
         for node in self.editor.deployment.map_nodes_to_hosts().into_keys() {
             if let NodeId::Checker(id) = node
                 && !self.admin.get_registry().is_removed_checker(node)
+                && self.admin.get_registry().get_checker_key(CheckerId(id)).is_none()
             {
                 self.admin.add_checker(CheckerId(id), None).await?;
+                sleep(REGISTRY_CHANGE_INTERVAL).await;
             }
         }
         let signer = self.editor.create_signer()?;
@@ -170,6 +175,7 @@ impl Application<'_> {
             (self.report_progress)(&format!("removing {node}"));
             if let NodeId::Checker(id) = node {
                 self.admin.remove_checker(CheckerId(id)).await?;
+                sleep(REGISTRY_CHANGE_INTERVAL).await;
             }
             self.editor.remove_node(&signer, node)?;
         }
