@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_deployment::{
-    ControllerOptions, Deployment, DeploymentError, apply_topology, run_controller,
+    ControllerOptions, Deployment, DeploymentError, NetworkSpec, apply_topology, run_controller,
 };
 use buttonwood_runtime::simulation::{Failure, MachineId, ProcessStatus};
 use parking_lot::Mutex;
@@ -93,11 +93,19 @@ impl Cluster {
     /// succeeds, and then exits.
     pub fn start_apply(&mut self, drained_host: Option<&'static str>) -> Command {
         self.log_action(format_args!("applying the topology without {drained_host:?}"));
+        self.start_apply_of(self.network.files.spec.clone(), drained_host)
+    }
+
+    /// As [`Self::start_apply`], for the topology with every host and `checker_count` checkers.
+    pub fn start_checker_resize(&mut self, checker_count: u16) -> Command {
+        self.start_apply_of(NetworkSpec { checker_count, ..self.network.files.spec.clone() }, None)
+    }
+
+    fn start_apply_of(&mut self, spec: NetworkSpec, drained_host: Option<&'static str>) -> Command {
         let network = self.network.clone();
         self.add_command("deploy apply", move |output| {
-            let network = network.clone();
+            let (network, topology) = (network.clone(), build_topology(spec.clone(), drained_host));
             async move {
-                let topology = build_topology(network.files.spec.clone(), drained_host);
                 let print_line = |line: &str| output.print_line(line);
                 loop {
                     let deployment = network.files.open_deployment();

@@ -22,3 +22,4 @@ mod slow_nodes;
 mod stale_reads;
 mod support;
 mod time;
+mod transfer_latency;
