@@ -161,7 +161,7 @@ Times are in ms after the cut, to within 100 ms. The p99 includes the spamming c
 - In the second cut, most new sequencers started about 270 ms after their election. Inferred from the code: a follower's idle connection still leads to the aggregator's
   former leader, which is suspected only after a ping interval and a timeout.
 
-Two changes were tried, and **neither was kept**.
+Two changes were tried, and neither was kept then. The [later work](#one-way-cuts-fixed) builds on both.
 
 | Change | Result |
 |---|---|
@@ -176,3 +176,49 @@ show neither a gain nor a loss.
 `0dea60a` ran `highest-rate --scale 0.1 --rate 24000` for 400 s on 6 hosts of 2 cores, of which three were fully busy. No node logged a silent leader. The run was ended during its audit, so its
 answers are unchecked and it has no `election_count`. A sampler with a raised priority once lost 0.4 s on a host whose hypervisor took 0.75 s of CPU time meanwhile. Such a pause of a whole
 machine could explain the two replaced leaders above, but that is not shown.
+
+## One-way cuts, fixed
+
+The simulation reproduces the miss without noise. `transfer_latency.rs` sends a transfer every 12 ms between 6 chains, and cuts off the zone that has every leader.
+Each figure is the slowest transfer of a seed in ms, over 8 seeds. Without a cut it is 256 to 328.
+
+| Build | The zone cannot receive | Cannot send | Neither |
+|---|---|---|---|
+| `39cdd3f` | 1,052 to 1,424 | 972 to 1,080 | 996 to 1,124 |
+| Only a pong or a new commit is an answer | 992 to 1,096 | 988 to 1,108 | 988 to 1,116 |
+| Only the next relayer after 80 instead of 300 ms | 940 to 1,164 | 820 to 856 | 804 to 880 |
+| Both, and the early ping | 832 to 896 | 796 to 920 | 792 to 868 |
+
+- **The answer.** A commit index that rises between two messages proves that the leader has received something after the first. A lazy follower's batch has only one rise,
+  so it does not count, as it did when bursts were counted. Pongs alone would depose a busy leader whose pongs wait in a queue while it commits.
+- **The relayer** was a third cause: a new sequencer first dialled the one in the lost zone. Between machines the distance probe already skips a silent host, so there this
+  should help only with a paused relayer.
+- **The early ping** on an idle connection has its own test, `silent_nodes.rs`. A paused sequencer cost 728 to 740 ms without it and 600 to 620 ms with it. A paused leader of the
+  aggregator cost 648 to 680 and 512 to 588 ms.
+
+Late entries no longer end a suspicion, so they can change a log while the successor is chosen. That exposed two races.
+
+| Race | Cost | Fix | Then |
+|---|---|---|---|
+| Each follower compared its own earlier log id with the other's current one, and chose the other | A transfer of 1,908 ms | It reads its own at the decision | 856 ms |
+| An entry reached only the voter, after the successor had begun its election | A leader after 3,223 ms | A voter that refuses a shorter log campaigns | 492 ms |
+
+One remains, by reading: if an entry reaches both followers while their confirmations cross, each chooses itself, and the election timer resolves the split vote.
+
+### Real processes
+
+**The hosts shared one machine:** six network namespaces in three zones and the load, on 8 cores, with the data on tmpfs. A router's namespace dropped the packets. Each run was
+`peak --scale 0.1 --seed 1`, with 30 chains and 1,500 transfers/s, and had the three faults for 5 s each. The builds alternated: `39cdd3f`, and the same with these changes and
+[those to placement](placement.md#handovers-and-joining-checkers). All passed every check. The usual p99 was 104 to 108 ms.
+
+| p99 of the next 5 s, ms | Before | After |
+|---|---|---|
+| The zone of the aggregator's leader cannot receive | 668, 760, 696 | 495, 491, 495 |
+| It cannot send | 465, 441, 449 | 467, 463, 436 |
+| A host with a gateway and a relayer is silent | 290, 309, 275 | 353, 319, 282 |
+
+Both builds meet the targets at this size, so **the misses of 300 chains were not reproduced on real processes**, and the last row shows no gain. Trial runs are left out. In most, the
+hypervisor took over half of the CPU time, and the usual p99 was 300 to 570 ms.
+
+The new build had no election beside 8 spinning processes and a compilation on the same cores: for 55 s at 1,500 transfers/s, and for 40 s at 24,000 with a p99 of 559 ms. The kernel
+lacked `netem`, so zones 60 to 80 ms apart ran only in the simulation, in `leadership.rs`.

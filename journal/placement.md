@@ -177,3 +177,35 @@ In run 3 the new busy chain's host used at most 3.7 of its 8 cores, so the contr
 - It moved 20 sequencers in all, in four rounds, and none twice. There were 20 changes of leader.
 - **The p99 does not show a gain.** It was about 200 ms until 12 s before the change, and then 220 to 920 ms. From about then, other guests
   took 1 to 2 cores of another host, which this build [could not see](load-balancing.md#what-is-measured). There was no run without the controller.
+
+## Handovers and joining checkers
+
+These runs used [hosts that shared one machine](failure-detection.md#real-processes), with 30 chains, 1,500 transfers/s and the data on tmpfs. Each grew from 3 to 6 hosts, and then drained
+a host with a gateway. The slow transfers had two sources.
+
+| Source | Cause | Change | Its own gain in the simulation: the slowest transfer |
+|---|---|---|---|
+| Checkers that join | Three changes of the registry followed each other at once, and fetches are 250 ms apart | `deploy apply` waits 1 s after each | 252 to 179 ms, one seed |
+| A batch's handovers | Callers searched for the next leader every 70 ms | Every 20 ms at first | 158 to 231 ms without it and 127 to 185 ms with it, over 9 drains. Both had the two changes below. |
+
+| p99 of the 3 s windows, ms, in alternating runs | `39cdd3f` | After |
+|---|---|---|
+| Growing: median | 151, 152, 162 | 147, 122, 140 |
+| Growing: worst | 221, 210, 201 | 217, 179, 193 |
+| Draining: median | 125, 111, 111 | 111, 110, 110 |
+| Draining: worst | 301, 179, 166 | 170, 161, 151 |
+
+The hypervisor took 4 cores in the window of 301 ms, and 1.3 during the growth of 217 ms. All runs passed every check. Growing takes 3 s longer.
+
+Two more changes were tried and not kept.
+
+| Change | Simulation with round trips of 12 ms | With 2 ms: the slowest transfer of 9 drains, against 155 to 213 ms |
+|---|---|---|
+| Before a planned stop, the successor applies its log and connects to the aggregator | The gap between two sequencers fell from 172 to 80 ms, but the slowest transfers hardly changed | 158 to 270 ms |
+| Calls follow a probe after the duration of its handshake, instead of 100 ms | No consistent gain | 159 to 217 ms |
+
+One real run with both had worst windows of 218 and 141 ms, and one without had 212 and 136 ms.
+
+**The 892 ms of 300 chains and the 2.9 s on loopback were not reproduced with spare cores.** While the hypervisor left these hosts about 3 of their 8 cores, the worst windows of a growth were
+0.7 to 1.6 s with `39cdd3f`, and 1.9 s in the one run of a trial build. A handover then took up to 550 ms, and a batch had a dozen at once. So those misses are probably a shortage of CPU time.
+Spreading a batch's stops and starts was not tried. The syncs of a real disk, and rebuilds, were not measured.
