@@ -95,7 +95,7 @@ set of refuted matches would have needed no change to the executor, but a rewind
 All reads by id make the same search, so `GetTransferStatus` no longer trusts a run's fingerprint.
 
 The cost: a repeat of a flushed id reads its operation once more, unless it is a withdrawal of a cached epoch. A page of `FindTransfers` reads all senders that
-share a 14-bit prefix with its first or last, and such addresses are cheap to generate, so it now has a bound of 16,384 operations.
+share a 14-bit prefix with its first or last, and such addresses are cheap to generate, so it [reads them in chunks](review-index-and-overload.md) of 16,384.
 
 `measure_id_index 100 random`, three runs of `39cdd3f` beside three of this design, on eight cores that other work shared. Epochs have 4,000 ids.
 

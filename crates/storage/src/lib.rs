@@ -44,7 +44,7 @@ pub use damage::Damage;
 pub use data_directory::{DataDirectory, DirectoryIdentity, FORMAT_VERSION};
 pub use direction::Direction;
 pub use error::{StorageError, indicates_damage};
-pub use id_index::{IdMatch, IdRuns, LOCATION_INDEX_BITS, UnflushedId};
+pub use id_index::{IdMatch, IdRuns, LOCATION_INDEX_BITS, SenderQuery, UnflushedId};
 pub use overlay::TableWriter;
 pub use packed_rows::{pack_rows, unpack_rows};
 pub use packed_table::{PackedTable, PackedValue};

@@ -2,24 +2,27 @@
 //! confirm them. Each search reads one snapshot, because an uncertified epoch may be replaced.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Address, Height, SignedOperation, TransferId};
 use buttonwood_storage::{IdMatch, StorageError};
 use futures::future::join_all;
 
 use super::history::{LOOKUPS_PER_EPOCH, group_items};
 use super::{EpochStore, LOOKUP_COST, MAX_READ_LOOKUPS};
-use crate::state::operation_index::{find_operation, list_sender_candidates};
+use crate::state::operation_index::{find_operation, list_sender_candidates, list_table_senders};
 use crate::state::tables::{ItemLocation, OperationKey};
 use crate::state::{ChainSnapshot, ItemReader, report_read_failure};
 
 /// A listing first reads this many more operations, in case some are of another id with the same hash.
 const SPARE_CANDIDATE_COUNT: usize = 4;
-/// Bounds the operations that one page reads. It takes about 100 million senders of one id to exceed
-/// it, or thousands that were generated to share an address prefix.
-const MAX_CANDIDATE_COUNT: usize = 16_384;
+/// A listing holds about this many candidates at a time. It reads all that share an address prefix with
+/// its first or last sender, and a client can generate such addresses.
+const CHUNK_CANDIDATE_COUNT: usize = 16_384;
+/// The time to list and sort that many.
+const CHUNK_COST: Duration = Duration::from_millis(5);
 
 pub struct OperationSearch {
     /// For each key. An unreadable epoch fails only the keys that it may have.
@@ -123,36 +126,43 @@ impl EpochStore {
         count: usize,
     ) -> Result<Vec<(Address, Height)>, ApiError> {
         let mut spare_count = SPARE_CANDIDATE_COUNT;
-        // `spare_count` at least doubles, so `MAX_CANDIDATE_COUNT` bounds the loop.
+        // `spare_count` at least doubles, so the number of entries with the id's hash bounds the loop.
         loop {
             let sender_count = count + spare_count;
-            let listed = self.read_snapshot(client, 16 + sender_count / 2, move |snapshot| {
-                let (view, max_count) = (&snapshot.view, MAX_CANDIDATE_COUNT);
-                let locations =
-                    list_sender_candidates(view, transfer_id, after, sender_count, max_count)?;
-                Ok(locations.map(|locations| (locations, snapshot.clone())))
-            });
-            let (mut locations, snapshot) = listed.await?.ok_or_else(|| {
-                let message = format!(
-                    "a page of transfer id {transfer_id} needs over {MAX_CANDIDATE_COUNT} operations of \
-                     chain {}; look the transfer up by its sender",
-                    self.chain.id
+            let lookup_count = 16 + sender_count.min(CHUNK_CANDIDATE_COUNT) / 2;
+            let listed = self.read_snapshot(client, lookup_count, move |snapshot| {
+                let view = &snapshot.view;
+                let query = view.build_sender_query(
+                    transfer_id,
+                    after,
+                    sender_count,
+                    CHUNK_CANDIDATE_COUNT,
                 );
-                ApiError::new(ErrorCode::RequestTooLarge, message)
-            })?;
-            locations.sort_unstable_by_key(|location| (location.height, location.index));
+                let (mut locations, next_query) = list_sender_candidates(view, &query)?;
+                locations.append(&mut list_table_senders(view, transfer_id, after, count)?);
+                Ok((locations, next_query, snapshot.clone()))
+            });
+            let (mut locations, mut next_query, snapshot) = listed.await?;
             let (mut senders, mut other_id_count) = (Vec::new(), 0);
-            let keys = self.read_keys(client, &snapshot, &locations).await?;
-            for (key, location) in keys.into_iter().zip(locations) {
-                let (sender, id) = key?;
-                other_id_count += usize::from(id != transfer_id);
-                if id == transfer_id && Some(sender) > after {
-                    senders.push((sender, location.height));
+            loop {
+                locations.sort_unstable_by_key(|location| (location.height, location.index));
+                let keys = self.read_keys(client, &snapshot, &locations).await?;
+                for (key, location) in keys.into_iter().zip(locations) {
+                    let (sender, id) = key?;
+                    other_id_count += usize::from(id != transfer_id);
+                    if id == transfer_id && Some(sender) > after {
+                        senders.push((sender, location.height));
+                    }
                 }
-            }
-            if other_id_count <= spare_count {
                 senders.sort_unstable();
                 senders.truncate(count);
+                let (Some(query), snapshot) = (next_query, snapshot.clone()) else { break };
+                let list_chunk = move || {
+                    list_sender_candidates(&snapshot.view, &query).map_err(report_read_failure)
+                };
+                (locations, next_query) = self.run_work(client, CHUNK_COST, list_chunk).await?;
+            }
+            if other_id_count <= spare_count {
                 return Ok(senders);
             }
             spare_count = 2 * other_id_count;

@@ -1,8 +1,8 @@
 //! The units of work that pass from the intake to the draft, and their replies.
 
 use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, DeliveryPath};
-use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
     ClaimBundle, Height, OperationHashes, SignedOperation, TransferId, VerifiedClaims,
 };
@@ -52,9 +52,9 @@ pub struct OperationDecisions {
     pub executed_count: usize,
     /// The caller has confirmed that no epoch up to this height has any of the job's transfer ids.
     pub searched_height: Height,
-    /// The operations that the id index may have above that height, each with the index of its retriable
-    /// error in `results`.
-    pub possible_repeats: Vec<(usize, VerifiedOperation)>,
+    /// The operations that the id index may have above that height, and the later ones that would be
+    /// refused without them. Each has the index of its retriable error in `results`.
+    pub deferred_operations: Vec<(usize, VerifiedOperation)>,
 }
 
 /// Tells a repeat from a conflict.
@@ -89,6 +89,15 @@ pub enum PendingReply {
 impl VerifiedOperation {
     pub fn get_key(&self) -> OperationKey {
         (self.hashes.sender, self.signed.operation.transfer_id)
+    }
+}
+
+impl OperationDecisions {
+    /// Returns the provisional result of `verified`, which the caller adds to `results` next.
+    pub fn defer_operation(&mut self, verified: VerifiedOperation) -> ApiError {
+        self.deferred_operations.push((self.results.len(), verified));
+        let message = "the sequencer has yet to confirm that a transfer id of this call is new";
+        ApiError::new(ErrorCode::Unavailable, message)
     }
 }
 

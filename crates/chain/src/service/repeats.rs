@@ -12,14 +12,14 @@ use crate::sequencer::{Job, OperationDecisions, OperationJob};
 const MAX_ROUND_COUNT: usize = 3;
 
 impl Call<'_> {
-    /// Replaces the results of `decisions.possible_repeats`. One that stays undecided has a retriable error.
+    /// Replaces the results of `decisions.deferred_operations`. One that stays undecided has a retriable error.
     pub(super) async fn resolve_repeats(
         &self,
         decisions: &mut OperationDecisions,
         received_at: Instant,
     ) {
         for _ in 0..MAX_ROUND_COUNT {
-            if decisions.possible_repeats.is_empty() {
+            if decisions.deferred_operations.is_empty() {
                 return;
             }
             // The call's other operations keep their results.
@@ -34,7 +34,7 @@ impl Call<'_> {
         decisions: &mut OperationDecisions,
         received_at: Instant,
     ) -> Result<(), ApiError> {
-        let repeats = std::mem::take(&mut decisions.possible_repeats);
+        let repeats = std::mem::take(&mut decisions.deferred_operations);
         let keys = Vec::from_iter(repeats.iter().map(|(_, verified)| verified.get_key()));
         let search = self.epochs.find_operations(self.client, &keys).await;
         let (results, searched_height) = search.map(|it| (it.results, it.snapshot.height))?;
@@ -66,8 +66,8 @@ impl Call<'_> {
         for (index, result) in new_indexes.iter().zip(later.results) {
             decisions.results[*index] = result;
         }
-        let repeats = later.possible_repeats.into_iter();
-        decisions.possible_repeats.extend(repeats.map(|(index, it)| (new_indexes[index], it)));
+        let repeats = later.deferred_operations.into_iter();
+        decisions.deferred_operations.extend(repeats.map(|(index, it)| (new_indexes[index], it)));
         Ok(())
     }
 }

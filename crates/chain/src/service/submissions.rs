@@ -71,7 +71,7 @@ impl Call<'_> {
         let (job, decisions) = OperationJob::new(self.client, operations, received_at);
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let mut decisions = decisions.await.map_err(report_dropped_job)??;
-        if !decisions.possible_repeats.is_empty() {
+        if !decisions.deferred_operations.is_empty() {
             // Boxed, because this rare path would otherwise enlarge every call's future.
             Box::pin(self.resolve_repeats(&mut decisions, received_at)).await;
         }

@@ -5,7 +5,8 @@
 
 use buttonwood_protocol::{Address, Height, SignedOperation, TransferId};
 use buttonwood_storage::{
-    IdMatch, LOCATION_INDEX_BITS, StorageError, Store, StoreView, UnflushedId, decode_value,
+    IdMatch, LOCATION_INDEX_BITS, SenderQuery, StorageError, Store, StoreView, UnflushedId,
+    decode_value,
 };
 
 use super::machine::OPERATION_COST;
@@ -71,20 +72,26 @@ pub fn find_operation(
     }
 }
 
-/// Returns [`StoreView::list_transfer_id_locations`], and the table's first `count` senders above `after`.
+/// [`StoreView::list_transfer_id_locations`] with decoded locations.
 pub fn list_sender_candidates(
+    view: &StoreView,
+    query: &SenderQuery,
+) -> Result<(Vec<ItemLocation>, Option<SenderQuery>), StorageError> {
+    let (numbers, next_query) = view.list_transfer_id_locations(query)?;
+    Ok((numbers.into_iter().map(decode_location).collect(), next_query))
+}
+
+/// Locates the operations of the table's first `count` senders of `transfer_id` above `after`.
+pub fn list_table_senders(
     view: &StoreView,
     transfer_id: TransferId,
     after: Option<Address>,
     count: usize,
-    max_count: usize,
-) -> Result<Option<Vec<ItemLocation>>, StorageError> {
+) -> Result<Vec<ItemLocation>, StorageError> {
     let [mut start, mut end] = [after.unwrap_or(Address([0; _])), Address([u8::MAX; _])]
         .map(|sender| OPERATIONS.build_key(&(sender, transfer_id)));
     // A key followed by a zero byte is its successor.
     start.extend(after.map(|_| 0));
     end.push(0);
-    let rows = view.scan(&start, &end, count)?.into_iter().map(|(_, value)| decode_value(&value));
-    let indexed = view.list_transfer_id_locations(transfer_id, after, count, max_count)?;
-    Ok(indexed.map(|numbers| numbers.into_iter().map(decode_location).chain(rows).collect()))
+    Ok(view.scan(&start, &end, count)?.into_iter().map(|(_, value)| decode_value(&value)).collect())
 }

@@ -7,9 +7,11 @@ use buttonwood_messages::batch_receipts::ProveOperations;
 use buttonwood_messages::chain::{GetOperation, OperationStatus, SubmitOperations};
 use buttonwood_messages::listing::{GetAction, ListSenders};
 use buttonwood_protocol::testing::derive_key;
-use buttonwood_protocol::{ClaimMode, Height, Operation, SignedOperation, TransferId};
+use buttonwood_protocol::{
+    Action, Amount, ClaimMode, Height, Operation, SignedOperation, TransferId,
+};
 use buttonwood_runtime::simulation::ObjectStoreFault;
-use buttonwood_simulation::{Client, Cluster, Configuration, Target};
+use buttonwood_simulation::{Client, Cluster, Configuration, Target, get_token};
 
 use crate::object_store::settle_until_cold;
 use crate::support::*;
@@ -132,4 +134,58 @@ fn a_failed_object_store_delays_only_the_new_ids_with_a_cold_candidate() {
         assert_eq!(client.submit_operations(operations).await.len(), 8);
     });
     settle_and_check(&mut cluster);
+}
+
+#[test]
+fn an_operation_is_not_refused_because_the_one_that_funds_it_has_a_false_candidate() {
+    let mut cluster = start_cluster_with_even_ids();
+    cluster.run_as_operator("funding and spending", |client| async move {
+        let sign_transfer = |wallet_index, id, recipient_index| {
+            let recipient = derive_key("wallet", recipient_index).get_public_key().into();
+            let action =
+                Action::Transfer { recipient, token: get_token(SOURCE), amount: Amount(1) };
+            let transfer_id = TransferId([id; _]);
+            Operation { chain: SOURCE, transfer_id, valid_until_ms: u64::MAX, action }
+                .sign(client.endpoint.get_network_id(), &derive_key("wallet", wallet_index))
+        };
+        // Wallets 10 and 11 start without a balance, so the last transfer lacks one.
+        let transfers = [(0, 1, 10), (10, 1, 11), (11, 1, 0), (10, 3, 0)];
+        let operations = transfers.map(|(sender, id, to)| sign_transfer(sender, id, to)).to_vec();
+        let call = client.call_chain(SOURCE, Target::Leader, SubmitOperations { operations });
+        let codes = call.await.unwrap().into_iter().map(|result| Some(result.err()?.code));
+        assert_eq!(Vec::from_iter(codes), [None, None, None, Some(ErrorCode::InsufficientBalance)]);
+    });
+    settle_and_check(&mut cluster);
+}
+
+#[test]
+fn a_page_of_senders_is_complete_among_more_candidates_than_one_read_takes() {
+    let mut configuration = Configuration::new(3);
+    configuration.simulation.has_hash_collisions = true;
+    let mut cluster = Cluster::start(configuration);
+    // An eighth of a wallet's operations share each id's hash, so about 17,000 are candidates.
+    for start in (0..136_000_u128).step_by(1_000) {
+        cluster.run_as_operator("transferring", move |client| async move {
+            let (recipient, token) = (client.get_wallet(1), get_token(SOURCE));
+            let (key, listed_id) = (derive_key("wallet", 0), u128::from_be_bytes([7; _]));
+            // Each run's range of ids includes the listed one, and none that is submitted later.
+            let sign = |index: u128| {
+                let id =
+                    if index.is_multiple_of(2) { listed_id + index } else { listed_id - index };
+                let transfer_id = TransferId(u128::to_be_bytes(id));
+                let action = Action::Transfer { recipient, token, amount: Amount(1) };
+                Operation { chain: SOURCE, transfer_id, valid_until_ms: u64::MAX, action }
+                    .sign(client.endpoint.get_network_id(), &key)
+            };
+            client.submit_operations((start + 1..=start + 1_000).map(sign).collect()).await;
+        });
+    }
+    cluster.run_as_operator("listing", |client| async move {
+        let sign = |wallet_index| sign_with_id(&client, wallet_index, 7, 1);
+        client.submit_operations((0..3).map(sign).collect()).await;
+        let call = ListSenders { transfer_id: TransferId([7; _]), after: None, max_count: 3 };
+        let page = client.call_chain(SOURCE, Target::Leader, call).await.unwrap();
+        let senders = BTreeSet::from_iter((0..3).map(|index| client.get_wallet(index)));
+        assert!(page.items.iter().map(|item| item.0).eq(senders) && page.next.is_none());
+    });
 }

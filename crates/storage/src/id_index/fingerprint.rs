@@ -77,32 +77,53 @@ pub fn get_id_hash(fingerprint: u64) -> u64 {
     fingerprint >> ID_SHIFT
 }
 
-/// Selects the entries of an id's first senders.
+/// Selects the entries of an id's first senders, one *chunk* at a time.
 #[derive(Clone)]
 pub struct SenderQuery {
+    pub(super) transfer_id: TransferId,
     /// From [`FingerprintKey::compute_sender_range`].
-    pub fingerprints: RangeInclusive<u64>,
-    pub sender_count: usize,
-    pub max_entry_count: usize,
+    pub(super) fingerprints: RangeInclusive<u64>,
+    pub(super) sender_count: usize,
+    /// A chunk ends with the last entry that shares the fingerprint of the one at this count.
+    pub(super) chunk_entry_count: usize,
 }
 
 impl SenderQuery {
     /// Of the `entries` that ascend from the start of its range, takes those with the first sender's
-    /// prefix, `sender_count` more, and all that share the last one's prefix, up to `max_entry_count`. It
+    /// prefix, `sender_count` more, and all that share the last one's prefix, up to the end of a chunk. It
     /// skips the locations from `end` on.
-    pub fn take_entries(&self, entries: impl IntoIterator<Item = Entry>, end: u64) -> Vec<Entry> {
-        let first_prefix = self.fingerprints.start() >> TAG_BITS;
-        let (mut last_prefix, mut taken_count) = (first_prefix, 0);
+    pub(super) fn take_entries(
+        &self,
+        entries: impl IntoIterator<Item = Entry>,
+        end: u64,
+    ) -> Vec<Entry> {
+        let mut last_fingerprint = *self.fingerprints.start();
+        let (mut sender_count, mut entry_count) = (0, 0);
         let is_taken = |entry: &Entry| {
-            let prefix = entry.fingerprint >> TAG_BITS;
-            let is_within_count = taken_count < self.sender_count || prefix == last_prefix;
-            (last_prefix, taken_count) =
-                (prefix, taken_count + usize::from(prefix != first_prefix));
-            is_within_count
+            let is_selected = sender_count < self.sender_count
+                || entry.fingerprint >> TAG_BITS == last_fingerprint >> TAG_BITS;
+            let is_in_chunk =
+                entry_count < self.chunk_entry_count || entry.fingerprint == last_fingerprint;
+            last_fingerprint = entry.fingerprint;
+            sender_count += usize::from(self.is_after_first_prefix(entry));
+            entry_count += 1;
+            is_selected && is_in_chunk
         };
         let of_id =
             entries.into_iter().take_while(|it| self.fingerprints.contains(&it.fingerprint));
-        let taken = of_id.filter(|entry| entry.location < end).take_while(is_taken);
-        taken.take(self.max_entry_count).collect()
+        of_id.filter(|entry| entry.location < end).take_while(is_taken).collect()
+    }
+
+    /// Returns the query for the entries after `chunk`, which this one has taken, if there may be any.
+    pub(super) fn build_next_query(&self, chunk: &[Entry]) -> Option<Self> {
+        let last = chunk.last().filter(|_| chunk.len() >= self.chunk_entry_count)?;
+        let fingerprints = last.fingerprint.checked_add(1)?..=*self.fingerprints.end();
+        let taken_count = chunk.iter().filter(|entry| self.is_after_first_prefix(entry)).count();
+        let sender_count = self.sender_count.saturating_sub(taken_count);
+        (!fingerprints.is_empty()).then_some(Self { fingerprints, sender_count, ..*self })
+    }
+
+    fn is_after_first_prefix(&self, entry: &Entry) -> bool {
+        entry.fingerprint >> TAG_BITS != self.fingerprints.start() >> TAG_BITS
     }
 }

@@ -26,7 +26,7 @@ use buttonwood_protocol::{Address, TransferId};
 pub use self::early_lookup::{IdRuns, UnflushedId};
 pub(crate) use self::files::RunFiles;
 pub(crate) use self::fingerprint::FingerprintKey;
-use self::fingerprint::SenderQuery;
+pub use self::fingerprint::SenderQuery;
 pub use self::location::LOCATION_INDEX_BITS;
 pub(crate) use self::recent::RecentIds;
 pub(crate) use self::run_set::{MANIFEST_KEY, RunSet};
@@ -81,27 +81,34 @@ impl StoreView {
         Ok(if locations.is_empty() { IdMatch::Absent } else { IdMatch::Candidates(locations) })
     }
 
-    /// Returns locations in any order, or `None` if they would be more than `max_count`. If `n` of them
-    /// are of other ids, they include those of the first `sender_count - n` senders of `transfer_id` above
-    /// `after`. They may also include other senders', so read each operation's sender and id.
-    pub fn list_transfer_id_locations(
+    /// Returns a query for this view. If `n` of the locations in all its chunks are of other ids, they
+    /// include those of the first `sender_count - n` senders of `transfer_id` above `after`. They may also
+    /// include other senders', so read each operation's sender and id.
+    pub fn build_sender_query(
         &self,
         transfer_id: TransferId,
         after: Option<Address>,
         sender_count: usize,
-        max_count: usize,
-    ) -> Result<Option<Vec<u64>>> {
-        let (runs, (layers, stored_end)) = (&self.flushed.id_runs, self.list_id_layers());
+        chunk_entry_count: usize,
+    ) -> SenderQuery {
         let first_sender = after.unwrap_or(Address([0; _]));
-        let fingerprints = runs.key.compute_sender_range(first_sender, transfer_id);
-        let query = SenderQuery { fingerprints, sender_count, max_entry_count: max_count + 1 };
-        let stored = runs.list_senders(transfer_id, &query, stored_end);
+        let fingerprints = self.flushed.id_runs.key.compute_sender_range(first_sender, transfer_id);
+        SenderQuery { transfer_id, fingerprints, sender_count, chunk_entry_count }
+    }
+
+    /// Returns the locations of the first chunk of `query` in any order, and the query for the others.
+    pub fn list_transfer_id_locations(
+        &self,
+        query: &SenderQuery,
+    ) -> Result<(Vec<u64>, Option<SenderQuery>)> {
+        let (runs, (layers, stored_end)) = (&self.flushed.id_runs, self.list_id_layers());
+        let stored = runs.list_senders(query, stored_end);
         let mut entries = self.flushed.generation.get_tracker().observe_result(stored)?;
         for (layer, end) in layers {
-            entries.extend(layer.list_senders(&query, end));
+            entries.extend(layer.list_senders(query, end));
         }
         entries.sort_unstable();
-        let entries = query.take_entries(entries, u64::MAX);
-        Ok((entries.len() <= max_count).then(|| entries.iter().map(|it| it.location).collect()))
+        let chunk = query.take_entries(entries, u64::MAX);
+        Ok((chunk.iter().map(|entry| entry.location).collect(), query.build_next_query(&chunk)))
     }
 }

@@ -139,14 +139,9 @@ impl RunSet {
     }
 
     /// Returns what `query` takes from each run. Ignores the locations from `end` on.
-    pub(super) fn list_senders(
-        &self,
-        id: TransferId,
-        query: &SenderQuery,
-        end: u64,
-    ) -> Result<Vec<Entry>> {
+    pub(super) fn list_senders(&self, query: &SenderQuery, end: u64) -> Result<Vec<Entry>> {
         let mut found = Vec::new();
-        for LiveRun { run, location_end, .. } in self.iterate_covering(id) {
+        for LiveRun { run, location_end, .. } in self.iterate_covering(query.transfer_id) {
             let entries = RunCursor::new(run.clone(), query.fingerprints.clone());
             let end = end.min(*location_end);
             found.extend(entries.process_results(|entries| query.take_entries(entries, end))?);

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use buttonwood_protocol::{Address, TransferId};
-use buttonwood_storage::{FlushJob, IdMatch, LOCATION_INDEX_BITS, StoreView, TableScan};
+use buttonwood_storage::{
+    FlushJob, IdMatch, LOCATION_INDEX_BITS, SenderQuery, StoreView, TableScan,
+};
 use proptest::prelude::*;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -77,17 +79,50 @@ fn check_view(view: &StoreView, model: &Model) {
         let list_from = |start| {
             Vec::from_iter(model.range(start..first + SENDERS_PER_ID).map(|entry| *entry.1))
         };
-        let found = view.list_transfer_id_locations(id, Some(sender), 2, 100).unwrap().unwrap();
+        let found = list_chunks(view, view.build_sender_query(id, Some(sender), 2, 100)).concat();
         assert!(list_from(number + 1).iter().take(2).all(|location| found.contains(location)));
         assert!(
             found.len() <= 7 && found.iter().all(|location| list_from(first).contains(location))
         );
-        let list_all =
-            |max_count| view.list_transfer_id_locations(id, None, 100, max_count).unwrap();
-        let count = list_from(first).len();
-        assert_eq!(list_all(count).unwrap().len(), count);
-        assert!(count == 0 || list_all(count - 1).is_none());
+        let mut expected = list_from(first);
+        expected.sort_unstable();
+        for chunk_entry_count in [1, 5, 100] {
+            let query = view.build_sender_query(id, None, 100, chunk_entry_count);
+            let mut found = list_chunks(view, query).concat();
+            found.sort_unstable();
+            assert_eq!(found, expected);
+        }
     }
+}
+
+fn list_chunks(view: &StoreView, query: SenderQuery) -> Vec<Vec<u64>> {
+    let list_chunk = |query: &SenderQuery| view.list_transfer_id_locations(query).unwrap();
+    let chunks =
+        std::iter::successors(Some(list_chunk(&query)), |it| it.1.as_ref().map(list_chunk));
+    chunks.map(|(locations, _)| locations).collect()
+}
+
+#[test]
+fn senders_that_share_a_prefix_are_listed_once_in_bounded_chunks() {
+    let (mut store, id) = (open_simulated_store(&SimulatedDisk::default()), TransferId([7; _]));
+    // Four prefixes have 3,000 senders each, in two runs and in memory.
+    let build_sender = |location: u64| {
+        let mut sender = [(location % 4) as u8; 20];
+        sender[12..].copy_from_slice(&location.to_be_bytes());
+        Address(sender)
+    };
+    for start in [0, 4_000, 8_000] {
+        store.freeze().run();
+        let locations = (start..start + 4_000_u32).map(u64::from);
+        let ids = locations.map(|location| (build_sender(location), id, location));
+        store.insert_transfer_ids_beside(ids, TIME_MS, Duration::ZERO, |_| ());
+    }
+    let view = store.get_view();
+    let chunks = list_chunks(&view, view.build_sender_query(id, Some(build_sender(5)), 10, 700));
+    assert!(chunks.iter().all(|chunk| chunk.len() < 720));
+    let mut found = chunks.concat();
+    found.sort_unstable();
+    assert!(found.into_iter().eq((0..12_000).filter(|location| matches!(location % 4, 1 | 2))));
 }
 
 #[test]

@@ -7,7 +7,9 @@ use buttonwood_storage::IdMatch;
 
 use super::Execution;
 use super::draft::{REFUSAL_BYTES, get_operation_bytes};
-use crate::sequencer::job::{CheckedOperation, OperationJob, PendingReply, VerifiedOperation};
+use crate::sequencer::job::{
+    CheckedOperation, OperationDecisions, OperationJob, PendingReply, VerifiedOperation,
+};
 use crate::state::tables::ItemLocation;
 
 /// Yields the key of the balance that each output of `operations` debits.
@@ -46,14 +48,9 @@ impl Execution<'_> {
                     (None, IdMatch::Candidates(locations))
                         if locations.iter().any(|it| it.height > job.decisions.searched_height) =>
                     {
-                        job.decisions
-                            .possible_repeats
-                            .push((job.decisions.results.len(), verified));
-                        let message =
-                            "the sequencer has yet to confirm that the transfer id is new";
-                        Err(ApiError::new(ErrorCode::Unavailable, message))
+                        Err(job.decisions.defer_operation(verified))
                     }
-                    (None, _) => self.add_operation(job.client, verified),
+                    (None, _) => self.add_operation(job.client, verified, &mut job.decisions),
                 };
                 let height = match &result {
                     Ok(location) => location.height,
@@ -89,6 +86,7 @@ impl Execution<'_> {
         &mut self,
         client: ClientId,
         verified: VerifiedOperation,
+        decisions: &mut OperationDecisions,
     ) -> Result<ItemLocation, ApiError> {
         let (key, operation, time) =
             (verified.get_key(), &verified.signed.operation, self.rules.time);
@@ -102,6 +100,10 @@ impl Execution<'_> {
         match self.execute_operation(&verified) {
             Ok(()) => Ok(self.executor.draft.push_operation(verified)),
             Err(error) if error.is_retriable() => Err(error),
+            // A deferred operation before it may yet fund it, or create its token.
+            Err(_) if !decisions.deferred_operations.is_empty() => {
+                Err(decisions.defer_operation(verified))
+            }
             Err(error) => {
                 self.executor.draft.content.byte_count += REFUSAL_BYTES;
                 let signing = (key, operation.valid_until_ms);
