@@ -29,10 +29,11 @@ its own cores with its load generator, which fell behind throughout. The runs sk
 | Cores of each | `39cdd3f` | Changed |
 |---|---|---|
 | 4, on a quiet host, with the cores swapped between the pairs | 716,350 and 735,139 | 769,916, 755,197 and 805,344 |
+| 4, with four runs at once on one disk. The changed build is `ba2e0f8`, which also detects failures sooner. | 388,805 | 372,148 and 484,380 |
 | 7, of which other guests took half, one pair. Only the first change and the subscription's timeouts. | 68,401 | 199,759 |
 
-So the gain is about 7% while the overload is even, and large only once the reactions feed each other. In the last pair, `39cdd3f` logged "no relayer answers" 332 times, and its clients got 132,265
-`UNAVAILABLE` errors against 1,129. The third run of `39cdd3f` has no figure, because its load generator aborted: see below.
+So the gain is about 7% in the first row, not resolved in the second, and large only in the one pair whose relayers collapsed. In the last pair, `39cdd3f` logged "no relayer answers" 332 times, and its clients got 132,265
+`UNAVAILABLE` errors against 1,129. In each of the first two rows, one more run of `39cdd3f` has no figure, because its load generator aborted: see below.
 
 ## No gain
 
@@ -45,11 +46,12 @@ Each is one pair on 7 cores, of which other guests took 3 to 4.
 
 ## What is left
 
+- **A deep overload still loses throughput.** In the second row, sequencers of both builds reached no leader of the aggregator for 5 s. That was not traced.
 - Rescans still blame an honest relayer whose backlog is over 2.5 s old: up to 9 of 150 destinations in the runs on 4 cores.
 - `h2` closes a connection on which 20 calls were cancelled before the server accepted them. A starved gateway did that to the load generator once. `connectrpc` 0.10 has no setting for it.
 - The busiest chain's main thread gets the same share as a quiet chain's.
 
 ## The load generator aborted
 
-Three of about 50 runs ended with SIGABRT and no message, just after their load. A core dump named `TransferStream`: `RemoteHandle` resumes a panic when its task is dropped, and a runtime that
+Four runs ended with SIGABRT and no message, just after their load. A core dump named `TransferStream`: `RemoteHandle` resumes a panic when its task is dropped, and a runtime that
 shuts down drops tasks while its workers still poll others. That bypasses the panic hook. Any program on the Rust SDK could meet it, in 0.1.0 too. A cancelled task is now a lost connection.
