@@ -583,3 +583,68 @@ The p99 includes the rows of the faults' targets, and outages of the whole netwo
 - Lies at full size other than `overdraw`, oversized errors and a lying relayer.
 - Admitting a member, adding a host, faults of the controller, claim policies, backups, upgrades, payouts, listings, the other SDKs, and P6 beyond witness sizes.
 - The product's changes since `cd534d4` were not read.
+
+## Eighth check
+
+Commit checked: `ba2e0f8`, both the nodes and `buttonwood-bench`, in the `release` profile. Runs 1 and 2 used `554bae5`, before the last fix of the id index.
+The check's author wrote none of that code. **All 8 runs passed at their first attempt, and no client saw a broken promise.**
+
+| Change since `39cdd3f` | Could break |
+|---|---|
+| The id index holds 64-bit fingerprints, which the stored operations confirm | A repeat of an old id executes again, or gets another receipt or a final error (P7) |
+| Four segments move to the object store at once | Old claims, receipts or epochs are lost (P1, P2, P4) |
+| Faster failure detection and elections | A failover loses or repeats a claim, or a former leader answers a read (P1, P3, P4, P7) |
+| Leader fitness probes and relayer timeouts | An unfit leader stays, or deliveries stop (P5) |
+
+### Method
+
+Each run had a new seed, and they ran one at a time. Runs 1 and 2 had 1,500 transfers/s, on 8 cores that a compilation shared. The others had 300 chains and 15,000 transfers/s, on 32 cores.
+
+In runs 1 to 3, history moved to the store after 2 s, in segments from 64 KiB, and the store was paused for 15 s under load. One added `duplicate_withdrawals` repeated early rows:
+30% after up to 80 s, 30% after up to 120 s, and 2% after up to 80 s.
+
+A second program, not in the repository, checked each `history.bin` again for double credits, lost claims, forks, differing receipts, executed refusals and oversized witnesses.
+It found none, and gave the counts below. It shares only the decoder, and was not tested on altered records.
+
+### Runs
+
+| Run | Scenario | Seed | Faults | Credits | Claim receipts | Repeats with a receipt | Of those, sent over 30 s after the first receipt | p99 | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `random-faults`, 30 chains, with a store | 958201 | 124 | 199,848 | 43,535 | 20,712 | 10,541 | 12.4 s | Passed |
+| 2 | `partitions`, 30 chains, with a store | 958202 | 13 | 268,211 | 10,816 | 27,174 | 16,173 | 147.0 s | Passed |
+| 3 | `spam-and-random-faults`, with a store | 958211 | 108 | 1,811,400 | 168,370 | 65,962 | 6,771 | 17.4 s | Passed |
+| 4 | `sick-sequencers` | 958212 | 6 | 890,244 | 35,948 | 0 | 0 | 488 ms | Passed |
+| 5 | `process-failures` | 958213 | 111 | 893,083 | 81,556 | 45,079 | 78 | 36.0 s | Passed |
+| 6 | `final-errors` | 958214 | 5 | 595,351 | 24,107 | 9,209 | 0 | 24.2 s | Passed |
+| 7 | `sick-aggregator` | 958215 | 3 | 2,007,523 | 81,065 | 0 | 0 | 1.8 s | Passed |
+| 8 | `disk-loss` | 958216 | 40 | 1,733,051 | 82,299 | 0 | 0 | 8.4 s | Passed |
+
+The p99 includes the rows of the faults' targets, and outages of the whole network.
+
+### Evidence for each promise
+
+| Promise | Evidence |
+|---|---|
+| P1 | No position repeats among 8,398,711 credits, and all 527,696 claim receipts are in their epochs. All 12 power losses dropped unsynced writes. |
+| P2 | All 1,856 audits passed, 356 of them with a store. The final balances are exact. |
+| P3 | `certified_exit` and `retriable_errors` found nothing, also in `partitions`. |
+| P4 | All 13,506 reads that were sent after a claim's credit found it. No height or status was stale, and no header forked. |
+| P5 | No healthy chain missed a deadline, also in runs 4 and 7, whose faults suspend none. Every row between honest chains finished, in run 3 beside 104 million spam exits. |
+| P6 | Every honest witness among 1,487,520 epochs is at most 2 kB, plus 3 kB for each claim and exit. |
+| P7 | In run 6, 100 payments got `INSUFFICIENT_BALANCE` 419 times, and 46 transfers got `EXPIRED` 92 times. None executed. |
+| An id executes once | All 168,136 receipts of repeats have the first receipt's epoch and position, and 33,563 of those repeats were sent over 30 s after it. Other repeats of an executed id got only retriable errors. During the load of runs 1 to 3, replicas made 48,085 reads of objects, and 861 reads or uploads failed. |
+
+### Findings
+
+- **Two p99s are above the seventh check's:** 488 ms against 208 ms in `sick-sequencers`, and 36 s against 23 s in `process-failures`. Each is one run with another seed, and the commits
+  were not timed alternately, so a regression is neither shown nor excluded. `sick-aggregator` had 1.8 s against 2.4 s.
+- Run 5's two power losses overlapped and lasted 29 s together, against 1.5 s in the trace. Its load generator fell behind by 9 s.
+- In run 4, the chain whose sequencer lost the relayers had a p99 of 5.5 s in the next 5 s.
+
+### Not checked
+
+- A new id with a false candidate in the index: no run forces a collision, so only the simulation covers that, and the fix `f84aab7`.
+- Which repeats read an object, and how many segments moved at once. The record shows neither.
+- The release archive's profile-guided build, separate machines, and a real loss of power.
+- `sequencer-failover`, `abuse`, `floods`, `partitions` at full size, and rates above the peak, so also the overload that `e9e7f35` addresses.
+- Operator actions, placement, backups, upgrades, listings, the other SDKs, a store that loses or alters objects, and P6 beyond witness sizes.
