@@ -1,4 +1,4 @@
-// Lints every TypeScript and JavaScript file that tsconfig.json includes, with type information.
+// Lints every TypeScript and JavaScript file, and those that tsconfig.json includes with type information.
 
 import eslint from "@eslint/js";
 import { defineConfig, globalIgnores } from "eslint/config";
@@ -21,4 +21,5 @@ export default defineConfig(
       ],
     },
   },
+  { files: ["reproductions/**"], extends: [typescript.configs.disableTypeChecked] },
 );

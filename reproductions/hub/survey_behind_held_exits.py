@@ -1,0 +1,37 @@
+"""MON-3, MON-7: exits that a policy holds hide a later undelivered exit from `status` and its metric.
+
+No relayer can connect to chain 0. It sends chain 1 150 exits below that chain's minimum, one epoch each, and then
+one that chain 1 accepts. With --control, it sends only the last.
+"""
+
+import os
+import time
+
+from harness import IS_CONTROL, HarnessError, run_test, wait_until
+from protocol import format_address
+
+TIMEOUT_SECONDS = 60
+
+
+def test_survey(network):
+    network.start(2)
+    recipient = format_address(os.urandom(20))
+    network.run_checked("policy", "set", "--chain", 1, "--key", network.key_file, "--minimum", "DEV0=2base")
+    network.block_connections(
+        [(relayer, replica) for relayer in network.list_nodes("relayer") for replica in network.list_nodes("chain-0")]
+    )
+    time.sleep(10)  # The rules drop only a client's packets, so its open connections have to time out.
+    for amount in [1] * (0 if IS_CONTROL else 150) + [500]:
+        network.withdraw(0, [(1, recipient, "0:0", amount)])
+    delay = wait_until(lambda: network.run_command("status", "--check")[0] == 6, TIMEOUT_SECONDS, 1)
+    if network.get_balance(1, recipient, "0:0") != 0:
+        raise HarnessError("the exit was delivered in spite of the partition")
+    age = network.get_metrics("gateway-0")["buttonwood_delivery_oldest_exit_age_seconds"]
+    got = f"no failure in {TIMEOUT_SECONDS} s" if delay is None else f"exit code 6 after {delay:.0f} s"
+    return (
+        delay is None,
+        f"expected `status --check` to fail 12 s after the exit; got {got}, and oldest_exit_age_seconds {age}",
+    )
+
+
+run_test(test_survey)

@@ -1,0 +1,54 @@
+"""ISO-6: one client's waiting requests hold many times its 256 MiB, because only their encoded size is counted.
+
+Default settings. One chain is paused with SIGSTOP, so calls to it wait for 16 s. One client address sends CALL_COUNT valid
+`ListHistory` requests of 4 MB, whose `kinds` repeats one value. With --control the 4 MB are one unknown field instead.
+"""
+
+import http.client
+import signal
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import IS_CONTROL, RECIPIENTS, Cluster, log, run_test
+
+CALL_COUNT = 60
+MAX_GROWTH_MIB = 3 * 256
+CLIENT_ADDRESS = "127.0.41.200"
+
+
+def build_request():
+    wallet = RECIPIENTS[0].encode()
+    field_tag, encoded_length = b"\x7a" if IS_CONTROL else b"\x1a", b"\x80\x92\xf4\x01"
+    return b"\x08\x00\x12" + bytes([len(wallet)]) + wallet + field_tag + encoded_length + b"\x01" * 4_000_000
+
+
+def send_request(address, body):
+    connection = http.client.HTTPConnection(address, timeout=60, source_address=(CLIENT_ADDRESS, 0))
+    connection.request("POST", "/buttonwood.v1.Buttonwood/ListHistory", body, {"content-type": "application/proto"})
+    return connection.getresponse().status
+
+
+def read_peak_mib(process):
+    return int(Path(f"/proc/{process.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
+
+
+def test_decoded_requests():
+    with Cluster() as cluster:
+        cluster.start()
+        gateway, body = cluster.nodes["gateway-0"].process, build_request()
+        initial_mib = read_peak_mib(gateway)
+        for node in cluster.list_replicas("chain-0"):
+            node.send_signal(signal.SIGSTOP)
+        with ThreadPoolExecutor(CALL_COUNT) as pool:
+            log(
+                f"HTTP statuses: {dict(Counter(pool.map(send_request, [cluster.gateway] * CALL_COUNT, [body] * CALL_COUNT)))}"
+            )
+        growth_mib = read_peak_mib(gateway) - initial_mib
+        return (
+            growth_mib <= MAX_GROWTH_MIB,
+            f"expected the gateway to grow by at most {MAX_GROWTH_MIB} MiB; got {growth_mib} MiB",
+        )
+
+
+run_test(test_decoded_requests)

@@ -1,0 +1,1 @@
+../common/faulty_disk.py
