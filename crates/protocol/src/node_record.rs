@@ -150,6 +150,13 @@ impl NodeRecord {
         self.incarnation.max(floor).saturating_add(1)
     }
 
+    /// Returns whether this record shuts out a process of its node that has `incarnation` and
+    /// `credential`. Two copies of a deployment can give one incarnation to two processes.
+    pub fn fences_process(&self, incarnation: u64, credential: PublicKey) -> bool {
+        incarnation < self.incarnation
+            || incarnation == self.incarnation && credential != self.credential
+    }
+
     pub fn sign(self, network: NetworkId, operator_key: &SecretKey) -> SignedNodeRecord {
         let signature = operator_key.sign(self.build_statement(network));
         SignedNodeRecord { record: self, signature }

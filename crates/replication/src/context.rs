@@ -18,7 +18,7 @@ use crate::commit_batcher::CommitBatcher;
 use crate::failure_detector::LeaderContact;
 use crate::gate::{Gate, Report};
 use crate::leader_fitness::LeaderCheck;
-use crate::log::{Log, find_log_start};
+use crate::log::Log;
 use crate::messages::Refusal;
 use crate::peers::Peers;
 use crate::raft_types::Raft;
@@ -28,7 +28,7 @@ use crate::startup::run_replica;
 use crate::state::SharedState;
 use crate::{ReplicationError, ReplicationSettings, Role};
 
-pub(crate) const LOG_DIRECTORY: &str = "log";
+pub const LOG_DIRECTORY: &str = "log";
 
 /// What a start has found in the store.
 pub(crate) struct StoredState {
@@ -52,6 +52,7 @@ impl StoredState {
 
 pub(crate) struct ReplicaContext {
     pub peers: Arc<Peers>,
+    pub directory: DataDirectory,
     pub settings: ReplicationSettings,
     pub state: Arc<dyn SharedState>,
     pub flushed: watch::Sender<FlushedState>,
@@ -91,17 +92,13 @@ impl ReplicaContext {
             return Err(ReplicationError::NotReplica(node));
         };
         let host = endpoint.get_host();
-        let path = host.run_blocking(move || directory.create_subdirectory(LOG_DIRECTORY)).await?;
-        let opening = async {
-            let mut flushed_id = flushed.id;
-            if rebuild_cause.is_some() && flushed_id.is_none() {
-                let (file_system, path) = (host.get_file_system().clone(), path.clone());
-                flushed_id =
-                    host.run_blocking(move || find_log_start(&*file_system, &path)).await?;
-            }
-            Log::open(host.clone(), path.clone(), flushed_id).await
-        };
-        let (log, writer) = opening.await.map_err(|cause| ReplicationError::Log { path, cause })?;
+        let parent = directory.clone();
+        let path = host.run_blocking(move || parent.create_subdirectory(LOG_DIRECTORY)).await?;
+        let opened = Log::open(host.clone(), path.clone(), flushed.id).await;
+        let (log, writer) = opened.map_err(|cause| ReplicationError::Log { path, cause })?;
+        let gap_cause = log.adopt_detached_entries().map(|id| {
+            format!("the log continues after entry {}, which the state and the log lack", id.index)
+        });
 
         if settings.use_io_uring {
             log.enable_write_ring();
@@ -136,7 +133,7 @@ impl ReplicaContext {
             settings.clone(),
         );
         let storage_health = StorageHealth::default();
-        let role = match rebuild_cause {
+        let role = match rebuild_cause.or(gap_cause) {
             Some(cause) => {
                 storage_health.report_damage(StoragePart::Tables, cause);
                 Role::Rebuilding
@@ -149,6 +146,7 @@ impl ReplicaContext {
             outdated_candidate_term: watch::Sender::new(0),
             commit_batcher: Mutex::new(CommitBatcher::new(apply_interval, Instant::now())),
             peers: Arc::new(peers),
+            directory,
             preferred_leader: watch::Sender::new(settings.preferred_leader),
             settings,
             state,

@@ -34,6 +34,7 @@ mod repair;
 mod replica;
 mod request_checks;
 mod role;
+mod saved_record;
 mod server;
 mod settings;
 mod snapshot_transfer;
@@ -48,11 +49,13 @@ pub use backup::{
     BackupChunk, BackupStream, ImportedBackup, MAX_BACKUP_CHUNK_BYTES, ObjectClient,
     RESTORE_MARKER_FILE, has_log_entries, import_backup, replay_log,
 };
+pub use context::LOG_DIRECTORY;
 pub use error::{AdminError, NotLeader, ReplicationError};
 pub use leader_fitness::{LeaderCheck, LeaderNeed, MAX_LEADER_CHECK_TIME};
 pub use repair::StoragePart;
 pub use replica::Replica;
 pub use role::Role;
+pub use saved_record::{read_saved_record, save_record};
 pub use settings::ReplicationSettings;
 pub use state::{ReplicatedState, StateMachine};
 pub use stored_size::measure_stored_bytes;

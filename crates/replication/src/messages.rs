@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{NodeId, SignedNodeRecord};
+use buttonwood_protocol::{NodeId, PublicKey, SignedNodeRecord};
 use buttonwood_storage::MAX_VALUE_BYTES;
 use buttonwood_transport::Service;
 use openraft::raft::{
@@ -185,6 +185,7 @@ pub(crate) enum SnapshotRequest {
 pub(crate) struct Reply {
     /// The responder's. A connection can outlive the fencing of its peer, so each reply says it.
     pub incarnation: u64,
+    pub credential: PublicKey,
     pub body: Result<Response, Refusal>,
 }
 
@@ -192,10 +193,12 @@ pub(crate) struct Reply {
 pub(crate) enum Refusal {
     #[error("the peer has not passed its restart gate")]
     Gated,
-    #[error("the peer knows that incarnation {0} has replaced this replica")]
+    #[error("the peer counts another process, of incarnation {0}, as this replica")]
     Replaced(u64),
     #[error("the peer failed: {0}")]
     Failed(String),
+    #[error("the peer's log ends before the requested entry, or conflicts with it")]
+    LacksEntry,
 }
 
 impl Refusal {

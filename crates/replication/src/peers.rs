@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_protocol::{GroupId, NodeId, NodeRecord, SignedNodeRecord};
+use buttonwood_protocol::{GroupId, NodeId, NodeRecord, PublicKey, SignedNodeRecord};
 use buttonwood_storage::StorageError;
 use buttonwood_transport::{Endpoint, RpcClient, TransportError};
 use parking_lot::Mutex;
@@ -34,6 +34,10 @@ pub(crate) enum PeerError {
     Io(#[from] std::io::Error),
     #[error("the peer has incarnation {0}, which has been replaced")]
     Replaced(u64),
+    #[error(
+        "two processes have incarnation {incarnation} of {node}, from two copies of the deployment"
+    )]
+    ConflictingRecords { node: NodeId, incarnation: u64 },
     #[error("the peer's response does not match the request")]
     UnexpectedResponse,
     #[error("the follower is too far behind to catch up from the log")]
@@ -136,10 +140,35 @@ impl Peers {
         });
     }
 
-    /// Refuses a `peer` that has been replaced.
+    /// Returns the known incarnation of replica `index` if its record fences that process.
+    fn find_fence(&self, index: u8, incarnation: u64, credential: PublicKey) -> Option<u64> {
+        self.log.read_hard_state(|state| {
+            let known = &state.records[usize::from(index)].as_ref()?.record;
+            known.fences_process(incarnation, credential).then_some(known.incarnation)
+        })
+    }
+
+    /// Fails if another credential is known for that `incarnation` of replica `index`. If both
+    /// processes counted as that replica, two quorums would not have to intersect.
+    pub fn check_credential(
+        &self,
+        index: u8,
+        incarnation: u64,
+        credential: PublicKey,
+    ) -> Result<(), PeerError> {
+        if self.find_fence(index, incarnation, credential) == Some(incarnation) {
+            return Err(PeerError::ConflictingRecords {
+                node: self.get_node_id(index),
+                incarnation,
+            });
+        }
+        Ok(())
+    }
+
+    /// Refuses a `peer` that has been replaced, or whose incarnation belongs to another credential.
     pub fn check_incarnation(&self, peer: &NodeRecord) -> Result<(), Refusal> {
-        let incarnation = self.get_incarnation(get_peer_index(peer));
-        if peer.incarnation < incarnation { Err(Refusal::Replaced(incarnation)) } else { Ok(()) }
+        let fence = self.find_fence(get_peer_index(peer), peer.incarnation, peer.credential);
+        fence.map_or(Ok(()), |incarnation| Err(Refusal::Replaced(incarnation)))
     }
 
     /// Runs `handle` for a request from `peer`, unless `peer` has been replaced.
@@ -156,7 +185,8 @@ impl Peers {
             self.check_incarnation(peer)?;
             Ok(response)
         };
-        Reply { incarnation: self.own_record.record.incarnation, body: handle_if_current.await }
+        let NodeRecord { incarnation, credential, .. } = self.own_record.record;
+        Reply { incarnation, credential, body: handle_if_current.await }
     }
 
     /// Returns the response in a `reply` from replica `index`, unless its sender has been replaced.
@@ -164,6 +194,7 @@ impl Peers {
         if reply.incarnation < self.get_incarnation(index) {
             return Err(PeerError::Replaced(reply.incarnation));
         }
+        self.check_credential(index, reply.incarnation, reply.credential)?;
         Ok(reply.body?)
     }
 

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use crate::admin::{get_status, serve_admin};
 use crate::context::{ReplicaContext, StoredState};
 use crate::leader_placement::hand_over_before_stop;
+use crate::log::inspect_log;
 use crate::raft_types::{Command, Output, Raft};
 use crate::state::{Loader, TypedState};
 use crate::{
@@ -60,7 +61,8 @@ impl<M: StateMachine> Replica<M> {
         let open = {
             let (directory, load) = (directory.clone(), load.clone());
             move || {
-                Store::open_or_substitute(&directory).map(|(mut store, damaged)| {
+                let requires_flush = || Ok(inspect_log(&directory)?.has_detached_entries);
+                Store::open_or_substitute(&directory, requires_flush).map(|(mut store, damaged)| {
                     let stored = StoredState::new(&store, damaged);
                     (ReplicatedState { machine: load(&mut store), store }, stored)
                 })
@@ -97,6 +99,11 @@ impl<M: StateMachine> Replica<M> {
     /// has applied everything that was committed by then (ReadIndex).
     pub async fn confirm_leadership(&self) -> Result<(), NotLeader> {
         self.handle.confirm_leadership().await
+    }
+
+    /// Returns once every entry that the log holds now is durable.
+    pub async fn wait_until_synced(&self) -> std::io::Result<()> {
+        self.handle.context.peers.log.wait_until_synced().await
     }
 
     pub fn watch_role(&self) -> watch::Receiver<Role> {

@@ -16,7 +16,7 @@ use crate::gate::Report;
 use crate::leader_fitness::hand_over_when_impaired;
 use crate::leader_placement::follow_leader_preference;
 use crate::log_adapter::LogStorage;
-use crate::messages::{ControlRequest, ProbeResponse, Response};
+use crate::messages::{ControlRequest, ProbeResponse, Refusal, Response};
 use crate::network::Network;
 use crate::offload::offload_history;
 use crate::peers::{PeerError, Peers};
@@ -24,6 +24,7 @@ use crate::purge::purge_after_flushes;
 use crate::raft_types::{Raft, Runtime};
 use crate::repair::{rebuild_damaged_state, rebuild_state_at_start, scan_storage};
 use crate::role::publish_roles;
+use crate::saved_record::save_record;
 use crate::types::Vote;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(25);
@@ -37,6 +38,7 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
         context.set_role(Role::Gated { waiting_for });
     }
     let term_floor = pass_gate(&context).await;
+    save_own_record(&context).await;
     let stored_vote = context.peers.log.get_vote();
     let raft = start_raft(&context, term_floor).await;
     let raft = context.raft.get_or_init(|| raft);
@@ -72,8 +74,10 @@ pub(crate) async fn probe_peer(
     let Response::Probe(response) = peers.call_peer(index, &request).await? else {
         return Err(PeerError::UnexpectedResponse);
     };
-    for record in response.hard_state.records.iter().flatten() {
-        peers.register_record(record.clone());
+    for (index, signed) in (0..).zip(&response.hard_state.records) {
+        let Some(signed) = signed else { continue };
+        peers.check_credential(index, signed.record.incarnation, signed.record.credential)?;
+        peers.register_record(signed.clone());
     }
     Ok(response)
 }
@@ -86,6 +90,12 @@ async fn probe_missing_peers(context: &ReplicaContext) {
         let response = match probe_peer(&context.peers, index, nonce).await {
             Ok(response) => response,
             Err(PeerError::Transport(error)) if !error.is_retriable() => {
+                return tracing::error!(peer = index, %error, "the restart gate cannot be passed");
+            }
+            Err(
+                error @ (PeerError::ConflictingRecords { .. }
+                | PeerError::Refused(Refusal::Replaced(_))),
+            ) => {
                 return tracing::error!(peer = index, %error, "the restart gate cannot be passed");
             }
             Err(error) => return tracing::debug!(peer = index, %error, "probe failed"),
@@ -113,6 +123,15 @@ async fn pass_gate(context: &ReplicaContext) -> u64 {
         }
         sleep(backoff.take_delay()).await;
     }
+}
+
+async fn save_own_record(context: &ReplicaContext) {
+    let (directory, record) = (context.directory.clone(), context.peers.own_record.record.clone());
+    let save = move || {
+        save_record(&**directory.get_host().get_file_system(), directory.get_path(), &record)
+    };
+    let result = context.run_blocking(save).await;
+    result.unwrap_or_else(|error| panic!("cannot save the replica's incarnation: {error}"));
 }
 
 async fn start_raft(context: &ReplicaContext, term_floor: u64) -> Raft {

@@ -70,12 +70,16 @@ impl StateDirectory {
         Ok(Arc::new(Self { data_directory, path, settings, catalog, cold_tier }))
     }
 
-    /// Opens the current generation at its last flush, and removes all others.
-    pub fn open_current_generation(self: &Arc<Self>) -> Result<Arc<Generation>> {
+    /// Opens the current generation at its last flush, and removes all others. Without a flush, it is
+    /// corrupt if `requires_flush`.
+    pub fn open_current_generation(
+        self: &Arc<Self>,
+        requires_flush: impl FnOnce() -> Result<bool>,
+    ) -> Result<Arc<Generation>> {
         let current_number = self.read_current_number()?;
         self.catalog.lock().current_number = Some(current_number);
         // This syncs the state directory, so `current` is durable before any generation is removed.
-        let generation = self.open_generation(current_number)?;
+        let generation = self.open_generation(current_number, requires_flush)?;
         self.remove_unused_generations()?;
         Ok(generation)
     }
@@ -114,7 +118,7 @@ impl StateDirectory {
         let number = catalog.next_number;
         catalog.next_number += 1;
         drop(catalog);
-        self.open_generation(number)
+        self.open_generation(number, || Ok(false))
     }
 
     /// Removes the generations that are neither current nor in use.
@@ -136,7 +140,11 @@ impl StateDirectory {
         })
     }
 
-    fn open_generation(self: &Arc<Self>, number: u64) -> Result<Arc<Generation>> {
+    fn open_generation(
+        self: &Arc<Self>,
+        number: u64,
+        requires_flush: impl FnOnce() -> Result<bool>,
+    ) -> Result<Arc<Generation>> {
         let file_system = self.get_file_system();
         let path = self.path.join(format_generation_name(number));
         create_directory_durably(&**file_system, &path).with_path("create", &path)?;
@@ -147,6 +155,10 @@ impl StateDirectory {
         let names = file_system.list(&generation.path).with_path("list", &generation.path)?;
         if names.iter().any(|name| name == TABLES_NAME) {
             *generation.tables.lock() = Some(generation.open_tables()?);
+        }
+        if generation.get_view().get(ARCHIVE_LENGTH_KEY)?.is_none() && requires_flush()? {
+            let path = generation.path.join(TABLES_NAME);
+            return Err(StorageError::corrupt(&path, "it is missing or empty"));
         }
         let [start, length] = [ARCHIVE_START_KEY, ARCHIVE_LENGTH_KEY]
             .map(|key| generation.read_archive_offset(&*generation.get_view(), key));

@@ -72,16 +72,22 @@ impl Store {
 
     pub fn open_with_settings(directory: &DataDirectory, settings: StoreSettings) -> Result<Self> {
         StateDirectory::open(directory, settings)?
-            .open_current_generation()
+            .open_current_generation(|| Ok(false))
             .map(Self::from_generation)
     }
 
     /// Like [`Self::open`], for a caller with peers. If the store is corrupt, or a corruption stopped
     /// the previous process, it returns an empty substitute, which the next start does not open. The
     /// damaged files stay until an import is committed.
-    pub fn open_or_substitute(directory: &DataDirectory) -> Result<(Self, Option<DamagedStore>)> {
+    ///
+    /// A store without a flush looks like one that has lost its tables. It is corrupt if
+    /// `requires_flush`, which is called before any file is removed.
+    pub fn open_or_substitute(
+        directory: &DataDirectory,
+        requires_flush: impl FnOnce() -> Result<bool>,
+    ) -> Result<(Self, Option<DamagedStore>)> {
         let directory = StateDirectory::open(directory, StoreSettings::default())?;
-        let opened = directory.open_current_generation().and_then(|generation| {
+        let opened = directory.open_current_generation(requires_flush).and_then(|generation| {
             generation.get_tracker().read_marker().map(|()| Self::from_generation(generation))
         });
         let damaged = match opened {

@@ -18,6 +18,7 @@ pub struct TestNetwork {
     pub operator_key: SecretKey,
     /// The latest record of each node. Every new endpoint gets its own directory of these.
     pub records: BTreeMap<NodeId, SignedNodeRecord>,
+    credentials: BTreeMap<NodeId, SecretKey>,
 }
 
 impl Default for TestNetwork {
@@ -28,27 +29,43 @@ impl Default for TestNetwork {
 
 impl TestNetwork {
     pub fn new(network: NetworkId, operator_key: SecretKey) -> Self {
-        Self { network, operator_key, records: BTreeMap::new() }
+        Self { network, operator_key, records: BTreeMap::new(), credentials: BTreeMap::new() }
     }
 
     /// Issues a record, and makes it the one that later endpoints know.
     pub fn add_node(&mut self, node: NodeId, incarnation: u64, address: &str) -> SignedNodeRecord {
+        self.add_node_with_credential(
+            node,
+            incarnation,
+            address,
+            derive_credential(node, incarnation),
+        )
+    }
+
+    pub fn add_node_with_credential(
+        &mut self,
+        node: NodeId,
+        incarnation: u64,
+        address: &str,
+        credential: SecretKey,
+    ) -> SignedNodeRecord {
         let record = NodeRecord {
             node,
             incarnation,
             address: address.to_owned(),
             public_address: None,
-            credential: derive_credential(node, incarnation).get_public_key(),
+            credential: credential.get_public_key(),
         };
         let signed = record.sign(self.network, &self.operator_key);
         self.records.insert(node, signed.clone());
+        self.credentials.insert(node, credential);
         signed
     }
 
     /// Returns an endpoint that does not listen, for a node that was added.
     pub fn build_endpoint(&self, host: Host, node: NodeId) -> Endpoint {
         let signed = self.records[&node].clone();
-        let credential = derive_credential(node, signed.record.incarnation);
+        let credential = self.credentials[&node].clone();
         let directory = Directory::new(self.records.values().cloned());
         let operator_key = self.operator_key.get_public_key();
         Endpoint::new(host, self.network, operator_key, signed, credential, directory)

@@ -5,7 +5,7 @@ use buttonwood_storage::{DataDirectory, Store};
 use super::CHUNK_BYTES;
 use crate::applier::FlushedState;
 use crate::context::LOG_DIRECTORY;
-use crate::log::Log;
+use crate::log::{Log, inspect_log};
 use crate::types::{Payload, get_next_index};
 use crate::{ReplicatedState, ReplicationError, StateMachine};
 
@@ -25,8 +25,8 @@ async fn open_for_reading(
 
 /// Returns false for a replica that has never received anything from an initialized group.
 pub async fn has_log_entries(directory: &DataDirectory) -> Result<bool, ReplicationError> {
-    let (_, log, first_index) = open_for_reading(directory).await?;
-    Ok(first_index > 0 || log.get_last_id().is_some())
+    // The log comes first: opening a store that has lost its tables removes its archive.
+    Ok(inspect_log(directory)?.may_have_entries || open_for_reading(directory).await?.2 > 0)
 }
 
 /// Returns the state after the last entry of an imported backup. The caller must discard `directory`

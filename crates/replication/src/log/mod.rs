@@ -28,7 +28,7 @@ use tokio::time::Instant;
 
 use self::index::Index;
 use self::record::Record;
-pub(crate) use self::recovery::find_log_start;
+pub(crate) use self::recovery::inspect_log;
 pub(crate) use self::scan::LogScan;
 use self::segment::Location;
 use self::writer::{SealedSegment, SegmentPool, run_writer};
@@ -53,6 +53,8 @@ struct Batch {
 
 struct State {
     index: Index,
+    /// Until Raft starts, the entries on the other side of a gap that recovery has found.
+    alternative_index: Option<Index>,
     hard_state: HardState,
     batch: Batch,
     /// Of the last record that was written.
@@ -121,6 +123,7 @@ impl Log {
 
         let state = Mutex::new(State {
             index: recovered.index,
+            alternative_index: recovered.detached_index,
             hard_state: recovered.hard_state,
             batch: Batch::default(),
             last_location: None,
@@ -274,9 +277,25 @@ impl Log {
         location.map_or(Ok(()), |location| location.segment.check_path(file_system).map(drop))
     }
 
+    /// Right after the opening, makes the entries that follow a gap the log, if there are any. Returns
+    /// the id that precedes them, up to which the state must be rebuilt.
+    pub fn adopt_detached_entries(&self) -> Option<LogId> {
+        let State { index, alternative_index, .. } = &mut *self.lock_state();
+        std::mem::swap(index, alternative_index.as_mut()?);
+        index.get_purged_id()
+    }
+
+    /// Undoes [`Self::adopt_detached_entries`], and returns whether that changed the log.
+    pub fn discard_detached_entries(&self) -> bool {
+        let State { index, alternative_index, .. } = &mut *self.lock_state();
+        alternative_index.take().map(|connected| *index = connected).is_some()
+    }
+
     /// Before Raft starts, does what recovery would have done with the state at `flushed_id`.
     pub fn adopt_flushed_state(&self, flushed_id: Option<LogId>) {
-        self.lock_state().index.restart_unless_containing(flushed_id);
+        let mut state = self.lock_state();
+        state.alternative_index = None;
+        state.index.restart_unless_containing(flushed_id);
     }
 
     pub fn truncate_after(&self, id: Option<LogId>) {

@@ -136,7 +136,7 @@ async fn a_power_loss_while_entries_are_prepended_loses_no_entry() {
         assert!(open.read_all().await == entries[2..]);
         for seed in 0..10 {
             let disk = open.disk.copy_after_power_loss(seed);
-            let start_id = find_log_start(&disk, DIRECTORY.as_ref()).unwrap();
+            let start_id = OpenLog::open(disk.copy(), None).await.log.adopt_detached_entries();
             let start_index = get_next_index(start_id) as usize;
             assert!(OpenLog::open(disk, start_id).await.read_all().await == entries[start_index..]);
             start_indexes.insert(start_index);

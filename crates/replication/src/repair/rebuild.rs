@@ -15,6 +15,7 @@ use crate::Role;
 use crate::applier::{APPLIED_ID_KEY, Applier, FlushedState, decode_applied_id};
 use crate::context::ReplicaContext;
 use crate::leader_placement::hand_over_before_stop;
+use crate::messages::Refusal;
 use crate::peers::PeerError;
 use crate::types::{LogId, list_peers};
 
@@ -68,21 +69,29 @@ fn select_base(snapshot: &StoreSnapshot) -> ArchivePrefix {
 
 async fn copy_from_any_peer(
     context: &ReplicaContext,
-    purged_id: Option<LogId>,
+    mut purged_id: Option<LogId>,
     mut base: ArchivePrefix,
 ) -> StateCopy {
     let mut backoff = Backoff::new(RETRY_INTERVAL, MAX_COPY_INTERVAL);
     loop {
+        let mut is_entry_lost = true;
         for peer in list_peers(context.peers.own_index) {
             let error = match copy_state(context, peer, purged_id, base.clone()).await {
                 Ok(copy) => return copy,
                 Err(error) => error,
             };
             tracing::warn!(peer, %error, "cannot copy a peer's state");
+            is_entry_lost &= matches!(error, PeerError::Refused(Refusal::LacksEntry));
             // The base may lack a segment.
             if matches!(error, PeerError::Storage(_)) {
                 base = base.truncate(0);
             }
+        }
+        // Neither peer has the entries after `purged_id` either, so they are not committed. They would
+        // keep the peers' gates from electing a leader.
+        if is_entry_lost && context.peers.log.discard_detached_entries() {
+            tracing::warn!(?purged_id, "ignored the log entries after one that no replica has");
+            purged_id = context.peers.log.get_purged_id();
         }
         sleep(backoff.take_delay()).await;
     }

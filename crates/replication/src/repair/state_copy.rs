@@ -80,8 +80,12 @@ pub(crate) async fn serve_state_copy(
         }
         Ok::<_, PeerError>(Response::StateSent)
     };
+    let convert_error = |error| match error {
+        PeerError::Refused(refusal) => refusal,
+        error => Refusal::from_error(error),
+    };
     let reply =
-        peers.serve_request(&peer, async { send_chunks.await.map_err(Refusal::from_error) }).await;
+        peers.serve_request(&peer, async { send_chunks.await.map_err(convert_error) }).await;
     // The peer asks again if the connection has closed. It closes it after the last reply.
     if let Ok(Ok(())) = timeout(CHUNK_TIMEOUT, sender.send(&reply)).await {
         _ = timeout(CHUNK_TIMEOUT, receiver.receive()).await;
@@ -104,12 +108,24 @@ async fn prepare_copy(
             drop(applier);
             let cause = format!("it has not applied entry {}", min_next_index - 1);
             let copy = read_flush_with_entries(context, request).await;
-            return copy.ok_or(Refusal::Failed(cause).into());
+            let is_lacking = request.purged_id.is_some_and(|id| lacks_entry(context, id));
+            let refusal = if is_lacking { Refusal::LacksEntry } else { Refusal::Failed(cause) };
+            return copy.ok_or(refusal.into());
         }
         applier.request_flush().await?;
     }
     let flushed = flushed.wait_for(is_sufficient).await.expect("the context holds the sender");
     Ok((flushed.clone(), Vec::new()))
+}
+
+/// Returns whether this replica has a state and a log, and neither contains the entry `id`.
+fn lacks_entry(context: &ReplicaContext, id: LogId) -> bool {
+    let log = &context.peers.log;
+    // In this order, because the entry may be purged meanwhile.
+    *context.role.borrow() != Role::Rebuilding
+        && log.get_last_id().is_some()
+        && !log.contains_entry(id)
+        && get_next_index(log.get_purged_id()) <= id.index
 }
 
 /// Returns the last flush with the entries from there to `request.purged_id`, if the log has them.

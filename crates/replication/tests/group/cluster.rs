@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_protocol::{GroupId, NodeId, SecretKey};
 use buttonwood_replication::{
     AdminError, NotLeader, Replica, ReplicaStatus, ReplicationSettings, Role, get_replica_status,
     initialize_group,
 };
 use buttonwood_runtime::simulation::{
-    MachineId, ProcessStatus, SimulatedObjectStore, Simulation, SimulationSettings,
+    Failure, MachineId, ProcessStatus, SimulatedDisk, SimulatedObjectStore, Simulation,
+    SimulationSettings,
 };
 use buttonwood_storage::{DataDirectory, DirectoryIdentity};
 use buttonwood_transport::Endpoint;
@@ -141,6 +142,31 @@ impl Cluster {
         self.network.add_node(get_node_id(index), 1, &format!("replacement-{index}:1"));
         self.add_replica(index);
         self.machines.len() - 1
+    }
+
+    /// Starts a second process with incarnation 1 of replica `index`, as an older copy of the
+    /// deployment issues it, and returns its machine's number.
+    pub fn add_conflicting_replacement(&mut self, index: usize) -> usize {
+        let (node, credential) = (get_node_id(index), SecretKey::from_seed([1; 32]));
+        self.network.add_node_with_credential(
+            node,
+            1,
+            &format!("conflicting-{index}:1"),
+            credential,
+        );
+        self.add_replica(index);
+        self.machines.len() - 1
+    }
+
+    /// Starts replica `index` on a new machine with `disk` and the latest records, and returns that
+    /// machine's number.
+    pub fn restart_with_latest_records(&mut self, index: usize, disk: &SimulatedDisk) -> usize {
+        self.simulation.fail_machine(self.machines[index], Failure::PowerLoss);
+        self.add_replica(index);
+        let number = self.machines.len() - 1;
+        self.simulation.replace_disk(self.machines[number], disk);
+        self.simulation.restart_process(self.machines[number]);
+        number
     }
 
     pub fn run_for_ms(&mut self, duration_ms: u64) {

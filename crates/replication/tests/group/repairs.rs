@@ -1,13 +1,16 @@
 //! Files that are corrupted, truncated, deleted or replaced, under a running or a stopped replica.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use buttonwood_protocol::decode;
-use buttonwood_replication::{Replica, ReplicationSettings, Role, StoragePart};
-use buttonwood_runtime::FileSystem;
+use buttonwood_replication::{Replica, ReplicationSettings, Role, StoragePart, has_log_entries};
 use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
+use buttonwood_runtime::{FileSystem, Host};
+use buttonwood_storage::{DataDirectory, DirectoryIdentity};
+use buttonwood_transport::testing::TestNetwork;
 
-use crate::cluster::{Cluster, build_small_settings};
+use crate::cluster::{Cluster, build_small_settings, get_node_id};
 use crate::history::{History, build_key};
 use crate::storage_faults::{corrupt_archive, start_purged_cluster};
 
@@ -195,6 +198,86 @@ fn two_replicas_that_start_with_corrupt_tables_keep_their_logs_and_wait_for_the_
     assert!(status.check_readiness().unwrap_err().contains("tables is corrupt"));
     cluster.simulation.restart_process(cluster.machines[2]);
     [0, 1].into_iter().for_each(|index| cluster.wait_for_repair(index, StoragePart::Tables));
+    cluster.assert_durable(0);
+}
+
+/// Returns a stopped group whose logs lack their first segments, and an earlier copy of replica 0's
+/// disk. Only replicas 0 and 1 have the last command.
+fn stop_group_with_recycled_segments() -> (Cluster, SimulatedDisk) {
+    let mut cluster = start_purged_cluster();
+    let old_disk = cluster.get_disk(0).copy();
+    while (0..3).any(|index| cluster.get_disk(index).get_status(FIRST_SEGMENT.as_ref()).is_ok()) {
+        cluster.commit_commands(0, 100);
+    }
+    cluster.commit_commands(0, 2000);
+    cluster.run_for_ms(1000);
+    cluster.simulation.fail_machine(cluster.machines[2], Failure::PowerLoss);
+    cluster.commit_commands(0, 1);
+    for index in [0, 1] {
+        cluster.simulation.fail_machine(cluster.machines[index], Failure::PowerLoss);
+    }
+    (cluster, old_disk)
+}
+
+#[test]
+fn two_replicas_with_deleted_or_outdated_tables_keep_their_logs() {
+    let damages: [fn(&SimulatedDisk, &[u8]); 3] = [
+        |disk, _| disk.remove(TABLES.as_ref()).unwrap(),
+        |disk, _| disk.remove("data/state".as_ref()).unwrap(),
+        |disk, old_tables| disk.write_file_atomically(TABLES.as_ref(), old_tables).unwrap(),
+    ];
+    for damage_state in damages {
+        let (mut cluster, old_disk) = stop_group_with_recycled_segments();
+        let old_tables = old_disk.read_file(TABLES.as_ref()).unwrap().unwrap();
+        [0, 1].into_iter().for_each(|index| damage_state(&cluster.get_disk(index), &old_tables));
+        for machine in cluster.machines.clone() {
+            cluster.simulation.restart_process(machine);
+        }
+        cluster.assert_durable(0);
+    }
+}
+
+#[test]
+fn a_directory_without_tables_counts_as_having_entries_and_keeps_its_archive() {
+    let (mut cluster, _) = stop_group_with_recycled_segments();
+    let disk = cluster.get_disk(0);
+    let archive = disk.read_file(ARCHIVE.as_ref()).unwrap().unwrap();
+    disk.remove(TABLES.as_ref()).unwrap();
+
+    let copy = disk.copy();
+    let host = Host::real().with_file_system(Arc::new(copy.clone()));
+    let identity =
+        DirectoryIdentity { network: TestNetwork::default().network, node: get_node_id(0) };
+    let directory = DataDirectory::open(&host, "data", identity).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    assert!(runtime.block_on(has_log_entries(&directory)).unwrap());
+
+    cluster.simulation.restart_process(cluster.machines[0]);
+    cluster.run_for_ms(5000);
+    assert_eq!(cluster.get_role(0), Some(Role::Rebuilding));
+    for disk in [copy, cluster.get_disk(0)] {
+        assert!(disk.read_file(ARCHIVE.as_ref()).unwrap().as_ref() == Some(&archive));
+    }
+}
+
+#[test]
+fn entries_after_a_gap_that_no_replica_can_fill_do_not_stop_the_group() {
+    let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+    cluster.commit_commands(0, 3);
+    let machines = cluster.machines.clone();
+    cluster.simulation.partition_machines(&machines[..1]);
+    // They fill the first segment, and are never committed.
+    for _ in 0..5 {
+        cluster.spawn_proposal(0, 100_000);
+        cluster.run_for_ms(30);
+    }
+    for machine in &machines {
+        cluster.simulation.fail_machine(*machine, Failure::PowerLoss);
+    }
+    cluster.get_disk(0).remove(FIRST_SEGMENT.as_ref()).unwrap();
+    cluster.simulation.heal_network();
+    machines.iter().for_each(|machine| cluster.simulation.restart_process(*machine));
+    cluster.wait_for_repair(0, StoragePart::Tables);
     cluster.assert_durable(0);
 }
 

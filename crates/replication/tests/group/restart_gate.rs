@@ -122,6 +122,28 @@ fn a_replaced_leader_is_refused_even_after_its_peers_restart() {
     assert_eq!(cluster.get_role(0), Some(Role::Gated { waiting_for: vec![1, 2] }));
 }
 
+#[test]
+fn a_second_process_with_a_replacements_incarnation_is_in_no_quorum() {
+    for is_disk_lost in [false, true] {
+        let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+        cluster.simulation.fail_machine(cluster.machines[2], Failure::PowerLoss);
+        let replacement = cluster.add_replacement(2);
+        cluster.assert_converged(&[0, 1, replacement]);
+        let conflicting = cluster.add_conflicting_replacement(2);
+        let disk = match is_disk_lost {
+            true => SimulatedDisk::default(),
+            false => cluster.simulation.get_disk(cluster.machines[1]).copy(),
+        };
+        let restarted = cluster.restart_with_latest_records(1, &disk);
+        cluster.run_for_ms(15_000);
+        for machine in [conflicting, restarted] {
+            let role = cluster.get_role(machine);
+            assert!(matches!(role, Some(Role::Gated { .. })), "machine {machine}: {role:?}");
+        }
+        cluster.assert_converged(&[0, replacement]);
+    }
+}
+
 /// Returns a supervised group whose replica 2 is dead, and an earlier copy of replica 1's disk.
 fn start_supervised_without_replica_2() -> (Cluster, SimulatedDisk) {
     let mut cluster = Cluster::start_with_supervision(1, build_small_settings(), true);
