@@ -6,7 +6,8 @@ use csv::StringRecord;
 
 use crate::amount::{parse_decimal, parse_token_amount};
 use crate::number::{GROUP_DIGITS, normalize_number, read_number};
-use crate::sheet::{contains_other_rows, describe_missing_column, is_blank, normalize_name};
+use crate::payer::PayerColumns;
+use crate::sheet::{describe_missing_column, is_blank, normalize_name};
 use crate::token::{TokenCellParser, find_symbol, find_token};
 use crate::{BASE_UNIT_SUFFIX, DecimalSeparator, Row, Sheet, refuse_input, refuse_value};
 
@@ -42,6 +43,8 @@ pub struct EntryOptions {
     pub default_token: Option<TokenId>,
     /// Without it, amounts such as `1,000` and `1.000` are refused.
     pub decimal_separator: Option<DecimalSeparator>,
+    /// The paying wallet. A row that names another sender is refused.
+    pub sender: Option<Address>,
 }
 
 pub struct EntryParser<'a> {
@@ -54,19 +57,20 @@ pub struct EntryParser<'a> {
     chain_like_columns: Vec<usize>,
     /// The unread columns whose names have one of [`TOKEN_WORDS`].
     token_like_columns: Vec<usize>,
+    payer_columns: Option<PayerColumns>,
 }
 
 fn get_marked_cell(cells: &StringRecord, column: Option<usize>) -> &str {
     column.and_then(|column| cells.get(column)).unwrap_or_default().trim()
 }
 
-fn get_cell(cells: &StringRecord, column: Option<usize>) -> &str {
+pub(crate) fn get_cell(cells: &StringRecord, column: Option<usize>) -> &str {
     let text = get_marked_cell(cells, column);
     text.strip_prefix(TEXT_MARK).unwrap_or(text)
 }
 
 /// Also reads `9.0` and `9,00`. `9.000` may be nine thousand.
-fn parse_chain_cell(text: &str) -> Result<ChainId, ApiError> {
+pub(crate) fn parse_chain_cell(text: &str) -> Result<ChainId, ApiError> {
     match text.split_once(['.', ',']) {
         Some((integer, "0" | "00")) => Ok(integer.parse()?),
         _ => Ok(text.parse()?),
@@ -114,12 +118,24 @@ impl<'a> EntryParser<'a> {
             options,
             chain_like_columns,
             token_like_columns,
+            payer_columns: None,
         })
+    }
+
+    /// For payments from `source`: also refuses a row that names another source or sender.
+    pub fn with_source(self, source: ChainId) -> Self {
+        let payer_columns = Some(PayerColumns::new(self.sheet, source, self.options.sender));
+        Self { payer_columns, ..self }
     }
 
     pub fn parse_row(&self, row: &Row) -> Result<Entry, Vec<ApiError>> {
         self.check_cell_boundaries(row).map_err(|error| vec![error])?;
-        self.parse_cells(&row.cells)
+        let entry = self.parse_cells(&row.cells);
+        let payer_columns = self.payer_columns.as_ref();
+        match payer_columns.and_then(|columns| columns.find_error(&self.sheet.header, &row.cells)) {
+            Some(error) => Err([vec![error], entry.err().unwrap_or_default()].concat()),
+            None => entry,
+        }
     }
 
     fn parse_cells(&self, cells: &StringRecord) -> Result<Entry, Vec<ApiError>> {
@@ -140,6 +156,12 @@ impl<'a> EntryParser<'a> {
     /// An unquoted `1,250` would otherwise read as 1, and an unclosed quote would drop later rows.
     fn check_cell_boundaries(&self, row: &Row) -> Result<(), ApiError> {
         let (cells, header) = (&row.cells, &self.sheet.header);
+        if self.sheet.has_unclosed_quote(row) {
+            return Err(refuse_input(
+                "an unclosed quote may join a cell with later cells or rows; close it, and remove \
+                 the line breaks from a cell that holds an address",
+            ));
+        }
         if let Some(index) = (1..cells.len()).find(|index| self.may_continue_number(row, *index)) {
             let (start, end) = (cells[index - 1].trim(), cells[index].trim());
             let cause = format!(
@@ -153,9 +175,6 @@ impl<'a> EntryParser<'a> {
             return Err(refuse_input(format!(
                 "it has {found} cells, but the header has {expected}"
             )));
-        }
-        if contains_other_rows(cells) {
-            return Err(refuse_input("an unclosed quote joins it with the rows below it"));
         }
         Ok(())
     }
@@ -175,8 +194,9 @@ impl<'a> EntryParser<'a> {
         let is_irregular = cells.len() > sheet.header.len()
             || is_blank(&sheet.header[index])
             || sheet.has_short_rows();
+        let has_decimal_comma = self.options.decimal_separator == Some(DecimalSeparator::Comma);
         // Rows that match their header hold reference numbers, such as `80,1042`, not long fractions.
-        if !is_irregular && (!is_amount || digit_count > GROUP_DIGITS) {
+        if !is_irregular && !has_decimal_comma && (!is_amount || digit_count > GROUP_DIGITS) {
             return false;
         }
         let unquoted_text = format!("{},{}", &cells[index - 1], &cells[index]);

@@ -6,6 +6,7 @@
 mod amount;
 mod entry;
 mod number;
+mod payer;
 mod sheet;
 #[cfg(test)]
 mod tests;

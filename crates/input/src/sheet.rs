@@ -63,14 +63,10 @@ pub(crate) fn contains_address(text: &str) -> bool {
         .any(|word| word.len() >= MIN_ADDRESS_LENGTH && word[..3].eq_ignore_ascii_case("bw1"))
 }
 
-/// Returns whether a quote that is never closed has made the following rows part of a cell.
-pub(crate) fn contains_other_rows(cells: &StringRecord) -> bool {
-    let mut continuations = cells.iter().filter_map(|cell| cell.split_once('\n'));
-    continuations.any(|(first_line, continuation)| {
-        let is_one_word = first_line.trim().is_empty()
-            && continuation.trim().bytes().all(|byte| byte.is_ascii_alphanumeric());
-        !is_one_word && contains_address(continuation)
-    })
+/// Returns whether `cell` has a line break, and an address that is not all of its text.
+fn contains_other_rows(cell: &str) -> bool {
+    let is_one_word = || cell.trim().bytes().all(|byte| byte.is_ascii_alphanumeric());
+    cell.contains('\n') && contains_address(cell) && !is_one_word()
 }
 
 impl<'a> Sheet<'a> {
@@ -130,6 +126,18 @@ impl<'a> Sheet<'a> {
     /// Returns `row` as the file has it, with its quotes.
     pub(crate) fn get_row_text(&self, row: &Row) -> &str {
         self.text.get(row.byte_range.clone()).unwrap_or_default()
+    }
+
+    /// Returns whether a missing quote may have made later cells or rows part of a cell of `row`.
+    pub(crate) fn has_unclosed_quote(&self, row: &Row) -> bool {
+        // The reader also ends a quoted cell at a later cell's opening quote, and at the file's end.
+        let is_enclosed = |text: &str| {
+            self.get_row_text(row).contains(&format!("\"{}\"", text.replace('"', "\"\"")))
+        };
+        let separators = [char::from(self.delimiter), '\n'];
+        row.cells.iter().filter(|cell| cell.contains(separators)).any(|cell| {
+            contains_other_rows(cell) || !(is_enclosed(cell) || is_enclosed(cell.trim_end()))
+        })
     }
 
     /// Returns the number of columns up to the last one that has a name.

@@ -10,6 +10,7 @@ const NAMES: ColumnNames = ColumnNames {
     token: &["token"],
     amount: &["amount"],
 };
+const SENDER: Address = Address([2; 20]);
 
 /// Returns "CHAIN TOKEN BASE_UNITS" for the first row, or its first error. `@` stands for an address.
 /// The defaults are chain 1 and `GOLD`.
@@ -24,10 +25,12 @@ fn read_first_row(
         tokens.add_listing(&listing).unwrap();
     }
     let (default_chain, default_token) = (Some(ChainId(1)), "0:0".parse().ok());
-    let options = EntryOptions { default_chain, default_token, decimal_separator };
+    let options =
+        EntryOptions { default_chain, default_token, decimal_separator, sender: Some(SENDER) };
     let text = text.replace('@', &Address([1; 20]).to_string());
     let sheet = Sheet::parse(text.as_bytes(), NAMES)?;
-    let parser = EntryParser::new(&sheet, &tokens, AmountUnit::Tokens, options)?;
+    let parser =
+        EntryParser::new(&sheet, &tokens, AmountUnit::Tokens, options)?.with_source(ChainId(0));
     let entry = parser.parse_row(&sheet.iterate_rows().next().unwrap());
     let entry = entry.map_err(|errors| errors[0].message.clone())?;
     Ok(format!("{} {} {}", entry.chain, entry.token, entry.amount))
@@ -167,5 +170,52 @@ fn a_default_never_overrides_a_column_with_another_name() {
         ("Chain ID,to,amount\n1,@,1", "1 0:0 10000"),
         ("source chain,to,amount\n0,@,1", "1 0:0 10000"),
         ("to,token,amount,Currency\n@,TIN,1,EUR", "1 0:75 10000"),
+    ]);
+}
+
+#[test]
+fn an_unclosed_quote_never_shifts_cells_or_joins_rows() {
+    let texts = [
+        "amount,note,to\n9000,\"rent,@\n20,\"cleaning\",@",
+        "amount;note;to\n9000;\"rent;@\n20;pipe 5\";@",
+        "amount,note,to\n9000,\",@\n20,\",@",
+        "name,to,amount,note,x,y\na,@,9000,\"rent\n\"b\",@,20",
+        "to,note,amount,memo,fee\n@,\"rent,100,\"March\",5",
+        "to,amount,note,token\n@,5,\"rent,TIN",
+    ];
+    check_refusals(&texts, "unclosed quote");
+    check_readings(&[
+        ("amount,note,to\n1,\"a, \"\"b\"\"\nc\" ,@", "1 0:0 10000"),
+        ("amount,note,to\n1,\"Joe\" Smith,\"@\n\"", "1 0:0 10000"),
+        ("amount,note,to\n1,pipe 5\",\"\n@\"", "1 0:0 10000"),
+    ]);
+}
+
+#[test]
+fn a_declared_decimal_comma_makes_any_unquoted_fraction_ambiguous() {
+    let read_row = |text| read_first_row(text, Some(DecimalSeparator::Comma));
+    for text in ["to,amount,invoice\n@,80,1042", "to,gross,amount,invoice\n@,90,50,80000"] {
+        assert!(read_row(text).is_err_and(|error| error.contains("ambiguous")), "{text}");
+    }
+    assert_eq!(read_row("to,amount,invoice\n@,\"80,1042\",7").unwrap(), "1 0:0 801042");
+    assert_eq!(read_row("to,amount,invoice\n@,\"80\",1042").unwrap(), "1 0:0 800000");
+}
+
+#[test]
+fn a_row_of_another_source_or_sender_is_refused() {
+    let texts = [
+        "source,to,amount\n2,@,1",
+        "Source,to,amount\nchain 2,@,1",
+        "From Chain ID,to,amount\n2.0,@,1",
+        "from,to,amount\n2,@,1",
+        "chain;destination;to;amount\n2;1;@;1",
+    ];
+    check_refusals(&texts, "is not the paying chain 0");
+    check_refusals(&["from,to,amount\n@,@,1", "Sender Address,to,amount\n@,@,1"], "paying wallet");
+    check_readings(&[
+        ("source,to,amount\n0,@,1", "1 0:0 10000"),
+        ("source,to,amount\n,@,1", "1 0:0 10000"),
+        (&format!("source,to,amount\n{SENDER},@,1"), "1 0:0 10000"),
+        ("from;sender;resource;to;amount\n2027-01-01;Ann;7;@;1", "1 0:0 10000"),
     ]);
 }

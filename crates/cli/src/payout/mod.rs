@@ -83,6 +83,7 @@ pub async fn run_payout(
             SeparatorName::Point => DecimalSeparator::Point,
             SeparatorName::Comma => DecimalSeparator::Comma,
         }),
+        sender: Some(signer.wallet.get_address()),
     };
     let payout_options = PayoutOptions { name: name.clone(), repeat_of: repeat_of.clone() };
     let payout = file

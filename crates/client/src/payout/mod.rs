@@ -12,7 +12,8 @@
 //! # async fn pay(client: Client, wallet: Wallet, csv: Vec<u8>) -> Result<(), PayoutError> {
 //! let source = ChainId(0);
 //! let file = PayoutFile::parse(&csv)?;
-//! let rows = file.parse_rows(source, &client.get_registry(), EntryOptions::default())?;
+//! let entry_options = EntryOptions { sender: Some(wallet.get_address()), ..Default::default() };
+//! let rows = file.parse_rows(source, &client.get_registry(), entry_options)?;
 //! let options = PayoutOptions { name: Some("2027-01".parse()?), repeat_of: None };
 //! let payout = Payout::new(&client, &wallet, source, &rows, options)?;
 //!

@@ -1,0 +1,26 @@
+# A payout paid other amounts than its file said
+
+Independent testers, models, found three files that a payout misread with exit code 0.
+
+| File | Result | Cause | Fix |
+|---|---|---|---|
+| An unclosed quote in a column before the recipient | One recipient got another's 9,000, and a row was dropped | The reader looked for an address only after a cell's first line break | A cell with a line break may hold an address only as its whole text |
+| A `source` column, run once with each `--chain` | Every row was paid twice | Nothing compared it with `--chain` | `input/src/payer.rs` compares the columns that name a source chain or a sender with the payer |
+| `80,1042` with `--decimal-separator comma` | 80 was paid | The exemption for reference numbers came before the declared separator was considered | A declared comma has no such exemption |
+
+The `csv` crate also accepts text after a closing quote, and a quote that the file's end closes. That could shift the cells of
+one row, or hide a token column, with no address in the joined cell. So a cell that holds a delimiter or a line break must
+now be properly quoted in the file's text. Allocation files have the same reader.
+
+Refusing all text after a closing quote was rejected: `"Joe" Smith` has one reading.
+
+Without a declared comma, `80,1042` in a file whose rows all match the header is still 80 and a reference number.
+
+**Cost.** Some files that were read correctly are now refused: a note of several lines that holds an address, and a `source`
+column with other text than the paying chain or wallet.
+
+**Why the other checks missed it.** The simulation, the model check and the benchmark start from signed operations, and read no
+file. Every payment was valid on the chain.
+
+**Tests**, in `crates/input/src/tests.rs`: `an_unclosed_quote_never_shifts_cells_or_joins_rows`,
+`a_row_of_another_source_or_sender_is_refused` and `a_declared_decimal_comma_makes_any_unquoted_fraction_ambiguous`.
