@@ -9,9 +9,15 @@ import {
   type Service,
 } from "./caller.js";
 import { DestinationChecker } from "./destinations.js";
-import { ButtonwoodError, checkProof, readErrorMessage } from "./error.js";
+import {
+  ButtonwoodError,
+  checkProof,
+  readErrorMessage,
+  requireSdkError,
+  throwAsRetriable,
+} from "./error.js";
 import * as listings from "./listings.js";
-import { Stage, WaitingFor } from "./proto.js";
+import { WaitingFor } from "./proto.js";
 import {
   type ClaimReceipt,
   type EpochTransfers,
@@ -41,6 +47,7 @@ import { type EpochDeposits, EpochReader, type SubscribeOptions } from "./stream
 import { SubmitQueue } from "./submit-queue.js";
 import { Verifier } from "./verifier.js";
 import {
+  decodeSignedOperation,
   encodeSignedOperation,
   generateTransferId,
   getAddress,
@@ -93,6 +100,7 @@ export class Client {
 
   /** Throws `WRONG_NETWORK` if the server that answers is not in `options.networkId`. */
   static async connect(options: ClientOptions & CallOptions): Promise<Client> {
+    options = { ...options };
     parseHex("networkId", options.networkId, 32);
     const caller = new Caller(options);
     return caller.call(async (service, signal) => {
@@ -131,8 +139,9 @@ export class Client {
 
   /**
    * Signs `action` for `chain`, and submits nothing. Keep the result until its outcome is known.
-   * Throws `REFUSED_BY_POLICY` if a destination would refuse an automatic output, unless
-   * `options.transferId` has executed.
+   * Throws if the destination of an automatic output would refuse it or does not answer, unless
+   * `options.transferId` has executed. With that option the error is `retriable`, because an earlier
+   * signing of the id may still execute.
    */
   async signAction(
     wallet: Signer,
@@ -140,31 +149,42 @@ export class Client {
     action: Action,
     options: SignOptions = {},
   ): Promise<SignedOperation> {
+    // The caller may reuse its objects before this call resumes.
+    action = structuredClone(action);
+    options = { ...options };
     const { transferId = generateTransferId(), lifetimeMs = DEFAULT_LIFETIME_MS } = options;
     if (!Number.isSafeInteger(lifetimeMs) || lifetimeMs < 1) {
       const reason = `lifetimeMs is ${lifetimeMs}; expected a positive integer`;
       throw new ButtonwoodError("INVALID_ARGUMENT", reason);
     }
+    parseHex("transferId", transferId, 16);
     const refusal = await this.#destinationChecker.findRefusal(chain, action, options);
-    if (refusal) {
-      const query = { source: chain, sender: getAddress(wallet.publicKey), transferId };
-      const lastMs = this.#signingTimes.getLastValidUntilMs(transferId);
-      const timedQuery = { ...query, validUntilMs: lastMs ?? 0n };
-      const { stage } = await this.getTransferStatus(timedQuery, options);
-      if (stage === Stage.UNKNOWN && lastMs !== undefined) {
-        const reason = `${refusal.reason}; an earlier signing may still execute`;
-        throw new ButtonwoodError(refusal.code, reason, { retriable: true });
-      }
-      if (stage < Stage.COMMITTED) throw refusal;
+    if (refusal && options.transferId === undefined) throw refusal;
+    if (refusal && !(await this.#hasExecuted(wallet, chain, transferId, options))) {
+      const reason = `${refusal.reason}; an earlier signing of this transferId may still execute`;
+      throw new ButtonwoodError(refusal.code, reason, { retriable: true });
     }
     const timeMs =
       this.#verifier.estimateTimeMs() ??
       (await this.#caller.call((service) => this.#verifier.fetchTimeMs(service), options));
-    parseHex("transferId", transferId, 16);
     const requestedMs = timeMs + BigInt(lifetimeMs);
     const validUntilMs = this.#signingTimes.chooseValidUntilMs(transferId, requestedMs);
     const operation = { chain, transferId, validUntilMs, action };
     return signOperation(this.registry.networkId, wallet, operation);
+  }
+
+  /** Asks only `source`, so that no destination can influence the result. */
+  async #hasExecuted(
+    wallet: Signer,
+    source: number,
+    transferId: string,
+    options: CallOptions,
+  ): Promise<boolean> {
+    const request = { source, sender: getAddress(wallet.publicKey), transferId };
+    const { encoded } = await this.#caller
+      .call((service, signal) => service.getReceipt(request, { signal }), options)
+      .catch(throwAsRetriable);
+    return encoded.length > 0;
   }
 
   /**
@@ -173,7 +193,12 @@ export class Client {
    * signing never executes.
    */
   async submit(signed: SignedOperation, options?: CallOptions): Promise<OperationReceipt> {
-    const encoded = encodeSignedOperation(signed);
+    return this.#submitEncoded(encodeSignedOperation(signed), options);
+  }
+
+  /** Takes bytes, which the caller cannot change during the call. */
+  async #submitEncoded(encoded: Uint8Array, options?: CallOptions): Promise<OperationReceipt> {
+    const signed = decodeSignedOperation(encoded);
     return this.#callVerified(
       async (service, signal) => {
         const queue = this.#getSubmitQueue(service, signed.operation.chain);
@@ -211,19 +236,20 @@ export class Client {
     options?: CallOptions,
   ): Promise<(OperationReceipt | ButtonwoodError)[]> {
     const results = new Array<OperationReceipt | ButtonwoodError>(operations.length);
-    const entriesByChain = new Map<number, [number, SignedOperation][]>();
-    for (const entry of operations.entries()) {
-      const { chain } = entry[1].operation;
+    const entriesByChain = new Map<number, [number, Uint8Array][]>();
+    for (const [index, signed] of operations.entries()) {
+      const { chain } = signed.operation;
       const entries = entriesByChain.get(chain) ?? [];
-      entries.push(entry);
       entriesByChain.set(chain, entries);
+      try {
+        entries.push([index, encodeSignedOperation(signed)]);
+      } catch (error) {
+        results[index] = requireSdkError(error);
+      }
     }
-    const submitEntries = async (entries: Iterable<[number, SignedOperation]>) => {
-      for (const [index, signed] of entries) {
-        results[index] = await this.submit(signed, options).catch((error: unknown) => {
-          if (error instanceof ButtonwoodError) return error;
-          throw error;
-        });
+    const submitEntries = async (entries: Iterable<[number, Uint8Array]>) => {
+      for (const [index, encoded] of entries) {
+        results[index] = await this.#submitEncoded(encoded, options).catch(requireSdkError);
       }
     };
     const workers = [...entriesByChain.values()].flatMap((entries) => {
@@ -248,6 +274,7 @@ export class Client {
   /**
    * Polls until every exit of `receipt` is credited, and returns the credits in output order. It
    * claims nothing itself. At the timeout it fails with `NOT_CERTIFIED` and what the transfer awaits.
+   * Every error is `retriable`, because the sender is debited.
    */
   async waitForSettlement(
     { exits }: OperationReceipt,
@@ -273,7 +300,7 @@ export class Client {
         });
       },
       options,
-    );
+    ).catch(throwAsRetriable);
   }
 
   /** Credits an exit on its destination. It needs no key, and a repeat gets the first receipt. */
@@ -311,7 +338,7 @@ export class Client {
 
   /** Reads up to 10,000 wallets at one certified height. No proof covers a wallet's balance. */
   getBalances(chain: number, wallets: string[], options?: CallOptions): Promise<Balances> {
-    return this.#readBalances({ chain, wallets }, options);
+    return this.#readBalances({ chain, wallets: [...wallets] }, options);
   }
 
   #readBalances(
@@ -354,7 +381,7 @@ export class Client {
     query: listings.BalanceQuery,
     options?: CallOptions,
   ): AsyncGenerator<listings.TokenBalance, void> {
-    const fetchPage = listings.createBalanceFetcher(query);
+    const fetchPage = listings.createBalanceFetcher({ ...query });
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
   }
 
@@ -363,7 +390,7 @@ export class Client {
     query: listings.HistoryQuery,
     options?: CallOptions,
   ): AsyncGenerator<listings.HistoryEntry, void> {
-    const fetchPage = listings.createHistoryFetcher(query);
+    const fetchPage = listings.createHistoryFetcher({ ...query, kinds: [...(query.kinds ?? [])] });
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
   }
 
@@ -372,7 +399,7 @@ export class Client {
     query: listings.UnclaimedQuery,
     options?: CallOptions,
   ): AsyncGenerator<listings.UnclaimedTransfer, void> {
-    const fetchPage = listings.createUnclaimedFetcher(query);
+    const fetchPage = listings.createUnclaimedFetcher({ ...query });
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
   }
 
@@ -381,7 +408,7 @@ export class Client {
     query: listings.TransferIdQuery,
     options?: CallOptions,
   ): AsyncGenerator<listings.TransferMatch, void> {
-    const fetchPage = listings.createMatchFetcher(query);
+    const fetchPage = listings.createMatchFetcher({ ...query });
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
   }
 
@@ -413,11 +440,11 @@ export class Client {
   }
 
   /** Yields every certified epoch from `fromHeight` (at least 1) once and in order. */
-  async *subscribeTransfers(
+  subscribeTransfers(
     kind: TransferKind,
     options: SubscribeOptions,
   ): AsyncGenerator<EpochTransfers, void> {
-    for await (const page of this.#epochReader.readPages(kind, options)) yield* page;
+    return this.#epochReader.readTransfers(kind, { ...options });
   }
 
   /**
@@ -425,7 +452,7 @@ export class Client {
    * balance in it. Height 0 holds the genesis allocations.
    */
   subscribeDeposits(options: SubscribeOptions): AsyncGenerator<EpochDeposits, void> {
-    return this.#epochReader.readDeposits(options);
+    return this.#epochReader.readDeposits({ ...options });
   }
 }
 

@@ -1,27 +1,24 @@
 // Checks, before the sender is debited, that each destination's policy would credit its outputs.
 
 import type { Caller, CallOptions } from "./caller.js";
-import { ButtonwoodError, createUnavailableError, describeError } from "./error.js";
+import { ButtonwoodError, createUnavailableError, requireSdkError } from "./error.js";
 import type { ClaimPolicyResponse } from "./proto.js";
 import type { Action } from "./protocol/schema.js";
 import { normalizeToken } from "./protocol/values.js";
 import type { Verifier } from "./verifier.js";
 
-/** Bounds the wait for a destination that is down. Covers an election. */
-const POLICY_TIMEOUT_MS = 5000;
 /** How long a policy that was read may accept outputs. Only a new read refuses one. */
 const MAX_POLICY_AGE_MS = 10_000;
 
-type PolicyReading =
-  | { kind: "policy"; policy: ClaimPolicyResponse }
-  // The source refuses an unknown destination, and other software has no policy to read.
-  | { kind: "absent" }
-  | { kind: "unanswered"; cause: unknown };
+type PolicyReading = ClaimPolicyResponse | ButtonwoodError;
 
 interface CacheEntry {
   reading: Promise<PolicyReading>;
   /** `Infinity` while the read is in flight. */
   finishedAtMs: number;
+  /** The read is aborted once no caller waits for it. */
+  waiterCount: number;
+  controller: AbortController;
 }
 
 export class DestinationChecker {
@@ -34,10 +31,7 @@ export class DestinationChecker {
     this.#verifier = verifier;
   }
 
-  /**
-   * Returns why the destination of an automatic output would refuse it, if one would. A destination
-   * that does not answer is assumed to have the default policy.
-   */
+  /** Returns why the destination of an automatic output would refuse it, or why that is unknown. */
   async findRefusal(
     source: number,
     action: Action,
@@ -47,64 +41,85 @@ export class DestinationChecker {
     const tokensByDestination = new Map<number, Set<string>>();
     for (const { destination, token, claimMode } of action.outputs) {
       if (claimMode !== "automatic" || destination === source) continue;
-      // The source refuses it.
-      if (this.#verifier.registry.isChainClosed(destination)) continue;
       const tokens = tokensByDestination.get(destination) ?? new Set();
       tokensByDestination.set(destination, tokens.add(normalizeToken(token)));
     }
-    const checks = [...tokensByDestination].map(async ([destination, tokens]) => {
-      const check = (reading: PolicyReading) =>
-        this.#applyPolicy(reading, source, destination, [...tokens]);
-      if (!check(await this.#readPolicy(destination, MAX_POLICY_AGE_MS))) return undefined;
-      const reading = await this.#readPolicy(destination, 0);
-      // A token may have been listed since the last fetch of the registry.
-      const isStale = await this.#caller.call(async (service, signal) => {
-        const info = await service.getNetworkInfo({}, { signal });
-        this.#verifier.acceptNetworkInfo(info);
-        return info.encodedCheckpoint.length === 0;
-      }, options);
-      const dependsOnListings =
-        reading.kind === "policy" &&
-        reading.policy.acceptsListedTokens &&
-        !reading.policy.blockedSources.includes(source);
-      const refusal = check(reading);
-      return refusal && isStale && dependsOnListings
-        ? createUnavailableError("cannot ask the aggregator whether the token is listed")
-        : refusal;
-    });
+    const checks = [...tokensByDestination].map(([destination, tokens]) =>
+      this.#checkDestination(source, destination, [...tokens], options).catch(requireSdkError),
+    );
     const refusals = await Promise.all(checks);
     options.signal?.throwIfAborted();
     return refusals.find((refusal) => refusal !== undefined);
   }
 
-  /** Concurrent callers share one read. */
-  #readPolicy(chain: number, maxAgeMs: number): Promise<PolicyReading> {
-    const cached = this.#entries.get(chain);
-    if (cached && performance.now() - cached.finishedAtMs < maxAgeMs) return cached.reading;
-    const reading = this.#fetchPolicy(chain).then((result) => {
-      entry.finishedAtMs = performance.now();
-      if (result.kind === "absent" && chain >= this.#verifier.registry.chainCount) {
-        this.#entries.delete(chain);
-      }
-      return result;
-    });
-    const entry: CacheEntry = { reading, finishedAtMs: Infinity };
-    this.#entries.set(chain, entry);
-    return reading;
+  async #checkDestination(
+    source: number,
+    destination: number,
+    tokens: string[],
+    options: CallOptions,
+  ): Promise<ButtonwoodError | undefined> {
+    const { registry } = this.#verifier;
+    const isOpen = () => destination < registry.chainCount && !registry.isChainClosed(destination);
+    const applyPolicy = (reading: PolicyReading) =>
+      this.#applyPolicy(reading, source, destination, tokens);
+    let reading: PolicyReading | undefined;
+    if (isOpen()) {
+      if (registry.lacksReplicas(destination)) return undefined;
+      reading = await this.#readPolicy(destination, MAX_POLICY_AGE_MS, options);
+      if (!applyPolicy(reading)) return undefined;
+    }
+    // The chain may have been admitted, closed or reopened, or the token listed.
+    await this.#fetchLatestRegistry(options);
+    if (registry.isChainClosed(destination)) {
+      const reason = `the operator has closed destination chain ${destination}`;
+      return new ButtonwoodError("INVALID_DESTINATION", reason);
+    }
+    // The source refuses an unknown destination, and other software has no policy to read.
+    if (!isOpen() || registry.lacksReplicas(destination)) return undefined;
+    if (reading instanceof ButtonwoodError) return applyPolicy(reading);
+    return applyPolicy(await this.#readPolicy(destination, 0, options));
   }
 
-  async #fetchPolicy(chain: number): Promise<PolicyReading> {
-    try {
-      const policy = await this.#caller.call(
-        (service, signal) => service.getClaimPolicy({ chain }, { signal }),
-        { signal: AbortSignal.timeout(POLICY_TIMEOUT_MS) },
-      );
-      return { kind: "policy", policy };
-    } catch (cause) {
-      const isAbsent =
-        cause instanceof ButtonwoodError && ["NOT_FOUND", "UNKNOWN_CHAIN"].includes(cause.code);
-      return isAbsent ? { kind: "absent" } : { kind: "unanswered", cause };
-    }
+  #fetchLatestRegistry(options: CallOptions): Promise<void> {
+    return this.#caller.call(async (service, signal) => {
+      const info = await service.getNetworkInfo({}, { signal });
+      this.#verifier.acceptNetworkInfo(info);
+      if (info.encodedCheckpoint.length > 0) return;
+      throw createUnavailableError("cannot ask the aggregator for the latest registry");
+    }, options);
+  }
+
+  /** Concurrent callers share one read. A failed read is not reused. */
+  #readPolicy(chain: number, maxAgeMs: number, { signal }: CallOptions): Promise<PolicyReading> {
+    signal?.throwIfAborted();
+    const cached = this.#entries.get(chain);
+    const isRecent = cached && performance.now() - cached.finishedAtMs < maxAgeMs;
+    const entry = isRecent && !cached.controller.signal.aborted ? cached : this.#startRead(chain);
+    entry.waiterCount++;
+    return new Promise((resolve, reject) => {
+      const stopWaiting = () => {
+        if (--entry.waiterCount === 0) entry.controller.abort();
+        reject(signal?.reason as Error);
+      };
+      signal?.addEventListener("abort", stopWaiting);
+      void entry.reading.then(resolve, reject).finally(() => {
+        signal?.removeEventListener("abort", stopWaiting);
+      });
+    });
+  }
+
+  #startRead(chain: number): CacheEntry {
+    const controller = new AbortController();
+    const reading = this.#caller
+      .call((service, signal) => service.getClaimPolicy({ chain }, { signal }), controller)
+      .catch(requireSdkError)
+      .then((result) => {
+        entry.finishedAtMs = result instanceof ButtonwoodError ? -Infinity : performance.now();
+        return result;
+      });
+    const entry: CacheEntry = { reading, finishedAtMs: Infinity, waiterCount: 0, controller };
+    this.#entries.set(chain, entry);
+    return entry;
   }
 
   #applyPolicy(
@@ -113,20 +128,20 @@ export class DestinationChecker {
     destination: number,
     tokens: string[],
   ): ButtonwoodError | undefined {
-    if (reading.kind === "absent") return undefined;
-    const unlistedToken = tokens.find((token) => !this.#verifier.registry.tokens.has(token));
-    if (reading.kind === "unanswered") {
-      if (unlistedToken === undefined) return undefined;
-      const reason = `the policy of chain ${destination} is unknown, and token ${unlistedToken} is not listed`;
-      return createUnavailableError(`${reason}: ${describeError(reading.cause)}`, reading.cause);
+    if (reading instanceof ButtonwoodError) {
+      const { code, retriable } = reading;
+      const reason = `the policy of chain ${destination} is unknown: ${reading.reason}`;
+      return new ButtonwoodError(code, reason, { retriable, cause: reading });
     }
-    const { blockedSources, acceptsListedTokens, acceptedTokens } = reading.policy;
+    const { blockedSources, acceptsListedTokens, acceptedTokens } = reading;
     const refuse = (reason: string) =>
       new ButtonwoodError("REFUSED_BY_POLICY", `chain ${destination} ${reason}`);
     if (blockedSources.includes(source)) return refuse(`blocks source chain ${source}`);
-    const refusedToken = acceptsListedTokens
-      ? unlistedToken
-      : tokens.find((token) => !acceptedTokens.includes(token));
+    const refusedToken = tokens.find((token) =>
+      acceptsListedTokens
+        ? !this.#verifier.registry.tokens.has(token)
+        : !acceptedTokens.includes(token),
+    );
     return refusedToken === undefined ? undefined : refuse(`does not accept token ${refusedToken}`);
   }
 }

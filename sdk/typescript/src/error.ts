@@ -29,6 +29,18 @@ export function createUnavailableError(reason: string, cause?: unknown): Buttonw
   return new ButtonwoodError("UNAVAILABLE", reason, { retriable: true, cause });
 }
 
+/** Returns `error` if it is a `ButtonwoodError`, and throws any other, such as an abort's reason. */
+export function requireSdkError(error: unknown): ButtonwoodError {
+  if (error instanceof ButtonwoodError) return error;
+  throw error;
+}
+
+/** For the error of a read, which does not show that an operation never executes. */
+export function throwAsRetriable(error: unknown): never {
+  const { code, reason, retriable } = requireSdkError(error);
+  throw retriable ? error : new ButtonwoodError(code, reason, { retriable: true, cause: error });
+}
+
 /** Throws `VERIFICATION_FAILED` with `reason` unless `isValid`. */
 export function checkProof(isValid: boolean, reason: string): asserts isValid {
   if (!isValid) throw new ButtonwoodError("VERIFICATION_FAILED", reason);

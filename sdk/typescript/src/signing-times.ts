@@ -10,14 +10,14 @@ export class SigningTimes {
   #current = new Map<string, bigint>();
   #previous = new Map<string, bigint>();
 
-  getLastValidUntilMs(transferId: string): bigint | undefined {
+  #getLastValidUntilMs(transferId: string): bigint | undefined {
     const key = normalizeId(transferId);
     return this.#current.get(key) ?? this.#previous.get(key);
   }
 
   /** Returns `requestedMs`, unless `transferId` has been signed with that time or a later one. */
   chooseValidUntilMs(transferId: string, requestedMs: bigint): bigint {
-    const lastMs = this.getLastValidUntilMs(transferId) ?? -1n;
+    const lastMs = this.#getLastValidUntilMs(transferId) ?? -1n;
     const validUntilMs = requestedMs > lastMs ? requestedMs : lastMs + 1n;
     if (this.#current.size >= MAX_GENERATION_SIZE) {
       this.#previous = this.#current;

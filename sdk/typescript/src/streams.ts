@@ -107,6 +107,13 @@ export class EpochReader {
     }
   }
 
+  async *readTransfers(
+    kind: TransferKind,
+    options: SubscribeOptions,
+  ): AsyncGenerator<EpochTransfers, void> {
+    for await (const page of this.readPages(kind, options)) yield* page;
+  }
+
   async *readDeposits(options: SubscribeOptions): AsyncGenerator<EpochDeposits, void> {
     const { chain } = options;
     let { fromHeight } = options;

@@ -29,12 +29,14 @@ import {
   iterateMutations,
   type Overrides,
   readAliceSecretKey,
+  refuseCall,
   requireReceipts,
   startServer,
 } from "./support.js";
 
 /** Long enough for several attempts on a busy machine, in calls that are expected to time out. */
 const SHORT_TIMEOUT_MS = 3000;
+const LONG_TIMEOUT_MS = 60_000;
 const VERIFICATION_FAILED = { code: "VERIFICATION_FAILED" };
 const INVALID_RESPONSE = { code: "INVALID_RESPONSE", retriable: true };
 
@@ -58,9 +60,13 @@ async function collectItems<Item>(items: AsyncIterable<Item>): Promise<Item[]> {
   return collected;
 }
 
-async function connectThroughProxy(context: TestContext, override: Overrides) {
+async function connectThroughProxy(
+  context: TestContext,
+  override: Overrides,
+  timeoutMs = SHORT_TIMEOUT_MS,
+) {
   const url = await startServer(context, createProxyHandler(devnet, override));
-  return Client.connect({ ...devnet, urls: [url], timeoutMs: SHORT_TIMEOUT_MS });
+  return Client.connect({ ...devnet, urls: [url], timeoutMs });
 }
 
 test("a withdrawal in a listed token's decimals settles", async () => {
@@ -148,6 +154,27 @@ test("a batch has one result for each operation, in order", async () => {
   assert.equal(requireReceipts(results).length, 1499);
   assert.equal(await client.getBalance(0, recipient, "0:0"), 749n);
   assert.equal(await client.getBalance(1, recipient, "1:0"), 750n);
+});
+
+test("a call uses what its arguments held when it was made", async () => {
+  const recipients = await Promise.all([generateAddress(), generateAddress()]);
+  const action = buildTransfer("", 0n);
+  const signings = recipients.map((recipient, index) =>
+    client.signAction(alice, 0, Object.assign(action, { recipient, amount: BigInt(index + 1) })),
+  );
+  const reused = {};
+  const operations = await Promise.all(signings);
+  await Promise.all(operations.map((signed) => client.submit(Object.assign(reused, signed))));
+  const balances = recipients.map((recipient) => client.getBalance(0, recipient, "0:0"));
+  assert.deepEqual(await Promise.all(balances), [1n, 2n]);
+
+  const pending = client.getBalances(0, recipients);
+  recipients.pop();
+  assert.equal((await pending).wallets.length, 2);
+  const query = { chain: 0, wallet: await generateAddress() };
+  const listing = client.listBalances(query);
+  query.wallet = alice.address;
+  assert.deepEqual(await collectItems(listing), []);
 });
 
 test("a transfer id pays once, also when it is signed again", async () => {
@@ -260,6 +287,50 @@ test("a withdrawal that its destination would refuse is not signed", async (cont
   );
   await setPolicy("--accept-listed");
   await fresh.signAction(alice, 0, withdrawal);
+});
+
+test("a local refusal is final only for an id that the call generates", async (context) => {
+  const withdrawal = buildWithdrawal(await generateAddress(), [1n]);
+  const delayed = await client.signAction(alice, 0, withdrawal);
+  const restarted = await connectThroughProxy(
+    context,
+    () => ({
+      getClaimPolicy: () => ({ blockedSources: [0] }),
+    }),
+    LONG_TIMEOUT_MS,
+  );
+  const code = "REFUSED_BY_POLICY";
+  await assert.rejects(restarted.signAction(alice, 0, withdrawal), { code, retriable: false });
+  const { transferId } = delayed.operation;
+  const repeat = restarted.signAction(alice, 0, withdrawal, { transferId });
+  await assert.rejects(repeat, { code, retriable: true });
+});
+
+test("a destination's error never refuses an executed withdrawal", async (context) => {
+  const withdrawal = buildWithdrawal(await generateAddress(), [1n]);
+  const { signed, receipt } = await executeAction(withdrawal);
+  const proxied = await connectThroughProxy(
+    context,
+    () => ({
+      getClaimPolicy: () => ({ blockedSources: [0] }),
+      getTransferStatus: () => refuseCall("INVALID_ARGUMENT", false),
+    }),
+    LONG_TIMEOUT_MS,
+  );
+  const { transferId } = signed.operation;
+  const repeated = await proxied.signAction(alice, 0, withdrawal, { transferId });
+  assert.deepEqual(await client.submit(repeated), receipt);
+  await assert.rejects(proxied.waitForSettlement(receipt), { retriable: true });
+});
+
+test("a withdrawal is not signed if its destination's policy cannot be read", async (context) => {
+  const withdrawal = buildWithdrawal(await generateAddress(), [1n]);
+  for (const code of ["UNAVAILABLE", "WRONG_CHAIN", "UNKNOWN_CHAIN", "NOT_FOUND"]) {
+    const proxied = await connectThroughProxy(context, () => ({
+      getClaimPolicy: () => refuseCall(code, code === "UNAVAILABLE"),
+    }));
+    await assert.rejects(proxied.signAction(alice, 0, withdrawal), /policy of chain 1 is unknown/);
+  }
 });
 
 test("bad arguments fail without a retry", async () => {
@@ -418,4 +489,18 @@ test("another network's server, receipts and signatures are refused", async (con
   const operation = { ...signed.operation, transferId: generateTransferId() };
   const foreign = await signOperation(other.networkId, alice, operation);
   await assert.rejects(client.submit(foreign), { code: "INVALID_SIGNATURE" });
+});
+
+test("a closed chain takes no withdrawal, and its policy holds once it reopens", async (context) => {
+  const other = await startDevnet(2);
+  context.after(other.stop);
+  const payer = await Wallet.fromSecretKey(await readAliceSecretKey(other));
+  const key = `${other.directory}/wallets/alice.key`;
+  await other.runCommand("policy", "set", "--chain", "1", "--key", key, "--block", "0");
+  await other.runCommand("operator", "close-chain", "1");
+  const connected = await Client.connect(other);
+  const signWithdrawal = () => connected.signAction(payer, 0, buildWithdrawal(payer.address, [1n]));
+  await assert.rejects(signWithdrawal(), { code: "INVALID_DESTINATION", retriable: false });
+  await other.runCommand("operator", "resume-chain", "1");
+  await assert.rejects(signWithdrawal(), { code: "REFUSED_BY_POLICY" });
 });

@@ -6,7 +6,7 @@ import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
-import { ConnectError, createClient, type ServiceImpl } from "@connectrpc/connect";
+import { Code, ConnectError, createClient, type ServiceImpl } from "@connectrpc/connect";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import type { Devnet } from "@buttonwood/test-support/devnet";
@@ -19,7 +19,7 @@ import {
   type Service,
   Wallet,
 } from "../src/index.js";
-import { Buttonwood } from "../src/proto.js";
+import { Buttonwood, ErrorSchema } from "../src/proto.js";
 
 /** Alice holds token `N:0` on each chain N, and is every chain's token authority. */
 export function readAliceSecretKey(devnet: Devnet): Promise<string> {
@@ -96,4 +96,10 @@ export function createProxyHandler(devnet: Devnet, override: Overrides): Request
         }),
     ],
   });
+}
+
+/** Answers a proxied call with an error of the API. */
+export function refuseCall(code: string, retriable: boolean): never {
+  const detail = { desc: ErrorSchema, value: { code, message: "injected", retriable } };
+  throw new ConnectError("injected", Code.Unknown, undefined, [detail]);
 }

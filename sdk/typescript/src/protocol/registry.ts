@@ -54,6 +54,7 @@ export class Registry {
   readonly #chainGenesisHashes: Uint8Array[];
   /** The pauses of each chain since it was last active. The second closes it. */
   readonly #pauseCounts = new Map<number, number>();
+  readonly #externalChains = new Set<number>();
   readonly #tokens: Map<string, TokenListing>;
   readonly #verifiedSignatures = new Set<string>();
   /** The receipts of a batch share a few certificates. */
@@ -110,6 +111,11 @@ export class Registry {
     return (this.#pauseCounts.get(chain) ?? 0) > 1;
   }
 
+  /** Whether `chain` runs other software, so that no gateway serves it. */
+  lacksReplicas(chain: number): boolean {
+    return this.#externalChains.has(chain);
+  }
+
   /** Takes a symbol or a token id. Throws `UNKNOWN_TOKEN` if this version does not list it. */
   getTokenListing(name: string): TokenListing {
     const listing =
@@ -156,7 +162,10 @@ export class Registry {
       this.#operatorKeyIndex++;
       this.#operatorKey = change.key;
     }
-    if (change.kind === "admitChain") this.#chainGenesisHashes.push(change.ledgerHash);
+    if (change.kind === "admitChain") {
+      if (!change.hasReplicas) this.#externalChains.add(this.chainCount);
+      this.#chainGenesisHashes.push(change.ledgerHash);
+    }
     if (change.kind === "setChainActive") {
       const count = change.isActive ? 0 : 1 + (this.#pauseCounts.get(change.chain) ?? 0);
       this.#pauseCounts.set(change.chain, count);
