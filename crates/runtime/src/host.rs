@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::blocking_drop::allow_blocking;
 use crate::native_platform::NativePlatform;
@@ -92,6 +92,7 @@ pub struct Host {
     supervisor_memory: Option<Arc<dyn File>>,
     object_store: Option<Arc<dyn ObjectStore>>,
     clock_offset_ms: i64,
+    restart_requested: Arc<Notify>,
 }
 
 impl Host {
@@ -102,6 +103,7 @@ impl Host {
             supervisor_memory: None,
             object_store: None,
             clock_offset_ms: 0,
+            restart_requested: Arc::default(),
         }
     }
 
@@ -147,6 +149,16 @@ impl Host {
 
     pub fn get_object_store(&self) -> Option<&Arc<dyn ObjectStore>> {
         self.object_store.as_ref()
+    }
+
+    /// Makes the node's process exit, so that its supervisor starts it again. The caller logs the cause.
+    pub fn request_restart(&self) {
+        self.restart_requested.notify_one();
+    }
+
+    /// Returns after `request_restart` on any clone of this host. It has one caller.
+    pub async fn wait_for_restart_request(&self) {
+        self.restart_requested.notified().await;
     }
 
     pub fn get_platform(&self) -> &Arc<dyn Platform> {

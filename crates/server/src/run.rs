@@ -34,6 +34,8 @@ const MIN_BLOCKING_THREAD_LIMIT: usize = 16;
 /// than the time between an idle chain's epochs.
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(4);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// `EX_TEMPFAIL`, after [`Host::request_restart`].
+const RESTART_EXIT_CODE: i32 = 75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeLifetime {
@@ -69,7 +71,7 @@ pub fn run_node(
             let mut signal = listen(SignalKind::window_change())?;
             let signals = futures::stream::poll_fn(move |context| signal.poll_recv(context));
             tokio::spawn(watch_preferred_leader(
-                host,
+                host.clone(),
                 preferred_leader_path,
                 signals,
                 chain.clone(),
@@ -82,6 +84,10 @@ pub fn run_node(
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
+            () = host.wait_for_restart_request() => {
+                LogQueue::wait_until_written();
+                process::exit(RESTART_EXIT_CODE);
+            }
         }
         if tokio::time::timeout(HANDOVER_TIMEOUT, role.stop()).await.is_err() {
             tracing::warn!("stopping without having handed over leadership");

@@ -53,9 +53,12 @@ impl NodeProgram {
                 reload.notified().await;
                 Some(((), reload))
             });
-            tokio::spawn(watch_preferred_leader(host, path, changes, chain.clone()));
+            tokio::spawn(watch_preferred_leader(host.clone(), path, changes, chain.clone()));
         }
-        self.stop.notified().await;
-        role.stop().await;
+        tokio::select! {
+            biased;
+            () = self.stop.notified() => role.stop().await,
+            () = host.wait_for_restart_request() => {}
+        }
     }
 }
