@@ -98,6 +98,9 @@ async fn handle_append(
         context.leader_contact.record_append(&request, context.peers.log.get_last_id());
     }
     let (raft, entry_bytes) = (context.get_raft()?, request.get_size_bytes());
+    if let Some(watermark) = &context.peers.watermark {
+        watermark.record_announcement(request.committed_id);
+    }
     request.committed_id = context.commit_batcher.lock().filter_commit(
         request.committed_id,
         entry_bytes,

@@ -21,7 +21,10 @@ const CHECKSUM_BYTES: usize = 4;
 struct Progress {
     /// `None` until the replica has caught up.
     synced: Option<Report>,
+    /// The last entry that this process has committed as a leader.
     committed_id: Option<LogId>,
+    /// The last entry that another leader has announced as committed.
+    announced_id: Option<LogId>,
 }
 
 pub(crate) struct Watermark {
@@ -57,12 +60,18 @@ impl Watermark {
         });
     }
 
+    /// Called before Raft learns of `committed_id` from a leader, whose own watermark covers it.
+    pub fn record_announcement(&self, committed_id: Option<LogId>) {
+        let mut progress = self.progress.lock();
+        progress.announced_id = progress.announced_id.max(committed_id);
+    }
+
     /// Called before `committed_id` is applied or announced. Two followers can commit an entry that
     /// their leader has not synced, and the gate of one that then loses its disk relies on the leader
     /// to report that entry.
     pub fn record_commit(&self, committed_id: Option<LogId>) {
         let mut progress = self.progress.lock();
-        if committed_id > progress.committed_id {
+        if committed_id > progress.committed_id.max(progress.announced_id) {
             progress.committed_id = committed_id;
             if let Some(synced) = progress.synced.filter(|synced| synced.last_log_id < committed_id)
             {

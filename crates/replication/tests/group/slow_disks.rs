@@ -126,3 +126,21 @@ fn a_leader_that_cannot_apply_hands_over() {
     drop(state);
     cluster.assert_converged(&[0, 1, 2]);
 }
+
+#[test]
+fn a_supervised_follower_that_applied_unsynced_entries_rejoins_beside_a_dead_leader() {
+    let mut cluster = Cluster::start_with_supervision(1, ReplicationSettings::default(), true);
+    cluster.assert_converged(&[0, 1, 2]);
+    let synced_history = cluster.read_history(1);
+    cluster.simulation.set_sync_ms(cluster.machines[1], 600_000..=600_000);
+    cluster.wait_until(|cluster| {
+        let proposal = cluster.spawn_proposal(0, 1 << 20);
+        cluster.wait_for_task(proposal).unwrap();
+        cluster.run_for_ms(500);
+        cluster.read_history(1) != synced_history
+    });
+    cluster.simulation.fail_machine(cluster.machines[0], Failure::PowerLoss);
+    cluster.simulation.set_sync_ms(cluster.machines[1], 1..=1);
+    cluster.simulation.restart_process(cluster.machines[1]);
+    cluster.assert_converged(&[1, 2]);
+}
