@@ -1,6 +1,7 @@
 //! A node's data directory: locked, and bound to one format version, network and node.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,7 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::error::{IoContext, Result, StorageError, indicates_damage};
 
 /// The version of every on-disk format under a data directory.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+/// Each version only adds to the previous one, so an upgrade rewrites nothing but the identity.
+pub const READABLE_FORMAT_VERSIONS: RangeInclusive<u32> = 1..=FORMAT_VERSION;
 
 const IDENTITY_FILE: &str = "identity";
 /// The checksum makes the identity files of two nodes differ in many more bytes.
@@ -27,9 +30,9 @@ pub struct DirectoryIdentity {
 type Fields = [(&'static str, String); 3];
 
 impl DirectoryIdentity {
-    fn list_fields(self) -> Fields {
+    fn list_fields(self, version: u32) -> Fields {
         [
-            (VERSION_FIELD, FORMAT_VERSION.to_string()),
+            (VERSION_FIELD, version.to_string()),
             ("network", hex::encode(self.network.0)),
             ("node", self.node.to_string()),
         ]
@@ -47,7 +50,8 @@ pub struct DataDirectory {
 
 impl DataDirectory {
     /// Locks the directory at `path`, creating it if necessary. Records `identity` on first use,
-    /// and refuses a directory that has recorded another one.
+    /// and refuses a directory that has recorded another one. An earlier format version is raised, because
+    /// its release would take newer log records for damage.
     pub fn open(host: &Host, path: impl AsRef<Path>, identity: DirectoryIdentity) -> Result<Self> {
         let (file_system, path) = (host.get_file_system(), path.as_ref());
         create_directory_durably(&**file_system, path).with_path("create", path)?;
@@ -57,16 +61,11 @@ impl DataDirectory {
             }
             result => result.with_path("lock", path)?,
         };
-        let (fields, identity_path) = (identity.list_fields(), path.join(IDENTITY_FILE));
-        let expected = format_fields(&fields);
-        let contents = file_system.read_file(&identity_path).with_path("read", &identity_path)?;
-        let contents = String::from_utf8_lossy(contents.as_deref().unwrap_or_default());
-        if let Err(error) = check_fields(path, &contents, fields) {
-            if !is_damaged_copy(&contents, &expected, &error) {
-                return Err(error);
-            }
-            restore_file(&**file_system, &identity_path, expected.as_bytes())?;
-        }
+        let identity_path = path.join(IDENTITY_FILE);
+        let contents = read_damaged_file(&**file_system, &identity_path)?;
+        check_identity(path, &String::from_utf8_lossy(&contents), identity)?;
+        let expected = format_fields(&identity.list_fields(FORMAT_VERSION));
+        restore_file(&**file_system, &identity_path, expected.as_bytes())?;
         Ok(Self { host: host.clone(), path: path.to_owned(), identity, _lock: Arc::new(lock) })
     }
 
@@ -82,14 +81,11 @@ impl DataDirectory {
         self.identity
     }
 
-    /// Rewrites the identity file if it differs, and returns whether it was damaged. One of release
-    /// 0.1.0 only lacks the checksum.
+    /// Rewrites the identity file if it differs, and returns whether it did.
     pub(crate) fn restore_identity(&self) -> Result<bool> {
-        let (file_system, fields) = (self.host.get_file_system(), self.identity.list_fields());
-        let expected = format_fields(&fields);
-        let previous =
-            restore_file(&**file_system, &self.path.join(IDENTITY_FILE), expected.as_bytes())?;
-        Ok(check_fields(&self.path, &String::from_utf8_lossy(&previous), fields).is_err())
+        let expected = format_fields(&self.identity.list_fields(FORMAT_VERSION)).into_bytes();
+        let path = self.path.join(IDENTITY_FILE);
+        Ok(restore_file(&**self.host.get_file_system(), &path, &expected)? != expected)
     }
 
     /// Durably creates the subdirectory `name` if it is missing, and returns its path.
@@ -117,16 +113,21 @@ pub(crate) fn create_directory_durably(
     created.try_for_each(|directory| file_system.sync_parent_directory(directory))
 }
 
+/// Returns no bytes for a file that is missing or unreadable on its medium.
+fn read_damaged_file(file_system: &dyn FileSystem, path: &Path) -> Result<Vec<u8>> {
+    match file_system.read_file(path) {
+        Err(error) if indicates_damage(&error) => Ok(Vec::new()),
+        result => Ok(result.with_path("read", path)?.unwrap_or_default()),
+    }
+}
+
 /// Makes `expected` the contents of the file at `path`, and returns what could be read of it before.
 pub(crate) fn restore_file(
     file_system: &dyn FileSystem,
     path: &Path,
     expected: &[u8],
 ) -> Result<Vec<u8>> {
-    let previous = match file_system.read_file(path) {
-        Err(error) if indicates_damage(&error) => Vec::new(),
-        result => result.with_path("read", path)?.unwrap_or_default(),
-    };
+    let previous = read_damaged_file(file_system, path)?;
     if previous != expected {
         file_system.write_file_atomically(path, expected).with_path("write", path)?;
     }
@@ -139,14 +140,31 @@ fn format_fields(fields: &Fields) -> String {
     format!("{text}checksum={:016x}\n", xxh3_64(text.as_bytes()))
 }
 
-/// Returns whether `contents`, refused with `error`, are the `expected` ones truncated or corrupted.
-/// Another format version is never taken for damage.
-fn is_damaged_copy(contents: &str, expected: &str, error: &StorageError) -> bool {
+/// Succeeds if `contents` are those of `identity` in a readable format version, intact or damaged.
+fn check_identity(path: &Path, contents: &str, identity: DirectoryIdentity) -> Result<()> {
+    let named_version = find_field(contents, VERSION_FIELD).and_then(|text| text.parse().ok());
+    let version = named_version.filter(|version| READABLE_FORMAT_VERSIONS.contains(version));
+    let is_damaged = |version| {
+        is_damaged_copy(
+            contents,
+            &format_fields(&identity.list_fields(version)),
+            named_version.is_some_and(|named| named != version),
+        )
+    };
+    match check_fields(path, contents, identity.list_fields(version.unwrap_or(FORMAT_VERSION))) {
+        Err(_) if READABLE_FORMAT_VERSIONS.into_iter().any(is_damaged) => Ok(()),
+        result => result,
+    }
+}
+
+/// Returns whether `contents` are the `expected` ones truncated, corrupted or overwritten.
+fn is_damaged_copy(contents: &str, expected: &str, has_other_version: bool) -> bool {
     let has_checksum = expected.lines().last().is_some_and(|line| contents.contains(line));
-    let has_other_version = matches!(
-        error,
-        StorageError::IdentityMismatch { field: VERSION_FIELD, found, .. } if found.parse::<u32>().is_ok()
-    );
+    let has_expected_length = contents.chars().count() == expected.len();
+    if has_other_version {
+        // A file that was written with that version has another checksum.
+        return has_checksum && has_expected_length;
+    }
     // Without the checksum, another node's intact file may differ in one byte.
     let is_without_checksum = contents.is_ascii()
         && contents.ends_with('\n')
@@ -157,14 +175,18 @@ fn is_damaged_copy(contents: &str, expected: &str, error: &StorageError) -> bool
         .zip(expected.chars())
         .filter(|(found, expected)| found != expected)
         .count();
-    !has_other_version
-        && (has_checksum || !is_without_checksum && changed_count <= MAX_DAMAGED_BYTES)
+    let is_overwritten =
+        has_expected_length && !contents.contains("node=") && !contents.contains("network=");
+    has_checksum || is_overwritten || !is_without_checksum && changed_count <= MAX_DAMAGED_BYTES
+}
+
+fn find_field<'a>(contents: &'a str, field: &str) -> Option<&'a str> {
+    contents.lines().find_map(|line| line.strip_prefix(field)?.strip_prefix('='))
 }
 
 fn check_fields(path: &Path, contents: &str, fields: Fields) -> Result<()> {
     for (field, expected) in fields {
-        let found = contents.lines().find_map(|line| line.strip_prefix(field)?.strip_prefix('='));
-        let Some(found) = found.map(str::to_owned) else {
+        let Some(found) = find_field(contents, field).map(str::to_owned) else {
             let cause = format!("the field {field} is missing");
             return Err(StorageError::corrupt(&path.join(IDENTITY_FILE), cause));
         };

@@ -9,7 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Hash, NetworkId, NodeId};
 use buttonwood_replication::{BackupChunk, BackupStream, ImportedBackup, import_backup};
 use buttonwood_runtime::Host;
-use buttonwood_storage::{ColdSegment, DataDirectory, DirectoryIdentity, FORMAT_VERSION};
+use buttonwood_storage::{
+    ColdSegment, DataDirectory, DirectoryIdentity, FORMAT_VERSION, READABLE_FORMAT_VERSIONS,
+};
 use buttonwood_transport::Endpoint;
 use tempfile::{NamedTempFile, TempDir};
 
@@ -155,7 +157,9 @@ fn open_backup(
             .map(|group| [format!("format version {version}"), format!("network {network}"), group])
     };
     let found = describe_origin(header.format_version, header.network, header.node)?;
-    let mut fields = found.into_iter().zip(describe_origin(FORMAT_VERSION, network, node)?);
+    let is_readable = READABLE_FORMAT_VERSIONS.contains(&header.format_version);
+    let expected_version = if is_readable { header.format_version } else { FORMAT_VERSION };
+    let mut fields = found.into_iter().zip(describe_origin(expected_version, network, node)?);
     if let Some((found, expected)) = fields.find(|(found, expected)| found != expected) {
         return Err(BackupError::Foreign { found, expected });
     }

@@ -29,3 +29,21 @@ fn mismatch_names_the_field_and_both_values() {
     std::fs::write(root.path().join("identity"), [0xff; 9]).unwrap();
     assert!(get_error(IDENTITY).contains("is corrupt"));
 }
+
+#[test]
+fn a_start_rewrites_an_identity_that_is_overwritten_or_has_an_earlier_or_flipped_version() {
+    let root = tempfile::tempdir().unwrap();
+    drop(open_native_store(root.path()));
+    let path = root.path().join("identity");
+    let expected = std::fs::read_to_string(&path).unwrap();
+    let (_, other_fields) = expected.split_once('\n').unwrap();
+    let first_release =
+        format!("format_version=1\n{}", other_fields.split_once("checksum").unwrap().0);
+    for contents in
+        ["\0".repeat(expected.len()), format!("format_version=0\n{other_fields}"), first_release]
+    {
+        std::fs::write(&path, contents).unwrap();
+        DataDirectory::open(&Host::real(), root.path(), IDENTITY).unwrap();
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+    }
+}
