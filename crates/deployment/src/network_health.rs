@@ -158,7 +158,7 @@ impl Operator {
         map_concurrently(nodes.iter().copied(), get_health).await
     }
 
-    /// Waits until each of `nodes` has been ready once, the replicas of one group in the same check.
+    /// Waits until all of `nodes` are ready in the same check.
     pub async fn wait_until_caught_up(
         &self,
         nodes: Vec<NodeId>,
@@ -179,13 +179,21 @@ impl Operator {
 
     async fn wait_for_nodes(
         &self,
-        mut nodes: Vec<NodeId>,
+        nodes: Vec<NodeId>,
         deadline: Instant,
         check_nodes: impl AsyncFn(&[NodeId]) -> BTreeMap<NodeId, NodeHealth>,
     ) -> Result<(), DeploymentError> {
+        let mut checked_nodes = nodes.clone();
         loop {
-            let causes = list_unready_nodes(&check_nodes(&nodes).await);
-            let Some((node, cause)) = causes.first_key_value() else { return Ok(()) };
+            let causes = list_unready_nodes(&check_nodes(&checked_nodes).await);
+            let Some((node, cause)) = causes.first_key_value() else {
+                if checked_nodes.len() == nodes.len() {
+                    return Ok(());
+                }
+                // The other nodes may have failed since their last check.
+                checked_nodes.clone_from(&nodes);
+                continue;
+            };
             if Instant::now() >= deadline {
                 let condition = format!("{} nodes to catch up", causes.len());
                 let last_error = format!("{node}: {cause}");
@@ -193,7 +201,7 @@ impl Operator {
             }
             // Replicas that hand over in turn are each a healthy follower at some time.
             let groups = BTreeSet::from_iter(causes.keys().filter_map(|node| node.get_group()));
-            nodes.retain(|node| {
+            checked_nodes.retain(|node| {
                 causes.contains_key(node) || node.get_group().is_some_and(|it| groups.contains(&it))
             });
             self.deployment.reload_records()?;
