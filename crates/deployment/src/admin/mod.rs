@@ -15,13 +15,14 @@ mod tokens;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, GetRegistry, UpdateRegistry};
-use buttonwood_node::{AggregatorCallError, AggregatorClient};
+use buttonwood_node::{AggregatorCallError, AggregatorClient, pull_registry_entries};
 use buttonwood_protocol::{
-    NodeId, NodeRecord, Registry, RegistryChange, RegistryEntry, RegistryUpdate, RegistryVersion,
-    SignedNodeRecord,
+    GroupId, NodeId, NodeRecord, Registry, RegistryChange, RegistryEntry, RegistryUpdate,
+    RegistryVersion, SignedNodeRecord, list_replicas,
 };
 use buttonwood_runtime::LockedFile;
 use buttonwood_transport::Endpoint;
+use futures::future::join_all;
 use tokio::time::Instant;
 
 pub use self::publication::Publication;
@@ -58,9 +59,39 @@ impl RegistryAdmin {
     /// of the operator's key.
     pub async fn open(deployment: &Deployment, timeout: Duration) -> Result<Self, DeploymentError> {
         let mut admin = Self::open_offline(deployment, timeout)?;
-        admin.fetch_registry().await?;
-        admin.check_aggregator_is_current()?;
+        admin.confirm_registry().await?;
         Ok(admin)
+    }
+
+    /// As [`Self::open`], but takes the registry from whichever aggregator replicas answer, of which one
+    /// must. A change of the registry needs [`Self::confirm_registry`] first.
+    pub(crate) async fn open_without_leader(
+        deployment: &Deployment,
+        timeout: Duration,
+    ) -> Result<Self, DeploymentError> {
+        let deployment = Self::complete_interrupted_rotation(deployment).await?;
+        let mut admin = Self::open_offline(&deployment, timeout)?;
+        let digest = admin.compute_digest();
+        let replies = retry_until(admin.compute_deadline(), "the registry", || async {
+            let pulls = list_replicas(GroupId::Aggregator)
+                .map(|node| pull_registry_entries(&admin.endpoint, node, &digest));
+            let replies = join_all(pulls).await;
+            match &replies[..] {
+                [Err(error), Err(_), Err(_)] => Err(error.to_string()),
+                _ => Ok(replies),
+            }
+        });
+        for entries in replies.await?.into_iter().flatten() {
+            admin.registry.apply_later_entries(&entries).map_err(refuse_change)?;
+        }
+        admin.deployment.write_registry(&admin.registry)?;
+        Ok(admin)
+    }
+
+    /// Fetches the registry from the aggregator's leader, which must have every known entry.
+    pub(crate) async fn confirm_registry(&mut self) -> Result<(), DeploymentError> {
+        self.fetch_registry().await?;
+        self.check_aggregator_is_current()
     }
 
     /// Locks the operator's directory, and takes the registry from its files.

@@ -35,7 +35,8 @@ pub async fn apply_topology(
     report_plan: impl FnOnce(&TopologyPlan),
     report_progress: &dyn Fn(&str),
 ) -> Result<(TopologyPlan, Deployment), DeploymentError> {
-    let admin = RegistryAdmin::open(deployment, timeout).await?;
+    // After an interrupted move, the aggregator may have no leader until the bundles are served.
+    let admin = RegistryAdmin::open_without_leader(deployment, timeout).await?;
     let mut editor = PlacementEditor::open(deployment)?;
     let plan = TopologyPlan::compute(&editor.deployment, topology)?;
     report_plan(&plan);
@@ -62,6 +63,8 @@ impl Application<'_> {
         self.distribute_bundles().await?;
         self.editor.placement.withheld_replicas.clear();
         self.distribute_bundles().await?;
+        self.admin.reopen_deployment()?;
+        self.admin.confirm_registry().await?;
         self.move_nodes().await?;
         // The plan has balanced the hosts for the configured sequencers.
         if self.plan.needs_rebalancing || self.plan.hosting.pins_sequencers() {

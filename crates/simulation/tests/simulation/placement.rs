@@ -13,19 +13,19 @@ use crate::support::{DESTINATION, SECOND, SOURCE, measure_withdrawal_ms, settle_
 
 const REFUSAL: &str = "older or a second copy";
 
-fn start_cluster(seed: u64) -> (Cluster, Workload) {
+pub fn start_cluster(seed: u64) -> (Cluster, Workload) {
     let cluster =
         Cluster::start(Configuration { has_controller: true, ..Configuration::new(seed) });
     let workload = Workload::start(&cluster);
     (cluster, workload)
 }
 
-fn finish_run(mut cluster: Cluster, workload: Workload) {
+pub fn finish_run(mut cluster: Cluster, workload: Workload) {
     workload.finish(&mut cluster);
     settle_and_check(&mut cluster);
 }
 
-fn list_replicas(cluster: &Cluster, host: &str) -> Vec<NodeId> {
+pub fn list_replicas(cluster: &Cluster, host: &str) -> Vec<NodeId> {
     let mut nodes = cluster.list_current_nodes(host);
     nodes.retain(|node| node.get_group().is_some());
     nodes
@@ -57,7 +57,7 @@ fn a_drain_copies_every_replica_and_then_deletes_its_old_data() {
 }
 
 /// Returns the replicas of `SOURCE` on host c1 and in zone a.
-fn find_source_replicas(cluster: &Cluster) -> (NodeId, NodeId) {
+pub fn find_source_replicas(cluster: &Cluster) -> (NodeId, NodeId) {
     let find_replica = |hosts: &[&str]| {
         let mut nodes = hosts.iter().flat_map(|host| cluster.list_current_nodes(host));
         nodes.find(|node| node.get_chain() == Some(SOURCE)).unwrap()
@@ -66,7 +66,11 @@ fn find_source_replicas(cluster: &Cluster) -> (NodeId, NodeId) {
 }
 
 /// It renews the partition in each step, because the start of a new machine heals the network.
-fn isolate_node_until(cluster: &mut Cluster, node: NodeId, condition: impl Fn(&Cluster) -> bool) {
+pub fn isolate_node_until(
+    cluster: &mut Cluster,
+    node: NodeId,
+    condition: impl Fn(&Cluster) -> bool,
+) {
     let (machine, deadline) =
         (cluster.get_machine(node), cluster.simulation.get_elapsed() + 60 * SECOND);
     while !condition(cluster) {
