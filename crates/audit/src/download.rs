@@ -4,10 +4,9 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use buttonwood_client::{ApiError, Client, ErrorCode};
-use buttonwood_protocol::{CertifiedEpoch, ChainId, Height, Registry};
+use buttonwood_protocol::{CertifiedEpoch, ChainId, Height, Registry, RegistryVersion};
 use tokio::task::spawn_blocking;
 
-use crate::auditor::build_registry;
 use crate::epoch_check::EpochChecker;
 use crate::{AuditError, Auditor, ChainOrigin, EpochStatistics, ExportHeader, ExportWriter};
 
@@ -19,6 +18,18 @@ pub enum DownloadError {
     Audit(#[from] AuditError),
     #[error("cannot write the export: {0}")]
     Io(#[from] io::Error),
+}
+
+/// Returns the height of the latest certified epoch of `chain`, also if it is paused or closed.
+pub async fn fetch_certified_height(client: &Client, chain: ChainId) -> Result<Height, ApiError> {
+    // The chain itself would wait for the certificate of an epoch that the aggregator refuses.
+    if client.get_registry().get_chain(chain).is_some_and(|record| !record.is_active) {
+        let mut chains = client.get_network_status().await?.chains.into_iter();
+        if let Some(status) = chains.find(|status| status.header.chain == chain) {
+            return Ok(status.header.height);
+        }
+    }
+    Ok(client.get_certificate(chain, None).await?.header.height)
 }
 
 /// A range of a chain's epochs.
@@ -41,9 +52,12 @@ impl<'a> Download<'a> {
         last_height: Option<Height>,
     ) -> Result<(Self, ExportHeader), ApiError> {
         let last_height = match last_height {
-            Some(Height(0)) => Height(0),
-            _ => client.get_certificate(chain, last_height).await?.header.height,
+            Some(height) => height,
+            None => fetch_certified_height(client, chain).await?,
         };
+        if last_height > Height(0) {
+            client.get_certificate(chain, Some(last_height)).await?;
+        }
         if base_height > last_height {
             let message = format!(
                 "the range of chain {chain} starts at epoch {}, but ends at epoch {last_height}",
@@ -51,14 +65,14 @@ impl<'a> Download<'a> {
             );
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
         }
-        // Fetched after the certificate, so it covers every epoch.
-        let network = client.get_network_info().await?;
-        let registry = build_registry(&network.genesis, &network.registry_entries)
-            .expect("the client has verified the registry");
+        let chain_genesis = client.get_chain_genesis(chain).await?;
+        client.get_network_info().await?;
+        // A server's registry may be stale. The client's has verified the last certificate.
+        let registry = Arc::unwrap_or_clone(client.get_registry());
         let origin = ChainOrigin {
-            genesis: Arc::unwrap_or_clone(network.genesis),
-            registry_entries: network.registry_entries,
-            chain_genesis: client.get_chain_genesis(chain).await?,
+            genesis: Arc::unwrap_or_clone(client.get_genesis()),
+            registry_entries: registry.get_entries_after(RegistryVersion(0)).to_vec(),
+            chain_genesis,
         };
         let download = Self { client, chain, registry, fetched_height: base_height, last_height };
         Ok((download, ExportHeader { base_height, last_height, origin }))

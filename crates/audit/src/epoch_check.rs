@@ -33,6 +33,8 @@ pub(crate) type CheckResult = Result<CheckedEpoch, EpochFault>;
 /// Checks epochs that were exported under one version of the registry.
 pub(crate) struct EpochChecker {
     pub registry: Registry,
+    /// The later version that retires the current aggregator key of `registry`, if one is known.
+    pub retiring_registry: Option<Registry>,
     cache: Arc<CheckpointCache>,
 }
 
@@ -52,11 +54,18 @@ fn get_shared_cache(network: NetworkId) -> Arc<CheckpointCache> {
 
 impl EpochChecker {
     pub fn new(registry: Registry) -> Self {
-        Self { cache: get_shared_cache(registry.get_network()), registry }
+        Self { cache: get_shared_cache(registry.get_network()), registry, retiring_registry: None }
     }
 
     pub fn check_epoch(&self, epoch: &CertifiedEpoch) -> CheckResult {
-        check_epoch(epoch, &self.registry, &self.cache)
+        let checked = check_epoch(epoch, &self.registry, &self.cache)?;
+        let sequence = epoch.certificate.inclusion.get_checkpoint().sequence;
+        match &self.retiring_registry {
+            Some(registry) if !registry.is_checkpoint_key_retired(sequence) => {
+                Err(EpochFault::RetiredKey { sequence, version: registry.get_version() })
+            }
+            _ => Ok(checked),
+        }
     }
 
     pub fn check_epochs(&self, epochs: &[CertifiedEpoch]) -> Vec<CheckResult> {

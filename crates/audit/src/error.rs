@@ -27,8 +27,8 @@ pub enum AuditError {
     #[error("the operator has signed two different registry entries for version {0}")]
     RegistryFork(usize),
     #[error(
-        "the export's registry lacks the aggregator key rotation of version {0}, which an earlier \
-         export had; export the range again"
+        "the export's registry lacks the aggregator key rotation of version {0}, which another \
+         export has; export the range again"
     )]
     RetiredKey(RegistryVersion),
     #[error("cannot use the audit state: {0}")]
@@ -78,4 +78,8 @@ pub enum EpochFault {
         "the header differs from the one that was audited at this height: the chain has forked"
     )]
     Fork,
+    #[error(
+        "checkpoint {sequence} is signed by an aggregator key that registry version {version} had retired"
+    )]
+    RetiredKey { sequence: u64, version: RegistryVersion },
 }

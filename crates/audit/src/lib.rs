@@ -11,6 +11,7 @@ mod epoch_check;
 mod error;
 mod export;
 mod flows;
+mod known_rotations;
 mod partial_export;
 mod reconciliation;
 mod saved_audit;
@@ -19,12 +20,13 @@ mod tables;
 mod wallets;
 
 pub use auditor::{Auditor, ChainOrigin, EpochStatistics, audit_export};
-pub use download::{DownloadError, audit_chain, export_chain};
+pub use download::{DownloadError, audit_chain, export_chain, fetch_certified_height};
 pub use error::{AuditError, EpochFault};
 pub use export::{
     EXPORT_MAGIC, ExportError, ExportHeader, ExportReader, ExportWriter, FrameFault, encode_export,
 };
 pub use flows::{Flow, Total};
+pub use known_rotations::KnownRotations;
 pub use partial_export::PartialExport;
 pub use reconciliation::{Reconciliation, RouteReport, SupplyReport, Verdict, reconcile_chains};
 pub use saved_audit::{SavedAudit, list_saved_chains};

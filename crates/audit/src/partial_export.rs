@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use buttonwood_client::Client;
 use buttonwood_protocol::{ChainId, Height};
-use buttonwood_runtime::LockedFile;
+use buttonwood_runtime::{Host, LockedFile};
 
 use crate::download::Download;
 use crate::export::Frame;
@@ -24,7 +24,20 @@ pub struct PartialExport {
     pub reused_epoch_count: u64,
 }
 
+fn open_partial_file(path: &Path) -> io::Result<(PathBuf, File)> {
+    let mut partial_path = path.to_owned();
+    partial_path.as_mut_os_string().push(".partial");
+    let mut options = File::options();
+    let file = options.read(true).write(true).create(true).open(&partial_path)?;
+    Ok((partial_path, file))
+}
+
 impl PartialExport {
+    /// Creates `PATH.partial`, which shows an unfinished export even if its chain never answers.
+    pub fn mark_started(path: &Path) -> io::Result<()> {
+        open_partial_file(path).map(drop)
+    }
+
     /// Writes the epochs after `base_height`, up to `last_height` or the latest. `observe_progress`
     /// gets the written height and the last one.
     pub async fn download(
@@ -39,10 +52,7 @@ impl PartialExport {
         }
         let (mut download, header) =
             Download::start(client, chain, base_height, last_height).await?;
-        let mut partial_path = path.to_owned();
-        partial_path.as_mut_os_string().push(".partial");
-        let mut options = File::options();
-        let file = options.read(true).write(true).create(true).open(&partial_path)?;
+        let (partial_path, file) = open_partial_file(path)?;
         let file = LockedFile::try_lock(file).map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => io::Error::other("another process is writing it"),
             _ => error,
@@ -64,7 +74,8 @@ impl PartialExport {
     /// Syncs the file, and gives it its name.
     pub fn finish(&self) -> io::Result<()> {
         self.file.sync_all()?;
-        fs::rename(&self.partial_path, &self.path)
+        fs::rename(&self.partial_path, &self.path)?;
+        Host::real().get_file_system().sync_parent_directory(&self.path)
     }
 }
 

@@ -28,6 +28,8 @@ pub struct RouteReport {
     /// `None` if the source is not audited.
     pub exits: Option<Flow>,
     pub is_destination_audited: bool,
+    /// Whether either chain is one of [`Reconciliation::retired_key_chains`].
+    pub has_retired_key: bool,
     pub matched: Flow,
     /// Credits under an epoch that the source's audit does not reach.
     pub unmatched: Flow,
@@ -47,7 +49,10 @@ impl RouteReport {
         let is_overdrawn = self.matched.count > exits.count || self.matched.amount > exits.amount;
         if is_overdrawn || self.conflicting.count > 0 {
             Verdict::Discrepancy
-        } else if self.unmatched.count > 0 || self.compute_in_flight().is_none() {
+        } else if self.unmatched.count > 0
+            || self.has_retired_key
+            || self.compute_in_flight().is_none()
+        {
             Verdict::Incomplete
         } else {
             Verdict::Balanced
@@ -79,6 +84,8 @@ pub struct Reconciliation {
     pub registry: Registry,
     /// Those in `registry` that are not audited.
     pub missing_chains: Vec<ChainId>,
+    /// The chains for which [`SavedAudit::find_unverified_rotation`] finds one.
+    pub retired_key_chains: Vec<ChainId>,
     /// The audited sources of unmatched credits, each with the height that would match them all.
     pub required_heights: BTreeMap<ChainId, Height>,
     /// By source and destination: the first source height at which they hold different headers.
@@ -96,9 +103,12 @@ pub fn reconcile_chains(audits: &mut [SavedAudit]) -> Result<Reconciliation, Aud
     let registry = merge_registries(audits)?;
     let audits = Audits::from_iter(audits.iter().map(|it| (it.get_summary().header.chain, it)));
     let chains = (0..registry.get_chain_count()).map(ChainId);
+    let unverified =
+        audits.iter().filter(|(_, it)| it.find_unverified_rotation(&registry).is_some());
     let mut result = Reconciliation {
         verdict: Verdict::Balanced,
         missing_chains: chains.filter(|chain| !audits.contains_key(chain)).collect(),
+        retired_key_chains: unverified.map(|(chain, _)| *chain).collect(),
         registry,
         required_heights: BTreeMap::new(),
         forks: BTreeMap::new(),
@@ -191,9 +201,19 @@ fn match_credits(destination: &SavedAudit, audits: &Audits) -> Result<CreditMatc
 }
 
 impl Reconciliation {
+    /// Records that the latest epochs of the audited `chain` are missing. Its sums stay.
+    pub fn add_missing_chain(&mut self, chain: ChainId) {
+        if let Err(index) = self.missing_chains.binary_search(&chain) {
+            self.missing_chains.insert(index, chain);
+        }
+        let verdicts = self.supplies.values_mut().map(|supply| &mut supply.verdict);
+        verdicts.chain([&mut self.verdict]).for_each(|it| *it = Verdict::Incomplete.max(*it));
+    }
+
     /// Any chain that is not audited may hold any token.
     fn get_best_verdict(&self) -> Verdict {
-        if self.missing_chains.is_empty() { Verdict::Balanced } else { Verdict::Incomplete }
+        let is_complete = self.missing_chains.is_empty() && self.retired_key_chains.is_empty();
+        if is_complete { Verdict::Balanced } else { Verdict::Incomplete }
     }
 
     fn add_exits(&mut self, audits: &Audits) {
@@ -212,6 +232,8 @@ impl Reconciliation {
             }
         }
         for ((destination, source, _), route) in &mut self.routes {
+            route.has_retired_key =
+                [source, destination].iter().any(|chain| self.retired_key_chains.contains(chain));
             route.is_destination_audited = audits.contains_key(destination);
             route.exits = audits.get(source).map(|_| route.exits.unwrap_or_default());
         }

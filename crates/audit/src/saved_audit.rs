@@ -2,7 +2,7 @@
 
 use std::io::Read;
 use std::ops::ControlFlow;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use std::{fs, io};
 
 use buttonwood_protocol::{
     CertifiedEpoch, ChainId, GroupId, Height, NetworkId, NodeId, Registry, RegistryEntry,
+    RegistryVersion,
 };
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, StorageError, Store, StoreSettings};
@@ -17,10 +18,11 @@ use rayon::prelude::*;
 
 use crate::auditor::{build_registry, hash_epoch};
 use crate::epoch_check::EpochChecker;
+use crate::known_rotations::find_rotation_after;
 use crate::summary::find_registry_fork;
 use crate::{
     AuditError, AuditSummary, Auditor, ChainOrigin, EpochFault, ExportError, ExportHeader,
-    ExportReader, Holdings, tables,
+    ExportReader, Holdings, KnownRotations, tables,
 };
 
 const DIRECTORY_PREFIX: &str = "chain-";
@@ -34,6 +36,11 @@ const MAX_UNSAVED_RECORD_BYTES: usize = 64 << 20;
 /// Each save is atomic, and is of the state after a verified epoch.
 pub struct SavedAudit {
     auditor: Auditor,
+    state_directory: PathBuf,
+    known_rotations: KnownRotations,
+    /// The latest version under which the last header's certificate was verified. That header
+    /// commits to all earlier ones.
+    header_registry_version: RegistryVersion,
     flush: Option<JoinHandle<Result<(), StorageError>>>,
     last_save_time: Instant,
     has_unsaved_changes: bool,
@@ -80,8 +87,44 @@ impl SavedAudit {
             let cause = format!("chain-{chain} holds chain {} of network {}", found.1, found.0);
             return Err(AuditError::CorruptState(cause));
         }
+        let header_registry_version = tables::get_header_registry_version(&store)?;
         auditor.ledger.state.store = Some(store);
-        Ok(Some(Self { auditor, flush: None, last_save_time: Instant::now(), has_unsaved_changes }))
+        let entries = auditor.summary.registry_entries.clone();
+        let mut audit = Self {
+            state_directory: state_directory.to_owned(),
+            known_rotations: KnownRotations::load(state_directory, &auditor.summary.genesis)?,
+            auditor,
+            header_registry_version,
+            flush: None,
+            last_save_time: Instant::now(),
+            has_unsaved_changes,
+        };
+        audit.record_rotations(&entries).map(|()| Some(audit))
+    }
+
+    /// Makes the audit refuse what the rotations of exports that it has yet to read rule out.
+    pub fn add_rotations(&mut self, rotations: &KnownRotations) -> Result<(), AuditError> {
+        self.record_rotations(rotations.get_entries())
+    }
+
+    fn record_rotations(&mut self, entries: &[RegistryEntry]) -> Result<(), AuditError> {
+        let genesis = &self.auditor.summary.genesis;
+        match self.known_rotations.add_entries(genesis, entries)? {
+            true => self.known_rotations.save(&self.state_directory, genesis),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns a rotation, known or in `registry`, that retires the key under which the last epoch
+    /// was verified. That key's holder may have forged the epochs, until an export with the rotation
+    /// repeats or extends the last one.
+    pub fn find_unverified_rotation(&self, registry: &Registry) -> Option<RegistryVersion> {
+        let lists =
+            [self.known_rotations.get_entries(), registry.get_entries_after(RegistryVersion(0))];
+        let rotation = lists
+            .into_iter()
+            .find_map(|entries| find_rotation_after(entries, self.header_registry_version));
+        rotation.filter(|_| self.get_summary().header.height > Height(0))
     }
 
     /// Verifies the export's epochs above the audited height, and that the others are the audited
@@ -93,7 +136,11 @@ impl SavedAudit {
         header: ExportHeader,
         mut observe_height: impl FnMut(Height) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, ExportError> {
-        let checker = &EpochChecker::new(self.adopt_registry(&header)?);
+        let mut checker = EpochChecker::new(self.adopt_registry(&header)?);
+        let version = checker.registry.get_version();
+        checker.retiring_registry =
+            self.known_rotations.build_retiring_registry(&header.origin.genesis, version)?;
+        let checker = &checker;
         let (mut height, audited_height) = (header.base_height, self.get_summary().header.height);
         drop(header);
         // The replay is sequential, so the next batch is read and checked beside it.
@@ -120,7 +167,17 @@ impl SavedAudit {
                     self.compare_epoch(Height(height.0 + 1 + index as u64), epoch, checker).err()
                 });
                 failure.map_or(Ok(()), Err)?;
-                self.has_unsaved_changes |= !new.is_empty();
+                if let Some(epoch) = audited.last()
+                    && height.0 + audited.len() as u64 == audited_height.0
+                    && version > self.header_registry_version
+                {
+                    let checked = checker.check_epoch(epoch);
+                    checked.map_err(|fault| self.auditor.locate_fault(audited_height, fault))?;
+                    (self.header_registry_version, self.has_unsaved_changes) = (version, true);
+                }
+                if !new.is_empty() {
+                    (self.header_registry_version, self.has_unsaved_changes) = (version, true);
+                }
                 self.auditor.replay_epochs(&new, checks)?;
                 height.0 += (audited.len() + new.len()) as u64;
                 if self.is_save_due() {
@@ -149,15 +206,14 @@ impl SavedAudit {
             return Err(AuditError::RegistryFork(version));
         }
         // Under an earlier registry, the holder of a retired key could forge the new epochs.
-        let is_rotation = |entry: &&RegistryEntry| entry.retirement.is_some();
-        if let Some(rotation) = known.iter().skip(entries.len()).find(is_rotation)
+        if let Some(version) = find_rotation_after(known, registry.get_version())
             && header.last_height > auditor.summary.header.height
         {
-            return Err(AuditError::RetiredKey(rotation.update.version));
+            return Err(AuditError::RetiredKey(version));
         }
         self.has_unsaved_changes |= entries.len() > known.len();
         known.extend(entries.iter().skip(known.len()).cloned());
-        Ok(registry)
+        self.record_rotations(entries).map(|()| registry)
     }
 
     /// A key rotation adds retirement proofs to an epoch, so other bytes are verified again.
@@ -199,6 +255,7 @@ impl SavedAudit {
         wallets.write_changes();
         let store = wallets.store.as_mut().expect("a saved audit has a store");
         tables::put_summary(store, &self.auditor.summary, &wallets.holdings);
+        tables::put_header_registry_version(store, self.header_registry_version);
         let job = store.freeze();
         self.flush = Some(thread::spawn(move || job.try_run().map(drop)));
         self.last_save_time = Instant::now();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, Hash, Height, TokenId, TransferId, decode, encode,
+    Address, Amount, ChainId, Hash, Height, RegistryVersion, TokenId, TransferId, decode, encode,
 };
 use buttonwood_storage::{Key, MAX_VALUE_BYTES, Store};
 
@@ -13,6 +13,7 @@ use crate::{AuditError, AuditSummary, Flow, Holdings};
 const BALANCES: u8 = b'b';
 const CREDITS: u8 = b'c';
 const EPOCHS: u8 = b'e';
+const HEADER_REGISTRY_VERSION: u8 = b'r';
 const SUMMARY: u8 = b's';
 const TRANSFER_IDS: u8 = b't';
 const HEADER_HASH_PAGE_SIZE: usize = 64;
@@ -141,4 +142,14 @@ pub(crate) fn get_summary(store: &Store) -> Result<Option<(AuditSummary, Holding
         }
     }
     (!bytes.is_empty()).then(|| decode_value(&bytes)).transpose()
+}
+
+pub(crate) fn put_header_registry_version(store: &mut Store, version: RegistryVersion) {
+    store.put(&[HEADER_REGISTRY_VERSION], &encode(&version));
+}
+
+/// A state of release 0.2.0 or earlier lacks it, and may have used any version.
+pub(crate) fn get_header_registry_version(store: &Store) -> Result<RegistryVersion, AuditError> {
+    let value = store.try_get(&[HEADER_REGISTRY_VERSION])?;
+    value.map_or(Ok(RegistryVersion(0)), |bytes| decode_value(&bytes))
 }

@@ -3,3 +3,4 @@
 mod continuation;
 mod network;
 mod reconciliation;
+mod retired_keys;

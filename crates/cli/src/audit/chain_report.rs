@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use buttonwood_audit::AuditSummary;
+use buttonwood_audit::{AuditError, AuditSummary};
 use buttonwood_client::ErrorCode;
 use buttonwood_protocol::Registry;
 use clap::Args;
@@ -44,6 +44,9 @@ pub async fn run_audit(
     }
     let AuditedChain { audit, previous_height } = run.audit_chains(files).await?.remove(0);
     let (summary, registry) = (audit.get_summary(), audit.build_registry()?);
+    if let Some(version) = audit.find_unverified_rotation(&registry) {
+        return Err(AuditError::RetiredKey(version).into());
+    }
     if let Some(path) = &arguments.credits_csv {
         write_csv(path, &CREDIT_COLUMNS, list_credit_rows(summary, &registry))?;
     }

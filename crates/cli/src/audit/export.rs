@@ -4,12 +4,16 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use buttonwood_audit::{DownloadError, PartialExport, SavedAudit, list_saved_chains};
-use buttonwood_client::{Client, ErrorCode};
+use buttonwood_audit::{
+    DownloadError, PartialExport, SavedAudit, fetch_certified_height, list_saved_chains,
+};
+use buttonwood_client::{Client, ErrorCode, RetryPolicy};
 use buttonwood_deployment::raise_open_file_limit;
 use buttonwood_protocol::{ChainId, Height};
 use clap::{ArgGroup, Args, value_parser};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 
@@ -23,6 +27,8 @@ use crate::signals::StopSignals;
 /// After a rotation of the aggregator's key, a download mostly waits: each chain fetches at most 100
 /// retirement proofs a second. The default `max_items_per_client` of a gateway admits 61 pages.
 const MAX_CONCURRENT_CHAINS: usize = 48;
+/// A closed chain is exported only if it answers one request within this time.
+const CLOSED_CHAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("scope").required(true).args(["chain", "all_chains"])))]
@@ -126,18 +132,40 @@ async fn list_jobs(client: &Client, arguments: &ExportArguments) -> Result<Vec<J
     for chain in skipped.iter().map(|status| status.header.chain) {
         print_notice(&format!("skipping chain {chain}, which runs other software"));
     }
-    let open = served.iter().filter(|status| !registry.is_chain_closed(status.header.chain));
-    Ok(Vec::from_iter(open.map(|status| {
-        let (chain, last_height) = (status.header.chain, Some(status.header.height));
-        let base_height = get_base_height(chain);
+    let mut jobs = Vec::new();
+    for header in served.iter().map(|status| &status.header) {
+        let (chain, base_height) = (header.chain, get_base_height(header.chain));
+        if registry.is_chain_closed(chain) && audited_heights.get(&chain) == Some(&header.height) {
+            continue;
+        }
         let path = directory.join(format!("chain-{chain}-from-{}.export", base_height.next()));
-        Job { chain, base_height, last_height, path }
-    })))
+        PartialExport::mark_started(&path)
+            .with_action(format_args!("create {}", path.display()))?;
+        jobs.push(Job { chain, base_height, last_height: Some(header.height), path });
+    }
+    let answered = jobs
+        .into_iter()
+        .map(|job| async { (!is_closed_and_silent(client, job.chain).await).then_some(job) });
+    Ok(join_all(answered).await.into_iter().flatten().collect())
+}
+
+async fn is_closed_and_silent(client: &Client, chain: ChainId) -> bool {
+    let client = client.with_retry_policy(RetryPolicy {
+        attempt_timeout: CLOSED_CHAIN_TIMEOUT,
+        ..RetryPolicy::none()
+    });
+    client.get_registry().is_chain_closed(chain) && client.get_claim_policy(chain).await.is_err()
+}
+
+/// Returns the chain of a file that `--all-chains` has started and not finished.
+pub fn parse_partial_name(path: &Path) -> Option<ChainId> {
+    let name = path.file_name()?.to_str()?.strip_suffix(".export.partial")?;
+    name.strip_prefix("chain-")?.split_once("-from-")?.0.parse().ok()
 }
 
 /// The download itself would retry an uncertified `height` until the timeout.
 async fn check_certified(client: &Client, chain: ChainId, height: Height) -> Result<(), Failure> {
-    let latest_height = client.get_certificate(chain, None).await?.header.height;
+    let latest_height = fetch_certified_height(client, chain).await?;
     if height > latest_height {
         let message = format!(
             "--to-height {height} is above chain {chain}'s latest certified epoch, {latest_height}"
@@ -166,7 +194,11 @@ fn read_audited_heights(
     for chain in chains.into_iter().filter(|chain| only_chain.is_none_or(|only| only == *chain)) {
         let audit =
             SavedAudit::open(directory, (client.get_network_id(), chain), None, MIN_CACHE_BYTES)?;
-        heights.extend(audit.map(|audit| (chain, audit.get_summary().header.height)));
+        heights.extend(audit.map(|audit| {
+            // The last epoch needs a proof under that rotation, and the chain may have no later one.
+            let rotation = audit.find_unverified_rotation(&client.get_registry());
+            (chain, Height(audit.get_summary().header.height.0 - u64::from(rotation.is_some())))
+        }));
     }
     Ok(heights)
 }

@@ -11,7 +11,8 @@ use clap::Args;
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 
-use super::run::AuditRun;
+use super::export::parse_partial_name;
+use super::run::{AuditRun, list_directory};
 use super::tables::{format_total, write_csv};
 use crate::arguments::GlobalOptions;
 use crate::failure::{Failure, FailureClass, IoContext};
@@ -78,6 +79,14 @@ pub async fn run_reconciliation(
             files.entry(chain).or_default();
         }
     }
+    let unexported =
+        files.iter().filter(|(_, files)| files.is_empty() && !arguments.export_files.is_empty());
+    let unexported = Vec::from_iter(unexported.map(|(chain, _)| *chain));
+    let mut unfinished = Vec::new();
+    for directory in arguments.export_files.iter().filter(|path| path.is_dir()) {
+        unfinished
+            .extend(list_directory(directory)?.iter().filter_map(|path| parse_partial_name(path)));
+    }
     let chains = run.audit_chains(files).await?;
     let mut audits = Vec::from_iter(chains.into_iter().map(|chain| chain.audit));
     if audits.is_empty() {
@@ -89,7 +98,10 @@ pub async fn run_reconciliation(
     let matching = show_progress(|| "matching credits with exits".to_owned(), async {
         Ok(matching.await.expect("a reconciliation does not panic")?)
     });
-    let result = StopSignals::install()?.run_until_signal(matching).await?;
+    let mut result = StopSignals::install()?.run_until_signal(matching).await?;
+    // A closed chain has no export once the state has its last epoch.
+    unfinished.extend(unexported.iter().filter(|chain| !result.registry.is_chain_closed(**chain)));
+    unfinished.into_iter().for_each(|chain| result.add_missing_chain(chain));
     if let Some(chain) =
         arguments.credits_of.iter().find(|it| result.registry.get_chain(**it).is_none())
     {
@@ -110,6 +122,7 @@ pub async fn run_reconciliation(
     });
     let routes = Vec::from_iter(routes.map(describe));
     let missing = Vec::from_iter(result.missing_chains.iter().map(|chain| chain.0));
+    let retired = Vec::from_iter(result.retired_key_chains.iter().map(|chain| chain.0));
     let short = Vec::from_iter(
         result
             .required_heights
@@ -124,6 +137,7 @@ pub async fn run_reconciliation(
         "registry_version": result.registry.get_version().0,
         "chains": chain_rows,
         "missing_chains": (!missing.is_empty()).then_some(missing),
+        "retired_key_chains": (!retired.is_empty()).then_some(retired),
         "short_exports": (!short.is_empty()).then_some(short),
         "forks": (!forks.is_empty()).then_some(forks),
         "credits": (!routes.is_empty() || !arguments.credits_of.is_empty()).then_some(routes),
@@ -215,16 +229,21 @@ fn explain_verdict(result: &Reconciliation) -> Option<Failure> {
     }
     let (external, served): (Vec<_>, Vec<_>) =
         result.missing_chains.iter().partition(|chain| result.registry.lacks_replicas(**chain));
-    let missing = name_chains(served.into_iter()).map(|it| format!("there is no export of {it}"));
+    let missing = name_chains(served.into_iter())
+        .map(|it| format!("there is no export of {it}, or an unfinished one (*.partial)"));
     let external = name_chains(external.into_iter())
         .map(|it| format!("{it} cannot be exported (other software)"));
     let short = name_chains(result.required_heights.keys())
         .map(|it| format!("credits come from later epochs of {it} than are exported"));
-    let remedy = match missing.is_some() || short.is_some() {
+    let retired = name_chains(result.retired_key_chains.iter()).map(|it| {
+        format!("the last epochs of {it} have no proof since their aggregator key was retired")
+    });
+    let remedy = match missing.is_some() || retired.is_some() || short.is_some() {
         true => "; `export --all-chains` writes a complete set",
         false => "",
     };
-    let causes = Vec::from_iter([missing, short, external].into_iter().flatten()).join(", and ");
+    let causes =
+        Vec::from_iter([missing, short, retired, external].into_iter().flatten()).join(", and ");
     (result.verdict != Verdict::Balanced).then(|| {
         let message = format!("found no discrepancy, but {causes}{remedy}");
         Failure::new(FailureClass::Incomplete, "RECONCILIATION_INCOMPLETE", message)

@@ -5,11 +5,11 @@ use std::fs::{self, File};
 use std::io::BufReader;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
-use buttonwood_audit::{ExportError, ExportHeader, ExportReader, SavedAudit};
+use buttonwood_audit::{ExportError, ExportHeader, ExportReader, KnownRotations, SavedAudit};
 use buttonwood_client::ErrorCode;
 use buttonwood_deployment::raise_open_file_limit;
 use buttonwood_protocol::{ChainId, Height, NetworkId};
@@ -46,6 +46,8 @@ pub struct AuditRun {
     state_directory: PathBuf,
     /// Present without `--state`.
     temporary_directory: Option<TempDir>,
+    /// Those of all files, so that the verdict does not depend on their order.
+    rotations: OnceLock<KnownRotations>,
     read_epoch_count: AtomicU64,
     should_stop: AtomicBool,
 }
@@ -67,14 +69,18 @@ fn open_export(path: &Path) -> Result<OpenExport, Failure> {
     ExportReader::open(input).map_err(|error| locate_error(path, error))
 }
 
+pub fn list_directory(path: &Path) -> Result<Vec<PathBuf>, Failure> {
+    let paths =
+        fs::read_dir(path).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    paths.with_action(format_args!("read {}", path.display()))
+}
+
 /// Returns `path`, or the `*.export` files in it if it is a directory.
 fn list_exports(path: &Path) -> Result<Vec<PathBuf>, Failure> {
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
-    let paths =
-        fs::read_dir(path).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let mut paths: Vec<PathBuf> = paths.with_action(format_args!("read {}", path.display()))?;
+    let mut paths = list_directory(path)?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "export"));
     paths.sort();
     if paths.is_empty() {
@@ -95,11 +101,12 @@ impl AuditRun {
                 (directory.path().to_owned(), Some(directory))
             }
         };
-        let (read_epoch_count, should_stop) = Default::default();
+        let (rotations, read_epoch_count, should_stop) = Default::default();
         Ok(Arc::new(Self {
             network,
             state_directory,
             temporary_directory,
+            rotations,
             read_epoch_count,
             should_stop,
         }))
@@ -111,11 +118,12 @@ impl AuditRun {
 
     /// Reads the headers of `paths`, and sorts each chain's files by their first epoch.
     pub fn group_files(&self, paths: &[PathBuf]) -> Result<FilesByChain, Failure> {
-        let mut files = FilesByChain::new();
+        let (mut files, mut rotations) = (FilesByChain::new(), KnownRotations::default());
         let paths = paths.iter().map(|path| list_exports(path)).collect::<Result<Vec<_>, _>>()?;
         for path in paths.iter().flatten() {
             let (reader, header) = open_export(path)?;
             header.origin.check_network(self.network).map_err(|error| locate_error(path, error))?;
+            rotations.add_origin(&header.origin).map_err(|error| locate_error(path, error))?;
             files.entry(header.origin.chain_genesis.chain).or_default().push(ExportFile {
                 path: path.clone(),
                 base_height: header.base_height,
@@ -124,6 +132,7 @@ impl AuditRun {
             });
         }
         files.values_mut().for_each(|files| files.sort_by_key(|file| file.base_height));
+        self.rotations.get_or_init(|| rotations);
         Ok(files)
     }
 
@@ -186,6 +195,7 @@ impl AuditRun {
         let audit =
             SavedAudit::open(&self.state_directory, (self.network, chain), origin, cache_bytes);
         let Some(mut audit) = audit? else { return Ok(None) };
+        audit.add_rotations(self.rotations.get().expect("group_files precedes the audit"))?;
         let previous_height = audit.get_summary().header.height;
         let result =
             self.verify_exports(&mut audit, first_export.map(Ok).into_iter().chain(exports));
