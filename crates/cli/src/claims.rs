@@ -6,7 +6,7 @@ use buttonwood_client::{ApiError, Client, ErrorCode, GetClaimProof};
 use buttonwood_deployment::read_text_file;
 use buttonwood_protocol::{ChainId, ClaimBundle, Position, decode, encode};
 use clap::{Args, Subcommand};
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, StreamExt};
 use serde_json::{Value, json};
 
 use crate::arguments::GlobalOptions;
@@ -114,13 +114,26 @@ async fn get_claim_proof(
 async fn claim_exits(client: &Client, arguments: ClaimArguments) -> Result<Value, Failure> {
     let mut bundles: Vec<_> =
         arguments.proof_files.iter().map(|path| read_bundle(path)).collect::<Result<_, _>>()?;
+    let mut fetch_errors = Vec::new();
     if let Some(source) = arguments.source {
-        let fetches = stream::iter(arguments.position)
-            .map(|position| fetch_bundle(client, source, position, 1))
+        let fetches = stream::iter(&arguments.position)
+            .map(|position| fetch_bundle(client, source, *position, 1))
             .buffered(MAX_CONCURRENT_PROOF_REQUESTS);
-        bundles.extend(fetches.try_collect::<Vec<_>>().await?);
+        for (position, result) in arguments.position.iter().zip(fetches.collect::<Vec<_>>().await) {
+            let view = json!({ "source": source.0, "position": position.to_string() });
+            match result {
+                Ok(bundle) => bundles.push(bundle),
+                Err(error) => fetch_errors.push((view, error)),
+            }
+        }
     }
     let (mut claims, mut failures) = (Vec::new(), Vec::new());
+    let mut record_failure = |mut view: Value, error: ApiError| {
+        let failure = Failure::from(error);
+        view["error"] = failure.to_json();
+        failures.push(failure);
+        view
+    };
     for (bundle, results) in bundles.iter().zip(client.claim_batch(&bundles).await) {
         // A bundle without exits is refused too, and must not look like a success.
         let results = results.unwrap_or_else(|error| vec![Err(error); bundle.exits.len().max(1)]);
@@ -128,18 +141,16 @@ async fn claim_exits(client: &Client, arguments: ClaimArguments) -> Result<Value
         for (result, exit) in results.into_iter().map(|result| (result, exits.next())) {
             claims.push(result.map_or_else(
                 |error| {
-                    let mut view = exit
+                    let view = exit
                         .as_ref()
                         .map_or(json!({}), |exit| describe_exit(exit, &client.get_registry()));
-                    let failure = Failure::from(error);
-                    view["error"] = failure.to_json();
-                    failures.push(failure);
-                    view
+                    record_failure(view, error)
                 },
                 |receipt| describe_credit(&receipt, &client.get_registry()),
             ));
         }
     }
+    claims.extend(fetch_errors.into_iter().map(|(view, error)| record_failure(view, error)));
     let note = format!("{} of {} claims failed", failures.len(), claims.len());
     let report = json!({ "claims": claims });
     // A retriable failure comes first, because its claim's outcome is still open.

@@ -86,6 +86,11 @@ impl Failure {
         Self { message: format!("{}; {note}", self.message), ..self }
     }
 
+    /// For a payment that has been made or still can be, whatever the error's code.
+    pub fn into_retriable(self) -> Self {
+        Self { class: FailureClass::Retriable, ..self }
+    }
+
     pub fn with_partial_report(self, report: Value) -> Self {
         Self { partial_report: Some(Box::new(report)), ..self }
     }
@@ -121,7 +126,7 @@ impl Failure {
 impl From<ApiError> for Failure {
     fn from(error: ApiError) -> Self {
         let class = match error.code {
-            code if code.is_retriable() => FailureClass::Retriable,
+            _ if error.is_retriable() => FailureClass::Retriable,
             ErrorCode::InvalidArgument | ErrorCode::InvalidAddress => FailureClass::Usage,
             _ => FailureClass::Refused,
         };

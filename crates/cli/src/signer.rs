@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use buttonwood_client::{
-    Client, ErrorCode, OutputStatus, TransferQuery, TransferStatus, Wallet, generate_transfer_id,
-};
+use buttonwood_client::{Client, ErrorCode, OutputStatus, TransferQuery, TransferStatus, Wallet};
 use buttonwood_protocol::{Action, ChainId, OperationReceipt, TokenId, TransferId};
 use clap::Args;
 use serde_json::Value;
@@ -41,7 +39,11 @@ pub struct Signer {
 
 /// Explains in advance why a command that needs `chain` will time out.
 pub fn warn_if_paused(client: &Client, chain: ChainId) {
-    if client.get_registry().get_chain(chain).is_some_and(|record| !record.is_active) {
+    if client
+        .get_registry()
+        .get_chain(chain)
+        .is_some_and(|record| !record.is_active && !record.is_closed)
+    {
         print_notice(&format!("chain {chain} is paused; its transfers wait until it is resumed"));
     }
 }
@@ -53,7 +55,9 @@ impl Signer {
     ) -> Result<Self, Failure> {
         let wallet = KeyFile::read(&arguments.key)?.unlock_wallet(&arguments.passphrase)?;
         let (client, chain) = (connect(options).await?, arguments.chain);
-        if client.get_registry().get_chain(chain).is_none() {
+        if client.get_registry().get_chain(chain).is_none()
+            && client.fetch_latest_registry().await?.get_chain(chain).is_none()
+        {
             let message = format!("chain {chain} is not in the registry");
             return Err(Failure::from_code(ErrorCode::UnknownChain, message));
         }
@@ -72,7 +76,6 @@ impl Signer {
         transfer_id: Option<TransferId>,
         action: Action,
     ) -> Result<(TransferId, OperationReceipt), Failure> {
-        let transfer_id = transfer_id.unwrap_or_else(generate_transfer_id);
         let issued_token = match &action {
             Action::Issue { operation, .. } => {
                 Some(TokenId { issuer: self.chain, index: operation.get_issuance().0 })
@@ -85,12 +88,16 @@ impl Signer {
                 warn_if_paused(&self.client, destination);
             }
         }
-        let signed = self.wallet.sign_action(&self.client, self.chain, transfer_id, action).await;
+        let signed = match transfer_id {
+            Some(id) => self.wallet.sign_action(&self.client, self.chain, id, action).await,
+            None => self.wallet.sign_new_action(&self.client, self.chain, action).await,
+        };
         let signed = signed.map_err(|error| {
             let is_refused = error.code == ErrorCode::RefusedByPolicy;
             let advice = if is_refused { "; --manual sends it for a later `claim`" } else { "" };
             Failure::from(error).with_note(format!("this run sent nothing{advice}"))
         })?;
+        let transfer_id = signed.operation.transfer_id;
         let advice = format!("repeat the command with --id {transfer_id}");
         print_notice(&format!("sending; if interrupted, {advice}"));
         match self.client.submit(signed).await {

@@ -1,13 +1,15 @@
 //! `transfer`: pays wallets on the same chain or on others, and waits for settlement.
 
 use buttonwood_client::{
-    ApiError, ClaimWait, DESTINATION_TIMEOUT, ErrorCode, OutputStatus, RetryPolicy, TransferStatus,
+    ApiError, ClaimWait, Client, DESTINATION_TIMEOUT, ErrorCode, OutputStatus, RetryPolicy, Stage,
+    TransferStatus,
 };
 use buttonwood_input::{parse_amount, parse_token, refuse_value};
 use buttonwood_protocol::{
     Action, Address, ChainId, ClaimMode, OperationReceipt, Output, Registry, TransferId,
 };
 use clap::{ArgGroup, Args};
+use futures::future::join_all;
 use serde_json::{Value, json};
 
 use crate::arguments::{GlobalOptions, parse_address};
@@ -98,47 +100,62 @@ pub async fn run_command(
         report["recipient"] = json!(recipient.to_string());
         return Ok(add_amount(report, token, amount, &registry));
     }
-    let should_settle = !arguments.manual && !arguments.no_wait;
-    match follow_outputs(&signer, transfer_id, &receipt, should_settle).await {
-        Ok(outputs) => Ok(signer.describe_submission(transfer_id, receipt, outputs)),
-        Err(error) => Err(Failure::from(error).with_note(format!(
-            "the sender is debited and the exits stay claimable, so do not repeat the command \
-             except with --id {transfer_id}"
-        ))),
+    let reported = fetch_outputs(&signer, transfer_id).await;
+    let is_reported = reported.is_some();
+    let mut outputs = reported.unwrap_or_else(|| list_proven_outputs(&signer.client, &receipt));
+    let result = match arguments.manual || arguments.no_wait {
+        true => Ok(()),
+        false => settle_outputs(&signer.client, &receipt, &mut outputs, is_reported).await,
+    };
+    let report = signer.describe_submission(transfer_id, receipt, outputs);
+    let Err(error) = result else { return Ok(report) };
+    Err(Failure::from(error).into_retriable().with_partial_report(report).with_note(format!(
+        "the sender is debited and the exits stay claimable, so do not repeat the command except \
+         with --id {transfer_id}"
+    )))
+}
+
+/// Returns `None` if a destination does not answer, or the server is behind.
+async fn fetch_outputs(signer: &Signer, transfer_id: TransferId) -> Option<Vec<OutputStatus>> {
+    let client = signer.client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
+    match client.get_transfer_status(signer.build_query(transfer_id)).await {
+        Ok(TransferStatus::Certified { outputs, .. }) => Some(outputs),
+        _ => None,
     }
 }
 
-/// Returns the status of each output: at once, or with `should_settle` when all are credited.
-async fn follow_outputs(
-    signer: &Signer,
-    transfer_id: TransferId,
+/// Returns the statuses that follow from `receipt` alone.
+fn list_proven_outputs(client: &Client, receipt: &OperationReceipt) -> Vec<OutputStatus> {
+    let (registry, inclusion) = (client.get_registry(), &receipt.certificate.inclusion);
+    let waits =
+        receipt.get_exits().iter().map(|exit| match registry.lacks_replicas(exit.destination) {
+            true => ClaimWait::ExternalDestination,
+            false => ClaimWait::new(exit, inclusion.is_over_quota, None),
+        });
+    waits.map(OutputStatus::ExitCertified).collect()
+}
+
+/// Settles each output that is not external, independently of the others. Unless `outputs` are
+/// what the destinations have reported, no relayer may be delivering them, so it claims them all.
+async fn settle_outputs(
+    client: &Client,
     receipt: &OperationReceipt,
-    should_settle: bool,
-) -> Result<Vec<OutputStatus>, ApiError> {
-    let (client, is_over_quota) = (&signer.client, receipt.certificate.inclusion.is_over_quota);
-    let query = signer.build_query(transfer_id);
-    let status = if should_settle {
-        Some(client.get_transfer_status(query).await?)
-    } else {
-        let client = client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
-        client.get_transfer_status(query).await.ok()
-    };
-    let outputs =
-        match status {
-            Some(TransferStatus::Certified { outputs, .. }) => outputs,
-            // The receipt proves more than a server that is behind, or a destination that is down.
-            _ => Vec::from_iter(receipt.get_exits().iter().map(|exit| {
-                OutputStatus::ExitCertified(ClaimWait::new(exit, is_over_quota, None))
-            })),
-        };
-    if !should_settle {
-        return Ok(outputs);
-    }
-    for (index, _) in outputs.iter().enumerate().filter(|(_, output)| output.needs_own_claim()) {
-        client.claim_output(receipt, index).await?;
-    }
-    if outputs.iter().any(OutputStatus::is_external) {
-        return Ok(outputs);
-    }
-    Ok(client.wait_for_settlement(receipt).await?.into_iter().map(OutputStatus::Settled).collect())
+    outputs: &mut [OutputStatus],
+    is_reported: bool,
+) -> Result<(), ApiError> {
+    let is_pending =
+        |output: &OutputStatus| !output.is_external() && output.get_stage() != Stage::Settled;
+    let pending = outputs
+        .iter_mut()
+        .zip(receipt.get_exits())
+        .enumerate()
+        .filter(|(_, (output, _))| is_pending(output));
+    let settlements = pending.map(|(index, (output, exit))| async move {
+        *output = OutputStatus::Settled(match output.needs_own_claim() || !is_reported {
+            true => client.claim_output(receipt, index).await?,
+            false => client.wait_for_credit(exit).await?,
+        });
+        Ok(())
+    });
+    join_all(settlements).await.into_iter().collect()
 }

@@ -14,7 +14,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 
 use crate::Client;
-use crate::failure::{Failure, accept_field, check_match};
+use crate::failure::{Failure, accept_field, check_match, mark_undecided};
 use crate::server::Server;
 
 /// One result for each exit of a bundle.
@@ -198,23 +198,27 @@ impl Client {
     }
 
     /// Polls until every exit of `receipt` is credited, and returns the receipts in output order.
-    /// It claims nothing itself. At the retry deadline it fails with `NOT_CERTIFIED`.
+    /// It claims nothing itself. At the retry deadline it fails with `NOT_CERTIFIED`. Every error is
+    /// retriable, because the sender is debited.
     pub async fn wait_for_settlement(
         &self,
         receipt: &OperationReceipt,
     ) -> Result<Vec<ClaimReceipt>, ApiError> {
-        let credits =
-            receipt.get_exits().iter().map(|&Exit { source, position, destination, .. }| {
-                self.caller.call(Some(destination), move |server| async move {
-                    self.fetch_claim(&server, destination, source, position).await?.ok_or_else(|| {
-                    let message = format!(
-                        "position {position} of chain {source} has no certified credit on chain \
-                         {destination} yet"
-                    );
-                    Failure::new(ErrorCode::NotCertified, message)
-                })
-                })
-            });
-        try_join_all(credits).await
+        try_join_all(receipt.get_exits().iter().map(|exit| self.wait_for_credit(exit))).await
+    }
+
+    /// [`Self::wait_for_settlement`] for one exit.
+    pub async fn wait_for_credit(&self, exit: &Exit) -> Result<ClaimReceipt, ApiError> {
+        let Exit { source, position, destination, .. } = *exit;
+        let call = self.caller.call(Some(destination), move |server| async move {
+            self.fetch_claim(&server, destination, source, position).await?.ok_or_else(|| {
+                let message = format!(
+                    "position {position} of chain {source} has no certified credit on chain \
+                     {destination} yet"
+                );
+                Failure::new(ErrorCode::NotCertified, message)
+            })
+        });
+        call.await.map_err(mark_undecided)
     }
 }

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{ChainId, ClaimMode, ClaimPolicy, Output, TokenId};
-use futures::{StreamExt, TryStreamExt, stream};
+use buttonwood_protocol::{
+    ChainId, ClaimMode, ClaimPolicy, OperationError, Output, Registry, TokenId,
+};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use crate::{Client, RetryPolicy};
+use crate::Client;
 
 /// Bounds a read that a transfer can do without, if its destination is down. Covers an election.
 pub const DESTINATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -19,7 +21,7 @@ const MAX_POLICY_AGE: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_DESTINATIONS: usize = 256;
 
 pub(crate) struct PolicyReading {
-    result: Result<ClaimPolicy, ApiError>,
+    result: Result<Arc<ClaimPolicy>, ApiError>,
     finished_at: Instant,
 }
 
@@ -27,102 +29,128 @@ pub(crate) struct PolicyReading {
 pub(crate) type PolicyCache =
     Mutex<BTreeMap<ChainId, Arc<tokio::sync::Mutex<Option<PolicyReading>>>>>;
 
+/// By destination and token: why an output would not be credited, or why that is unknown.
+pub(crate) type Refusals = BTreeMap<(ChainId, TokenId), ApiError>;
+
+/// Fails with one of `errors`, a final one if there is any.
+pub(crate) fn check_refusals<'a>(
+    errors: impl Iterator<Item = &'a ApiError>,
+) -> Result<(), ApiError> {
+    errors.min_by_key(|error| error.is_retriable()).cloned().map_or(Ok(()), Err)
+}
+
+fn apply_policy(
+    policy: &ClaimPolicy,
+    registry: &Registry,
+    (source, destination): (ChainId, ChainId),
+    token: TokenId,
+) -> Result<(), ApiError> {
+    let message = if policy.blocked_sources.contains(&source) {
+        format!("chain {destination} blocks source chain {source}")
+    } else if policy.accepts_token(token, registry.get_listed_tokens()) {
+        return Ok(());
+    } else if let Some(listing) = registry.get_token_listing(token) {
+        format!("chain {destination} does not accept token {}", listing.symbol)
+    } else {
+        format!("chain {destination} does not accept token {token}, which is not listed")
+    };
+    Err(ApiError::new(ErrorCode::RefusedByPolicy, message))
+}
+
 impl Client {
     /// Fails with `REFUSED_BY_POLICY` if the destination of an automatic output blocks `source` or
-    /// refuses its token. A destination that does not answer is assumed to have the default policy.
+    /// refuses its token, with `INVALID_DESTINATION` if it is closed, and with the read's error if
+    /// its policy cannot be read.
     pub async fn check_destinations<'a>(
         &self,
         source: ChainId,
         outputs: impl IntoIterator<Item = &'a Output>,
     ) -> Result<(), ApiError> {
+        check_refusals(self.find_refusals(source, outputs).await.values())
+    }
+
+    pub(crate) async fn find_refusals<'a>(
+        &self,
+        source: ChainId,
+        outputs: impl IntoIterator<Item = &'a Output>,
+    ) -> Refusals {
         let mut tokens_by_destination = BTreeMap::<_, BTreeSet<_>>::new();
         for output in outputs {
             if output.destination != source && output.claim_mode == ClaimMode::Automatic {
                 tokens_by_destination.entry(output.destination).or_default().insert(output.token);
             }
         }
-        let checks = stream::iter(tokens_by_destination)
-            .map(|(destination, tokens)| self.check_destination(source, destination, tokens));
-        checks.buffered(MAX_CONCURRENT_DESTINATIONS).try_collect().await
+        let checks = stream::iter(tokens_by_destination).map(|(destination, tokens)| async move {
+            self.check_destination(source, destination, &tokens).await.unwrap_or_else(|error| {
+                tokens.iter().map(|token| ((destination, *token), error.clone())).collect()
+            })
+        });
+        checks.buffer_unordered(MAX_CONCURRENT_DESTINATIONS).concat().await
     }
 
+    /// An error applies to all `tokens`.
     async fn check_destination(
         &self,
         source: ChainId,
         destination: ChainId,
-        tokens: BTreeSet<TokenId>,
-    ) -> Result<(), ApiError> {
-        if self.get_registry().get_chain(destination).is_none() {
-            self.get_network_info().await?;
-        }
-        let (registry, started_at) = (self.get_registry(), Instant::now());
-        // The source refuses an unknown or closed destination, and other software has no policy to read.
-        if registry.get_chain(destination).is_none()
-            || registry.is_chain_closed(destination)
-            || registry.lacks_replicas(destination)
-        {
-            return Ok(());
-        }
-        let entry = self.policies.lock().entry(destination).or_default().clone();
-        let mut cached = entry.lock().await;
-        let check =
-            |reading: &PolicyReading| self.apply_policy(reading, source, destination, &tokens);
-        if let Some(reading) = &*cached {
-            let result = check(reading);
-            let is_recent = reading.finished_at.elapsed() < MAX_POLICY_AGE;
-            if reading.finished_at > started_at || (is_recent && result.is_ok()) {
-                return result;
+        tokens: &BTreeSet<TokenId>,
+    ) -> Result<Refusals, ApiError> {
+        let list_refusals = |policy: Arc<ClaimPolicy>| {
+            let registry = self.get_registry();
+            Refusals::from_iter(tokens.iter().filter_map(|&token| {
+                let error = apply_policy(&policy, &registry, (source, destination), token).err()?;
+                Some(((destination, token), error))
+            }))
+        };
+        let (registry, mut read_error) = (self.get_registry(), None);
+        if let Some(record) = registry.get_chain(destination).filter(|record| !record.is_closed) {
+            // Other software has no policy to read.
+            if !record.has_replicas {
+                return Ok(Refusals::new());
+            }
+            match self.read_policy(destination, MAX_POLICY_AGE).await.map(list_refusals) {
+                Ok(refusals) if refusals.is_empty() => return Ok(refusals),
+                result => read_error = result.err(),
             }
         }
-        let client = self.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
-        let result = client.get_claim_policy(destination).await.map(|current| current.policy);
-        let mut reading = PolicyReading { result, finished_at: Instant::now() };
-        if check(&reading).is_err() {
-            // A token may have been listed since the last fetch of the registry.
-            let is_stale = self.get_network_info().await?.checkpoint.is_none();
-            let depends_on_listings = reading.result.as_ref().is_ok_and(|policy| {
-                policy.accepted_tokens.is_none() && !policy.blocked_sources.contains(&source)
-            });
-            if is_stale && depends_on_listings && check(&reading).is_err() {
-                let message = "cannot ask the aggregator whether the token is listed";
-                return Err(ApiError::new(ErrorCode::Unavailable, message));
-            }
-            reading.finished_at = Instant::now();
+        // The chain may have been admitted, closed or reopened, or a token listed.
+        let registry = self.fetch_latest_registry().await?;
+        if registry.is_chain_closed(destination) {
+            return Err(OperationError::ClosedDestination(destination).into());
         }
-        check(cached.insert(reading))
+        // The source refuses an unknown destination.
+        if registry.get_chain(destination).is_none_or(|record| !record.has_replicas) {
+            return Ok(Refusals::new());
+        }
+        read_error.map_or(Ok(()), Err)?;
+        self.read_policy(destination, Duration::ZERO).await.map(list_refusals)
     }
 
-    fn apply_policy(
+    /// Concurrent callers share one read. A failed read is not reused by a later caller.
+    async fn read_policy(
         &self,
-        reading: &PolicyReading,
-        source: ChainId,
         destination: ChainId,
-        tokens: &BTreeSet<TokenId>,
-    ) -> Result<(), ApiError> {
-        let (registry, default_policy) = (self.get_registry(), ClaimPolicy::default());
-        let policy = reading.result.as_ref().unwrap_or(&default_policy);
-        let is_refused = |token: &&_| !policy.accepts_token(**token, registry.get_listed_tokens());
-        let message = match (tokens.iter().find(is_refused), &reading.result) {
-            _ if policy.blocked_sources.contains(&source) => {
-                format!("chain {destination} blocks source chain {source}")
-            }
-            (None, _) => return Ok(()),
-            (Some(token), Err(error)) => {
-                let message = format!(
-                    "{}; the policy of chain {destination} is unknown, and token {token} is not listed",
-                    error.message
-                );
-                return Err(ApiError::new(error.code, message));
-            }
-            (Some(token), Ok(_)) => match registry.get_token_listing(*token) {
-                Some(listing) => {
-                    format!("chain {destination} does not accept token {}", listing.symbol)
-                }
-                None => format!(
-                    "chain {destination} does not accept token {token}, which is not listed"
-                ),
-            },
+        max_age: Duration,
+    ) -> Result<Arc<ClaimPolicy>, ApiError> {
+        let explain_error = |error: ApiError| {
+            let message =
+                format!("{}; the policy of chain {destination} is unknown", error.message);
+            ApiError { message, ..error }
         };
-        Err(ApiError::new(ErrorCode::RefusedByPolicy, message))
+        let entry = self.policies.lock().entry(destination).or_default().clone();
+        let (started_at, retry) = (Instant::now(), self.caller.policy);
+        // The read in flight may be that of a client with a later deadline.
+        let limit = retry.deadline.max(retry.get_attempt_timeout(retry.deadline));
+        let mut cached = timeout(limit, entry.lock()).await.map_err(|_| {
+            explain_error(ApiError::new(ErrorCode::Unavailable, format!("no answer in {limit:?}")))
+        })?;
+        if let Some(PolicyReading { result, finished_at }) = &*cached
+            && (*finished_at > started_at || (result.is_ok() && finished_at.elapsed() < max_age))
+        {
+            return result.clone();
+        }
+        let result = self.get_claim_policy(destination).await.map_err(explain_error);
+        let result = result.map(|current| Arc::new(current.policy));
+        cached.insert(PolicyReading { result, finished_at: Instant::now() }).result.clone()
     }
 }

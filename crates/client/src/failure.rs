@@ -62,6 +62,11 @@ impl Failure {
     }
 }
 
+/// For an error that does not show that a payment is never made. The client does not retry it.
+pub(crate) fn mark_undecided(error: ApiError) -> ApiError {
+    ApiError { is_undecided: !error.code.is_retriable(), ..error }
+}
+
 /// A malformed field of a response says nothing about the request, so it is never a final error.
 pub(crate) fn accept_field<T>(parsed: Result<T, ApiError>) -> Result<T, Failure> {
     parsed.map_err(|error| Failure::from_invalid_response(error.message))

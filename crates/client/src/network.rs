@@ -1,5 +1,6 @@
 //! The calls about the whole network: information, status and checkpoint time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_api::proto::{self, ReplicaScope};
@@ -7,7 +8,7 @@ use buttonwood_api::{NetworkHealth, NetworkInfo};
 use buttonwood_merkle::log::compute_root;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::hash_network_leaf;
+use buttonwood_protocol::{Registry, hash_network_leaf};
 
 use crate::Client;
 use crate::failure::{Failure, accept_field};
@@ -24,6 +25,17 @@ impl Client {
             self.verifier.accept_network_info(&info).map(|()| info)
         });
         call.await
+    }
+
+    /// Returns the registry from a server that has reached the aggregator during this call.
+    pub async fn fetch_latest_registry(&self) -> Result<Arc<Registry>, ApiError> {
+        let call = self.caller.call(None, |server| async move {
+            let info = fetch_network_info(&server).await?;
+            self.verifier.accept_network_info(&info)?;
+            let message = "cannot ask the aggregator for the latest registry";
+            info.checkpoint.map(drop).ok_or_else(|| Failure::new(ErrorCode::Unavailable, message))
+        });
+        Box::pin(call).await.map(|()| self.get_registry())
     }
 
     /// Verifies the checkpoint and the headers. No proof covers the other fields.

@@ -4,11 +4,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
-    Action, Address, ChainId, NetworkId, Operation, SecretKey, SignedOperation, TransferId,
+    Action, Address, ChainId, NetworkId, Operation, Output, SecretKey, SignedOperation, TransferId,
 };
 use foldhash::HashMap;
+use tokio::time::sleep;
 
-use crate::{Client, TransferQuery, TransferStatus};
+use crate::failure::mark_undecided;
+use crate::{Client, DESTINATION_TIMEOUT};
 
 /// How long an operation from [`Wallet::sign_action`] stays valid.
 pub const DEFAULT_OPERATION_LIFETIME: Duration = Duration::from_secs(300);
@@ -86,7 +88,7 @@ impl Wallet {
 
     /// Signs `action`, valid for [`DEFAULT_OPERATION_LIFETIME`] of checkpoint time. It refuses a
     /// withdrawal that fails [`Client::check_destinations`], unless `transfer_id` has executed. That
-    /// error is retriable until the last signing of the id by `client` has expired.
+    /// error is retriable whatever its code, because an earlier signing of the id may still execute.
     pub async fn sign_action(
         &self,
         client: &Client,
@@ -94,27 +96,63 @@ impl Wallet {
         transfer_id: TransferId,
         action: Action,
     ) -> Result<SignedOperation, ApiError> {
-        if let Action::Withdraw { outputs } = &action
-            && let Err(error) = client.check_destinations(chain, outputs).await
-        {
-            let query = TransferQuery {
-                source: chain,
-                sender: self.address,
-                transfer_id,
-                valid_until_ms: client.signing_times.lock().get_last_ms(transfer_id),
-            };
-            match client.get_transfer_status(query).await? {
-                TransferStatus::Unknown if query.valid_until_ms.is_some() => {
-                    let message =
-                        format!("{}; an earlier signing may still execute", error.message);
-                    return Err(ApiError { message, is_undecided: true, ..error });
-                }
-                TransferStatus::Unknown | TransferStatus::Expired => return Err(error),
-                _ => {}
-            }
+        if let Action::Withdraw { outputs } = &action {
+            self.check_unless_executed(client, chain, transfer_id, outputs).await?;
         }
+        self.sign_unchecked(client, chain, transfer_id, action).await
+    }
+
+    /// Like [`Self::sign_action`] with a generated transfer id. That id has no earlier signing, so a
+    /// destination's refusal is final.
+    pub async fn sign_new_action(
+        &self,
+        client: &Client,
+        chain: ChainId,
+        action: Action,
+    ) -> Result<SignedOperation, ApiError> {
+        if let Action::Withdraw { outputs } = &action {
+            client.check_destinations(chain, outputs).await?;
+        }
+        self.sign_unchecked(client, chain, generate_transfer_id(), action).await
+    }
+
+    pub(crate) async fn sign_unchecked(
+        &self,
+        client: &Client,
+        chain: ChainId,
+        transfer_id: TransferId,
+        action: Action,
+    ) -> Result<SignedOperation, ApiError> {
         let valid_until_ms = client.choose_valid_until_ms(transfer_id).await?;
         let operation = Operation { chain, transfer_id, valid_until_ms, action };
         Ok(self.sign_operation(client.get_network_id(), operation))
+    }
+
+    async fn check_unless_executed(
+        &self,
+        client: &Client,
+        source: ChainId,
+        transfer_id: TransferId,
+        outputs: &[Output],
+    ) -> Result<(), ApiError> {
+        // Only the source is asked, so no destination can influence the result.
+        let fetch_receipt = || Box::pin(client.get_receipt(source, self.address, transfer_id));
+        let delayed_receipt = async {
+            sleep(DESTINATION_TIMEOUT).await;
+            fetch_receipt().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = client.check_destinations(source, outputs) => result,
+            Ok(Some(_)) = delayed_receipt => Ok(()),
+        };
+        match result {
+            Err(error) if fetch_receipt().await.map_err(mark_undecided)?.is_none() => {
+                let message =
+                    format!("{}; an earlier signing of this id may still execute", error.message);
+                Err(mark_undecided(ApiError { message, ..error }))
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -124,9 +124,10 @@ impl Chain {
             header.height,
             view.header.height
         );
-        let registry = self.client.get_registry();
+        let registry = self.client.fetch_latest_registry().await?;
         for Withdrawal { destination, .. } in &withdrawals {
             ensure!(registry.get_chain(*destination).is_some(), "there is no chain {destination}");
+            ensure!(!registry.is_chain_closed(*destination), "chain {destination} is closed");
         }
         let (height, input) = (
             header.height.next(),

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
+use buttonwood_runtime::Host;
 use tempfile::NamedTempFile;
 
 use super::check_overwrite;
@@ -36,7 +37,8 @@ impl<'a> OutputFile<'a> {
     pub fn finish(self) -> Result<(), Failure> {
         let action = format!("write {}", self.path.display());
         self.get_file().sync_all().with_action(&action)?;
-        self.temporary.persist(self.path).map(drop).with_action(&action)
+        self.temporary.persist(self.path).with_action(&action)?;
+        Host::real().get_file_system().sync_parent_directory(self.path).with_action(&action)
     }
 }
 

@@ -1,6 +1,7 @@
 //! `transfer --file`: validates a payout file, then pays each of its rows at most once.
 
 mod results;
+mod results_lock;
 mod run;
 
 use std::fs::File;
@@ -14,9 +15,11 @@ use buttonwood_input::parse_token;
 use clap::{Args, ValueEnum};
 use serde_json::Value;
 
+use self::results_lock::ResultsLock;
 use self::run::{PayoutCommand, explain_error, refuse_file};
 use crate::arguments::GlobalOptions;
 use crate::failure::{Failure, IoContext};
+use crate::output::check_overwrite;
 use crate::signer::Signer;
 use crate::transfer::TransferArguments;
 
@@ -70,6 +73,7 @@ pub async fn run_payout(
     if results_path.canonicalize().is_ok_and(|found| path.canonicalize().ok() == Some(found)) {
         return Err(refuse_file(path, "--results-file would overwrite it"));
     }
+    check_overwrite(&results_path, None)?;
     let signer = &Signer::open(&arguments.signer, options).await?;
     let registry = &signer.client.get_registry();
     let entry_options = EntryOptions {
@@ -92,5 +96,6 @@ pub async fn run_payout(
             Payout::new(&signer.client, &signer.wallet, signer.chain, &rows, payout_options)
         })
         .map_err(to_failure)?;
-    PayoutCommand { arguments, signer, path, file, payout, results_path }.run_steps().await
+    let lock = ResultsLock::open(&results_path, options.get_timeout())?;
+    PayoutCommand { arguments, signer, path, file, payout, results_path, lock }.run_steps().await
 }

@@ -41,14 +41,17 @@ pub fn write_results(
         };
         write_row("row", &header, RESULT_COLUMNS)?;
         for (row, outcome) in file.get_rows().iter().zip(outcomes) {
+            let status = outcome.status.max(minimum_status);
+            // The operation with a provisional id may execute without this row.
+            let transfer_id = (status != PaymentStatus::Unknown).then_some(outcome.transfer_id);
             let result = [
-                outcome.status.max(minimum_status).get_name(),
+                status.get_name(),
                 match outcome.status {
                     PaymentStatus::Unpaid | PaymentStatus::Unknown => "",
                     _ if outcome.is_from_earlier_run => "earlier run",
                     _ => "this run",
                 },
-                &outcome.transfer_id.to_string(),
+                &format_optional(transfer_id),
                 &format_optional(outcome.position),
                 &format_optional(outcome.credit_height),
                 &format_optional(outcome.error.as_ref()),

@@ -10,6 +10,7 @@ use buttonwood_client::payout::{
 use serde_json::{Value, json};
 
 use super::results::write_results;
+use super::results_lock::ResultsLock;
 use crate::failure::{Failure, FailureClass};
 use crate::output::{format_time, print_notice, show_progress};
 use crate::signals::StopSignals;
@@ -26,6 +27,7 @@ pub struct PayoutCommand<'a> {
     pub file: &'a PayoutFile<'a>,
     pub payout: Payout,
     pub results_path: PathBuf,
+    pub lock: ResultsLock,
 }
 
 impl PayoutCommand<'_> {
@@ -42,11 +44,15 @@ impl PayoutCommand<'_> {
         }
         let is_paid = run.paid_row_count == self.file.get_rows().len();
         let mut result = signals.run_until_signal(self.check_payments(run)).await;
+        let row_errors = result.is_err().then(|| self.list_row_errors());
         if result.is_ok() && !options.dry_run {
             result = signals.run_until_signal(self.pay_rows(run, is_paid)).await;
         }
-        let report = self.describe_payout(run);
-        let result = result.and(self.write_results(PaymentStatus::Unpaid));
+        let mut report = self.describe_payout(run);
+        if let Some(errors) = row_errors.filter(|errors| !errors.is_empty()) {
+            report["errors"] = errors.into();
+        }
+        let result = result.and(self.write_results());
         let failure = match (result, run.start_time_ms) {
             (Err(failure), _) if failure.class == FailureClass::Duplicate => failure,
             (Err(failure), _) => {
@@ -67,13 +73,26 @@ impl PayoutCommand<'_> {
         for destination in BTreeSet::from_iter(destinations.filter(|other| other != chain)) {
             warn_if_paused(client, destination);
         }
-        run.check_payments().await.map_err(|error| Failure::from(error).with_note(NOTHING_PAID))
+        let result = match self.arguments.payout.dry_run {
+            true => run.check_payments().await,
+            false => run.check_start().await.map(drop),
+        };
+        result.map_err(|error| Failure::from(error).with_note(NOTHING_PAID))
+    }
+
+    fn list_row_errors(&self) -> Vec<Value> {
+        let rows = self.file.get_rows().iter().zip(self.payout.list_outcomes());
+        rows.filter_map(|(row, outcome)| {
+            Some(describe_row_error(row.number, &outcome.error?.message))
+        })
+        .collect()
     }
 
     async fn pay_rows(&self, run: &PayoutRun<'_>, is_paid: bool) -> Result<(), Failure> {
         if !is_paid {
             // If this process is killed, the file must not call a paid row unpaid.
-            self.write_results(PaymentStatus::Unknown)?;
+            self.lock.acquire_shared().await?;
+            self.write_results()?;
         }
         match self.arguments.no_wait {
             true => self.run_step("paying", run.pay()).await,
@@ -96,7 +115,8 @@ impl PayoutCommand<'_> {
             .map_err(|error| explain_error(self.path, error))
     }
 
-    fn write_results(&self, minimum_status: PaymentStatus) -> Result<(), Failure> {
+    fn write_results(&self) -> Result<(), Failure> {
+        let minimum_status = self.lock.get_minimum_status();
         write_results(&self.results_path, self.file, &self.payout.list_outcomes(), minimum_status)
     }
 
@@ -114,12 +134,20 @@ impl PayoutCommand<'_> {
             "row_count": self.file.get_rows().len(),
             "paid_earlier_count": run.paid_row_count,
         });
+        let minimum_status = self.lock.get_minimum_status();
         for status in PaymentStatus::ALL {
-            report[format!("{}_count", status.get_name())] = self.payout.count_rows(status).into();
+            let merged =
+                PaymentStatus::ALL.into_iter().filter(|other| minimum_status.max(*other) == status);
+            let row_count: usize = merged.map(|other| self.payout.count_rows(other)).sum();
+            report[format!("{}_count", status.get_name())] = row_count.into();
         }
         report["results_file"] = self.results_path.display().to_string().into();
         report
     }
+}
+
+fn describe_row_error(row_number: usize, cause: &str) -> Value {
+    json!({ "row": row_number, "cause": cause })
 }
 
 pub fn refuse_file(path: &Path, cause: impl std::fmt::Display) -> Failure {
@@ -140,7 +168,7 @@ pub fn explain_error(path: &Path, error: PayoutError) -> Failure {
         }
         PayoutError::InvalidRows { errors, .. } => {
             let views =
-                errors.iter().map(|error| json!({ "row": error.row_number, "cause": error.cause }));
+                errors.iter().map(|error| describe_row_error(error.row_number, &error.cause));
             return refuse_file(path, &error)
                 .with_partial_report(json!({ "errors": Vec::from_iter(views) }));
         }

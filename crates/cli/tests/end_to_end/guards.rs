@@ -6,7 +6,7 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use crate::harness::{Network, run, wait_until};
 use crate::wallets::start_usd_network;
 
-fn kill_group(network: &Network, group: GroupId) {
+pub fn kill_group(network: &Network, group: GroupId) {
     network.cluster.kill_nodes(&Vec::from_iter(list_replicas(group))).unwrap();
 }
 
@@ -27,7 +27,8 @@ async fn a_transfer_that_its_destination_would_refuse_debits_nothing() {
     network.run(&payment).expect_error(3, "REFUSED_BY_POLICY", "blocks source chain 0");
     set_policy("--unblock 0 --refuse USD");
     let new_id = format!("{payment} --id {}", "1".repeat(32));
-    network.run(&new_id).expect_error(3, "REFUSED_BY_POLICY", "token USD; this run sent nothing");
+    network.run(&payment).expect_error(3, "REFUSED_BY_POLICY", "token USD; this run sent nothing");
+    network.run(&new_id).expect_error(4, "REFUSED_BY_POLICY", "execute; this run sent nothing");
     assert_eq!(network.run(&repeatable).expect_json(), first_report);
     network.check_balances(100, 100).await;
 
@@ -37,10 +38,10 @@ async fn a_transfer_that_its_destination_would_refuse_debits_nothing() {
     set_policy("--accept 0:1");
     assert_eq!(network.run(&unlisted).expect_json()["stage"], "settled");
 
-    // A destination that is down stops only the tokens that it refuses by default.
+    // A destination that is down may have any policy.
     kill_group(&network, GroupId::Chain(ChainId(1)));
-    network.run(&unlisted).expect_error(4, "UNAVAILABLE", "not listed; this run sent nothing");
-    let report = network.run(&format!("{payment} --no-wait")).expect_json();
+    network.run(&payment).expect_error(4, "UNAVAILABLE", "is unknown; this run sent nothing");
+    let report = network.run(&format!("{payment} --manual")).expect_json();
     assert_eq!(report["stage"], "exit_certified");
 }
 

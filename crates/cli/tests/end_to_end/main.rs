@@ -5,6 +5,7 @@ mod auditor;
 mod chain_operator;
 mod commands;
 mod curl;
+mod daily_audits;
 mod damaged_data;
 mod differential;
 #[cfg(target_os = "linux")]
@@ -24,6 +25,7 @@ mod nodes;
 #[cfg(target_os = "linux")]
 mod operator;
 mod outage;
+mod payout_outcomes;
 mod payouts;
 #[cfg(target_os = "linux")]
 mod processes;
@@ -35,4 +37,5 @@ mod self_signed_tls;
 mod shared_resources;
 mod stopped_chains;
 mod three_chains;
+mod wallet_errors;
 mod wallets;

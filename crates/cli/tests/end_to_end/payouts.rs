@@ -16,15 +16,15 @@ use crate::curl::sum_series;
 use crate::harness::{Network, SUPPLY, TIMEOUT, TOKEN, build_command};
 use crate::wallets::start_usd_network;
 
-const PAYOUT: &str = "transfer --key alice.key --chain 0 --file";
-const HEADER: &str = "destination,recipient,token,amount";
+pub const PAYOUT: &str = "transfer --key alice.key --chain 0 --file";
+pub const HEADER: &str = "destination,recipient,token,amount";
 
-fn write_file(network: &Network, name: &str, contents: impl AsRef<[u8]>) {
+pub fn write_file(network: &Network, name: &str, contents: impl AsRef<[u8]>) {
     fs::write(network.directory.path().join(name), contents).unwrap();
 }
 
 /// Returns the column `name` of a results file.
-fn read_column(network: &Network, file: &str, name: &str) -> Vec<String> {
+pub fn read_column(network: &Network, file: &str, name: &str) -> Vec<String> {
     let mut reader = csv::Reader::from_path(network.directory.path().join(file)).unwrap();
     let index = reader.headers().unwrap().iter().position(|cell| cell == name).unwrap();
     reader.records().map(|record| record.unwrap()[index].to_owned()).collect()
@@ -36,7 +36,7 @@ fn get_counts(report: &Value) -> [u64; 3] {
 }
 
 /// Returns Alice's transfers to herself, oldest first.
-async fn list_guards(network: &Network) -> Vec<HistoryEntry> {
+pub async fn list_guards(network: &Network) -> Vec<HistoryEntry> {
     let (chain, wallet) = (ChainId(0), network.alice.get_address());
     let query =
         HistoryQuery { chain, wallet, kinds: vec![EntryKind::Local], order: Order::OldestFirst };
@@ -48,7 +48,7 @@ async fn list_guards(network: &Network) -> Vec<HistoryEntry> {
 }
 
 /// Guards do not depend on the sender, so this is what Bob's run leaves if it is killed after them.
-async fn copy_guards_to_bob(network: &Network, guards: &[HistoryEntry]) {
+pub async fn copy_guards_to_bob(network: &Network, guards: &[HistoryEntry]) {
     let Network { client, bob, .. } = network;
     let transfers = guards.iter().map(|guard| {
         client.transfer(
@@ -306,7 +306,7 @@ async fn a_payout_claims_small_rows_itself_and_reports_rows_that_a_policy_refuse
     network.run(&format!("{PAYOUT} a.csv --no-wait")).expect_json();
     set_policy(format!("--refuse {refused_token}"));
     for _ in 0..2 {
-        network.run(&format!("{PAYOUT} a.csv")).expect_error(3, "REFUSED_BY_POLICY", "0:1");
+        network.run(&format!("{PAYOUT} a.csv")).expect_error(4, "REFUSED_BY_POLICY", "0:1");
         let [statuses, errors] =
             ["status", "error"].map(|name| read_column(&network, "a.default.results.csv", name));
         assert_eq!(statuses, ["sent", "settled", "settled"]);

@@ -3,6 +3,7 @@
 use buttonwood_messages::ApiError;
 
 use super::PayoutName;
+use crate::failure::mark_undecided;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RowError {
@@ -40,4 +41,13 @@ pub enum PayoutError {
     /// Some rows may be paid. Running the payout again never pays one twice.
     #[error(transparent)]
     Api(#[from] ApiError),
+}
+
+impl PayoutError {
+    pub(super) fn into_undecided(self) -> Self {
+        match self {
+            Self::Api(error) => Self::Api(mark_undecided(error)),
+            error => error,
+        }
+    }
 }

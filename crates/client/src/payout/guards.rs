@@ -5,6 +5,7 @@
 //! so a mistyped name finds its position taken. That needs every predecessor to be in the list.
 
 use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::TokenId;
 use futures::future::try_join_all;
 
 use super::plan::Guard;
@@ -59,7 +60,9 @@ impl Payout {
     }
 
     async fn has_naming_marker(&self) -> Result<bool, ApiError> {
-        Ok(self.look_up_guards(vec![self.plan.build_naming_marker()]).await? != GuardState::Absent)
+        // One of another token conflicts, and so is found too.
+        let marker = self.plan.build_naming_marker(self.plan.payments[0].token);
+        Ok(self.look_up_guards(vec![marker]).await? != GuardState::Absent)
     }
 
     /// For a payout that has paid no row. Returns the lists of guards that must execute, one after
@@ -103,15 +106,17 @@ impl Payout {
         }
     }
 
-    /// Executes the name's guards, and then each of `position_guards`.
+    /// Executes the name's guards, and then each of `position_guards`. The wallet has a balance of
+    /// `held_token`.
     pub(super) async fn execute_guards(
         &self,
         position_guards: &[Vec<Guard>],
+        held_token: TokenId,
     ) -> Result<(), PayoutError> {
         let plan = &self.plan;
         if self.options.name.is_some() && !self.has_naming_marker().await? {
             // After a conflict, a concurrent payout of another token has recorded it.
-            self.submit_guards(vec![plan.build_naming_marker()]).await?;
+            self.submit_guards(vec![plan.build_naming_marker(held_token)]).await?;
         }
         if !self.submit_guards(plan.build_name_guards(&plan.name)).await? {
             return Err(PayoutError::NameConflict(plan.name.clone()));

@@ -63,7 +63,8 @@ impl Payout {
         };
         let part = batch.build_part(offset, receipt.get_exits().len().max(1));
         self.check_receipt(&receipt, part.transfer_id, self.plan.build_action(&part))?;
-        self.outcomes.record_execution(
+        self.outcomes.record_part(
+            batch,
             &part,
             receipt.certificate.header.height,
             receipt.get_exits(),

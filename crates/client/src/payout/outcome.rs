@@ -11,9 +11,9 @@ use super::plan::{Batch, Plan};
 /// Ordered by progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PaymentStatus {
-    /// The source chain has no record of it.
+    /// The source chain had no record of it at the look-up.
     Unpaid,
-    /// It has not been looked up yet, or was submitted and has no receipt.
+    /// It has not been looked up yet, or a run has started to pay since and has no receipt of it.
     Unknown,
     /// The sender is debited, and the credit is not confirmed.
     Sent,
@@ -39,7 +39,8 @@ pub struct PaymentOutcome {
     pub status: PaymentStatus,
     /// Whether the look-up found it paid.
     pub is_from_earlier_run: bool,
-    /// Of the operation that pays it, and up to 99 other payments to its destination.
+    /// Of the operation that pays it, and up to 99 other payments to its destination. Until it is
+    /// paid this is provisional: under a small quota, that operation may pay only earlier rows.
     pub transfer_id: TransferId,
     /// Of its exit. A payment on the source chain has none.
     pub position: Option<Position>,
@@ -115,6 +116,17 @@ impl Outcomes {
                 None => outcome.record_credit(height),
             }
         }
+    }
+
+    /// `part` of the withdrawal `batch` has executed, which fixes the id of the next part.
+    pub fn record_part(&self, batch: &Batch, part: &Batch, height: Height, exits: &[Exit]) {
+        self.record_execution(part, height, exits);
+        let next_id = batch.derive_part_id(part.range.end - batch.range.start);
+        let mut outcomes = self.lock();
+        let remaining = outcomes[part.range.end..batch.range.end].iter_mut();
+        remaining
+            .filter(|outcome| !outcome.is_paid())
+            .for_each(|outcome| outcome.transfer_id = next_id);
     }
 
     pub fn record_error(&self, range: Range<usize>, error: &ApiError) {

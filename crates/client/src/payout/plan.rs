@@ -166,12 +166,8 @@ impl Plan {
 
     /// Returns the self-transfer that records that the sender has paid a file under an explicit name.
     /// Its id is a constant, so it executes once for each wallet.
-    pub fn build_naming_marker(&self) -> Guard {
-        let action = Action::Transfer {
-            recipient: self.sender,
-            token: self.payments[0].token,
-            amount: Amount(1),
-        };
+    pub fn build_naming_marker(&self, token: TokenId) -> Guard {
+        let action = Action::Transfer { recipient: self.sender, token, amount: Amount(1) };
         (TransferId(hash_parts("naming-marker-id", "", &Hash::default(), 0)), action)
     }
 

@@ -1,17 +1,20 @@
 //! One run of a payout: looks up earlier runs, checks the balance and the policies, and pays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use buttonwood_input::{format_amount, format_token};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Amount, Output, TokenId};
+use buttonwood_protocol::{Amount, ChainId, Output, TokenId};
 use futures::channel::mpsc;
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::lookup::MAX_CONCURRENT_LOOKUPS;
-use super::plan::{Guard, sum_payments};
+use super::plan::{Batch, Guard, sum_payments};
 use super::{PaymentStatus, Payout, PayoutError};
+use crate::destinations::{Refusals, check_refusals};
+use crate::failure::mark_undecided;
+use crate::{Client, DESTINATION_TIMEOUT, RetryPolicy};
 
 /// After this, an unnamed payout's rows are more likely a new payout than a retry.
 const MAX_UNNAMED_RESUME_AGE: Duration = Duration::from_secs(12 * 60 * 60);
@@ -27,11 +30,19 @@ pub struct PayoutRun<'a> {
     position_guards: Vec<Vec<Guard>>,
 }
 
+fn list_destinations(refusals: &Refusals) -> BTreeSet<ChainId> {
+    refusals.keys().map(|(destination, _)| *destination).collect()
+}
+
 impl Payout {
     /// Finds out what earlier runs have paid, and refuses a payout that could pay a row twice. It
     /// sends nothing, and needs only the source chain: the paid rows of a destination that does not
     /// answer stay [`PaymentStatus::Sent`].
     pub async fn look_up(&self) -> Result<PayoutRun<'_>, PayoutError> {
+        self.fetch_run().await.map_err(PayoutError::into_undecided)
+    }
+
+    async fn fetch_run(&self) -> Result<PayoutRun<'_>, PayoutError> {
         // Read before the look-ups: an operation that is still in flight then cannot be both
         // debited here and counted as unpaid.
         let balances = self.fetch_balances().await?;
@@ -40,7 +51,6 @@ impl Payout {
             self.look_up_batches().await?;
             self.look_up_credits().await;
         }
-        self.outcomes.set_unpaid_status(0..self.plan.payments.len(), PaymentStatus::Unpaid);
         self.outcomes
             .lock()
             .iter_mut()
@@ -49,6 +59,7 @@ impl Payout {
         // A paid row shows that the payout has its position, so a resumption needs no `repeat_of`.
         let position_guards =
             if paid_row_count == 0 { self.check_position().await? } else { Vec::new() };
+        self.outcomes.set_unpaid_status(0..self.plan.payments.len(), PaymentStatus::Unpaid);
         Ok(PayoutRun { start_time_ms, paid_row_count, payout: self, balances, position_guards })
     }
 
@@ -72,20 +83,58 @@ impl PayoutRun<'_> {
     }
 
     /// Checks that the wallet covers the unpaid rows, and that their destinations accept them. This
-    /// is a dry run: paying makes the same checks first.
+    /// is a dry run. Each row that a destination would refuse gets its `error`.
     pub async fn check_payments(&self) -> Result<(), ApiError> {
-        let Payout { client, plan, .. } = self.payout;
+        self.check_rows(&self.payout.client, |_| true).await.map(drop)
+    }
+
+    /// Makes the checks with which paying starts, and returns the destinations whose rows must wait
+    /// while the others are paid: those that do not answer, or were closed after a row was paid.
+    pub async fn check_start(&self) -> Result<BTreeSet<ChainId>, ApiError> {
+        let client = &self.payout.client;
+        let client = client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
+        let stops_payout = |error: &ApiError| match error.code {
+            ErrorCode::InvalidDestination => self.paid_row_count == 0,
+            _ => !error.is_retriable(),
+        };
+        let deferred = list_destinations(&self.check_rows(&client, stops_payout).await?);
         let payments = self.list_unpaid_payments();
-        self.check_balances(&payments)?;
-        client.check_destinations(plan.source, &payments).await?;
-        let registry = client.get_registry();
-        match payments.iter().find(|payment| registry.get_chain(payment.destination).is_none()) {
-            Some(Output { destination, .. }) => {
-                let message = format!("destination {destination} is not in the registry");
-                Err(ApiError::new(ErrorCode::InvalidDestination, message))
-            }
-            None => Ok(()),
+        match payments.iter().all(|payment| deferred.contains(&payment.destination)) {
+            true => self.check_payments().await.map(|()| BTreeSet::new()),
+            false => Ok(deferred),
         }
+    }
+
+    async fn check_rows(
+        &self,
+        client: &Client,
+        stops_payout: impl Fn(&ApiError) -> bool,
+    ) -> Result<Refusals, ApiError> {
+        let refusals = self.record_refusals(client).await;
+        let result = self.check_balances(&self.list_unpaid_payments());
+        match result.and(check_refusals(refusals.values().filter(|error| stops_payout(error)))) {
+            Ok(()) => Ok(refusals),
+            // The operations of an earlier run may still execute.
+            Err(error) if self.start_time_ms.is_some() => Err(mark_undecided(error)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Checks the destinations of the unpaid rows, and sets the `error` of each such row.
+    async fn record_refusals(&self, client: &Client) -> Refusals {
+        let Payout { plan, outcomes, .. } = self.payout;
+        let mut refusals = client.find_refusals(plan.source, &self.list_unpaid_payments()).await;
+        let (registry, mut outcomes) = (client.get_registry(), outcomes.lock());
+        let rows = plan.payments.iter().zip(outcomes.iter_mut());
+        for (&Output { destination, token, .. }, outcome) in rows.filter(|row| !row.1.is_paid()) {
+            if registry.get_chain(destination).is_none() {
+                let message = format!("destination {destination} is not in the registry");
+                let error = ApiError::new(ErrorCode::InvalidDestination, message);
+                refusals.entry((destination, token)).or_insert(error);
+            }
+            outcome.error = refusals.get(&(destination, token)).cloned().map(Box::new);
+        }
+        refusals
     }
 
     fn check_balances(&self, payments: &[Output]) -> Result<(), ApiError> {
@@ -112,27 +161,44 @@ impl PayoutRun<'_> {
         causes.is_empty().then_some(()).ok_or(error)
     }
 
-    /// Pays the unpaid rows, and returns once the sender is debited for each.
+    /// Pays the unpaid rows, and returns once the sender is debited for each. Once any run may have
+    /// paid a row, every [`PayoutError::Api`] is retriable whatever its code.
     pub async fn pay(&self) -> Result<(), PayoutError> {
-        self.prepare_payment().await?;
-        Ok(self.payout.submit_unpaid_batches(None).await?)
+        let deferred = self.prepare_payment().await?;
+        Ok(self.submit_rows(deferred, None).await.map_err(mark_undecided)?)
     }
 
     /// Pays the unpaid rows, and returns once every row's credit is certified. It claims the exits
     /// that no relayer delivers. A row to a chain that runs other software stays
     /// [`PaymentStatus::Sent`].
     pub async fn pay_and_settle(&self) -> Result<(), PayoutError> {
-        self.prepare_payment().await?;
+        let deferred = self.prepare_payment().await?;
         // It holds each payment at most once.
         let (sender, receiver) = mpsc::unbounded();
         let sent_parts = stream::iter(self.payout.list_sent_parts()).chain(receiver);
-        let submission = self.payout.submit_unpaid_batches(Some(sender));
+        let submission = self.submit_rows(deferred, Some(sender));
         let (submitted, settled) = tokio::join!(submission, self.payout.settle_parts(sent_parts));
-        Ok(submitted.and(settled)?)
+        Ok(submitted.and(settled).map_err(mark_undecided)?)
     }
 
-    async fn prepare_payment(&self) -> Result<(), PayoutError> {
-        let Payout { client, options, .. } = self.payout;
+    /// Pays the rows to `deferred` destinations last, and only if those then accept them.
+    async fn submit_rows(
+        &self,
+        deferred: BTreeSet<ChainId>,
+        sent_parts: Option<mpsc::UnboundedSender<Batch>>,
+    ) -> Result<(), ApiError> {
+        self.payout.submit_unpaid_batches(&deferred, sent_parts.clone()).await?;
+        if deferred.is_empty() {
+            return Ok(());
+        }
+        let refusals = self.record_refusals(&self.payout.client).await;
+        self.payout.submit_unpaid_batches(&list_destinations(&refusals), sent_parts).await?;
+        check_refusals(refusals.values())
+    }
+
+    /// Returns the result of [`Self::check_start`].
+    async fn prepare_payment(&self) -> Result<BTreeSet<ChainId>, PayoutError> {
+        let Payout { client, options, plan, outcomes, .. } = self.payout;
         if let (None, Some(start_time_ms)) = (&options.name, self.start_time_ms) {
             let now_ms = client.compute_valid_until_ms(Duration::ZERO).await?;
             if Duration::from_millis(now_ms.saturating_sub(start_time_ms)) > MAX_UNNAMED_RESUME_AGE
@@ -140,10 +206,18 @@ impl PayoutRun<'_> {
                 return Err(PayoutError::StaleUnnamedPayout { start_time_ms });
             }
         }
-        if self.paid_row_count < self.payout.plan.payments.len() {
-            self.check_payments().await?;
-            self.payout.execute_guards(&self.position_guards).await?;
+        let Some(&Output { token, .. }) = self.list_unpaid_payments().first() else {
+            return Ok(BTreeSet::new());
+        };
+        let deferred = self.check_start().await?;
+        match self.payout.execute_guards(&self.position_guards, token).await {
+            Err(error) if self.start_time_ms.is_some() => Err(error.into_undecided()),
+            Err(error @ PayoutError::Api(_)) => Err(error),
+            result => {
+                // A concurrent run may pay any row, so the look-up no longer holds.
+                outcomes.set_unpaid_status(0..plan.payments.len(), PaymentStatus::Unknown);
+                result.map(|()| deferred)
+            }
         }
-        Ok(())
     }
 }

@@ -1,7 +1,9 @@
 //! Submits a payout's unpaid batches, within its chain's exit quota.
 
+use std::collections::BTreeSet;
+
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Action, Operation, OperationReceipt, TransferId};
+use buttonwood_protocol::{Action, ChainId, OperationReceipt, TransferId};
 use futures::FutureExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::join;
@@ -9,8 +11,8 @@ use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio::task::coop::unconstrained;
 
+use super::Payout;
 use super::plan::{Batch, MAX_BATCH_ROWS};
-use super::{PaymentStatus, Payout};
 
 const MAX_SUBMITTED_ROWS: usize = 10_000;
 /// The quota refills for all exits in flight within this time, so that none times out.
@@ -23,11 +25,9 @@ impl Payout {
         transfer_id: TransferId,
         action: Action,
     ) -> Result<OperationReceipt, ApiError> {
-        let valid_until_ms = self.client.choose_valid_until_ms(transfer_id).await?;
-        let operation = Operation { chain: self.plan.source, transfer_id, valid_until_ms, action };
-        self.client
-            .submit(self.wallet.sign_operation(self.client.get_network_id(), operation))
-            .await
+        let signed =
+            self.wallet.sign_unchecked(&self.client, self.plan.source, transfer_id, action);
+        self.client.submit(signed.await?).await
     }
 
     /// Returns the most exits that may be in flight, which is at least 1.
@@ -43,6 +43,7 @@ impl Payout {
     /// and waits for those in flight.
     pub(super) async fn submit_unpaid_batches(
         &self,
+        skipped_destinations: &BTreeSet<ChainId>,
         sent_parts: Option<UnboundedSender<Batch>>,
     ) -> Result<(), ApiError> {
         let (batches, exit_limit) = (&self.plan.batches, self.compute_exit_limit());
@@ -64,7 +65,8 @@ impl Payout {
                 }
             }
         };
-        let (local, remote) = self.plan.partition_batches();
+        let (local, mut remote) = self.plan.partition_batches();
+        remote.retain(|index| !skipped_destinations.contains(&batches[*index].destination));
         let max_row_count = remote.iter().map(|index| batches[*index].range.len()).max();
         let batch_limit = (exit_limit / max_row_count.unwrap_or(MAX_BATCH_ROWS)).max(1);
         // Unless they are boxed, the compiler cannot prove that they are `Send`.
@@ -86,12 +88,11 @@ impl Payout {
         max_row_count: usize,
     ) -> Result<Batch, ApiError> {
         let part = batch.build_part(offset, max_row_count);
-        self.outcomes.set_unpaid_status(part.range.clone(), PaymentStatus::Unknown);
         let error = match self.submit_action(part.transfer_id, self.plan.build_action(&part)).await
         {
             Ok(receipt) => {
                 let height = receipt.certificate.header.height;
-                self.outcomes.record_execution(&part, height, receipt.get_exits());
+                self.outcomes.record_part(batch, &part, height, receipt.get_exits());
                 return Ok(part);
             }
             Err(error) => error,

@@ -175,4 +175,8 @@ async fn example_chain_exchanges_tokens_and_never_equivocates() {
     let paid = payments.stop().await;
     network.check_balances(paid + 100, paid + 30).await;
     assert!(network.client.get_network_status().await.unwrap().chains[2].equivocation.is_none());
+
+    network.run(&format!("{OPERATOR} close-chain 1")).expect_json();
+    assert!(example.run(&example.format_withdrawal(3, 5)).unwrap_err().contains("1 is closed"));
+    example.wait_for_balance("70");
 }

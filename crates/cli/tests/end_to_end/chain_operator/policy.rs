@@ -65,15 +65,14 @@ async fn policy_needs_the_authority_survives_restarts_and_releases_held_exits() 
     let small = withdraw_held(&network, 3, PolicyHold::BelowMinimum(TOKEN)).await;
     network.run(&format!("{SET} --refuse {TOKEN}")).expect_json();
     let refused = withdraw_held(&network, 7, PolicyHold::UnacceptedToken(TOKEN)).await;
-    let sign_withdrawal = |id| {
-        let outputs = vec![build_output(1, network.alice.get_address(), 1, ClaimMode::Automatic)];
-        let action = buttonwood_protocol::Action::Withdraw { outputs };
-        network.alice.sign_action(client, ChainId(0), id, action)
-    };
-    let [signed_id, new_id] = [(); 2].map(|()| buttonwood_client::generate_transfer_id());
-    client.choose_valid_until_ms(signed_id).await.unwrap();
-    for (id, may_execute) in [(signed_id, true), (new_id, false)] {
-        let error = sign_withdrawal(id).await.unwrap_err();
+    let outputs = vec![build_output(1, network.alice.get_address(), 1, ClaimMode::Automatic)];
+    let action = buttonwood_protocol::Action::Withdraw { outputs };
+    let given_id = buttonwood_client::generate_transfer_id();
+    for (result, may_execute) in [
+        (network.alice.sign_action(client, ChainId(0), given_id, action.clone()).await, true),
+        (network.alice.sign_new_action(client, ChainId(0), action).await, false),
+    ] {
+        let error = result.unwrap_err();
         assert_eq!((error.code, error.is_retriable()), (ErrorCode::RefusedByPolicy, may_execute));
     }
     let early = VersionedPolicy { version: 99, ..VersionedPolicy::default() };

@@ -1,0 +1,58 @@
+//! The daily `export` and `reconcile` while a chain is down, paused or closed.
+
+use std::fs;
+
+use buttonwood_protocol::{ChainId, GroupId};
+use serde_json::json;
+
+use crate::guards::kill_group;
+use crate::harness::{Network, Outcome, wait_until};
+
+fn export_all(network: &Network, arguments: &str) -> Outcome {
+    fs::create_dir_all(network.directory.path().join("saved")).unwrap();
+    network.run(&format!("export --all-chains --state saved --output-directory {arguments}"))
+}
+
+fn reconcile_exports(network: &Network, paths: &str) -> Outcome {
+    network.run(&format!("reconcile {paths} --state saved --deployment ."))
+}
+
+#[tokio::test]
+async fn a_day_without_one_chains_export_is_incomplete() {
+    let network = Network::start().await;
+    export_all(&network, "exports").expect_json();
+    reconcile_exports(&network, "exports").expect_json();
+    let outcome = reconcile_exports(&network, "exports/chain-0-from-1.export");
+    let report = outcome.expect_error(8, "RECONCILIATION_INCOMPLETE", "export of chain 1");
+    assert_eq!(report["missing_chains"], json!([1]));
+    assert_eq!(report["supply"][0]["result"], "incomplete");
+
+    // The directory still holds the first day's file of that chain.
+    kill_group(&network, GroupId::Chain(ChainId(1)));
+    wait_until("an export has failed", || {
+        export_all(&network, "exports --timeout-seconds 2").stdout.contains("failed_chains")
+    });
+    let outcome = reconcile_exports(&network, "exports");
+    let report = outcome.expect_error(8, "RECONCILIATION_INCOMPLETE", "no export of");
+    assert!(report["missing_chains"].as_array().unwrap().contains(&json!(1)), "{report}");
+}
+
+#[tokio::test]
+async fn a_paused_or_closed_chain_is_exported_and_reconciled() {
+    let network = Network::start().await;
+    network.run("operator --deployment . pause-chain 1").expect_json();
+    wait_until("the chain's next epoch is refused", || {
+        network.run("status --chain 1").stdout.contains("refused until")
+    });
+    let height = network.run("export --chain 1 --output-file a").expect_json()["height"].clone();
+    network.run("operator --deployment . close-chain 1").expect_json();
+    network.run(&format!("export --chain 1 --output-file b --to-height {height}")).expect_json();
+    wait_until("the closed chain answers an export", || {
+        export_all(&network, "first").expect_json()["exports"][1]["height"] == height
+    });
+    reconcile_exports(&network, "first").expect_json();
+
+    kill_group(&network, GroupId::Chain(ChainId(1)));
+    export_all(&network, "second").expect_json();
+    assert_eq!(reconcile_exports(&network, "second").expect_json()["chains"][1]["height"], height);
+}

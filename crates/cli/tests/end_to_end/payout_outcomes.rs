@@ -1,0 +1,130 @@
+//! What a payout pays and reports beside other runs, and if a destination refuses or is down.
+
+use std::process::Stdio;
+
+use buttonwood_client::payout::{PaymentStatus, Payout, PayoutOptions, PayoutRow};
+use buttonwood_protocol::{Amount, ChainId, ClaimMode, GroupId, Quota};
+
+use crate::guards::kill_group;
+use crate::harness::{Network, TOKEN, build_command, wait_until};
+use crate::payouts::{HEADER, PAYOUT, copy_guards_to_bob, list_guards, read_column, write_file};
+use crate::wallet_errors::start_three_chains;
+
+const RESULTS: &str = "a.default.results.csv";
+/// At one exit a second, a payout of this many rows outlasts a test.
+const SLOW_ROW_COUNT: usize = 1_000;
+
+async fn start_slow_network() -> Network {
+    let quota = Quota { exits_per_second: 1, burst_seconds: 1 };
+    Network::start_with_spec(|spec| spec.chains[0].quota = quota).await
+}
+
+fn write_rows(network: &Network, destinations: &[u32]) {
+    let bob = network.bob.get_address();
+    let rows = destinations.iter().map(|chain| format!("{chain},{bob},{TOKEN},1000base\n"));
+    write_file(network, "a.csv", format!("{HEADER}\n{}", String::from_iter(rows)));
+}
+
+#[tokio::test]
+async fn results_call_no_row_unpaid_beside_a_paying_run_or_with_an_executed_id() {
+    let network = start_slow_network().await;
+    write_rows(&network, &[1; SLOW_ROW_COUNT]);
+    let arguments = format!("{PAYOUT} a.csv --timeout-seconds 600 --url {}", network.get_url());
+    let mut command = build_command(network.directory.path(), &arguments);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let balance = format!("balance --chain 1 {}", network.bob.get_address());
+    wait_until("a row is credited", || network.run(&balance).stdout.contains("000\""));
+    let run_dry = || network.run(&format!("{PAYOUT} a.csv --dry-run"));
+    let outcome = run_dry();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert_eq!(outcome.expect_json()["unpaid_count"], 0);
+    assert!(!read_column(&network, RESULTS, "status").contains(&"unpaid".to_owned()));
+
+    run_dry().expect_json();
+    let [statuses, ids] =
+        ["status", "transfer_id"].map(|name| read_column(&network, RESULTS, name));
+    let paid_count = statuses.iter().position(|status| status == "unpaid").unwrap();
+    let (paid_ids, unpaid_ids) = ids.split_at(paid_count);
+    assert!(paid_count > 0 && !unpaid_ids.iter().any(|id| paid_ids.contains(id)));
+}
+
+#[tokio::test]
+async fn an_interrupted_run_calls_no_row_unpaid_until_it_looks_them_up_again() {
+    let network = start_slow_network().await;
+    let rows = [PayoutRow::from(network.build_output(1000, ClaimMode::Automatic)); SLOW_ROW_COUNT];
+    let options = PayoutOptions::default();
+    let payout = Payout::new(&network.client, &network.alice, ChainId(0), &rows, options).unwrap();
+    let run = payout.look_up().await.unwrap();
+    let first_debit = async {
+        while payout.count_rows(PaymentStatus::Sent) == 0 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        result = run.pay() => panic!("the payout has ended: {result:?}"),
+        () = first_debit => {}
+    }
+    let unpaid_count = payout.count_rows(PaymentStatus::Unpaid);
+    let paid_count = payout.look_up().await.unwrap().paid_row_count;
+    let outcomes = payout.list_outcomes();
+    let is_id_shared = outcomes[paid_count].transfer_id == outcomes[0].transfer_id;
+    assert_eq!((unpaid_count, is_id_shared), (0, false));
+    assert_eq!(payout.count_rows(PaymentStatus::Unpaid), SLOW_ROW_COUNT - paid_count);
+}
+
+#[tokio::test]
+async fn a_new_payout_lists_every_refused_row_and_pays_nothing() {
+    let network = start_three_chains().await;
+    write_rows(&network, &[0, 1, 2]);
+    network.run("operator --deployment . close-chain 2").expect_json();
+    for options in [" --dry-run", ""] {
+        let outcome = network.run(&format!("{PAYOUT} a.csv{options}"));
+        outcome.expect_error(3, "INVALID_DESTINATION", "this run paid nothing");
+    }
+    network.run("policy set --chain 1 --key alice.key --block 0").expect_json();
+    let outcome = network.run("transfer --key bob.key --chain 0 --file a.csv");
+    let report = outcome.expect_error(3, "INSUFFICIENT_BALANCE", "this run paid nothing");
+    assert_eq!([0, 1].map(|index| report["errors"][index]["row"].as_u64()), [Some(3), Some(4)]);
+    let errors = read_column(&network, RESULTS, "error");
+    assert!(errors[0].is_empty() && errors[1].contains("blocks") && errors[2].contains("closed"));
+    network.check_balances(0, 0).await;
+}
+
+#[tokio::test]
+async fn a_destination_that_is_down_or_closed_later_holds_only_its_own_rows() {
+    let network = start_three_chains().await;
+    write_rows(&network, &[1, 2]);
+    kill_group(&network, GroupId::Chain(ChainId(2)));
+    let arguments = format!("{PAYOUT} a.csv --no-wait --url {}", network.get_url());
+    let mut command = build_command(network.directory.path(), &arguments);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let balance = format!("balance --chain 1 {}", network.bob.get_address());
+    wait_until("a row is credited", || network.run(&balance).stdout.contains("\"1000\""));
+    network.run("operator --deployment . close-chain 2").expect_json();
+    assert_eq!(child.wait().unwrap().code(), Some(4));
+    network.run(&format!("{PAYOUT} a.csv")).expect_error(4, "INVALID_DESTINATION", "closed");
+    network.check_balances(1000, 1000).await;
+}
+
+#[tokio::test]
+async fn an_unnamed_payout_resumes_by_name_after_its_first_token_is_spent() {
+    let network = Network::start().await;
+    let (bob, recipient) = (network.bob.get_address(), buttonwood_protocol::Address([7; 20]));
+    network.run("token create --key alice.key --chain 0 --index 1 --amount 9000base").expect_json();
+    let rows = format!("0,{recipient},0:0,1000base\n0,{recipient},0:1,1000base");
+    write_file(&network, "a.csv", format!("{HEADER}\n{rows}"));
+    network.run(&format!("{PAYOUT} a.csv")).expect_json();
+    for token in ["0:0", "0:1"] {
+        let funding = format!("transfer --key alice.key --chain 0 --to {bob} --token {token}");
+        network.run(&format!("{funding} --amount 1000base")).expect_json();
+    }
+    // Bob's run of the same file was killed after its first row.
+    copy_guards_to_bob(&network, &list_guards(&network).await).await;
+    let id = read_column(&network, RESULTS, "transfer_id")[0].parse().unwrap();
+    let first_row =
+        network.client.transfer(&network.bob, ChainId(0), id, recipient, TOKEN, Amount(1000));
+    first_row.await.unwrap();
+    let outcome = network.run("transfer --key bob.key --chain 0 --file a.csv --name default");
+    assert_eq!(outcome.expect_json()["settled_count"], 2);
+}

@@ -1,0 +1,120 @@
+//! What `transfer` and `claim` report and debit when a read fails, or only one output does.
+
+use std::process::Stdio;
+
+use buttonwood_client::{Client, ClientSettings, ErrorCode, generate_transfer_id};
+use buttonwood_protocol::{Action, Amount, ChainId, ClaimMode, GroupId, list_replicas};
+use serde_json::json;
+
+use crate::guards::kill_group;
+use crate::harness::{FIRST_POSITION, Network, TOKEN, build_command, run, wait_until};
+
+const TRANSFER: &str = "transfer --key alice.key --chain 0";
+
+pub async fn start_three_chains() -> Network {
+    Network::start_with_spec(|spec| spec.chains.push(spec.chains[1].clone())).await
+}
+
+fn format_output(network: &Network, destination: u32) -> String {
+    format!("--output {destination},{},{TOKEN},5base", network.bob.get_address())
+}
+
+#[tokio::test]
+async fn replica_urls_cause_no_unchecked_debit_and_no_final_error_after_one() {
+    let network = Network::start().await;
+    let deployment = network.cluster.get_deployment();
+    let urls = list_replicas(GroupId::Chain(ChainId(0)))
+        .map(|node| deployment.get_record(node).unwrap().record.public_address.unwrap());
+    let (urls, id) = (Vec::from_iter(urls), generate_transfer_id());
+    let payment = format!("{TRANSFER} {}", format_output(&network, 1));
+    let run_on_replicas = |options: &str| {
+        run(
+            network.directory.path(),
+            &format!("{payment}{options} --json --url {}", urls.join(",")),
+        )
+    };
+    network.run(&format!("{payment} --id {id}")).expect_json();
+    let report = run_on_replicas(&format!(" --id {id}")).expect_error(4, "WRONG_CHAIN", "debited");
+    assert_eq!(report["stage"], "exit_certified");
+    let client = Client::connect(&urls, ClientSettings::default()).await.unwrap();
+    let receipt = client.get_receipt(ChainId(0), network.alice.get_address(), id).await.unwrap();
+    assert!(client.wait_for_settlement(&receipt.unwrap()).await.unwrap_err().is_retriable());
+
+    run_on_replicas("").expect_error(3, "WRONG_CHAIN", "this run sent nothing");
+    network.check_balances(5, 5).await;
+}
+
+#[tokio::test]
+async fn a_local_refusal_of_a_given_id_is_not_final() {
+    let network = Network::start().await;
+    let Network { client, alice, .. } = &network;
+    let (id, output) = (generate_transfer_id(), network.build_output(5, ClaimMode::Automatic));
+    let action = Action::Withdraw { outputs: vec![output] };
+    let delayed = alice.sign_action(client, ChainId(0), id, action).await.unwrap();
+    network.run("policy set --chain 1 --key alice.key --block 0").expect_json();
+    let repeat = format!("{TRANSFER} {} --no-wait --id {id}", format_output(&network, 1));
+    network.run(&repeat).expect_error(4, "REFUSED_BY_POLICY", "may still execute");
+    client.submit(delayed).await.unwrap();
+    assert_eq!(network.run(&repeat).expect_json()["stage"], "exit_certified");
+}
+
+#[tokio::test]
+async fn the_policy_of_a_reopened_destination_is_checked() {
+    let network = Network::start().await;
+    network.run("policy set --chain 1 --key alice.key --block 0").expect_json();
+    network.run("operator --deployment . close-chain 1").expect_json();
+    while !network.client.get_registry().is_chain_closed(ChainId(1)) {
+        network.client.get_network_info().await.unwrap();
+    }
+    let output = network.build_output(5, ClaimMode::Automatic);
+    let check_output = || network.client.check_destinations(ChainId(0), [&output]);
+    let closed_result = check_output().await;
+    network.run("operator --deployment . resume-chain 1").expect_json();
+    assert_eq!(check_output().await.unwrap_err().code, ErrorCode::RefusedByPolicy);
+    assert_eq!(closed_result.unwrap_err().code, ErrorCode::InvalidDestination);
+}
+
+#[tokio::test]
+async fn a_destination_that_is_down_prevents_no_claim_on_another() {
+    let network = start_three_chains().await;
+    let minimum = format!("policy set --chain 1 --key alice.key --minimum {TOKEN}=10base");
+    network.run(&minimum).expect_json();
+    let outputs = [2, 1].map(|chain| format_output(&network, chain)).join(" ");
+    let payment = format!("{TRANSFER} {outputs} --id {}", generate_transfer_id());
+    network.run(&format!("{payment} --no-wait")).expect_json();
+    kill_group(&network, GroupId::Chain(ChainId(2)));
+
+    let arguments = format!("{payment} --url {}", network.get_url());
+    let mut command = build_command(network.directory.path(), &arguments);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let balance = format!("balance --chain 1 {}", network.bob.get_address());
+    wait_until("the exit is claimed", || network.run(&balance).stdout.contains("\"5\""));
+    child.kill().unwrap();
+    child.wait().unwrap();
+    network.check_balances(10, 5).await;
+}
+
+#[tokio::test]
+async fn an_external_output_does_not_end_the_wait_for_the_others() {
+    let network = Network::start().await;
+    network.run(&format!("member request --ledger-hash {}", "0".repeat(64))).expect_json();
+    let admission = "admit-chain member/request.toml --output-file admission.bin";
+    network.run(&format!("operator --deployment . {admission}")).expect_json();
+    let minimum = format!("policy set --chain 1 --key alice.key --minimum {TOKEN}=10base");
+    network.run(&minimum).expect_json();
+    let outputs = [1, 2].map(|chain| format_output(&network, chain)).join(" ");
+    let report = network.run(&format!("{TRANSFER} {outputs}")).expect_json();
+    let stages = [0, 1].map(|index| report["outputs"][index]["stage"].clone());
+    assert_eq!(stages, [json!("settled"), json!("exit_certified")]);
+}
+
+#[tokio::test]
+async fn a_position_without_a_proof_prevents_no_other_claim() {
+    let network = Network::start().await;
+    network.run(&format!("{TRANSFER} {} --manual", format_output(&network, 1))).expect_json();
+    let outcome = network.run(&format!("claim --source 0 --position 7,{FIRST_POSITION}"));
+    let report = outcome.expect_error(3, "NOT_FOUND", "1 of 2 claims failed");
+    assert_eq!(report["claims"][1]["position"], "7");
+    let balance = network.client.get_balance(ChainId(1), network.bob.get_address(), TOKEN).await;
+    assert_eq!(balance, Ok(Amount(5)));
+}
