@@ -25,10 +25,14 @@ def run_test(is_control):
         process_ids = list_replica_process_ids(devnet, chain=2)
         if len(process_ids) != 3:
             raise HarnessError(f"expected 3 replicas of chain 2, found {process_ids}")
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGSTOP)
         devnet.write_payout_file("payouts.csv", [(chain, recipient, "DEV0", 1) for chain in (1, 2)])
         outputs = ["--output", f"1,{recipient},DEV0,1", "--output", f"2,{recipient},DEV0,1"]
+        outputs += ["--id", "1" * 32]
+        if not is_control:
+            # No withdrawal is sent to a stalled chain, so the run below repeats this one.
+            devnet.run_checked("transfer", "--key", ALICE_KEY, "--chain", 0, *outputs, "--no-wait")
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
         result = devnet.run_command(
             "--timeout-seconds", 20, "transfer", "--key", ALICE_KEY, "--chain", 0,
             *(["--file", "payouts.csv"] if is_control else outputs),
