@@ -39,8 +39,8 @@ use crate::clock_service::ReplicaClocks;
 use crate::leader_check::CallerCheck;
 use crate::machine::Machine;
 use crate::proposer::{MAX_QUEUED_BATCHES, Proposer};
-use crate::recovery::RestoreGuard;
 pub use crate::recovery::{ChainCut, Cut, read_cut};
+use crate::recovery::{RestoreGuard, mark_missing_log};
 use crate::service::Aggregator;
 pub use crate::settings::AggregatorSettings;
 
@@ -90,6 +90,7 @@ pub async fn start(
     let load = move |store: &mut _| {
         Machine::load(&genesis, store, registry.clone(), host.clone(), halt_sender.clone())
     };
+    mark_missing_log(&directory).map_err(ReplicationError::from)?;
     let replica =
         Replica::start(endpoint, directory.clone(), settings.replication.clone(), load).await?;
     let guard = RestoreGuard::start(endpoint, replica.clone(), directory, halt)?;

@@ -1,8 +1,10 @@
 //! Connects [`AggregatorState`] to Raft.
 
+use std::collections::VecDeque;
+
 use buttonwood_messages::recovery::Halt;
 use buttonwood_node::RegistryCache;
-use buttonwood_protocol::Genesis;
+use buttonwood_protocol::{Genesis, Hash};
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
 use buttonwood_storage::Store;
@@ -11,6 +13,9 @@ use tokio::sync::watch;
 use crate::clock::{CheckpointClock, CheckpointStreak};
 use crate::metrics::CertificateGaps;
 use crate::state::{AggregatorState, Proposal, RecoveryCommand};
+
+/// Covers a round trip to a distant checker at the highest rate of checkpoints.
+const MAX_RECENT_HASHES: usize = 64;
 
 pub struct Machine {
     pub state: AggregatorState,
@@ -23,6 +28,8 @@ pub struct Machine {
     halt: watch::Sender<Option<Halt>>,
     /// Not replicated.
     pub certificate_gaps: CertificateGaps,
+    /// The sequences and hashes of the latest checkpoints that this process has applied.
+    pub recent_hashes: VecDeque<(u64, Hash)>,
 }
 
 impl Machine {
@@ -34,11 +41,27 @@ impl Machine {
         halt: watch::Sender<Option<Halt>>,
     ) -> Self {
         let state = AggregatorState::load(genesis, store);
-        let certificate_gaps = CertificateGaps::default();
-        let machine = Self { state, host, streak: None, node_registry, halt, certificate_gaps };
+        let (certificate_gaps, recent_hashes) = Default::default();
+        let machine = Self {
+            state,
+            host,
+            streak: None,
+            node_registry,
+            halt,
+            certificate_gaps,
+            recent_hashes,
+        };
         machine.share_registry();
         machine.share_halt();
         machine
+    }
+
+    fn record_latest_hash(&mut self) {
+        if self.recent_hashes.len() == MAX_RECENT_HASHES {
+            self.recent_hashes.pop_front();
+        }
+        let latest = self.state.get_latest_checkpoint();
+        self.recent_hashes.extend(latest.map(|latest| (latest.sequence, latest.compute_hash())));
     }
 
     fn share_halt(&self) {
@@ -108,6 +131,7 @@ impl StateMachine for Machine {
         if is_applied {
             self.streak = Some(CheckpointStreak::extend(self.streak, self.host.get_local_time()));
             self.share_registry();
+            self.record_latest_hash();
         }
         is_applied
     }

@@ -104,6 +104,11 @@ impl Monitored for AggregatorHandle {
     fn check_readiness(&self) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async {
             self.0.replica.get_status().check_readiness()?;
+            if !self.0.guard.is_disk_intact() {
+                let cause =
+                    "its disk was empty or restored, and its peers have yet to confirm its log";
+                return Err(cause.to_owned());
+            }
             let mut problems = self.0.list_problems().await.into_iter();
             // Transfers settle while the time is wrong or the object store fails.
             let problem = problems.find(|problem| ![TimeLag, StoreFails].contains(&problem.kind));

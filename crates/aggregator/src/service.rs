@@ -71,6 +71,11 @@ fn is_only_for_operator(request: &AggregatorRequest) -> bool {
     matches!(request, UpdateRegistry(_) | SetTime(_) | DeclareLoss(_) | AcceptLoss(_))
 }
 
+fn is_only_for_checkers(request: &AggregatorRequest) -> bool {
+    use AggregatorRequest::*;
+    matches!(request, ConfirmCheckpoints(_) | PollCheckpoints(_))
+}
+
 /// Returns the read units of a `reply` that is built from memory.
 fn count_reply_units(reply: &AggregatorReply) -> usize {
     match reply {
@@ -152,6 +157,10 @@ impl Aggregator {
             let cause = format!("only the operator may make this call, not {caller}");
             return Err(AggregatorError::PermissionDenied(cause));
         }
+        if !matches!(caller, NodeId::Checker(_)) && is_only_for_checkers(&request) {
+            let cause = format!("only a checker may make this call, not {caller}");
+            return Err(AggregatorError::PermissionDenied(cause));
+        }
         match request {
             AggregatorRequest::SubmitHeaders(call) => {
                 let chain = caller.get_chain().ok_or_else(|| {
@@ -171,6 +180,12 @@ impl Aggregator {
             AggregatorRequest::ReportCheckpoint(call) => {
                 self.report_checkpoint(caller, call.checkpoint).await
             }
+            AggregatorRequest::ConfirmCheckpoints(call) => {
+                self.confirm_checkpoints(call).await.map(AggregatorReply::ConfirmCheckpoints)
+            }
+            AggregatorRequest::PollCheckpoints(call) => Ok(AggregatorReply::PollCheckpoints(
+                self.poll_checkpoints(call.after_sequence).await,
+            )),
             AggregatorRequest::DeclareLoss(_) => self
                 .guard
                 .declare_loss()
@@ -326,6 +341,12 @@ impl Aggregator {
         self.wait_for_reply(reply).await
     }
 
+    /// Fails, and charges nothing, if the read budget of `payer` is exhausted.
+    pub fn charge_read(&self, payer: NodeId, units: u64) -> Result<(), AggregatorError> {
+        let (mut limiter, now) = (self.read_limiter.lock(), Instant::now());
+        limiter.check_budget(payer, now).map(|()| limiter.charge_units(payer, units, now))
+    }
+
     /// Runs `read` on a state that was current at some time during this call, and charges `caller`
     /// the units that it returns.
     async fn run_charged_read<T>(
@@ -333,17 +354,13 @@ impl Aggregator {
         caller: NodeId,
         read: impl FnOnce(StateView) -> Result<(usize, T), AggregatorError>,
     ) -> Result<T, AggregatorError> {
-        let check_budget = || self.read_limiter.lock().check_budget(caller, Instant::now());
-        let charge_units =
-            |units| self.read_limiter.lock().charge_units(caller, units, Instant::now());
-        check_budget()?;
-        charge_units(BASE_READ_UNITS);
+        self.charge_read(caller, BASE_READ_UNITS)?;
         self.replica.confirm_leadership().await.map_err(build_redirect)?;
         let replicated = self.replica.lock_state().await;
         // Checked again, because the caller's concurrent reads are charged only under the lock.
-        check_budget()?;
+        self.read_limiter.lock().check_budget(caller, Instant::now())?;
         let (units, output) = read(self.build_view(&replicated).map_err(build_redirect)?)?;
-        charge_units(units as u64);
+        self.read_limiter.lock().charge_units(caller, units as u64, Instant::now());
         Ok(output)
     }
 

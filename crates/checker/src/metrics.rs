@@ -6,8 +6,14 @@ use buttonwood_messages::checker::CheckError;
 use buttonwood_metrics::{Counter, DurationHistogram, LabeledCounter, Scrape};
 use buttonwood_protocol::Attestation;
 
-const RESULTS: [&str; 5] =
-    ["attested", "overloaded", "unknown_registry_version", "inactive_checker", "invalid_witness"];
+const RESULTS: [&str; 6] = [
+    "attested",
+    "overloaded",
+    "unknown_registry_version",
+    "inactive_checker",
+    "invalid_witness",
+    "unconfirmed_checkpoint",
+];
 
 pub struct CheckerMetrics {
     checks: LabeledCounter,
@@ -35,6 +41,7 @@ impl CheckerMetrics {
             ) => "unknown_registry_version",
             Err(CheckError::InactiveChecker) => "inactive_checker",
             Err(CheckError::InvalidWitness { .. }) => "invalid_witness",
+            Err(CheckError::UnconfirmedCheckpoint(_)) => "unconfirmed_checkpoint",
         };
         self.checks.add_count(result, 1);
         self.witness_bytes.inc_by(witness_bytes as u64);

@@ -1,4 +1,5 @@
-//! Serves [`CheckerService`]: waits for a worker, verifies the witness and signs the attestation.
+//! Serves [`CheckerService`]: waits for a worker, verifies the witness, has its checkpoints confirmed
+//! and returns the attestation.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,13 +12,15 @@ use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{
     Attestation, ChainId, CheckerId, CheckpointCache, HubAuthorization, HubMethod, NodeRecord,
-    Registry, RegistryVersion, SecretKey, Witness, WitnessError, verify_witness_cached,
+    Registry, RegistryVersion, SecretKey, SignedCheckpoint, Witness, WitnessError,
+    verify_witness_cached,
 };
 use buttonwood_runtime::{BoxFuture, FairSemaphore, FairSemaphoreLimits};
 use buttonwood_transport::serve_rpc;
 use tokio::time::Instant;
 
 use crate::CheckerSettings;
+use crate::confirmation::ConfirmationCache;
 use crate::metrics::CheckerMetrics;
 
 const ESTIMATED_NS_PER_HASHED_BYTE: u64 = 1;
@@ -38,10 +41,17 @@ const MAX_INLINE_BACKLOG: usize = 8;
 /// Stands for the signature and the bookkeeping of any request, and bounds the number of jobs.
 const MIN_JOB_BYTES: u64 = 2 << 10;
 
+/// `attestation` may leave this process only once the aggregator has confirmed `checkpoints`.
+struct PendingAttestation {
+    attestation: Attestation,
+    checkpoints: Vec<SignedCheckpoint>,
+}
+
 struct Checker {
     context: NodeContext,
     keys: Keyring,
     checkpoint_cache: CheckpointCache,
+    confirmations: ConfirmationCache,
     metrics: CheckerMetrics,
     /// The small witnesses that have a worker and wait for the main thread.
     ready_count: AtomicUsize,
@@ -62,6 +72,7 @@ pub fn start(
         context,
         keys: keys.into(),
         checkpoint_cache: CheckpointCache::default(),
+        confirmations: ConfirmationCache::default(),
         metrics: CheckerMetrics::new(),
         ready_count: AtomicUsize::new(0),
         small_witness_pool: FairSemaphore::new(SMALL_WITNESS_LIMITS),
@@ -73,6 +84,8 @@ pub fn start(
             quantum: QUANTUM_BYTES,
         }),
     });
+    let follower = checker.clone();
+    tokio::spawn(async move { follower.confirmations.follow_checkpoints(&follower.context).await });
     let monitored = checker.clone();
     let forwarding = checker.clone();
     let handle_forwarded =
@@ -150,13 +163,18 @@ impl Checker {
         self.fetch_registry(request.minimum_registry_version).await?;
         self.refresh_registry_if_inactive().await;
         // A fetch holds no worker. One suffices, because it yields the aggregator's latest version.
-        match self.schedule_check(chain, &request).await {
-            Err(CheckError::UnknownRegistryVersion(version)) => {
-                self.fetch_registry(version).await?;
-                self.schedule_check(chain, &request).await
-            }
-            result => result,
-        }
+        let PendingAttestation { attestation, checkpoints } =
+            match self.schedule_check(chain, &request).await {
+                Err(CheckError::UnknownRegistryVersion(version)) => {
+                    self.fetch_registry(version).await?;
+                    self.schedule_check(chain, &request).await
+                }
+                result => result,
+            }?;
+        // The queues' limits no longer count the witness.
+        drop(request);
+        self.confirmations.confirm_checkpoints(&self.context, chain, checkpoints).await?;
+        Ok(attestation)
     }
 
     async fn fetch_registry(&self, version: RegistryVersion) -> Result<(), CheckError> {
@@ -168,7 +186,7 @@ impl Checker {
         self: &Arc<Self>,
         chain: ChainId,
         request: &CheckWitness,
-    ) -> Result<Attestation, CheckError> {
+    ) -> Result<PendingAttestation, CheckError> {
         let bytes = (request.witness.len() as u64).max(MIN_JOB_BYTES);
         let is_small = bytes <= MAX_SMALL_WITNESS_BYTES;
         let pool = if is_small { &self.small_witness_pool } else { &self.large_witness_pool };
@@ -192,7 +210,11 @@ impl Checker {
         self.context.get_host().run_computation(estimated_cost, check).await
     }
 
-    fn attest_witness(&self, chain: ChainId, witness: &[u8]) -> Result<Attestation, CheckError> {
+    fn attest_witness(
+        &self,
+        chain: ChainId,
+        witness: &[u8],
+    ) -> Result<PendingAttestation, CheckError> {
         let registry = self.context.registry.get();
         let (key, checker) = self.find_signer(&registry)?;
         let registry_version = registry.get_version();
@@ -214,7 +236,10 @@ impl Checker {
         let epoch = verify_witness_cached(&registry, &witness, &self.checkpoint_cache);
         let header_hash = epoch.map_err(convert_error)?.header.compute_hash();
         let network = registry.get_network();
-        Ok(Attestation::sign(&header_hash, checker, registry_version, network, &key))
+        Ok(PendingAttestation {
+            attestation: Attestation::sign(&header_hash, checker, registry_version, network, &key),
+            checkpoints: witness.input.claims.iter().map(|claims| claims.checkpoint).collect(),
+        })
     }
 
     fn find_signer(&self, registry: &Registry) -> Result<(SecretKey, CheckerId), CheckError> {

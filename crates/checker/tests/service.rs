@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use buttonwood_checker::CheckerSettings;
 use buttonwood_merkle::map::NoSource;
-use buttonwood_messages::aggregator::{AggregatorReply, AggregatorRequest, AggregatorService};
+use buttonwood_messages::aggregator::{
+    AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService,
+};
 use buttonwood_messages::checker::{
     CheckError, CheckWitness, CheckerService, ForwardedCheckerService,
 };
@@ -99,9 +101,13 @@ impl Fixture {
         ];
         let endpoints = TestNetwork::new(network, operator_key).start_endpoints(&nodes).await;
         tokio::spawn(serve_rpc::<AggregatorService>(&endpoints[3], move |_, request| {
-            let AggregatorRequest::GetRegistry(call) = request else { panic!("{request:?}") };
-            let entries = entries[call.after.0 as usize..].to_vec();
-            std::future::ready(Ok(AggregatorReply::GetRegistry(entries)))
+            std::future::ready(match request {
+                AggregatorRequest::GetRegistry(call) => {
+                    Ok(AggregatorReply::GetRegistry(entries[call.after.0 as usize..].to_vec()))
+                }
+                AggregatorRequest::PollCheckpoints(_) => Err(AggregatorError::Overloaded),
+                request => panic!("{request:?}"),
+            })
         }));
         let context = NodeContext::new(endpoints[2].clone(), genesis).unwrap();
         buttonwood_checker::start(context, build_key(checker_seed), CheckerSettings::default());

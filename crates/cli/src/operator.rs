@@ -126,13 +126,16 @@ pub struct AddKeyArguments {
     /// The secret key; it is generated if the file does not exist
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
+    /// Add an existing key file to the aggregator; its key must never have signed a checkpoint
+    #[arg(long)]
+    force: bool,
 }
 
 pub fn add_key(arguments: AddKeyArguments, options: &GlobalOptions) -> Result<Value, Failure> {
-    let AddKeyArguments { holder, key_file } = arguments;
+    let AddKeyArguments { holder, key_file, force } = arguments;
     let deployment = open_deployment(options, Devnet::open)?;
     let (key, nodes) =
-        deployment.add_signing_key(holder, &key_file).map_err(Failure::from_admin_error)?;
+        deployment.add_signing_key(holder, &key_file, force).map_err(Failure::from_admin_error)?;
     let directories = nodes.iter().map(|node| deployment.get_node_directory(*node));
     Ok(json!({
         "holder": holder.to_string(),

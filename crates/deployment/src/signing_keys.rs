@@ -1,22 +1,27 @@
 //! Adds a signing key to the nodes of a chain, a checker or the aggregator, ahead of a rotation.
 
+use std::fs;
 use std::path::Path;
 
 use buttonwood_protocol::{KeyHolder, NodeId, PublicKey};
 
 use crate::config::edit_config_text;
-use crate::error::refuse_change;
-use crate::files::{read_or_create_key_file, replace_key_file};
+use crate::error::{IoContext, refuse_change};
+use crate::files::{read_or_create_key_file, replace_key_file, sync_parent_directory};
 use crate::layout::get_added_key_file;
 use crate::{Deployment, DeploymentError, NodeConfig};
 
 impl Deployment {
     /// Copies the key in `key_file`, which is generated if it does not exist, to each node of `holder`
     /// in this directory, and adds it to their `signing_key_files`. Returns the key and the nodes.
+    ///
+    /// Unless `is_forced`, it refuses an existing aggregator key that no node lists. This directory may
+    /// be a copy from before that key was used, and the key's lost checkpoints would verify again.
     pub fn add_signing_key(
         &self,
         holder: KeyHolder,
         key_file: &Path,
+        is_forced: bool,
     ) -> Result<(PublicKey, Vec<NodeId>), DeploymentError> {
         let mut nodes = Vec::from_iter(self.list_records().iter().map(|signed| signed.record.node));
         nodes.retain(|node| {
@@ -28,18 +33,40 @@ impl Deployment {
                 self.get_root().display()
             )));
         }
-        let key = read_or_create_key_file(key_file)?;
+        // A generated key gets its name last, so that an interrupted command can be repeated.
+        let (is_generated, partial_path) =
+            (!key_file.exists(), key_file.with_added_extension("partial"));
+        let key = read_or_create_key_file(if is_generated { &partial_path } else { key_file })?;
         let name = get_added_key_file(key.get_public_key());
+        let mut listing_nodes = Vec::new();
+        for node in &nodes {
+            let files = NodeConfig::read(&self.get_config_path(*node))?.signing_key_files;
+            listing_nodes.extend(files.iter().any(|file| file == Path::new(&name)).then_some(node));
+        }
+        if holder == KeyHolder::Aggregator
+            && !is_generated
+            && !is_forced
+            && listing_nodes.is_empty()
+        {
+            return Err(refuse_change(format!(
+                "{} exists and no node lists its key, so an earlier recovery may have used it; name \
+                 a new file, or pass --force if that key has never signed a checkpoint",
+                key_file.display()
+            )));
+        }
         for node in &nodes {
             let config_path = self.get_config_path(*node);
-            let files = NodeConfig::read(&config_path)?.signing_key_files;
             replace_key_file(&config_path.with_file_name(&name), &key)?;
-            if !files.iter().any(|file| file == Path::new(&name)) {
+            if !listing_nodes.contains(&node) {
                 edit_config_text(&config_path, |document| {
                     let files = document["signing_key_files"].as_array_mut();
                     files.expect("the configuration is valid").push(&name);
                 })?;
             }
+        }
+        if is_generated {
+            fs::rename(&partial_path, key_file).with_path("create", key_file)?;
+            sync_parent_directory(key_file)?;
         }
         Ok((key.get_public_key(), nodes))
     }

@@ -9,7 +9,8 @@ use buttonwood_protocol::{
 use crate::call::define_calls;
 use crate::health::NetworkProblem;
 use crate::recovery::{
-    AcceptLoss, DeclareLoss, GetRecoveryStatus, Halt, RecoveryStatus, ReportCheckpoint,
+    AcceptLoss, ConfirmCheckpoints, DeclareLoss, GetRecoveryStatus, Halt, PollCheckpoints,
+    RecoveryStatus, ReportCheckpoint,
 };
 
 pub struct AggregatorService;
@@ -30,6 +31,8 @@ define_calls! {
     AcceptLoss -> RegistryVersion,
     GetChainAndTime -> TimedReply<ChainView>,
     GetRetirementRange -> RetirementRange,
+    ConfirmCheckpoints -> (),
+    PollCheckpoints -> Vec<(u64, Hash)>,
 }
 
 /// A reply against whose time a sequencer admits operations. The encoding of `T` is public.

@@ -31,4 +31,7 @@ pub enum CheckError {
     /// The aggregator's key may have been rotated since the witness was built.
     #[error("the key of checkpoint {sequence} is retired; add its retirement proof to the witness")]
     MissingRetirementProof { sequence: u64 },
+    /// Retriable. The aggregator is unreachable, or its log lacks one of the checkpoints.
+    #[error("the checkpoints of the witness's claims are not confirmed: {0}")]
+    UnconfirmedCheckpoint(String),
 }

@@ -1,14 +1,14 @@
 //! The calls by which a network halts after a loss of data, and resumes at a cut.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Height, RegistryUpdate, RegistryVersion, SignedCheckpoint};
+use buttonwood_protocol::{ChainId, Height, RegistryUpdate, RegistryVersion, SignedCheckpoint};
 
 /// Why the aggregator signs no further checkpoint with its current key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Halt {
     #[error(
-        "the aggregator was restored from a backup, and signs nothing until the operator runs \
-         `buttonwood operator accept-loss`"
+        "two replicas of the aggregator were restored from a backup or lost their disks, and it signs \
+         nothing until the operator runs `buttonwood operator accept-loss`"
     )]
     Restored,
     #[error(
@@ -51,6 +51,24 @@ pub struct GetStartVersion;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ReportCheckpoint {
     pub checkpoint: SignedCheckpoint,
+}
+
+/// The most checkpoints of one [`ConfirmCheckpoints`].
+pub const MAX_CONFIRMED_CHECKPOINTS: usize = 512;
+
+/// Only for a checker. Succeeds if the aggregator's log holds all `checkpoints`, which a witness of
+/// `chain` claims under. The first that it lacks is handled as by [`ReportCheckpoint`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ConfirmCheckpoints {
+    pub chain: ChainId,
+    pub checkpoints: Vec<SignedCheckpoint>,
+}
+
+/// Only for a checker. Asks for the sequence and hash of each of the latest checkpoints above
+/// `after_sequence`, in ascending order. It waits briefly for one, and may return none.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PollCheckpoints {
+    pub after_sequence: u64,
 }
 
 /// Only for the operator. Halts the aggregator as a restore does.

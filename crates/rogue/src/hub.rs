@@ -86,7 +86,9 @@ impl Hub {
                     attestations.retain(|held| held.checker != attestation.checker);
                     attestations.push(attestation);
                 }
-                Ok(Err(CheckError::Overloaded)) | Err(_) => sleep(RETRY_INTERVAL).await,
+                Ok(Err(CheckError::Overloaded | CheckError::UnconfirmedCheckpoint(_))) | Err(_) => {
+                    sleep(RETRY_INTERVAL).await
+                }
                 Ok(Err(error)) => return Err(error),
             }
         }

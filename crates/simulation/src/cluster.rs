@@ -153,9 +153,23 @@ impl Cluster {
                 stop: Arc::new(Notify::new()),
                 reload: None,
             };
-            let machine = match (CLIENTS.contains(&node), program.clone()) {
-                (true, program) => self.add_client(node, Some(program)),
-                (false, program) => {
+            let mock = self
+                .network
+                .configuration
+                .mock_checker
+                .filter(|_| matches!(node, NodeId::Checker(_)));
+            let machine = match (CLIENTS.contains(&node), mock, program.clone()) {
+                (true, _, program) => self.add_client(node, Some(program)),
+                (false, Some(start_mock), program) => {
+                    self.simulation.add_machine(name, move |host| {
+                        let program = program.clone();
+                        async move {
+                            start_mock(program.start_endpoint(host).await);
+                            std::future::pending().await
+                        }
+                    })
+                }
+                (false, None, program) => {
                     self.simulation.add_machine(name, move |host| program.clone().run(host))
                 }
             };
@@ -188,7 +202,7 @@ impl Cluster {
                 state.lock().take().expect("no client restarts");
             async move {
                 let endpoint = match &program {
-                    Some(program) => program.start_endpoint(host).await,
+                    Some(program) => program.start_endpoint(host).await.endpoint,
                     None => create_operator_endpoint(&network.files.open_deployment()),
                 };
                 let mut client = Client::new(endpoint, network, history);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use buttonwood_aggregator::AggregatorSettings;
 use buttonwood_chain::{ChainSettings, EpochCadence};
+use buttonwood_node::NodeContext;
 use buttonwood_protocol::{Position, Quota};
 use buttonwood_replication::ReplicationSettings;
 use buttonwood_runtime::simulation::SimulationSettings;
@@ -19,6 +20,8 @@ pub struct Configuration {
     pub chains: Vec<ChainSettings>,
     pub aggregator: AggregatorSettings,
     pub checker_count: u16,
+    /// Runs on each checker's endpoint instead of the checker. Ignored with `has_controller`.
+    pub mock_checker: Option<fn(NodeContext)>,
     pub attestation_threshold: u8,
     pub relayer_count: u16,
     pub quota: Quota,
@@ -51,6 +54,7 @@ impl Configuration {
             chains: vec![ChainSettings::default(); 2],
             aggregator: AggregatorSettings::default(),
             checker_count: 2,
+            mock_checker: None,
             attestation_threshold: 1,
             relayer_count: 2,
             quota: Quota::default(),
@@ -112,6 +116,7 @@ impl Configuration {
                 ..AggregatorSettings::default()
             },
             checker_count: u16::from(attestation_threshold) + random.random_range(0..=1),
+            mock_checker: None,
             attestation_threshold,
             relayer_count: random.random_range(1..=2),
             quota: if has_small_quota { small_quota } else { Quota::default() },

@@ -94,7 +94,7 @@ impl DeploymentFiles {
     pub fn add_signing_key(&self, holder: KeyHolder, key: &SecretKey) -> Vec<NodeId> {
         let path = self.directory.path().join(format!("{}.key", key.get_public_key()));
         create_key_file(&path, key).expect("the key is new");
-        self.open_deployment().add_signing_key(holder, &path).expect("the holder has nodes").1
+        self.open_deployment().add_signing_key(holder, &path, true).expect("the holder has nodes").1
     }
 }
 

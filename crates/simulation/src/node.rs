@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use buttonwood_deployment::{LoadedNode, RunningRole, start_role, watch_preferred_leader};
+use buttonwood_node::NodeContext;
 use buttonwood_protocol::SignedNodeRecord;
 use buttonwood_runtime::Host;
 use buttonwood_runtime::simulation::SimulatedObjectStore;
-use buttonwood_transport::Endpoint;
 use futures::stream;
 use tokio::sync::Notify;
 
@@ -34,11 +34,11 @@ impl NodeProgram {
     }
 
     /// Starts only the node's endpoint and its membership sync, for a client that calls nodes.
-    pub async fn start_endpoint(&self, host: Host) -> Endpoint {
+    pub async fn start_endpoint(&self, host: Host) -> NodeContext {
         let node = self.load_node();
         let context = node.create_context(host).await.expect("each machine has its own address");
         node.start_membership_sync(&context, node.build_keyring());
-        context.endpoint
+        context
     }
 
     pub async fn run(self, host: Host) {

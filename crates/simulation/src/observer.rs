@@ -44,6 +44,8 @@ pub(crate) struct Observations {
     pub elections: Vec<(MachineId, u64)>,
     /// The message of each chain replica that halted.
     pub halts: Vec<String>,
+    /// The causes of the halts that forged checkpoints require, which `halts` omits.
+    pub expected_halts: Vec<String>,
 }
 
 pub(crate) struct Observer {
@@ -113,7 +115,9 @@ impl Subscriber for Observer {
             return;
         }
         let mut observations = self.observations.lock();
-        if let Some(problem) = fields.get("problem").filter(|text| text.contains("halted")) {
+        if let Some(problem) = fields.get("problem").filter(|text| text.contains("halted"))
+            && !observations.expected_halts.iter().any(|cause| problem.contains(cause))
+        {
             observations.halts.push(format!("{} {problem}", process.name));
         }
         match fields.get("role") {

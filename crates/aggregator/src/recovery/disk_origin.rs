@@ -7,9 +7,9 @@ use buttonwood_protocol::REPLICA_COUNT;
 pub enum DiskOrigin {
     /// Built from a backup.
     Restored,
-    /// Empty when this process or an earlier one started.
+    /// Without a log when this process or an earlier one started.
     Empty,
-    /// Neither, or found since to be in a group that has lost nothing unrecorded.
+    /// Neither, or it has since caught up with a group that has lost nothing unrecorded.
     Intact,
     /// As `Intact`, and the replica leads and has checked the group in this term.
     CheckedLeader,
@@ -19,6 +19,7 @@ pub enum DiskOrigin {
 pub enum LogVerdict {
     /// The restart gate gives every replica all that was committed.
     Complete,
+    /// Also the verdict on a new group.
     PossiblyRolledBack,
 }
 
@@ -29,12 +30,8 @@ pub fn judge_origins(origins: &[DiskOrigin]) -> Option<LogVerdict> {
     if count(DiskOrigin::CheckedLeader) > 0 || count(DiskOrigin::Intact) >= majority {
         return Some(LogVerdict::Complete);
     }
-    match count(DiskOrigin::Restored) {
-        // A new group. One of its replicas may have reached this verdict, and become intact, already.
-        0 => (origins.len() == usize::from(REPLICA_COUNT)).then_some(LogVerdict::Complete),
-        restored_count => (restored_count + count(DiskOrigin::Empty) >= majority)
-            .then_some(LogVerdict::PossiblyRolledBack),
-    }
+    (count(DiskOrigin::Restored) + count(DiskOrigin::Empty) >= majority)
+        .then_some(LogVerdict::PossiblyRolledBack)
 }
 
 #[cfg(test)]
@@ -49,14 +46,15 @@ mod tests {
             (&[Intact, Intact][..], Some(Complete)),
             (&[Restored, Intact, Intact], Some(Complete)),
             (&[Restored, CheckedLeader], Some(Complete)),
-            (&[Empty, Empty, Empty], Some(Complete)),
+            (&[Empty, Empty, Empty], Some(PossiblyRolledBack)),
+            (&[Intact, Empty, Empty], Some(PossiblyRolledBack)),
             (&[Restored, Restored], Some(PossiblyRolledBack)),
             (&[Restored, Empty], Some(PossiblyRolledBack)),
             (&[Intact, Restored, Restored], Some(PossiblyRolledBack)),
             (&[Intact, Empty, Restored], Some(PossiblyRolledBack)),
             (&[Intact], None),
             (&[Intact, Restored], None),
-            (&[Empty, Empty], None),
+            (&[Intact, Empty], None),
         ] {
             assert_eq!(judge_origins(origins), expected, "{origins:?}");
         }

@@ -1,30 +1,34 @@
-//! [`RestoreGuard`]: lets a leader work only once it knows that its group was not restored, or has
-//! committed a halt.
+//! [`RestoreGuard`]: lets a leader work only once it knows that two disks of its group are intact, or
+//! has committed a halt.
 
+use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::AggregatorError;
 use buttonwood_messages::recovery::Halt;
 use buttonwood_protocol::{GroupId, NodeId, list_replicas};
-use buttonwood_replication::{NotLeader, RESTORE_MARKER_FILE, Replica, ReplicationError, Role};
-use buttonwood_storage::{DataDirectory, StorageError};
+use buttonwood_replication::{NotLeader, Replica, ReplicaStatus, ReplicationError, Role};
+use buttonwood_storage::DataDirectory;
 use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::disk_origin::{DiskOrigin, LogVerdict, judge_origins};
+use super::origin_marker::{determine_origin, remove_markers};
 use crate::machine::Machine;
 use crate::state::RecoveryCommand;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MARKER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const NOT_SIGNING: Role = Role::Follower { leader: None };
-/// Marks a data directory that was empty, until its group is known to have lost nothing.
-const EMPTY_MARKER_FILE: &str = "started-empty";
+
+type PeerOrigins = BTreeMap<NodeId, DiskOrigin>;
 
 struct DiskOriginService;
 
@@ -38,30 +42,6 @@ impl Service for DiskOriginService {
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         [client, server].iter().all(|node| node.get_group() == Some(GroupId::Aggregator))
-    }
-}
-
-/// Marks an empty disk before it receives an entry. After a restart, a log that was copied from a
-/// restored peer would otherwise count as intact.
-fn determine_origin(
-    directory: &DataDirectory,
-    is_log_empty: bool,
-) -> Result<DiskOrigin, StorageError> {
-    let file_system = directory.get_host().get_file_system();
-    let [restore_path, empty_path] =
-        [RESTORE_MARKER_FILE, EMPTY_MARKER_FILE].map(|name| directory.get_path().join(name));
-    let may_exist = |path| !matches!(file_system.read_file(path), Ok(None));
-    if may_exist(&restore_path) {
-        Ok(DiskOrigin::Restored)
-    } else if may_exist(&empty_path) {
-        Ok(DiskOrigin::Empty)
-    } else if is_log_empty {
-        match file_system.write_file_atomically(&empty_path, &[]) {
-            Ok(()) => Ok(DiskOrigin::Empty),
-            Err(cause) => Err(StorageError::Io { operation: "write", path: empty_path, cause }),
-        }
-    } else {
-        Ok(DiskOrigin::Intact)
     }
 }
 
@@ -139,21 +119,37 @@ impl RestoreGuard {
         *self.origin.lock()
     }
 
+    /// Returns whether this disk counts toward a complete log.
+    pub fn is_disk_intact(&self) -> bool {
+        *self.origin.lock() == DiskOrigin::Intact
+    }
+
+    fn judge_answers(&self, answers: &PeerOrigins) -> Option<LogVerdict> {
+        judge_origins(&Vec::from_iter(answers.values().copied().chain([*self.origin.lock()])))
+    }
+
+    /// Asks each peer once. With `ends_early`, it returns as soon as the verdict is `Complete`.
+    ///
+    /// No other verdict ends a round, because a checked leader confirms its leadership and so answers
+    /// last. Two restored followers that judged by each other alone would keep their markers.
+    async fn ask_peers(&self, ends_early: bool) -> PeerOrigins {
+        let calls = self.peers.iter().map(|peer| {
+            peer.call(&(), CALL_TIMEOUT).map_ok(move |origin| (peer.get_node_id(), origin))
+        });
+        let (mut calls, mut answers) = (FuturesUnordered::from_iter(calls), PeerOrigins::new());
+        while let Some(result) = calls.next().await {
+            answers.extend(result);
+            if ends_early && self.judge_answers(&answers) == Some(LogVerdict::Complete) {
+                break;
+            }
+        }
+        answers
+    }
+
     /// Asks the peers until their answers suffice.
     async fn judge_group(&self) -> LogVerdict {
         loop {
-            let calls = self.peers.iter().map(|peer| peer.call(&(), CALL_TIMEOUT));
-            let (mut calls, mut origins) =
-                (FuturesUnordered::from_iter(calls), vec![*self.origin.lock()]);
-            while let Some(result) = calls.next().await {
-                origins.extend(result);
-                if judge_origins(&origins) == Some(LogVerdict::Complete) {
-                    break;
-                }
-            }
-            // A checked leader answers last, because it confirms its leadership first. Two restored
-            // followers that judged by each other alone would keep their markers, and halt again.
-            if let Some(verdict) = judge_origins(&origins) {
+            if let Some(verdict) = self.judge_answers(&self.ask_peers(true).await) {
                 return verdict;
             }
             sleep(RETRY_INTERVAL).await;
@@ -161,29 +157,48 @@ impl RestoreGuard {
     }
 
     async fn resolve_own_origin(self: Arc<Self>) {
-        while *self.origin.lock() != DiskOrigin::Intact {
-            match self.judge_group().await {
-                LogVerdict::Complete => self.mark_intact().await,
-                LogVerdict::PossiblyRolledBack => sleep(RETRY_INTERVAL).await,
-            }
+        if self.is_disk_intact() {
+            return;
+        }
+        let mut is_checked_leader = self.is_checked_leader.subscribe();
+        tokio::select! {
+            biased;
+            () = is_checked_leader.wait_for(|is_checked| *is_checked).map(drop) => {}
+            () = self.wait_for_complete_log() => {}
+        }
+        while let Err(error) = self.mark_intact().await {
+            tracing::warn!(%error, "cannot remove the data directory's marker file");
+            sleep(MARKER_RETRY_INTERVAL).await;
         }
     }
 
-    async fn mark_intact(&self) {
-        let marker_name = match std::mem::replace(&mut *self.origin.lock(), DiskOrigin::Intact) {
-            DiskOrigin::Restored => RESTORE_MARKER_FILE,
-            DiskOrigin::Empty => EMPTY_MARKER_FILE,
-            DiskOrigin::Intact | DiskOrigin::CheckedLeader => return,
-        };
-        let (host, path) = (self.directory.get_host(), self.directory.get_path().join(marker_name));
-        let file_system = host.get_file_system().clone();
-        let remove = move || {
-            file_system.remove(&path).and_then(|()| file_system.sync_parent_directory(&path))
-        };
-        // A marker that stays can only cause a needless halt.
-        if let Err(error) = host.run_blocking(remove).await {
-            tracing::warn!(%error, "cannot remove the data directory's file {marker_name}");
+    /// Returns once this replica has caught up with a group whose log is complete.
+    ///
+    /// A peer that has stopped counts with its last answer since the restart gate opened, because the
+    /// gate made this replica catch up with that peer's log.
+    async fn wait_for_complete_log(&self) {
+        let mut answers = PeerOrigins::new();
+        loop {
+            let ReplicaStatus { role, last_log_index, .. } = self.replica.get_status();
+            let is_voter = matches!(role, Role::Follower { .. } | Role::Leader { .. });
+            let has_caught_up = is_voter && last_log_index.is_some();
+            if has_caught_up || role == Role::CatchingUp {
+                answers.extend(self.ask_peers(has_caught_up).await);
+            }
+            if has_caught_up && self.judge_answers(&answers) == Some(LogVerdict::Complete) {
+                return;
+            }
+            _ = timeout(RETRY_INTERVAL, self.replica.watch_role().changed()).await;
         }
+    }
+
+    /// Peers learn of the change only once it and the log that justifies it are durable.
+    async fn mark_intact(&self) -> io::Result<()> {
+        self.replica.wait_until_synced().await?;
+        let directory = self.directory.clone();
+        self.directory.get_host().run_blocking(move || remove_markers(&directory)).await?;
+        *self.origin.lock() = DiskOrigin::Intact;
+        Ok(())
     }
 
     async fn follow_leadership(self: Arc<Self>) {
@@ -201,12 +216,18 @@ impl RestoreGuard {
     }
 
     async fn lead(&self, leader_role: Role) {
-        if self.judge_group().await == LogVerdict::PossiblyRolledBack
-            && self.declare_loss().await.is_err()
-        {
-            return sleep(RETRY_INTERVAL).await;
+        if self.judge_group().await == LogVerdict::PossiblyRolledBack {
+            let is_new_group = self.replica.lock_state().await.machine.state.get_sequence() == 0;
+            if !is_new_group && self.declare_loss().await.is_err() {
+                return sleep(RETRY_INTERVAL).await;
+            }
+            // This lets the replicas remove their markers. Until two have, a restart would take a
+            // new checkpoint for a rolled back one, and halt.
+            self.is_checked_leader.send_replace(true);
+            while self.judge_group().await != LogVerdict::Complete {
+                sleep(RETRY_INTERVAL).await;
+            }
         }
-        self.mark_intact().await;
         let mut halts = self.halt.clone();
         loop {
             let halt = *halts.borrow_and_update();

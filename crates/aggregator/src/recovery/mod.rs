@@ -4,9 +4,12 @@
 //! the same key would create money. See `journal/network-recovery.md`.
 
 mod calls;
+mod confirmation;
 mod cut;
 mod disk_origin;
 mod guard;
+mod origin_marker;
 
 pub use cut::{ChainCut, Cut, read_cut};
 pub use guard::RestoreGuard;
+pub use origin_marker::mark_missing_log;

@@ -13,6 +13,13 @@ use super::tables::Key;
 const BLOCK_CHECKPOINTS: u64 = 64;
 const IS_STORED: &str = "a checksummed record has the format in which it was stored";
 
+/// Identifies a checkpoint among those of its sequence that an aggregator key has signed.
+type HashPrefix = [u8; 8];
+
+fn compute_hash_prefix(checkpoint: &Checkpoint) -> HashPrefix {
+    *checkpoint.compute_hash().first_chunk().expect("a hash has 32 bytes")
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 struct CheckpointBlock {
     first_sequence: u64,
@@ -86,6 +93,8 @@ pub fn stage_checkpoint(store: &mut Store, signed: &SignedCheckpoint) {
     assert!(block.list_checkpoints() == checkpoints, "each checkpoint names its predecessor");
     let location = store.append_record(&encode(&block));
     Key::CheckpointBlock { last_sequence }.write_value(store, &location);
+    let prefixes = Vec::from_iter(checkpoints.iter().map(|it| compute_hash_prefix(&it.checkpoint)));
+    Key::BlockHashPrefixes { last_sequence }.write_value(store, &prefixes);
     keys.iter().for_each(|key| key.delete_value(store));
 }
 
@@ -102,6 +111,22 @@ pub fn retain_checkpoint(store: &mut Store, sequence: u64, end_offset: u64) {
         let signed = store.stop_on_failure(read_checkpoints(&store.get_view(), sequence))[0];
         Key::StagedCheckpoint { sequence }.write_value(store, &signed);
     }
+}
+
+/// Returns whether `checkpoint` is in its block, without a read of the archive. Returns `false` too
+/// if that block has no hash prefixes.
+pub fn matches_hash_prefix(
+    view: &StoreView,
+    checkpoint: &Checkpoint,
+) -> Result<bool, StorageError> {
+    let Some(last_sequence) = checkpoint.sequence.checked_next_multiple_of(BLOCK_CHECKPOINTS)
+    else {
+        return Ok(false);
+    };
+    let prefixes: Vec<HashPrefix> =
+        Key::BlockHashPrefixes { last_sequence }.try_read_value(view)?.unwrap_or_default();
+    let prefix = prefixes.into_iter().nth_back((last_sequence - checkpoint.sequence) as usize);
+    Ok(prefix.is_some_and(|prefix| prefix == compute_hash_prefix(checkpoint)))
 }
 
 /// Returns stored checkpoint `sequence`, followed by the later ones that are in its record.

@@ -14,7 +14,7 @@ use buttonwood_runtime::Host;
 use buttonwood_storage::{StorageError, StoreView};
 
 use super::chain_entry::CertifiedHeader;
-use super::checkpoint_log::read_checkpoints;
+use super::checkpoint_log::{matches_hash_prefix, read_checkpoints};
 use super::key_log::MIN_STORED_LEVEL;
 use super::tables::Key;
 
@@ -87,10 +87,26 @@ impl CheckpointReader {
         })
     }
 
+    /// Returns the first of `checkpoints` that the log lacks. One with a stored hash prefix needs no
+    /// object store, so that an old claim does not stall its chain while that is down.
+    pub fn find_missing_checkpoint(
+        &self,
+        checkpoints: &[SignedCheckpoint],
+    ) -> Result<Option<SignedCheckpoint>, AggregatorError> {
+        for signed in checkpoints {
+            let is_in_block = matches_hash_prefix(&self.store, &signed.checkpoint);
+            if !is_in_block.map_err(report_read_failure)? && self.lacks_checkpoint(signed)? {
+                return Ok(Some(*signed));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns whether the log lacks `signed`.
     pub fn lacks_checkpoint(&self, signed: &SignedCheckpoint) -> Result<bool, AggregatorError> {
         let sequence = signed.checkpoint.sequence;
-        Ok(self.unarchived.last().is_none_or(|latest| sequence > latest.checkpoint.sequence)
+        let latest_sequence = self.unarchived.last().map_or(0, |it| it.checkpoint.sequence);
+        Ok(!(1..=latest_sequence).contains(&sequence)
             || self.read_checkpoint(sequence)?.checkpoint != signed.checkpoint)
     }
 

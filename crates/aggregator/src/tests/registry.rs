@@ -203,6 +203,9 @@ fn checkpoints_of_both_releases_are_read_back_and_proven_and_blocks_are_smaller(
     assert_eq!(log.get_root(), pinned_root);
     for (index, signed) in (0..).zip(&checkpoints) {
         assert_eq!(reader.lacks_checkpoint(signed), Ok(false));
+        let mut altered = *signed;
+        altered.checkpoint.time_ms += 1;
+        assert_eq!(reader.find_missing_checkpoint(&[*signed, altered]), Ok(Some(altered)));
         assert_eq!(reader.read_retirement_proof(index + 1), Ok(log.prove(&[index]).unwrap()));
     }
 }

@@ -3,6 +3,7 @@
 use buttonwood_messages::chain::{
     CALL_TIMEOUT, ChainService, ClientId, ClientRequest, SubmitClaim,
 };
+use buttonwood_messages::recovery::Halt;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     Address, ClaimBundle, GroupId, KeyHolder, NetworkId, NodeId, SecretKey, hash_checkpoint_leaf,
@@ -51,6 +52,8 @@ impl FaultInjector<'_> {
         (exit.range_start, exit.payment.recipient) = (exit.position, THIEF);
         let key = self.operator.aggregator_key.clone().unwrap_or(derive_key("aggregator", 0));
         forge_checkpoint(&mut bundle, self.cluster.network.id, &key);
+        let halt = Halt::UnknownCheckpoint { sequence: bundle.inclusion.get_checkpoint().sequence };
+        self.cluster.observations.lock().expected_halts.push(halt.to_string());
 
         let [replicas, aggregator] = groups.map(|group| {
             let machines = self.cluster.programs.keys().copied();

@@ -6,16 +6,23 @@ use buttonwood_messages::chain::{
     ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, GetBalances, SubmitClaim,
     SubmitOperations,
 };
+use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
 use buttonwood_messages::listing::{EntryKind, ListHistory, Order};
+use buttonwood_messages::recovery::Halt;
+use buttonwood_node::NodeContext;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Amount, ClaimBundle, ClaimMode, GroupId, Height, NodeId, Output, SignedOperation,
+    Action, Amount, Attestation, CheckerId, ClaimBundle, ClaimMode, GroupId, Height, NodeId,
+    Output, SignedOperation, Witness, verify_witness,
 };
 use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
-use buttonwood_simulation::{Cluster, Configuration, Task, forge_checkpoint, get_token};
-use buttonwood_transport::RpcClient;
+use buttonwood_simulation::{
+    Cluster, Configuration, Task, forge_checkpoint, get_token, settle_transfers,
+};
 use buttonwood_transport::testing::list_replicas;
+use buttonwood_transport::{RpcClient, serve_rpc};
 
+use crate::restores::read_halt;
 use crate::rotation::{create_bundle, rotate_key};
 use crate::support::*;
 
@@ -179,9 +186,38 @@ fn an_empty_replica_catches_up_past_abandoned_epochs() {
     });
 }
 
+/// Attests without asking the aggregator about the checkpoints, as release 0.2.0 does. A chain can
+/// hold such an attestation after an upgrade.
+fn start_signature_only_checker(context: NodeContext) {
+    let endpoint = context.endpoint.clone();
+    let NodeId::Checker(index) = endpoint.get_node_id() else { unreachable!() };
+    let check_witness = move |_, request: CheckWitness| {
+        let (cache, key) = (context.registry.clone(), derive_key("checker", index.into()));
+        async move {
+            let version = request.minimum_registry_version;
+            let registry = cache.fetch_version(version).await;
+            let registry = registry.ok_or(CheckError::UnknownRegistryVersion(version))?;
+            let (network, registry_version) = (registry.get_network(), registry.get_version());
+            match verify_witness(&registry, &Witness::from_bytes(&request.witness).unwrap()) {
+                Ok(header) => {
+                    let hash = header.compute_hash();
+                    Ok(Attestation::sign(&hash, CheckerId(index), registry_version, network, &key))
+                }
+                Err(error) => {
+                    Err(CheckError::InvalidWitness { registry_version, cause: error.to_string() })
+                }
+            }
+        }
+    };
+    tokio::spawn(serve_rpc::<CheckerService>(&endpoint, check_witness));
+}
+
 /// Returns a cluster whose destination has just certified an epoch, and a forged bundle.
-fn prepare_forgery(seed: u64) -> (Cluster, NodeId, ClaimBundle) {
-    let mut cluster = Cluster::start(Configuration::new(seed));
+fn prepare_forgery(
+    seed: u64,
+    mock_checker: Option<fn(NodeContext)>,
+) -> (Cluster, NodeId, ClaimBundle) {
+    let mut cluster = Cluster::start(Configuration { mock_checker, ..Configuration::new(seed) });
     let bundle = create_bundle(&mut cluster);
     let bundle = forge_bundle(&mut cluster, bundle, 1);
     commit_withdrawal(&mut cluster, 1, 7);
@@ -199,8 +235,20 @@ fn wait_for_certificate_above(cluster: &mut Cluster, height: Height) {
 }
 
 #[test]
+fn a_forged_claim_halts_the_aggregator_until_the_rotation_and_is_never_credited() {
+    let (mut cluster, _, bundle) = prepare_forgery(6, None);
+    let claim = commit_request(&mut cluster, SubmitClaim { bundle });
+    assert_eq!(read_halt(&mut cluster), Some(Halt::UnknownCheckpoint { sequence: 1 }));
+    cluster.simulation.run_for(5 * SECOND);
+    rotate_key(&mut cluster);
+    assert!(!cluster.wait_for_task("claiming", claim));
+    assert_eq!(read_thief_wallet(&mut cluster), (Amount(100), Vec::new()));
+    assert_eq!(count_credits(&settle_transfers(&mut cluster), DESTINATION), 1);
+}
+
+#[test]
 fn a_delayed_submission_of_an_abandoned_header_is_no_equivocation() {
-    let (mut cluster, sequencer, bundle) = prepare_forgery(3);
+    let (mut cluster, sequencer, bundle) = prepare_forgery(3, Some(start_signature_only_checker));
     let height = read_certified_height(&mut cluster, DESTINATION);
     block_links(&mut cluster, &[sequencer], &list_replicas(GroupId::Aggregator));
     commit_request(&mut cluster, SubmitClaim { bundle });
@@ -224,7 +272,7 @@ fn a_delayed_submission_of_an_abandoned_header_is_no_equivocation() {
 
 #[test]
 fn an_epoch_that_was_certified_before_the_rotation_is_kept_although_the_reply_was_lost() {
-    let (mut cluster, sequencer, bundle) = prepare_forgery(4);
+    let (mut cluster, sequencer, bundle) = prepare_forgery(4, Some(start_signature_only_checker));
     block_links(&mut cluster, &list_replicas(GroupId::Aggregator), &list_replicas(GROUP));
     commit_request(&mut cluster, SubmitClaim { bundle });
     let height = read_status(&mut cluster, sequencer).committed_height;
@@ -242,7 +290,7 @@ fn an_epoch_that_was_certified_before_the_rotation_is_kept_although_the_reply_wa
 
 #[test]
 fn a_forged_exit_with_an_invalid_range_is_refused_and_stops_no_replica() {
-    let (mut cluster, _, mut bundle) = prepare_forgery(5);
+    let (mut cluster, _, mut bundle) = prepare_forgery(5, None);
     bundle.exits[0].range_start = bundle.exits[0].position.next();
     let bundle = forge_bundle(&mut cluster, bundle, 1);
     let claim = commit_request(&mut cluster, SubmitClaim { bundle });

@@ -24,6 +24,7 @@ use futures::future::join_all;
 
 use crate::compaction::{read_answers, settle_until_height};
 use crate::restores::{copy_disks, swap_disks, write_restore_marker};
+use crate::rotation::create_bundle;
 use crate::support::*;
 
 /// The first block, and the 128 epochs that stay local after it.
@@ -300,6 +301,20 @@ fn a_cold_checkpoint_is_no_evidence_but_another_one_of_its_sequence_is() {
         [None, Some(Halt::UnknownCheckpoint { sequence: signed.checkpoint.sequence })]
     );
     assert!(read_cold_status(&mut cluster, leader).read_count > read_count);
+}
+
+#[test]
+fn a_claim_under_a_cold_checkpoint_is_certified_while_the_store_is_down() {
+    let mut cluster = start_cluster(4);
+    let bundle = create_bundle(&mut cluster);
+    settle_until_height(&mut cluster, 150);
+    cluster.object_store.set_fault(Some(ObjectStoreFault::RefusesConnections));
+    cluster.run_as_operator("claiming", move |client| async move {
+        let report = ReportCheckpoint { checkpoint: bundle.inclusion.checkpoint };
+        let result = AggregatorClient::new(&client.endpoint).call(report).await;
+        assert!(result.is_err(), "the checkpoint is cold");
+        assert_eq!(client.submit_claim(bundle).await.len(), 1);
+    });
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Beyond the fault model: all three replicas of a group are restored from an old backup.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use buttonwood_messages::ErrorCode;
-use buttonwood_messages::chain::SubmitOperations;
+use buttonwood_messages::aggregator::GetNetworkStatus;
+use buttonwood_messages::chain::{SubmitClaim, SubmitOperations};
 use buttonwood_messages::recovery::{GetRecoveryStatus, Halt};
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId};
 use buttonwood_replication::{RESTORE_MARKER_FILE, get_replica_status, initialize_group};
@@ -14,6 +15,7 @@ use buttonwood_simulation::{Cluster, Configuration, Target, Workload, settle_tra
 use buttonwood_transport::testing::list_replicas;
 
 use crate::final_errors::{sign_again, sign_token_operations, submit_operation};
+use crate::rotation::create_bundle;
 use crate::support::*;
 use crate::time::{list_aggregator_machines, set_clock_offsets};
 
@@ -22,10 +24,15 @@ pub fn copy_disks(cluster: &Cluster, group: GroupId) -> Vec<SimulatedDisk> {
     machines.into_iter().map(|machine| cluster.simulation.get_disk(machine).copy()).collect()
 }
 
-pub fn write_restore_marker(backup: &SimulatedDisk) {
-    let files = backup.list_files(Path::new("/")).unwrap();
+fn find_data_directory(disk: &SimulatedDisk) -> PathBuf {
+    let files = disk.list_files(Path::new("/")).unwrap();
     let (identity_path, _) = files.iter().find(|(path, _)| path.ends_with("identity")).unwrap();
-    backup.write_file_atomically(&identity_path.with_file_name(RESTORE_MARKER_FILE), &[]).unwrap();
+    identity_path.parent().unwrap().to_owned()
+}
+
+pub fn write_restore_marker(backup: &SimulatedDisk) {
+    let path = find_data_directory(backup).join(RESTORE_MARKER_FILE);
+    backup.write_file_atomically(&path, &[]).unwrap();
 }
 
 /// Restarts `group` on `disks`, and returns the disks that it had.
@@ -149,10 +156,113 @@ fn a_restored_aggregator_halts_although_its_empty_replicas_restart_while_they_ca
     cluster.simulation.run_for(SECOND / 10);
     let disks = copy_disks(&cluster, group);
     swap_disks(&mut cluster, group, &disks);
-    let status = cluster.run_as_operator("reading the halt", |client| async move {
-        client.call_aggregator(GetRecoveryStatus).await
+    assert_eq!(read_halt(&mut cluster), Some(Halt::Restored));
+}
+
+pub fn read_halt(cluster: &mut Cluster) -> Option<Halt> {
+    cluster.run_as_operator("reading the halt", |client| async move {
+        client.call_aggregator(GetRecoveryStatus).await.halt
+    })
+}
+
+/// Replica 0 misses the checkpoint of a withdrawal, and the others then lose the data at `lost_path`.
+fn read_halt_beside_lagging_replica(lost_path: &str) -> Option<Halt> {
+    let mut configuration = Configuration::new(6);
+    let replication = &mut configuration.aggregator.replication;
+    (replication.min_flush_interval_ms, replication.flush_interval_bytes) = (0, 1);
+    let (cluster, group) = (&mut Cluster::start(configuration), GroupId::Aggregator);
+    cluster.simulation.run_for(2 * SECOND);
+    let lagging = copy_disks(cluster, group).remove(0);
+    create_bundle(cluster);
+    let mut disks = copy_disks(cluster, group);
+    for disk in &disks[1..] {
+        let path = find_data_directory(disk).join(lost_path);
+        disk.remove(&path).and_then(|()| disk.sync_parent_directory(&path)).unwrap();
+    }
+    disks[0] = lagging;
+    swap_disks(cluster, group, &disks);
+    read_halt(cluster)
+}
+
+#[test]
+fn the_aggregator_halts_after_two_replicas_lose_their_disks() {
+    assert_eq!(read_halt_beside_lagging_replica(""), Some(Halt::Restored));
+}
+
+#[test]
+fn the_aggregator_halts_after_two_replicas_lose_only_their_logs() {
+    assert_eq!(read_halt_beside_lagging_replica("log"), Some(Halt::Restored));
+}
+
+#[test]
+fn a_restored_aggregator_replica_halts_beside_two_that_already_run_on_empty_disks() {
+    let (cluster, group) = (&mut Cluster::start(Configuration::new(7)), GroupId::Aggregator);
+    cluster.simulation.run_for(SECOND);
+    let backup = copy_disks(cluster, group).remove(0);
+    write_restore_marker(&backup);
+    swap_disks(cluster, group, &<[SimulatedDisk; 3]>::default());
+    cluster.simulation.run_for(3 * SECOND);
+    let machine = list_aggregator_machines(cluster)[0];
+    cluster.simulation.replace_disk(machine, &backup);
+    cluster.restart_machine(machine);
+    assert_eq!(read_halt(cluster), Some(Halt::Restored));
+}
+
+#[test]
+fn a_power_loss_just_after_the_first_checkpoint_does_not_halt_the_aggregator() {
+    let cluster = &mut Cluster::start(Configuration::new(8));
+    assert_eq!(read_halt(cluster), None);
+    for machine in list_aggregator_machines(cluster) {
+        cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+        cluster.restart_machine(machine);
+    }
+    assert_eq!(read_halt(cluster), None);
+}
+
+#[test]
+fn the_aggregator_signs_on_if_its_leader_dies_while_an_empty_replica_catches_up() {
+    let (cluster, group) = (&mut Cluster::start(Configuration::new(9)), GroupId::Aggregator);
+    cluster.simulation.run_for(2 * SECOND);
+    let leader = cluster.wait_for_leader(group);
+    let emptied = list_replicas(group).into_iter().find(|node| *node != leader).unwrap();
+    let machine = cluster.get_machine(emptied);
+    cluster.simulation.replace_disk(machine, &SimulatedDisk::default());
+    cluster.restart_machine(machine);
+    cluster.simulation.set_blocking_delay_ms(machine, 500..=500);
+    cluster.run_as_operator("waiting for the restart gate", move |client| async move {
+        let get_status = || get_replica_status(&client.endpoint, emptied);
+        while !get_status().await.is_ok_and(|status| status.last_log_index.is_some()) {
+            tokio::time::sleep(SECOND / 100).await;
+        }
     });
-    assert_eq!(status.halt, Some(Halt::Restored));
+    cluster.simulation.run_for(SECOND / 5);
+    cluster.simulation.fail_machine(cluster.get_machine(leader), Failure::PowerLoss);
+    cluster.simulation.set_blocking_delay_ms(machine, 0..=0);
+    create_bundle(cluster);
+    assert_eq!(read_halt(cluster), None);
+}
+
+#[test]
+fn a_claim_under_a_lost_checkpoint_halts_the_aggregator_and_is_not_certified() {
+    let cluster = &mut Cluster::start(Configuration::new(10));
+    cluster.simulation.run_for(SECOND);
+    let groups = cluster.list_groups().into_iter();
+    let copies = Vec::from_iter(groups.map(|group| (group, copy_disks(cluster, group))));
+    let bundle = create_bundle(cluster);
+    for (group, disks) in copies {
+        swap_disks(cluster, group, &disks);
+    }
+    cluster.simulation.run_for(5 * SECOND);
+    assert_eq!(read_halt(cluster), None);
+
+    let sequence = bundle.inclusion.get_checkpoint().sequence;
+    let status = cluster.run_as_operator("claiming", |client| async move {
+        let result = client.call_chain(DESTINATION, Target::Leader, SubmitClaim { bundle }).await;
+        assert!(result.and_then(|mut results| results.remove(0)).is_err());
+        client.call_aggregator(GetNetworkStatus).await
+    });
+    assert_eq!(status.chains[DESTINATION.0 as usize].total.claims, 0);
+    assert_eq!(read_halt(cluster), Some(Halt::UnknownCheckpoint { sequence }));
 }
 
 #[test]

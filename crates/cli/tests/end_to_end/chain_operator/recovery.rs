@@ -387,3 +387,16 @@ async fn one_restored_aggregator_replica_beside_two_empty_ones_halts_too() {
     }
     wait_until("the aggregator halts", || network.is_halted());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_earlier_copy_of_the_deployment_refuses_the_key_of_a_later_recovery() {
+    let network = Network::start().await;
+    let deployment = network.cluster.get_deployment();
+    let paths = list_replicas(AGGREGATOR).map(|node| deployment.get_config_path(node));
+    let copies = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    assert_eq!(network.add_aggregator_key(), network.add_aggregator_key());
+    copies.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    let command = "add-key aggregator --key-file next.key --deployment .";
+    network.run(command).expect_error(3, "CHANGE_REFUSED", "an earlier recovery");
+    network.run(&format!("{command} --force")).expect_json();
+}
