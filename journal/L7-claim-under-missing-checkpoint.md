@@ -1,0 +1,36 @@
+# A claim under a checkpoint that the aggregator's log lacked created money
+
+**Found by** independent testers, which are models: `recovery/second_recovery_reuses_key.py` and `known/two_empty_aggregator_disks.py --raw-copies`.
+
+**How it showed.** After raw copies of all disks were put back, or after a second recovery installed the first one's key again, a proof of a
+lost exit was credited: 900,000 created units, and a healthy status.
+
+**Cause.** A signature by the current key counted as proof that a checkpoint is in the log. `add-key` also reused an existing key file silently.
+
+**Fix.**
+
+- A checker returns an attestation only after `ConfirmCheckpoints` has succeeded for the witness's checkpoints. Those of retired keys are
+  included, because the checker's registry may be of another history. A missing one of the current key halts the aggregator.
+- Each chain pays for those calls from a budget of its own. A new table row for each block has 8 bytes of each hash, so an old claim needs no object store.
+- A checker follows the new hashes with `PollCheckpoints`, and uses each confirmation for 1 s.
+- `add-key aggregator` refuses an existing key file that no node lists, unless forced. A generated key gets its file name last, so a killed command can be repeated.
+
+**What failed.** The first version had no polling. A checker then found a cut-off leader only with its first claim, after the chains had
+found it. The simulation's one-way cuts took 1,040 and 1,056 ms on their first seed, above their limit of 1,000. With polling, the twelve runs took 816 to 928 ms.
+
+**Cost.** A claim that is older than a second waits for one call to the aggregator's leader, and a checker that cannot reach it attests no claim.
+Each checker makes up to one call a checkpoint. The aggregator's tables grow by 8 bytes a checkpoint. Whoever holds a lost or forged proof
+under the current key can halt the network until the key is rotated.
+
+**Not covered.** An attestation names no checkpoint, and its format is public. So one that was issued before an unmarked rollback of the aggregator
+can still be submitted after it, if the header's predecessor survived. Checkpoints that release 0.2.0 archived have no hash row, and need the object store once they are cold.
+
+**Why the checks missed it.** The simulation restored one group at a time, so a surviving chain always reported the loss. Its forged claims were cut off
+from the aggregator until the rotation, and a certified one was an accepted limit.
+
+**Tests.** `a_claim_under_a_lost_checkpoint_halts_the_aggregator_and_is_not_certified` failed before the fix. Also new are
+`a_forged_claim_halts_the_aggregator_until_the_rotation_and_is_never_credited`, `a_claim_under_a_cold_checkpoint_is_certified_while_the_store_is_down` and
+`an_earlier_copy_of_the_deployment_refuses_the_key_of_a_later_recovery`.
+
+The simulation's forged claim now halts the aggregator, so its check of halts omits exactly those that name the forged sequence. Two tests in `abandonment.rs`
+need an attested forged header, which only a checker of release 0.2.0 gives. They run unchanged against a mock of that checker.
