@@ -122,14 +122,23 @@ impl Call<'_> {
         self.charge_invalid_items(prepayment, credited_count);
 
         let decisions = decisions?.results;
-        self.confirm_resubmission(&decisions, credited_count).await?;
+        let is_final = |error: &ApiError| !error.is_retriable();
+        if decisions.iter().any(|decision| decision.as_ref().is_err_and(is_final)) {
+            // No commit covers a refusal, and a later sequencer may have credited the exit.
+            self.confirm_recency().await?;
+        } else {
+            self.confirm_resubmission(&decisions, credited_count).await?;
+        }
         self.sequencer.call_gate.wait_for_turn(self.client).await;
         let locations = self.epochs.read_snapshot(self.client, exits.len(), move |state| {
             let mut locations = Vec::with_capacity(exits.len());
             for (decision, exit) in decisions.into_iter().zip(exits) {
                 let location = tables::find_claim(&state.view, exit.source, exit.position)?;
-                let location = location.ok_or_else(|| report_spent_range(&exit));
-                locations.push(decision.and(location).map(|location| (location, exit)));
+                locations.push(match (decision, location) {
+                    (Err(error), _) if location.is_none() || !is_final(&error) => Err(error),
+                    (_, Some(location)) => Ok((location, exit)),
+                    (_, None) => Err(report_spent_range(&exit)),
+                });
             }
             Ok((locations, state.height))
         });

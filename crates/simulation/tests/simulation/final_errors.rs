@@ -1,16 +1,21 @@
-//! A signed operation that got a final error never executes, although its cause has gone.
+//! A signed operation that got a final error never executes, although its cause has gone. A
+//! deposed sequencer gives no final error.
+
+use std::collections::BTreeSet;
 
 use buttonwood_messages::ErrorCode;
-use buttonwood_messages::chain::SubmitOperations;
+use buttonwood_messages::chain::{SetClaimPolicy, SubmitClaim, SubmitOperations};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Amount, ClaimMode, GroupId, Operation, Quota, RegistryChange, RegistryVersion,
-    SignedOperation, TokenId, TokenOperation,
+    Action, Amount, ChainId, ClaimBundle, ClaimMode, ClaimPolicy, GroupId, NodeId, Operation,
+    PolicyUpdate, Quota, RegistryChange, RegistryVersion, SignedOperation, TokenId, TokenOperation,
+    VersionedPolicy,
 };
 use buttonwood_runtime::simulation::Failure;
-use buttonwood_simulation::{Cluster, Configuration};
+use buttonwood_simulation::{Cluster, Configuration, Target, settle_transfers};
 use buttonwood_transport::testing::list_replicas;
 
+use crate::rotation::create_bundle;
 use crate::support::*;
 
 const GROUP: GroupId = GroupId::Chain(SOURCE);
@@ -128,4 +133,54 @@ fn a_withdrawal_above_the_burst_stays_refused_after_the_quota_is_raised() {
         cluster.simulation.run_for(5 * SECOND);
         assert_eq!(submit_operation(cluster, &withdrawal), Some(ErrorCode::RequestTooLarge));
     }
+}
+
+fn set_blocked_sources(cluster: &mut Cluster, version: u64, blocked_sources: BTreeSet<ChainId>) {
+    cluster.run_as_operator("setting the policy", move |client| async move {
+        let policy = ClaimPolicy { blocked_sources, ..Default::default() };
+        let (network, key) = (client.endpoint.get_network_id(), derive_key("wallet", 0));
+        let update =
+            PolicyUpdate::sign(DESTINATION, VersionedPolicy { version, policy }, network, &key);
+        let call = SetClaimPolicy { update };
+        while let Err(error) = client.call_chain(DESTINATION, Target::Leader, call.clone()).await {
+            assert!(error.is_retriable(), "{error}");
+        }
+    });
+}
+
+fn claim_exit(
+    cluster: &mut Cluster,
+    target: Target,
+    bundle: &ClaimBundle,
+) -> Result<(), ErrorCode> {
+    let call = SubmitClaim { bundle: bundle.clone() };
+    let result = cluster.run_as_operator("claiming", move |client| async move {
+        client.call_chain(DESTINATION, target, call).await?.remove(0)
+    });
+    result.map(drop).map_err(|error| error.code)
+}
+
+#[test]
+fn a_deposed_sequencer_does_not_refuse_a_claim_that_its_successor_has_credited() {
+    let mut cluster = Cluster::start(Configuration::new(6));
+    let (group, bundle) = (GroupId::Chain(DESTINATION), create_bundle(&mut cluster));
+    set_blocked_sources(&mut cluster, 1, [SOURCE].into());
+    assert_eq!(claim_exit(&mut cluster, Target::Leader, &bundle), Err(ErrorCode::RefusedByPolicy));
+
+    let leader = cluster.wait_for_leader(group);
+    let NodeId::Replica { index, .. } = leader else { unreachable!("only replicas lead") };
+    let machine = cluster.get_machine(leader);
+    let mut peers = cluster.list_machines(&list_replicas(group));
+    peers.retain(|peer| *peer != machine);
+    cluster.simulation.block_links(&[machine], &peers);
+    cluster.simulation.block_links(&peers, &[machine]);
+    cluster.simulation.set_paused(machine, true);
+    set_blocked_sources(&mut cluster, 2, BTreeSet::new());
+    assert_eq!(claim_exit(&mut cluster, Target::Leader, &bundle), Ok(()));
+
+    cluster.simulation.resume_from_suspension(machine);
+    let result = claim_exit(&mut cluster, Target::Replica(index), &bundle);
+    assert_eq!(result, Err(ErrorCode::NotSequencer));
+    cluster.simulation.heal_network();
+    assert_eq!(count_credits(&settle_transfers(&mut cluster), DESTINATION), 1);
 }
