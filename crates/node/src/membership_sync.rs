@@ -182,7 +182,7 @@ fn serve_pulls(context: NodeContext) {
 #[derive(Clone, Copy)]
 enum Source {
     Operator(PushScope),
-    /// It may pass on a record that it accepted before the signing operator key was retired.
+    /// It may hold a record that a retired operator key has signed since its rotation.
     Node,
 }
 
@@ -218,8 +218,11 @@ impl MembershipSync {
             }
         }
         let is_valid = |signed: &SignedNodeRecord| match source {
-            Source::Operator(PushScope::Changes) => has_current_key(signed),
-            _ => signed.verify_under_any_key(network, &operator_keys).is_ok(),
+            // A rotation by release 0.1.0 did not sign the records again.
+            Source::Operator(PushScope::AllRecords) => {
+                signed.verify_under_any_key(network, &operator_keys).is_ok()
+            }
+            Source::Operator(PushScope::Changes) | Source::Node => has_current_key(signed),
         };
         for signed in update.node_records {
             let NodeRecord { node, incarnation, .. } = signed.record;
@@ -295,11 +298,12 @@ impl MembershipSync {
             BTreeSet::from_iter((0..RANDOM_SOURCE_COUNT).filter_map(draw_node).copied());
         sources.extend(own_node.get_group().into_iter().flat_map(list_replicas));
         sources.remove(&own_node);
-        for mut update in join_all(sources.into_iter().map(|node| self.pull_update(node)))
-            .await
-            .into_iter()
-            .flatten()
-        {
+        let updates = join_all(sources.into_iter().map(|node| self.pull_update(node))).await;
+        // One source may withhold a rotation of the operator's key that another reports.
+        for update in updates.iter().flatten() {
+            _ = self.context.registry.extend(&update.registry_entries);
+        }
+        for mut update in updates.into_iter().flatten() {
             update
                 .node_records
                 .retain(|signed| signed.record.node.get_group() == Some(GroupId::Aggregator));
@@ -356,5 +360,38 @@ impl MembershipSync {
         let genesis_chain_count = self.context.genesis.chains.len();
         record.incarnation == FIRST_INCARNATION
             && record.node.get_chain().is_some_and(|chain| (chain.0 as usize) < genesis_chain_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::testing::{TestNetwork, derive_key};
+    use buttonwood_protocol::{Amount, Position, RegistryChange};
+    use buttonwood_runtime::Host;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_pulled_record_needs_the_current_operator_key() {
+        let network = TestNetwork::new(1, Amount(1), Position(0));
+        let (network_id, node) = (network.registry.get_network(), NodeId::Gateway(0));
+        let [retired_key, current_key] = [0, 1].map(|index| derive_key("operator", index));
+        let mut nodes = buttonwood_transport::testing::TestNetwork::new(network_id, retired_key);
+        let replica = NodeId::Replica { group: GroupId::Aggregator, index: 0 };
+        let genuine = nodes.add_node(replica, FIRST_INCARNATION, "");
+        nodes.add_node(node, FIRST_INCARNATION, "");
+        let endpoint = nodes.build_endpoint(Host::real(), node);
+        let context = NodeContext::new(endpoint.clone(), network.genesis.clone()).unwrap();
+        let sync = start_membership_sync(&context, Vec::new().into(), |_| Ok(()));
+
+        let change = RegistryChange::RotateOperatorKey { key: current_key.get_public_key() };
+        let rotation = RegistryEntry { update: network.sign_update(change), retirement: None };
+        let forged = nodes.add_node(replica, FIRST_INCARNATION + 1, "");
+        let reissued = forged.record.clone().sign(network_id, &current_key);
+        for (pulled, expected) in [(forged, genuine), (reissued.clone(), reissued)] {
+            let (registry_entries, node_records) = (vec![rotation.clone()], vec![pulled]);
+            sync.apply_update(MembershipUpdate { registry_entries, node_records }, Source::Node);
+            assert_eq!(endpoint.get_directory().get_record(replica), Some(expected));
+        }
     }
 }
