@@ -12,7 +12,7 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::listing::CursorPage;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -88,17 +88,23 @@ impl Gateway {
         F: Future<Output = CallResult<CursorPage<(Cursor, Item), Cursor>>>,
     {
         let (first_chain, first_cursor) = search.start.unwrap_or((ChainId(0), None));
+        let read_page = |chain| read_page(chain, first_cursor.filter(|_| chain == first_chain));
         let mut page = SearchPage { items: Vec::new(), next: None, unanswered: Vec::new() };
         if let Some(chain) = search.only_chain {
-            page.add_answer(chain, read_page(chain, first_cursor).await?, search.page_size);
+            page.add_answer(chain, read_page(chain).await?, search.page_size);
             return Ok(page);
         }
         let chain_count = self.backend.get_registry().get_chain_count();
         let chains = first_chain.0..chain_count.min(first_chain.0.saturating_add(MAX_PAGE_CHAINS));
         self.check_search_budget(search.client, chains.len())?;
+        let confirmation = self.confirm_registry().shared();
         let query_chain = |chain| {
-            let query = read_page(chain, first_cursor.filter(|_| chain == first_chain));
+            let (query, confirmation) = (read_page(chain), confirmation.clone());
             self.query_chain(search.client, chain, async move {
+                if self.backend.get_registry().is_chain_closed(chain) {
+                    // The operator may have reopened it.
+                    confirmation.await?;
+                }
                 let registry = self.backend.get_registry();
                 if registry.is_chain_closed(chain) {
                     let message = format!("the operator has closed chain {chain}");
@@ -110,15 +116,27 @@ impl Gateway {
                 }
             })
         };
-        let (next_chain, _) = tokio::join!(
-            page.collect_answers(chains, &search, query_chain),
-            // Learns of chains that have joined, if the aggregator answers.
-            timeout(CHAIN_TIMEOUT, self.backend.fetch_registry()),
-        );
-        if page.next.is_none() && next_chain.0 < self.backend.get_registry().get_chain_count() {
+        let (next_chain, confirmed) =
+            tokio::join!(page.collect_answers(chains, &search, query_chain), confirmation.clone());
+        let has_later_chain = next_chain.0 < self.backend.get_registry().get_chain_count();
+        // More chains may have joined, so a search ends only under a confirmed registry. The page
+        // after the last known chain fails until then.
+        let may_continue = match confirmed {
+            Err(error) if next_chain == first_chain && !has_later_chain => return Err(error.into()),
+            confirmed => has_later_chain || confirmed.is_err(),
+        };
+        if page.next.is_none() && may_continue {
             page.next = Some((next_chain, None));
         }
         Ok(page)
+    }
+
+    async fn confirm_registry(&self) -> Result<(), ApiError> {
+        let registry = timeout(CHAIN_TIMEOUT, self.backend.fetch_registry()).await;
+        registry.ok().flatten().map(drop).ok_or_else(|| {
+            let message = "cannot ask the aggregator which chains exist and are open";
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
     }
 }
 

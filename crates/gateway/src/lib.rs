@@ -11,6 +11,7 @@ mod clients;
 mod coalescer;
 mod cors;
 mod credit;
+mod decoded_size;
 mod explorer;
 mod gateway;
 mod http;

@@ -1,6 +1,8 @@
 //! The paged calls that one chain answers: wallet history, certificates and the balance tree.
 
-use buttonwood_api::field::{encode_field, parse_address, parse_chain, parse_optional_height};
+use buttonwood_api::field::{
+    check_length, encode_field, parse_address, parse_chain, parse_optional_height,
+};
 use buttonwood_api::listing::{
     format_page_token, parse_entry_kind, parse_order, parse_page_size, parse_page_token,
 };
@@ -11,6 +13,9 @@ use buttonwood_protocol::{ChainId, TokenId};
 
 use crate::gateway::{CallResult, Gateway};
 
+/// Far more than there are kinds, because a request may repeat one.
+const MAX_REQUEST_KINDS: usize = 100;
+
 impl Gateway {
     pub async fn list_history(
         &self,
@@ -18,6 +23,7 @@ impl Gateway {
         request: proto::ListHistoryRequest,
     ) -> CallResult<proto::ListHistoryResponse> {
         let chain = parse_chain("chain", request.chain)?;
+        check_length("kinds", request.kinds.len(), MAX_REQUEST_KINDS)?;
         let named = request.kinds.iter().map(|kind| parse_entry_kind("kinds", *kind));
         let named = named.collect::<Result<Vec<_>, _>>()?;
         let kinds = EntryKind::ALL.into_iter();

@@ -111,6 +111,13 @@ impl Gateway {
                 }
                 false => Vec::new(),
             };
+            // Only the latest registry tells a new chain from one that the source has invented.
+            if let Some(last_chain) = destinations.iter().max()
+                && let Err(error) = self.check_chain(*last_chain).await
+                && error.is_retriable()
+            {
+                return Err(error.into());
+            }
             let chain_count = self.backend.get_registry().get_chain_count();
             let destinations = BTreeSet::from_iter(
                 destinations.into_iter().map(|chain| chain.0).filter(|id| *id < chain_count),

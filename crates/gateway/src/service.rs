@@ -13,7 +13,8 @@ use connectrpc::{
 };
 use futures::{StreamExt, TryStreamExt};
 
-use crate::clients::Client;
+use crate::clients::{Client, Reservation};
+use crate::decoded_size;
 use crate::gateway::Gateway;
 use crate::transfer_page::EncodedPage;
 
@@ -61,14 +62,23 @@ fn get_client(context: &RequestContext) -> &Client {
     context.extensions().get().expect("every request is tagged with its client")
 }
 
+fn reserve_bytes(client: &Client, byte_count: usize) -> Result<Reservation, ConnectError> {
+    let mut reservation = Reservation::new(&client.request_bytes);
+    reservation.try_add_bytes(byte_count).map_err(|error| to_connect_error(error.into()))?;
+    Ok(reservation)
+}
+
+/// A request with long lists names the function of [`decoded_size`] that measures them.
 macro_rules! forward_unary_calls {
-    ($($method:ident($request:ident) -> $response:ident = $handler:ident;)*) => {$(
+    ($($method:ident($request:ident) -> $response:ident = $handler:ident $(, $measure:ident)?;)*) => {$(
         async fn $method(
             &self,
             context: RequestContext,
             request: ServiceRequest<'_, proto::$request>,
         ) -> ServiceResult<proto::$response> {
-            let response = self.0.$handler(get_client(&context).id, request.to_owned_message()).await;
+            let (client, request) = (get_client(&context), request.to_owned_message());
+            $(let _reservation = reserve_bytes(client, decoded_size::$measure(&request))?;)?
+            let response = self.0.$handler(client.id, request).await;
             response.map(Response::new).map_err(to_connect_error)
         }
     )*};
@@ -93,22 +103,24 @@ macro_rules! forward_subscriptions {
 #[allow(refining_impl_trait, reason = "the handlers return concrete messages")]
 impl proto::Buttonwood for ApiService {
     forward_unary_calls! {
-        withdraw(WithdrawRequest) -> SubmitResponse = submit;
+        withdraw(WithdrawRequest) -> SubmitResponse = submit, measure_withdrawal;
         transfer(TransferRequest) -> SubmitResponse = submit;
         create_token(CreateTokenRequest) -> SubmitResponse = submit;
         mint_token(MintTokenRequest) -> SubmitResponse = submit;
-        submit(Operation) -> SubmitResponse = submit;
-        submit_batch(SubmitBatchRequest) -> SubmitBatchResponse = submit_batch;
+        submit(Operation) -> SubmitResponse = submit, measure_operation;
+        submit_batch(SubmitBatchRequest) -> SubmitBatchResponse = submit_batch, measure_operations;
         get_claim_proof(GetClaimProofRequest) -> GetClaimProofResponse = get_claim_proof;
         claim(ClaimRequest) -> ClaimResponse = claim;
-        claim_batch(ClaimBatchRequest) -> ClaimBatchResponse = claim_batch;
+        claim_batch(ClaimBatchRequest) -> ClaimBatchResponse = claim_batch, measure_claims;
         is_claimed(IsClaimedRequest) -> IsClaimedResponse = is_claimed;
         get_transfer_status(GetTransferStatusRequest) -> GetTransferStatusResponse
             = get_transfer_status;
         get_receipt(GetReceiptRequest) -> GetReceiptResponse = get_receipt;
-        prove_operations(ProveOperationsRequest) -> BatchReceiptsResponse = prove_operations;
-        prove_credits(ProveCreditsRequest) -> BatchReceiptsResponse = prove_credits;
-        get_balances(GetBalancesRequest) -> GetBalancesResponse = get_balances;
+        prove_operations(ProveOperationsRequest) -> BatchReceiptsResponse
+            = prove_operations, measure_transfer_ids;
+        prove_credits(ProveCreditsRequest) -> BatchReceiptsResponse
+            = prove_credits, measure_positions;
+        get_balances(GetBalancesRequest) -> GetBalancesResponse = get_balances, measure_wallets;
         list_balances(ListBalancesRequest) -> ListBalancesResponse = list_balances;
         get_certificate(GetCertificateRequest) -> GetCertificateResponse = get_certificate;
         get_witness(GetWitnessRequest) -> GetWitnessResponse = get_witness;

@@ -128,7 +128,7 @@ impl Gateway {
     ) -> CallResult<proto::SubmitBatchResponse> {
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let mut response = self.start_request(client, &request, &sender)?;
-        drop(sender);
+        drop((sender, request));
         while let Some(results) = receiver.recv().await {
             append_response(&mut response, results.response);
         }

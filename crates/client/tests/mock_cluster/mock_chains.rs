@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use buttonwood_client::messages::chain::*;
+use buttonwood_client::messages::listing::{BalancePage, CursorPage, HistoryPage};
 use buttonwood_client::protocol::testing::{TOKEN, TestNetwork};
 use buttonwood_client::protocol::*;
 use buttonwood_client::{ApiError, ErrorCode};
@@ -23,6 +24,10 @@ pub struct MockChains {
     epochs: BTreeMap<ChainId, Vec<Epoch>>,
     receipts: BTreeMap<(ChainId, TransferId), OperationReceipt>,
     credits: BTreeMap<(ChainId, Position), ClaimReceipt>,
+}
+
+fn build_empty_page<Item, Cursor>() -> CursorPage<Item, Cursor> {
+    CursorPage { items: Vec::new(), next: None }
 }
 
 impl MockChains {
@@ -202,6 +207,16 @@ impl MockChains {
                 certified_height: self.get_height(chain),
             }),
             ChainRequest::GetClaimPolicy(_) => ChainReply::GetClaimPolicy(Default::default()),
+            ChainRequest::ListSenders(_) => ChainReply::ListSenders(build_empty_page()),
+            ChainRequest::ListExitDestinations(_) => ChainReply::ListExitDestinations(Vec::new()),
+            ChainRequest::ListBalances(_) => {
+                let height = self.get_height(chain);
+                ChainReply::ListBalances(BalancePage { balances: build_empty_page(), height })
+            }
+            ChainRequest::ListHistory(_) => {
+                let height = self.get_height(chain);
+                ChainReply::ListHistory(HistoryPage { entries: build_empty_page(), height })
+            }
             request => panic!("the mock chain does not serve {request:?}"),
         })
     }

@@ -1,9 +1,16 @@
 //! The API without the SDK: JSON over HTTP/1, gRPC and gRPC-Web.
 
+use std::time::Duration;
+
 use buttonwood_api::limits::MAX_REQUEST_BYTES;
+use buttonwood_api::listing::format_page_token;
 use buttonwood_api::{proto, read_connect_error};
+use buttonwood_client::messages::chain::{ChainReply, ChainRequest};
+use buttonwood_client::protocol::{Address, ChainId, RegistryChange, RegistryEntry};
 use connectrpc::Protocol;
 use connectrpc::client::{ClientConfig, HttpClient};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -208,4 +215,98 @@ async fn submit_stream_answers_everything_before_it_ends() {
     }
     sources.sort_unstable();
     assert_eq!(sources, [(Some(7), Some(1)), (Some(70), Some(0))]);
+}
+
+const TRANSFER_ID: &str = "00000000000000000000000000000001";
+
+#[tokio::test]
+async fn a_page_token_applies_only_to_its_own_chain() {
+    let (server, sender) = (MockServer::start().await, Address([7; 20]));
+    let page_token = format_page_token(Some((ChainId(1), Some(sender))));
+    for (source, expected) in [(0, None), (1, Some(sender)), (2, None)] {
+        let request = json!({"transferId": TRANSFER_ID, "source": source, "pageToken": page_token});
+        assert_eq!(post_json(&server, "FindTransfers", request).await, (200, json!({})));
+        let request = server.lock_state().requests.pop();
+        let Some(ChainRequest::ListSenders(call)) = request else { panic!("{request:?}") };
+        assert_eq!(call.after, expected, "source {source}");
+    }
+}
+
+#[tokio::test]
+async fn a_search_does_not_end_before_the_registry_is_confirmed() {
+    let server = MockServer::start().await;
+    server.lock_state().is_aggregator_down = true;
+    let (_, page) = post_json(&server, "FindTransfers", json!({"transferId": TRANSFER_ID})).await;
+    let page_token = page["nextPageToken"].as_str().expect("the search is incomplete");
+    let request = json!({"transferId": TRANSFER_ID, "pageToken": page_token});
+    assert_eq!(post_json(&server, "FindTransfers", &request).await.0, 503);
+    server.lock_state().is_aggregator_down = false;
+    assert_eq!(post_json(&server, "FindTransfers", &request).await, (200, json!({})));
+}
+
+#[tokio::test]
+async fn a_search_calls_a_chain_closed_only_after_the_registry_is_confirmed() {
+    let server = MockServer::start().await;
+    for is_active in [false, false, true] {
+        let network = &mut server.lock_chains().network;
+        server.lock_state().stale_registry = Some(network.registry.clone().into());
+        let change = RegistryChange::SetChainActive { chain: ChainId(1), is_active };
+        let entry = RegistryEntry { update: network.sign_update(change), retirement: None };
+        network.registry.apply_entry(entry).unwrap();
+    }
+    for (is_aggregator_down, expected) in [(true, json!("UNAVAILABLE")), (false, Value::Null)] {
+        server.lock_state().is_aggregator_down = is_aggregator_down;
+        let page = post_json(&server, "FindTransfers", json!({"transferId": TRANSFER_ID})).await;
+        assert_eq!((page.0, &page.1["unansweredChains"][0]["error"]["code"]), (200, &expected));
+    }
+}
+
+#[tokio::test]
+async fn find_wallet_drops_an_unknown_destination_only_after_the_registry_is_confirmed() {
+    let server = MockServer::start().await;
+    server.rewrite_replies(|chain, reply| match reply {
+        Ok(ChainReply::ListExitDestinations(_)) if chain == ChainId(1) => {
+            Ok(ChainReply::ListExitDestinations(vec![ChainId(2), ChainId(3)]))
+        }
+        reply => reply,
+    });
+    let request = json!({"wallet": Address([7; 20]).to_string(), "includeIncoming": true});
+    assert_eq!(post_json(&server, "FindWallet", &request).await.1, json!({"incomingChains": [2]}));
+    server.lock_state().is_aggregator_down = true;
+    let (_, page) = post_json(&server, "FindWallet", &request).await;
+    assert_eq!(page["unansweredChains"][0]["chain"], 1, "{page}");
+}
+
+#[tokio::test]
+async fn a_long_list_of_kinds_is_refused() {
+    let server = MockServer::start().await;
+    let request =
+        json!({"chain": 0, "wallet": Address([7; 20]).to_string(), "kinds": vec![1; 101]});
+    let response = post_json(&server, "ListHistory", request).await;
+    assert_final_error(&response, 400, "REQUEST_TOO_LARGE", "kinds");
+}
+
+/// Each request has 30 kB, and its 9,999 refusals have megabytes.
+#[tokio::test]
+async fn the_decoded_lists_of_waiting_calls_count_toward_the_buffered_bytes() {
+    const CALL_COUNT: usize = 100;
+    let settings = buttonwood_gateway::GatewaySettings {
+        trusted_proxies: vec!["127.0.0.1/32".to_owned()],
+        ..Default::default()
+    };
+    let server = MockServer::start().await.start_peer(settings).await;
+    let mut operations = vec![json!({}); 10_000];
+    operations[0] = json!(describe_withdrawal(&server, 0, 1).await);
+    server.lock_state().stalled_chains.insert(ChainId(0));
+    let body = json!({"operations": operations}).to_string();
+    let headers = format!(
+        "content-type: application/json\r\ncontent-length: {}\r\nx-forwarded-for: 192.0.2.1",
+        body.len()
+    );
+    let calls = (0..CALL_COUNT).map(|_| send_request(&server, "SubmitBatch", &headers, &body));
+    let mut calls = FuturesUnordered::from_iter(calls);
+    let first_response = tokio::time::timeout(Duration::from_secs(120), calls.next()).await;
+    let (status, response) = first_response.expect("the gateway admitted every call").unwrap();
+    let message = response["message"].as_str().unwrap_or_default();
+    assert!(message.contains("this client buffers"), "{status}: {message}");
 }
