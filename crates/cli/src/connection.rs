@@ -57,8 +57,20 @@ pub fn find_servers(options: &GlobalOptions) -> Result<(Vec<String>, Option<Netw
 pub async fn connect(options: &GlobalOptions) -> Result<Client, Failure> {
     let (urls, expected_network) = find_servers(options)?;
     let retry = RetryPolicy::from_deadline(options.get_timeout());
-    let trust_roots = read_trust_roots(options)?;
+    let trust_roots = add_known_registry(read_trust_roots(options)?, options)?;
     Ok(Client::connect(&urls, ClientSettings { expected_network, retry, trust_roots }).await?)
+}
+
+/// Adds the registry of the deployment that names the command's servers or network, if one does.
+pub fn add_known_registry(
+    trust_roots: TrustRoots,
+    options: &GlobalOptions,
+) -> Result<TrustRoots, Failure> {
+    if !options.url.is_empty() && options.deployment.is_none() {
+        return Ok(trust_roots);
+    }
+    let deployment = open_deployment(options, Devnet::open)?;
+    Ok(trust_roots.with_registry(deployment.get_genesis().clone(), &deployment.read_registry()?))
 }
 
 fn read_trust_roots(options: &GlobalOptions) -> Result<TrustRoots, Failure> {

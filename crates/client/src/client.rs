@@ -57,6 +57,7 @@ impl Client {
         // Retrying is futile once no server is left whose certificate could be trusted.
         let candidate_urls =
             &Mutex::new(BTreeSet::from_iter(urls.iter().map(|url| url.as_ref().to_owned())));
+        let trust_roots = &caller.routes.trust_roots;
         let verifier = caller.call(None, |server| async move {
             let info = fetch_network_info(&server).await.map_err(|failure| {
                 let failure = failure.explain_connection(&server.url);
@@ -74,10 +75,10 @@ impl Client {
                 let message = format!("{} is in network {found}, not {expected}", server.url);
                 return Err(Failure::new(ErrorCode::InvalidArgument, message));
             }
-            Verifier::new(&info)
+            trust_roots.create_verifier(&info)
         });
         let verifier = Arc::new(verifier.await?);
-        caller.routes.trust_roots.verifier.get_or_init(|| verifier.clone());
+        trust_roots.verifier.get_or_init(|| verifier.clone());
         Ok(Self { caller, verifier, policies: Arc::default(), signing_times: Arc::default() })
     }
 

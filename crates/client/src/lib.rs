@@ -23,6 +23,7 @@
 //! that fails verification is [`ErrorCode::InvalidResponse`], and is retried on the next server.
 
 mod batch;
+mod certificate_scope;
 mod claims;
 mod client;
 mod connector;

@@ -3,13 +3,16 @@
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
+use buttonwood_api::NetworkInfo;
 use buttonwood_api::field::refuse_field;
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::NetworkId;
+use buttonwood_protocol::{Genesis, NetworkId, Registry, RegistryVersion};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier};
 
+use crate::certificate_scope::CaFileVerifier;
+use crate::failure::Failure;
 use crate::verifier::Verifier;
 
 /// The default is the system's authorities, which are read when the first `https` URL is used, and
@@ -20,6 +23,7 @@ pub struct TrustRoots {
     /// Whether nothing but `config` is trusted.
     pub(crate) is_exclusive: bool,
     pub(crate) expected_network: Option<NetworkId>,
+    known_network: Option<Arc<NetworkInfo>>,
     /// Set once the client has connected. Its registry may have rotations that a server withholds.
     pub(crate) verifier: Arc<OnceLock<Arc<Verifier>>>,
 }
@@ -35,18 +39,44 @@ impl TrustRoots {
     /// Trusts only the certificates in `pem`.
     pub fn from_pem(pem: &str) -> Result<Self, ApiError> {
         let refuse = |cause: String| refuse_field("trust_roots", cause);
-        let mut store = RootCertStore::empty();
         // The parser would skip the section whose first line starts with a byte order mark.
         let pem = pem.replace('\u{feff}', "");
-        for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
-            let certificate = certificate.map_err(|error| refuse(error.to_string()))?;
-            store.add(certificate).map_err(|error| refuse(error.to_string()))?;
-        }
-        if store.is_empty() {
+        let certificates: Result<Vec<_>, _> =
+            CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+        let certificates = certificates.map_err(|error| refuse(error.to_string()))?;
+        if certificates.is_empty() {
             return Err(refuse("expected at least one PEM certificate".to_owned()));
         }
-        let config = Arc::new(build_config(store).into());
+        let verifier =
+            CaFileVerifier::new(certificates).map_err(|error| refuse(error.to_string()))?;
+        let config =
+            start_config().dangerous().with_custom_certificate_verifier(Arc::new(verifier));
+        let config = Arc::new(config.with_no_client_auth().into());
         Ok(Self { config, is_exclusive: true, ..Self::default() })
+    }
+
+    /// Makes a client start from `registry`, so that no server can withhold its key rotations.
+    pub fn with_registry(self, genesis: Genesis, registry: &Registry) -> Self {
+        let registry_entries = registry.get_entries_after(RegistryVersion(0)).to_vec();
+        let info = NetworkInfo {
+            genesis: genesis.into(),
+            registry_entries,
+            checkpoint: None,
+            nodes: Vec::new(),
+        };
+        Self { known_network: Some(Arc::new(info)), ..self }
+    }
+
+    /// Returns a verifier that has accepted a server's `info`, after the known registry.
+    pub(crate) fn create_verifier(&self, info: &NetworkInfo) -> Result<Verifier, Failure> {
+        // The caller reports a server of another network.
+        match self.known_network.as_ref().filter(|known| known.genesis == info.genesis) {
+            Some(known) => {
+                let verifier = Verifier::new(known)?;
+                verifier.accept_network_info(info).map(|()| verifier)
+            }
+            None => Verifier::new(info),
+        }
     }
 
     pub(crate) fn with_network(self, expected_network: Option<NetworkId>) -> Self {

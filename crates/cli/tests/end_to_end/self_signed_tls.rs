@@ -132,7 +132,9 @@ async fn a_client_that_knows_of_a_rotation_refuses_a_certificate_under_the_retir
     run(root, "operator --deployment . rotate-key operator --json").expect_json();
     let records_file = "network/node-records.bin";
     fs::copy(stolen.path().join(records_file), root.join(records_file)).unwrap();
-    fs::remove_file(root.join("network/registry.bin")).unwrap();
+    let registry_file = root.join("network/registry.bin");
+    let registry_bytes = fs::read(&registry_file).unwrap();
+    fs::remove_file(&registry_file).unwrap();
     let settings = ClientSettings { expected_network: Some(network), ..Default::default() };
     let client = Client::connect(&urls[..1], settings).await.unwrap();
     assert_eq!(client.get_registry().get_operator_key_index(), 1);
@@ -157,4 +159,15 @@ async fn a_client_that_knows_of_a_rotation_refuses_a_certificate_under_the_retir
     let client = client.with_urls(&urls[..1]).unwrap().with_retry_policy(RetryPolicy::none());
     let error = client.get_network_info().await.unwrap_err();
     assert!(error.message.contains("is not signed by the operator's current key"), "{error}");
+
+    // The command line knows of the rotation from the deployment's registry.
+    fs::write(registry_file, registry_bytes).unwrap();
+    for command in ["tls-certificates", "token list"] {
+        let outcome = run(root, &format!("{command} --deployment . --json --url {}", urls[0]));
+        outcome.expect_error(2, "INVALID_ARGUMENT", "is not signed by the operator's current key");
+    }
+    // Or from a later server in its list.
+    let command =
+        format!("tls-certificates --network {network} --json --url {}", urls.join(" --url "));
+    run(root, &command).expect_error(2, "INVALID_ARGUMENT", "the operator's current key");
 }
