@@ -1,0 +1,58 @@
+"""After a recovery, the example chain's repeated `withdraw` exits 0 with a void proof.
+
+The withdrawal is certified after the backup's cut, and is sent again under its id as docs/recovery.md
+advises. The control certifies it before the cut.
+"""
+
+import shutil
+import subprocess
+
+from devnet import Devnet, HarnessError, get_executable, run_main
+
+
+def run_test(is_control):
+    with Devnet(chain_count=1) as devnet:
+        recipient = devnet.create_wallet("recipient.key")
+        public_key = devnet.run_checked("member", "request", "--ledger-hash", "0" * 64)["public_key"]
+        devnet.run_checked("operator", "admit-chain", "member/request.toml", "--output-file", "admission.bin")
+
+        def run_example(*arguments):
+            command = [
+                get_executable() + "-example-chain", "--url", devnet.status["gateways"][0],
+                "--network", devnet.status["network"], "--chain", "1",
+                "--key-file", f"member/keys/{public_key}.key", "--data-directory", "example-data",
+            ]  # fmt: skip
+            return subprocess.run([*command, *arguments], cwd=devnet.directory, timeout=70).returncode
+
+        withdraw = [
+            "withdraw", "--id", "ab" * 16, "--destination", "0", "--to", recipient, "--token", "0:0",
+            "--base-units", "5", "--output-file", "exit.proof",
+        ]  # fmt: skip
+        backup = ["deploy", "backup", "--deployment", ".devnet", "--output-directory", "backup"]
+        devnet.fund_wallet(recipient, chain=1, issuer=0, amount=1)
+        if run_example("balance", "0:0") != 0:
+            raise HarnessError("the example chain did not credit its funds")
+        if not is_control:
+            devnet.run_checked(*backup)
+        if run_example(*withdraw) != 0:
+            raise HarnessError("the first withdrawal failed")
+        if is_control:
+            devnet.run_checked(*backup)
+
+        devnet.run_checked("devnet", "down")
+        for data_directory in devnet.directory.glob(".devnet/nodes/*/data"):
+            shutil.rmtree(data_directory)
+        next_key = devnet.run_checked("add-key", "aggregator", "--key-file", "next.key")["public_key"]
+        devnet.run_checked("host", "restore", "backup", "--bundle", ".devnet", "--data-directory", ".devnet/nodes")
+        devnet.start_nodes()
+        devnet.run_checked("operator", "accept-loss", "--public-key", next_key)
+
+        exit_code = run_example(*withdraw)
+        claim = devnet.run_command("claim", "exit.proof")
+        return exit_code != 0 or claim.exit_code == 0, (
+            f"expected withdraw to fail or to write a claimable proof, got exit code {exit_code} from it "
+            f"and {claim.describe_outcome()} from claim"
+        )
+
+
+run_main(run_test, __doc__)

@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""REC-9, REC-11: `host restore` prints a backup's `cut_time` and exits 0, but keeps replicas of an earlier backup.
+
+The operator restores the earlier backup, notices before starting any host, and repeats the command with the later
+one. `accept-loss` then discards the later backup's transfers for good. With --control only the later one is restored.
+"""
+
+import signal
+import time
+
+from network import HOSTS, INITIAL_BALANCE, HarnessError, log, run_test
+
+
+def test_repeated_restore(network, is_control):
+    network.create()
+    network.run_checked("deploy", "backup", "--output-directory", "earlier")
+    network.send_transfers(0, 1, 20)
+    time.sleep(1)  # `cut_time` has a resolution of 1 s.
+    network.run_checked("deploy", "backup", "--output-directory", "later")
+    network.stop_hosts(signal_number=signal.SIGKILL)
+    public_key = network.add_key("aggregator")
+    for name in HOSTS:
+        network.delete_data(name)
+        network.copy_bundle(name)
+        if not is_control and network.restore_host(name, "earlier")[0] != 0:
+            raise HarnessError(f"`host restore earlier` failed on {name}")
+    for name in HOSTS:
+        exit_code, report = network.restore_host(name, "later")
+        log("host restore later:", exit_code, report)
+        if exit_code != 0:
+            return not is_control, f"`host restore` refuses the later backup with the exit code {exit_code}"
+        network.start_host(name)
+    loss = network.run_operator("accept-loss", "--public-key", public_key)
+    network.run_checked("deploy", "wait")
+    credit_count = network.get_balance(1, 1) - INITIAL_BALANCE
+    return credit_count == 20, (
+        f"expected the printed cut {report['cut_sequence']} and its 20 credits; "
+        f"got the cut {loss['cut_sequence']} and {credit_count} credits"
+    )
+
+
+run_test(test_repeated_restore)
