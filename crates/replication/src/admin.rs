@@ -1,4 +1,4 @@
-//! The operator's service on a replica: initializing its group, and its status.
+//! The operator's service on a replica: initializing its group, its status, and syncing its log.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,6 +47,14 @@ pub struct ReplicaStatus {
     pub cold: Box<ColdStatus>,
 }
 
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SyncedLog {
+    /// The term and index of the last durable entry.
+    pub synced_id: Option<(u64, u64)>,
+    /// Whether an earlier request's fence was still in force.
+    pub was_fenced: bool,
+}
+
 /// With `FOR_MEMBER`, the same calls from a replica of the same chain, in place of the operator.
 struct AdminService<const FOR_MEMBER: bool>;
 
@@ -85,6 +93,10 @@ pub(crate) enum AdminRequest {
         request_id: u64,
     },
     GetStatus,
+    SyncLogBehindFence {
+        fenced_index: u8,
+        next_incarnation: u64,
+    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -94,6 +106,7 @@ pub(crate) enum AdminResponse {
     Refused(String),
     NotReady(String),
     Status(ReplicaStatus),
+    LogSynced(SyncedLog),
 }
 
 /// Bootstraps `group`, whose replicas must all be running and empty. Replica `first_leader`
@@ -113,7 +126,9 @@ pub async fn initialize_group(
                 return Err(AdminError::AlreadyInitialized(NodeId::Replica { group, index }));
             }
             Ok(AdminResponse::Refused(cause)) => return Err(AdminError::Refused { node, cause }),
-            Ok(AdminResponse::Status(_)) => return Err(report_unexpected_response(node)),
+            Ok(AdminResponse::Status(_) | AdminResponse::LogSynced(_)) => {
+                return Err(report_unexpected_response(node));
+            }
             Ok(AdminResponse::NotReady(cause)) => AdminError::NotReady { node, cause },
             Err(cause) => AdminError::Unreachable { node, cause },
         };
@@ -130,6 +145,23 @@ pub async fn get_replica_status(
 ) -> Result<ReplicaStatus, AdminError> {
     match call_admin(operator, node, &AdminRequest::GetStatus, STATUS_TIMEOUT).await {
         Ok(AdminResponse::Status(status)) => Ok(status),
+        Ok(_) => Err(report_unexpected_response(node)),
+        Err(cause) => Err(AdminError::Unreachable { node, cause }),
+    }
+}
+
+/// Makes `node` temporarily refuse the incarnations of its peer `fenced_index` below
+/// `next_incarnation`, and then sync its log.
+pub async fn sync_log_behind_fence(
+    operator: &Endpoint,
+    node: NodeId,
+    fenced_index: u8,
+    next_incarnation: u64,
+) -> Result<SyncedLog, AdminError> {
+    let request = AdminRequest::SyncLogBehindFence { fenced_index, next_incarnation };
+    match call_admin(operator, node, &request, STATUS_TIMEOUT).await {
+        Ok(AdminResponse::LogSynced(log)) => Ok(log),
+        Ok(AdminResponse::NotReady(cause)) => Err(AdminError::NotReady { node, cause }),
         Ok(_) => Err(report_unexpected_response(node)),
         Err(cause) => Err(AdminError::Unreachable { node, cause }),
     }
@@ -162,6 +194,9 @@ pub(crate) async fn serve_admin(
             match request {
                 AdminRequest::Initialize { request_id } => server.initialize(request_id).await,
                 AdminRequest::GetStatus => AdminResponse::Status(get_status(&server.context)),
+                AdminRequest::SyncLogBehindFence { fenced_index, next_incarnation } => {
+                    server.sync_log_behind_fence(fenced_index, next_incarnation).await
+                }
             }
         }
     };
@@ -173,6 +208,24 @@ pub(crate) async fn serve_admin(
 }
 
 impl AdminServer {
+    async fn sync_log_behind_fence(
+        &self,
+        fenced_index: u8,
+        next_incarnation: u64,
+    ) -> AdminResponse {
+        // Until it has caught up, the log may lack entries that this replica has acknowledged.
+        if !self.context.may_campaign() {
+            return AdminResponse::NotReady(self.context.role.borrow().to_string());
+        }
+        let peers = &self.context.peers;
+        let was_fenced = peers.temporary_fence.renew_fence(fenced_index, next_incarnation);
+        let synced_id = peers.log.get_last_id().map(|id| (id.term, id.index));
+        match peers.log.wait_until_synced().await {
+            Ok(()) => AdminResponse::LogSynced(SyncedLog { synced_id, was_fenced }),
+            Err(error) => AdminResponse::NotReady(error.to_string()),
+        }
+    }
+
     async fn initialize(&self, request_id: u64) -> AdminResponse {
         let mut initialized_by = self.initialized_by.lock().await;
         if *initialized_by == Some(request_id) {

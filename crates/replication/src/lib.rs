@@ -41,10 +41,13 @@ mod snapshot_transfer;
 mod startup;
 mod state;
 mod stored_size;
+mod temporary_fence;
 mod types;
 mod watermark;
 
-pub use admin::{ReplicaStatus, get_replica_status, initialize_group};
+pub use admin::{
+    ReplicaStatus, SyncedLog, get_replica_status, initialize_group, sync_log_behind_fence,
+};
 pub use backup::{
     BackupChunk, BackupStream, ImportedBackup, MAX_BACKUP_CHUNK_BYTES, ObjectClient,
     RESTORE_MARKER_FILE, has_log_entries, import_backup, replay_log,

@@ -15,6 +15,7 @@ use crate::log::Log;
 use crate::messages::{ControlRequest, ControlService, Refusal, Reply, Response};
 use crate::pre_vote_block::PreVoteBlock;
 use crate::purge::LogPins;
+use crate::temporary_fence::TemporaryFence;
 use crate::types::{LogId, PerReplica};
 use crate::watermark::Watermark;
 
@@ -56,6 +57,7 @@ pub(crate) struct Peers {
     pub overdue_purge_index: Mutex<Option<u64>>,
     pub lazy_follower: LazyFollower,
     pub pre_vote_block: PreVoteBlock,
+    pub temporary_fence: TemporaryFence,
     pub own_index: u8,
     pub own_record: SignedNodeRecord,
     pub watermark: Option<Arc<Watermark>>,
@@ -98,6 +100,7 @@ impl Peers {
                 settings.lazy_follower_interval_ms.into(),
             )),
             pre_vote_block: PreVoteBlock::new(election_timeout),
+            temporary_fence: TemporaryFence::default(),
             own_index,
             own_record,
             group,
@@ -167,6 +170,7 @@ impl Peers {
 
     /// Refuses a `peer` that has been replaced, or whose incarnation belongs to another credential.
     pub fn check_incarnation(&self, peer: &NodeRecord) -> Result<(), Refusal> {
+        self.temporary_fence.check_peer(get_peer_index(peer), peer.incarnation)?;
         let fence = self.find_fence(get_peer_index(peer), peer.incarnation, peer.credential);
         fence.map_or(Ok(()), |incarnation| Err(Refusal::Replaced(incarnation)))
     }
@@ -194,6 +198,7 @@ impl Peers {
         if reply.incarnation < self.get_incarnation(index) {
             return Err(PeerError::Replaced(reply.incarnation));
         }
+        self.temporary_fence.check_peer(index, reply.incarnation)?;
         self.check_credential(index, reply.incarnation, reply.credential)?;
         Ok(reply.body?)
     }
