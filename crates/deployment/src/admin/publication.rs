@@ -53,7 +53,7 @@ impl RegistryAdmin {
         MembershipDigest::compute(&self.registry, self.endpoint.get_directory())
     }
 
-    async fn publish_to(&self, nodes: Vec<NodeId>) -> Publication {
+    pub(crate) async fn publish_to(&self, nodes: Vec<NodeId>) -> Publication {
         let reports = self.update_nodes(nodes).await;
         let node_count = reports.len();
         let expected = self.compute_digest();

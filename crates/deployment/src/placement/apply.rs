@@ -1,6 +1,7 @@
 //! Brings a running network to an edited topology. Each step starts from what the files say, so the
 //! command can be repeated after any interruption.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use buttonwood_protocol::{CheckerId, NodeId};
@@ -61,8 +62,7 @@ impl Application<'_> {
     async fn run_steps(&mut self) -> Result<(), DeploymentError> {
         (self.report_progress)("waiting for every host's supervisor");
         self.distribute_bundles().await?;
-        self.editor.placement.withheld_replicas.clear();
-        self.distribute_bundles().await?;
+        self.release_withheld_replicas().await?;
         self.admin.reopen_deployment()?;
         self.admin.confirm_registry().await?;
         self.move_nodes().await?;
@@ -72,7 +72,10 @@ impl Application<'_> {
         }
         self.update_pools().await?;
         self.change_settings().await?;
-        self.release_old_data(self.editor.placement.list_moving_nodes()).await?;
+        let moving_nodes = self.editor.placement.list_moving_nodes();
+        self.wait_until_replicating(self.list_placed_nodes(&moving_nodes)).await?;
+        // A halted chain fails the command, but delays none of its steps.
+        let release = self.wait_until_old_data_is_released(moving_nodes).await;
         for host in &self.plan.removed_hosts {
             self.editor.revoke_enrollment(host)?;
             remove_path(&self.editor.deployment.get_bundle_directory(host))?;
@@ -80,6 +83,7 @@ impl Application<'_> {
         self.editor.placement.hosting = self.plan.hosting.clone();
         self.editor.placement.needs_rebalancing = false;
         self.editor.renew_standbys()?;
+        release?;
         (self.report_progress)("waiting until every node is ready");
         let nodes = self.editor.deployment.map_nodes_to_hosts().into_keys().collect();
         self.create_operator()?.wait_until_caught_up(nodes, Instant::now() + self.timeout).await
@@ -87,6 +91,15 @@ impl Application<'_> {
 
     pub fn create_operator(&self) -> Result<Operator, DeploymentError> {
         Operator::new(&self.editor.deployment)
+    }
+
+    pub async fn wait_until_replicating(&self, nodes: Vec<NodeId>) -> Result<(), DeploymentError> {
+        self.create_operator()?.wait_until_replicating(nodes, Instant::now() + self.timeout).await
+    }
+
+    fn list_placed_nodes(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let is_placed = |node: &NodeId| self.editor.deployment.get_host_name(*node).is_some();
+        nodes.iter().copied().filter(is_placed).collect()
     }
 
     /// Waits until `host` has installed its bundle and `check` accepts its report. The timeout starts
@@ -127,12 +140,15 @@ impl Application<'_> {
     }
 
     /// A host that leaves the topology may be dead.
-    pub async fn wait_for_hosts(&self) -> Result<(), DeploymentError> {
-        for host in &self.plan.hosting.hosts {
-            self.wait_for_host(&host.name, |_| Ok(())).await?;
-        }
-        for host in &self.plan.removed_hosts {
-            if self.server.is_polling(self.editor.placement.supervisors[host]) {
+    pub fn is_awaited_host(&self, host: &String) -> bool {
+        !self.plan.removed_hosts.contains(host)
+            || self.server.is_polling(self.editor.placement.supervisors[host])
+    }
+
+    async fn wait_for_hosts(&self) -> Result<(), DeploymentError> {
+        let kept_hosts = self.plan.hosting.hosts.iter().map(|host| &host.name);
+        for host in kept_hosts.chain(&self.plan.removed_hosts) {
+            if self.is_awaited_host(host) {
                 self.wait_for_host(host, |_| Ok(())).await?;
             }
         }
@@ -144,18 +160,36 @@ impl Application<'_> {
         self.wait_for_hosts().await
     }
 
-    /// Waits until `nodes` have caught up, and only then lets their old hosts delete their data.
-    pub async fn release_old_data(&mut self, nodes: Vec<NodeId>) -> Result<(), DeploymentError> {
-        let placed_nodes = nodes
-            .iter()
-            .copied()
-            .filter(|node| self.editor.deployment.get_host_name(*node).is_some());
-        self.create_operator()?
-            .wait_until_replicating(placed_nodes.collect(), Instant::now() + self.timeout)
-            .await?;
+    /// Lets the old hosts of `nodes` delete the data that no group needs. Returns the other nodes, with
+    /// the cause.
+    pub async fn release_old_data(
+        &mut self,
+        mut nodes: Vec<NodeId>,
+    ) -> Result<BTreeMap<NodeId, String>, DeploymentError> {
+        let causes =
+            self.create_operator()?.find_needed_data(&self.list_placed_nodes(&nodes)).await;
+        nodes.retain(|node| !causes.contains_key(node));
         self.editor.placement.release_old_data(&nodes);
         self.editor.save_placement()?;
-        self.distribute_bundles().await
+        self.distribute_bundles().await.map(|()| causes)
+    }
+
+    pub async fn wait_until_old_data_is_released(
+        &mut self,
+        mut nodes: Vec<NodeId>,
+    ) -> Result<(), DeploymentError> {
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            let causes = self.release_old_data(nodes).await?;
+            let Some((node, cause)) = causes.first_key_value() else { return Ok(()) };
+            if Instant::now() >= deadline {
+                let condition =
+                    format!("{} moved nodes to catch up, whose old data is kept", causes.len());
+                let last_error = format!("{node}: {cause}");
+                return Err(DeploymentError::Timeout { condition, last_error });
+            }
+            nodes = causes.into_keys().collect();
+        }
     }
 
     /// New checkers count before any other stops counting, and a removed node stops before it is fenced.
@@ -208,9 +242,7 @@ impl Application<'_> {
             let other_nodes = nodes
                 .filter(|(_, own_host)| own_host.as_ref() != Some(&host))
                 .map(|(node, _)| node);
-            self.create_operator()?
-                .wait_until_replicating(other_nodes.collect(), Instant::now() + self.timeout)
-                .await?;
+            self.wait_until_replicating(other_nodes.collect()).await?;
             (self.report_progress)(&format!(
                 "restarting {} nodes of host {host} with new settings",
                 configs.len()

@@ -236,11 +236,8 @@ impl Round<'_> {
 
     /// A peer behind its restart gate counts, because it may be waiting for this very replacement.
     async fn has_peers_with_data(&self, node: NodeId) -> bool {
-        let statuses =
-            join_all(list_peers(node).map(|peer| self.operator.get_replica_status(peer))).await;
-        statuses
-            .into_iter()
-            .all(|status| status.is_ok_and(|status| status.last_log_index.is_some()))
+        let statuses = self.operator.fetch_peer_statuses(node).await;
+        statuses.is_ok_and(|statuses| statuses.iter().all(|status| status.last_log_index.is_some()))
     }
 
     /// Publishes the withheld replicas that may start now, and withdraws the others. Returns whether
@@ -248,13 +245,12 @@ impl Round<'_> {
     ///
     /// Both peers' hosts must have installed the layout that names a replica. No other copy of the
     /// deployment can then serve those hosts, so none can rebuild a second replica of the group. And
-    /// both peers must still answer, because the replacement fences a process that may have returned.
+    /// both peers must hold the log, because the replacement fences a process that may have returned.
     async fn renew_releases(
         &self,
         released_replicas: &mut BTreeSet<NodeId>,
         report: &dyn Fn(&str),
     ) -> Result<bool, DeploymentError> {
-        let expiry = Instant::now() + RELEASE_LIFETIME;
         let mut candidates = self.placement.withheld_replicas.clone();
         released_replicas.retain(|node| candidates.contains(node));
         if !candidates.is_empty() {
@@ -263,9 +259,17 @@ impl Round<'_> {
                 released_replicas.contains(node) || self.has_live_peer_hosts(*node, &live_hosts)
             });
         }
+        let sync_logs = async |node| {
+            self.operator.sync_peer_logs_of_withheld(node).await.is_ok().then_some(node)
+        };
+        let candidates = join_all(candidates.into_iter().map(sync_logs)).await;
+        let expiry = Instant::now() + RELEASE_LIFETIME;
         let check_replica = async |node| self.has_peers_with_data(node).await.then_some(node);
         let replicas = BTreeSet::from_iter(
-            join_all(candidates.into_iter().map(check_replica)).await.into_iter().flatten(),
+            join_all(candidates.into_iter().flatten().map(check_replica))
+                .await
+                .into_iter()
+                .flatten(),
         );
         let added_replicas = &replicas - released_replicas;
         if replicas != *released_replicas {
@@ -326,6 +330,10 @@ impl Round<'_> {
         let health = operator.check_replication(&Vec::from_iter(nodes)).await;
         decisions.caught_up_nodes =
             moving_nodes.extract_if(.., |node| health[node].is_ready()).collect();
+        for (node, cause) in operator.find_needed_data(&decisions.caught_up_nodes).await {
+            decisions.caught_up_nodes.retain(|other| *other != node);
+            decisions.problems.insert(format!("the old data of {node} is kept: {cause}"));
+        }
 
         let (registry, live_hosts) = (deployment.read_registry()?, self.collect_samples()?);
         for &node in &dead_nodes {

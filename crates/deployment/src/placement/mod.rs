@@ -11,11 +11,14 @@ mod bundle_server;
 mod controller;
 mod editor;
 mod moves;
+mod old_data;
+mod peer_logs;
 mod plan;
 mod publication;
 mod rebuilds;
 mod settings;
 mod state;
+mod switch;
 
 pub use self::apply::apply_topology;
 pub use self::controller::{ControllerOptions, run_controller};

@@ -87,8 +87,11 @@ impl Application<'_> {
                 |step: &&NodeMove| step.changes_host() && copied_nodes.contains(&step.node);
             self.copy_replicas(batch.iter().filter(needs_copy)).await?;
             self.wait_for_groups(&batch, &copied_nodes).await?;
-            let nodes = self.switch_nodes(&batch).await?;
+            self.switch_running_nodes(&batch).await?;
+            let nodes = Vec::from_iter(batch.iter().map(|step| step.node));
             moves.retain(|step| !nodes.contains(&step.node));
+            self.wait_until_replicating(nodes.clone()).await?;
+            // A halted chain keeps its old data, but delays no other move.
             self.release_old_data(nodes).await?;
             let move_count = self.plan.moves.len();
             (self.report_progress)(&format!(
@@ -187,10 +190,10 @@ impl Application<'_> {
         for &chain in self.plan.members.keys() {
             if self.is_new_chain(chain).await? {
                 (self.report_progress)(&format!("starting chain {chain}"));
-                self.switch_nodes(&Vec::from_iter(
+                self.assign_nodes(&Vec::from_iter(
                     moves.extract_if(.., |step| step.node.get_chain() == Some(chain)),
-                ))
-                .await?;
+                ))?;
+                self.distribute_bundles().await?;
                 let deadline = Instant::now() + self.timeout;
                 self.create_operator()?
                     .initialize_group(GroupId::Chain(chain), get_preferred_leader(chain), deadline)
@@ -247,6 +250,12 @@ impl Application<'_> {
         &mut self,
         moves: impl Iterator<Item = &NodeMove> + Clone,
     ) -> Result<(), DeploymentError> {
+        // A copy replaces the data that an earlier move has left on its target.
+        let placement = &self.editor.placement;
+        let returning_moves =
+            moves.clone().filter(|step| placement.keeps_old_data(&step.target.name, step.node));
+        self.wait_until_old_data_is_released(returning_moves.map(|step| step.node).collect())
+            .await?;
         for &NodeMove { node, .. } in moves.clone() {
             let incarnation = self.editor.deployment.get_record(node)?.record.incarnation;
             self.editor.placement.copied_incarnations.insert(node, incarnation);
@@ -282,25 +291,6 @@ impl Application<'_> {
     ) -> Result<(), DeploymentError> {
         let replicas = batch.iter().flat_map(|step| list_peers(step.node));
         let replicas = replicas.chain(copied_nodes.iter().copied()).collect();
-        self.create_operator()?
-            .wait_until_replicating(replicas, Instant::now() + self.timeout)
-            .await
-    }
-
-    /// The old processes hand over and exit before the new ones fence them. Returns the nodes.
-    async fn switch_nodes(&mut self, moves: &[NodeMove]) -> Result<Vec<NodeId>, DeploymentError> {
-        // A move supersedes the node's standbys, which frees their ports.
-        moves.iter().for_each(|step| _ = self.editor.placement.standbys.remove(&step.node));
-        let mut signer = self.editor.create_signer()?;
-        let assignments = moves
-            .iter()
-            .map(|step| self.editor.sign_assignment(&mut signer, step.node, &step.target));
-        let assignments = assignments.collect::<Result<_, _>>()?;
-        self.editor.switch_nodes(assignments)?;
-        let nodes = Vec::from_iter(moves.iter().map(|step| step.node));
-        self.editor.publish_bundles(&nodes)?;
-        let stopped = self.wait_for_hosts().await;
-        // Also after a failure, so that a host that has just died keeps no other host's replica down.
-        self.distribute_bundles().await.and(stopped).map(|()| nodes)
+        self.wait_until_replicating(replicas).await
     }
 }

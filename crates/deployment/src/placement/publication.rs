@@ -9,7 +9,7 @@ use super::PlacementEditor;
 use crate::files::{PUBLISHED_BUNDLE, SECRET_MODE, create_directory, get_parent, replace_file};
 use crate::membership_files::LEARNED_FILE;
 use crate::{
-    BundleContents, Deployment, DeploymentError, Files, LayoutVersion, layout, read_files,
+    BundleContents, Deployment, DeploymentError, Files, LayoutVersion, OldData, layout, read_files,
 };
 
 pub(super) fn get_published_path(deployment: &Deployment, supervisor: NodeId) -> PathBuf {
@@ -39,11 +39,11 @@ impl PlacementEditor {
         })
     }
 
-    /// Publishes each bundle that has changed, under one new version. `withheld_nodes` do not start
-    /// on their hosts yet.
+    /// Publishes each bundle that has changed, under one new version. `stopped_nodes` exit and keep
+    /// their data. That is not saved, so the next publication starts them again.
     pub(super) fn publish_bundles(
         &mut self,
-        withheld_nodes: &[NodeId],
+        stopped_nodes: &[NodeId],
     ) -> Result<(), DeploymentError> {
         let (network_files, mut changes) = (self.read_network_files()?, Vec::new());
         let withheld_replicas = &self.placement.withheld_replicas;
@@ -82,9 +82,12 @@ impl PlacementEditor {
                     && !contents.incoming_replicas.contains_key(node)
                     && !withheld_replicas.contains(node)
             });
-            contents.nodes.retain(|node, _| {
-                !withheld_nodes.contains(node) && !unreleased_replicas.contains(node)
-            });
+            contents.nodes.retain(|node, _| !unreleased_replicas.contains(node));
+            for node in stopped_nodes {
+                if contents.nodes.remove(node).is_some() {
+                    contents.removed_nodes.insert(*node, OldData::Keep);
+                }
+            }
             if read_published(&self.deployment, supervisor)?
                 .is_none_or(|(_, published)| published != contents)
             {

@@ -104,6 +104,10 @@ impl Placement {
             .for_each(|(_, old_data)| *old_data = OldData::Delete);
     }
 
+    pub fn keeps_old_data(&self, host: &str, node: NodeId) -> bool {
+        self.removed_nodes.get(host).and_then(|nodes| nodes.get(&node)) == Some(&OldData::Keep)
+    }
+
     /// Lists the nodes whose old data is kept, because they have not caught up on their new host.
     pub fn list_moving_nodes(&self) -> Vec<NodeId> {
         let removed = self.removed_nodes.values().flatten();

@@ -14,7 +14,7 @@ pub use self::file::{
 pub use self::frames::BACKUP_MAGIC;
 pub use self::objects::ObjectDirectory;
 pub use self::part_files::BackupBase;
-pub use self::replica::has_files;
+pub use self::replica::{has_files, remove_restore_marker};
 use crate::DeploymentError;
 
 #[derive(Debug, thiserror::Error)]

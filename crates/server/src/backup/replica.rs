@@ -4,17 +4,26 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use buttonwood_protocol::Hash;
+use buttonwood_replication::RESTORE_MARKER_FILE;
 use buttonwood_runtime::Host;
-use buttonwood_storage::DirectoryIdentity;
+use buttonwood_storage::{DataDirectory, DirectoryIdentity};
 
 use super::file::{UnpackedBackup, copy_replica, run_isolated, unpack_backup};
 use super::{BackupError, BackupSummary};
-use crate::LoadedNode;
 use crate::error::IoContext;
 use crate::files::{create_directory, get_parent, sync_parent_directory};
+use crate::{DeploymentError, LoadedNode};
 
 pub fn has_files(directory: &Path) -> bool {
     fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some())
+}
+
+/// A move's copy is no rollback: it starts only after both peers have synced all that it lacks.
+pub fn remove_restore_marker(directory: &DataDirectory) -> Result<(), DeploymentError> {
+    let (file_system, path) =
+        (directory.get_host().get_file_system(), directory.get_path().join(RESTORE_MARKER_FILE));
+    let result = file_system.remove(&path).and_then(|()| file_system.sync_parent_directory(&path));
+    result.with_path("remove", &path)
 }
 
 impl LoadedNode {
@@ -57,7 +66,9 @@ impl LoadedNode {
         endpoint.close().await;
         // The objects stay where they are.
         run_isolated(async move || {
-            install_backup(self.unpack_beside(file.path(), &target).await?, &target).map(drop)
+            let unpacked = self.unpack_beside(file.path(), &target).await?;
+            remove_restore_marker(&unpacked.data_directory)?;
+            install_backup(unpacked, &target).map(drop)
         })
         .await
     }

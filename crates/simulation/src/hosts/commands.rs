@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_deployment::{
-    ControllerOptions, Deployment, DeploymentError, NetworkSpec, apply_topology, run_controller,
+    ControllerOptions, Deployment, DeploymentError, NetworkSpec, Topology, apply_topology,
+    run_controller,
 };
 use buttonwood_runtime::simulation::{Failure, MachineId, ProcessStatus};
 use parking_lot::Mutex;
@@ -93,18 +94,26 @@ impl Cluster {
     /// succeeds, and then exits.
     pub fn start_apply(&mut self, drained_host: Option<&'static str>) -> Command {
         self.log_action(format_args!("applying the topology without {drained_host:?}"));
-        self.start_apply_of(self.network.files.spec.clone(), drained_host)
+        self.start_apply_of(build_topology(self.network.files.spec.clone(), drained_host))
     }
 
     /// As [`Self::start_apply`], for the topology with every host and `checker_count` checkers.
     pub fn start_checker_resize(&mut self, checker_count: u16) -> Command {
-        self.start_apply_of(NetworkSpec { checker_count, ..self.network.files.spec.clone() }, None)
+        let spec = NetworkSpec { checker_count, ..self.network.files.spec.clone() };
+        self.start_apply_of(build_topology(spec, None))
     }
 
-    fn start_apply_of(&mut self, spec: NetworkSpec, drained_host: Option<&'static str>) -> Command {
-        let network = self.network.clone();
+    /// As [`Self::start_apply`], for the topology that lacks the host `name`.
+    pub fn start_host_removal(&mut self, name: &str) -> Command {
+        let mut topology = build_topology(self.network.files.spec.clone(), None);
+        topology.hosts.retain(|host| host.name != name);
+        self.start_apply_of(topology)
+    }
+
+    fn start_apply_of(&mut self, topology: Topology) -> Command {
+        let (network, topology) = (self.network.clone(), Arc::new(topology));
         self.add_command("deploy apply", move |output| {
-            let (network, topology) = (network.clone(), build_topology(spec.clone(), drained_host));
+            let (network, topology) = (network.clone(), topology.clone());
             async move {
                 let print_line = |line: &str| output.print_line(line);
                 loop {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_deployment::backup::remove_restore_marker;
 use buttonwood_deployment::{CpuSample, DeploymentError, LoadedNode, NodeRunner};
 use buttonwood_protocol::NodeId;
 use buttonwood_replication::{BackupChunk, BackupStream, import_backup};
@@ -66,6 +67,7 @@ impl NodeRunner for SimulatedRunner {
         let directory = loaded.open_data_directory(&host).map_err(|error| error.to_string())?;
         import_backup(&directory, || chunks.next().ok_or_else(|| "no chunk is left".to_owned()))
             .await?;
+        remove_restore_marker(&directory).map_err(|error| error.to_string())?;
         drop(directory);
         self.0.lock().new_disks.insert(node, Some(disk));
         self.wait_for_supervisor(|mailbox| !mailbox.new_disks.contains_key(&node)).await;

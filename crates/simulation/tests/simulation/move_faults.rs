@@ -1,14 +1,17 @@
 //! Faults at single steps of `deploy apply`.
 
 use buttonwood_deployment::Operator;
-use buttonwood_protocol::{GroupId, NodeId};
-use buttonwood_runtime::simulation::ProcessStatus;
-use buttonwood_simulation::Cluster;
+use buttonwood_protocol::{GroupId, Height, NodeId};
+use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
+use buttonwood_simulation::{Cluster, Command, Configuration, Workload};
 use send_wrapper::SendWrapper;
 use tokio::time::Instant;
 
-use crate::placement::{finish_run, list_replicas, start_cluster};
-use crate::support::SECOND;
+use crate::object_store::settle_until_cold;
+use crate::placement::{
+    find_source_replicas, finish_run, isolate_node_until, list_replicas, start_cluster,
+};
+use crate::support::{SECOND, SOURCE};
 
 /// As the only host of its zone, it has a replica of every group.
 const SOURCE_HOST: &str = "c1";
@@ -58,5 +61,127 @@ fn an_apply_that_is_killed_while_the_aggregator_lacks_a_replica_continues_withou
     apply.restart(&mut cluster);
     cluster.wait_until("draining", |cluster| apply.has_exited(cluster));
     assert_eq!(cluster.list_current_nodes(SOURCE_HOST), []);
+    finish_run(cluster, workload);
+}
+
+fn list_peers(replica: NodeId) -> Vec<NodeId> {
+    let replicas = buttonwood_protocol::list_replicas(replica.get_group().unwrap());
+    replicas.filter(|peer| *peer != replica).collect()
+}
+
+fn erase_disk(cluster: &mut Cluster, node: NodeId) {
+    let machine = cluster.get_machine(node);
+    cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+    cluster.simulation.replace_disk(machine, &SimulatedDisk::default());
+}
+
+fn count_copies(cluster: &Cluster) -> usize {
+    cluster.get_counters().get_count("placement: copies") as usize
+}
+
+/// After `copy_count` copies, one peer of the moved replica of `group` stops receiving entries, too late
+/// for the last check of the group. The other loses its disk once the old process has left the group.
+fn lose_disk_at_switch(cluster: &mut Cluster, apply: &Command, group: GroupId, copy_count: usize) {
+    let replica = find_moved_replica(cluster, group);
+    cluster.wait_until("copying", |cluster| count_copies(cluster) == copy_count);
+    cluster.run_for(SECOND * 8 / 10);
+    let mut peers = list_peers(replica);
+    peers.sort_by_key(|peer| cluster.find_leader(group) == Some(*peer));
+    let (lagging_machines, other_machines) =
+        (cluster.list_machines(&[peers[0]]), cluster.list_machines(&[replica, peers[1]]));
+    // The start of a new machine heals the network.
+    for _ in 0..500 {
+        cluster.simulation.block_links(&other_machines, &lagging_machines);
+        cluster.run_for(SECOND / 100);
+    }
+    assert_eq!(cluster.find_leader(group), None, "the old process still takes part");
+    erase_disk(cluster, peers[1]);
+    cluster.simulation.reset_connections(lagging_machines[0]);
+    cluster.simulation.heal_network();
+    cluster.wait_until("moving", |cluster| apply.has_exited(cluster));
+    assert_eq!(list_replicas(cluster, SOURCE_HOST), []);
+}
+
+#[test]
+fn a_disk_that_is_lost_at_the_switch_of_a_peer_loses_no_entry() {
+    for group in [GroupId::Chain(SOURCE), GroupId::Aggregator] {
+        let (mut cluster, workload) = start_cluster(1);
+        let copy_count = list_replicas(&cluster, SOURCE_HOST).len();
+        let apply = cluster.start_apply(Some(SOURCE_HOST));
+        lose_disk_at_switch(&mut cluster, &apply, group, copy_count);
+        finish_run(cluster, workload);
+    }
+}
+
+#[test]
+fn a_disk_that_is_lost_at_a_switch_with_an_object_store_loses_no_entry() {
+    let configuration = Configuration { has_controller: true, ..Configuration::new(1) };
+    let mut cluster = Cluster::start(configuration.with_object_store());
+    settle_until_cold(&mut cluster, Height(1));
+    let (workload, copy_count) =
+        (Workload::start(&cluster), list_replicas(&cluster, SOURCE_HOST).len());
+    let apply = cluster.start_apply(Some(SOURCE_HOST));
+    lose_disk_at_switch(&mut cluster, &apply, GroupId::Chain(SOURCE), copy_count);
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn a_disk_that_is_lost_at_a_switch_without_a_copy_loses_no_entry() {
+    let (mut cluster, workload) = start_cluster(1);
+    let (replica, _) = find_source_replicas(&cluster);
+    let copy_count = list_replicas(&cluster, SOURCE_HOST).len() - 1;
+    let apply = cluster.start_apply(Some(SOURCE_HOST));
+    isolate_node_until(&mut cluster, replica, |cluster| count_copies(cluster) > 0);
+    lose_disk_at_switch(&mut cluster, &apply, GroupId::Chain(SOURCE), copy_count);
+    finish_run(cluster, workload);
+}
+
+/// A hosted member's replica cannot be stopped either.
+#[test]
+fn a_disk_that_is_lost_at_the_switch_of_a_process_that_cannot_be_stopped_loses_no_entry() {
+    let (mut cluster, workload) = start_cluster(1);
+    cluster.separate_supervisor_from_controller(Some(SOURCE_HOST));
+    let copy_count = list_replicas(&cluster, SOURCE_HOST).len();
+    let apply = cluster.start_host_removal(SOURCE_HOST);
+    lose_disk_at_switch(&mut cluster, &apply, GroupId::Chain(SOURCE), copy_count);
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn a_chain_that_has_lost_epochs_keeps_its_old_data_and_delays_no_other_move() {
+    let (mut cluster, _workload) = start_cluster(1);
+    let (replica, _) = find_source_replicas(&cluster);
+    let apply = cluster.start_apply(Some(SOURCE_HOST));
+    let directory = cluster.open_deployment().get_node_directory(replica);
+    cluster.wait_until("switching", |_| !directory.exists());
+    list_peers(replica).into_iter().for_each(|peer| erase_disk(&mut cluster, peer));
+    cluster.run_for(60 * SECOND);
+    assert_ne!(cluster.list_halts(), [""; 0]);
+    assert_eq!(cluster.list_nodes_with_data(SOURCE_HOST), [replica]);
+
+    apply.kill(&mut cluster);
+    let controller = cluster.start_controller();
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.list_nodes_with_data(SOURCE_HOST), [replica]);
+    assert!(controller.count_lines_with("does not hold the certified epoch") > 0);
+}
+
+#[test]
+fn an_apply_starts_no_withheld_replacement_while_the_old_process_has_only_one_peer() {
+    let (mut cluster, workload) = start_cluster(9);
+    let ((replica, peer), controller) =
+        (find_source_replicas(&cluster), cluster.start_controller());
+    cluster.isolate_hosts(&[SOURCE_HOST]);
+    let line = format!("rebuilding {replica}");
+    cluster.wait_until("deciding", |_| controller.count_lines_with(&line) > 0);
+    controller.kill(&mut cluster);
+    cluster.isolate_hosts(&[]);
+    cluster.run_for(5 * SECOND);
+
+    let apply = cluster.start_apply(Some(SOURCE_HOST));
+    let end_time = cluster.simulation.get_elapsed() + 20 * SECOND;
+    isolate_node_until(&mut cluster, peer, |cluster| cluster.simulation.get_elapsed() >= end_time);
+    assert!(cluster.list_current_nodes(SOURCE_HOST).contains(&replica));
+    cluster.wait_until("draining", |cluster| apply.has_exited(cluster));
     finish_run(cluster, workload);
 }
