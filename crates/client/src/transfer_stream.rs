@@ -7,8 +7,9 @@ use buttonwood_api::field::decode_field;
 use buttonwood_api::proto;
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{ChainId, EpochTransfers, Hash, Height, TransferKind};
+use futures::StreamExt;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryFutureExt};
+use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Client;
@@ -21,6 +22,9 @@ pub struct TransferStream {
     client: Client,
     cursor: Cursor,
     subscription: Option<Subscription>,
+    /// Receives the next response. A cancelled caller thus restarts no timeout or backoff, and keeps
+    /// none of the locks that all calls share, the connection's and the verifier's.
+    task: Option<AbortOnDropHandle<Result<(Subscription, Response), ApiError>>>,
     /// The verified epochs of the latest response that are yet to be returned.
     epochs: VecDeque<EpochTransfers>,
 }
@@ -34,10 +38,11 @@ struct Cursor {
     previous_hash: Option<Hash>,
 }
 
-/// Owns all progress of receiving and verifying, so that a cancelled caller loses none.
+type Response = (Vec<EpochTransfers>, Cursor);
+
 struct Subscription {
     server: Arc<Server>,
-    responses: BoxStream<'static, Result<(Vec<EpochTransfers>, Cursor), Failure>>,
+    responses: BoxStream<'static, Result<Response, Failure>>,
 }
 
 impl Client {
@@ -50,7 +55,13 @@ impl Client {
         from_height: Height,
     ) -> TransferStream {
         let cursor = Cursor { chain, kind, next_height: from_height, previous_hash: None };
-        TransferStream { client: self.clone(), cursor, subscription: None, epochs: VecDeque::new() }
+        TransferStream {
+            client: self.clone(),
+            cursor,
+            subscription: None,
+            task: None,
+            epochs: VecDeque::new(),
+        }
     }
 
     async fn verify_epochs(
@@ -58,7 +69,7 @@ impl Client {
         server: &Server,
         mut cursor: Cursor,
         response: proto::SubscribeResponse,
-    ) -> Result<(Vec<EpochTransfers>, Cursor), Failure> {
+    ) -> Result<Response, Failure> {
         let mut epochs = Vec::with_capacity(response.epochs.len());
         for message in response.epochs {
             let epoch: EpochTransfers = accept_field(decode_field("epochs", &message.encoded))?;
@@ -97,15 +108,7 @@ impl Subscription {
                 client.verify_epochs(&server, cursor, response.to_owned_message()).await?;
             Ok(Some(((epochs, cursor), (client, server, cursor, Some(stream)))))
         };
-        // A task receives each response. It waits for locks that all calls share, the connection's
-        // and the verifier's, and a future that a cancelled caller no longer polls would keep them.
-        let responses = futures::stream::try_unfold(state, move |state| {
-            let task = AbortOnDropHandle::new(tokio::spawn(receive_response(state)));
-            task.unwrap_or_else(|error| match error.try_into_panic() {
-                Ok(payload) => std::panic::resume_unwind(payload),
-                Err(_) => Err(Failure::from_lost_connection("the runtime has shut down")),
-            })
-        });
+        let responses = futures::stream::try_unfold(state, receive_response);
         Self { server, responses: responses.boxed() }
     }
 }
@@ -128,25 +131,44 @@ impl TransferStream {
     }
 
     async fn receive_response(&mut self) -> Result<(), ApiError> {
-        let mut retry = Retry::new(&self.client.caller, Some(self.cursor.chain));
-        loop {
-            let subscription = self.subscription.get_or_insert_with(|| {
-                Subscription::new(self.client.clone(), retry.select_server(), self.cursor)
-            });
-            let attempt = async {
-                let response = subscription.responses.next().await;
-                response.ok_or_else(|| Failure::from_lost_connection("the subscription ended"))?
-            };
-            match retry.run_attempt(&subscription.server, attempt).await {
-                Ok(Some((epochs, cursor))) => {
-                    (self.epochs, self.cursor) = (epochs.into(), cursor);
-                    return Ok(());
-                }
-                failed => {
-                    self.subscription = None;
-                    failed?;
-                }
+        let is_resumed = self.task.is_some();
+        let task = self.task.get_or_insert_with(|| {
+            let response =
+                receive_with_retries(self.client.clone(), self.cursor, self.subscription.take());
+            AbortOnDropHandle::new(tokio::spawn(response))
+        });
+        let result = task.await;
+        self.task = None;
+        let (subscription, (epochs, cursor)) = match result.map_err(JoinError::try_into_panic) {
+            Ok(received) => received?,
+            Err(Ok(payload)) => std::panic::resume_unwind(payload),
+            // The runtime of an earlier call has shut down.
+            Err(Err(_)) if is_resumed => return Ok(()),
+            Err(Err(_)) => {
+                return Err(Failure::from_lost_connection("the runtime has shut down").error);
             }
+        };
+        (self.subscription, self.epochs, self.cursor) = (Some(subscription), epochs.into(), cursor);
+        Ok(())
+    }
+}
+
+async fn receive_with_retries(
+    client: Client,
+    cursor: Cursor,
+    mut open_subscription: Option<Subscription>,
+) -> Result<(Subscription, Response), ApiError> {
+    let mut retry = Retry::new(&client.caller, Some(cursor.chain));
+    loop {
+        let mut subscription = open_subscription
+            .take()
+            .unwrap_or_else(|| Subscription::new(client.clone(), retry.select_server(), cursor));
+        let attempt = async {
+            let response = subscription.responses.next().await;
+            response.ok_or_else(|| Failure::from_lost_connection("the subscription ended"))?
+        };
+        if let Some(response) = retry.run_attempt(&subscription.server, attempt).await? {
+            return Ok((subscription, response));
         }
     }
 }

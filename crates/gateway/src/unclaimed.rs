@@ -145,8 +145,14 @@ impl Listing<'_> {
         let answers = destinations.into_iter().map(|(destination, ids)| {
             gateway.query_chain(client, destination, async move {
                 let positions = Vec::from_iter(ids.keys().copied());
-                let is_closed = gateway.backend.get_registry().is_chain_closed(destination);
-                let mut unclaimed = if is_closed {
+                let registry = gateway.backend.get_registry();
+                let unserved_wait = match registry.is_chain_closed(destination) {
+                    true => Some(ClaimWait::ClosedDestination),
+                    false => registry
+                        .lacks_replicas(destination)
+                        .then_some(ClaimWait::ExternalDestination),
+                };
+                let mut unclaimed = if unserved_wait.is_some() {
                     positions
                 } else {
                     let call = FilterUnclaimed { source, positions, max_count };
@@ -156,8 +162,10 @@ impl Listing<'_> {
                 let newest = unclaimed
                     .split_off(unclaimed.len().saturating_sub(self.page_size as usize + 1));
                 let identify = |exit: UnclaimedExit| Some((*ids.get(&exit.0.exit.position)?, exit));
-                let exits =
-                    self.describe_exits(source, destination, newest, is_closed).await?.into_iter();
+                let exits = self
+                    .describe_exits(source, destination, newest, unserved_wait)
+                    .await?
+                    .into_iter();
                 exits
                     .map(identify)
                     .collect::<Option<Vec<_>>>()
@@ -228,7 +236,7 @@ impl Listing<'_> {
                 break;
             }
         }
-        let mut exits = self.describe_exits(source, destination, unclaimed.items, false).await?;
+        let mut exits = self.describe_exits(source, destination, unclaimed.items, None).await?;
         exits.retain(|(certified, _)| {
             (certified.exit.destination, certified.exit.payment.recipient)
                 == (destination, recipient)
@@ -237,13 +245,14 @@ impl Listing<'_> {
         Ok(CursorPage { items, next: unclaimed.next })
     }
 
-    /// Reads the unclaimed exits at `positions`, and finds out what each waits for.
+    /// Reads the unclaimed exits at `positions`, and finds out what each waits for. That is
+    /// `unserved_wait` for a destination that cannot be asked.
     async fn describe_exits(
         &self,
         source: ChainId,
         destination: ChainId,
         positions: Vec<Position>,
-        is_destination_closed: bool,
+        unserved_wait: Option<ClaimWait>,
     ) -> CallResult<Vec<UnclaimedExit>> {
         let count = positions.len();
         if positions.is_empty() {
@@ -256,11 +265,8 @@ impl Listing<'_> {
         if !exits.iter().map(|exit| (exit.source, exit.position)).eq(requested) {
             return Err(refuse_reply(source));
         }
-        if is_destination_closed {
-            return Ok(certified
-                .into_iter()
-                .map(|exit| (exit, ClaimWait::ClosedDestination))
-                .collect());
+        if let Some(wait) = unserved_wait {
+            return Ok(certified.into_iter().map(|exit| (exit, wait.clone())).collect());
         }
         let holds = self.call_end((destination, source), count, GetPolicyHolds { exits }).await?;
         if holds.len() != count {

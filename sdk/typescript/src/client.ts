@@ -104,7 +104,11 @@ export class Client {
     parseHex("networkId", options.networkId, 32);
     const caller = new Caller(options);
     return caller.call(async (service, signal) => {
-      const info = await service.getNetworkInfo({}, { signal });
+      const info = await service.getNetworkInfo({}, { signal }).catch((error: unknown) => {
+        // Connect wraps what `options.fetch` throws for another network's certificate.
+        const cause = error instanceof Error ? error.cause : undefined;
+        throw cause instanceof ButtonwoodError && cause.code === "WRONG_NETWORK" ? cause : error;
+      });
       const verifier = new Verifier(new Registry(options.networkId, info.encodedGenesis));
       verifier.acceptNetworkInfo(info);
       options.fetch?.followRegistry?.(verifier.registry);
@@ -229,7 +233,7 @@ export class Client {
 
   /**
    * Submits any number of operations, and returns a receipt or an error for each, in order. They may
-   * execute in any order.
+   * execute in any order. Every receipt verifies with `registry` as it is when the call returns.
    */
   async submitBatch(
     operations: SignedOperation[],
@@ -252,12 +256,20 @@ export class Client {
         results[index] = await this.#submitEncoded(encoded, options).catch(requireSdkError);
       }
     };
-    const workers = [...entriesByChain.values()].flatMap((entries) => {
-      const sharedIterator = entries.values();
-      const length = Math.min(entries.length, MAX_BATCH_OPERATIONS_IN_FLIGHT);
-      return Array.from({ length }, () => submitEntries(sharedIterator));
-    });
-    await Promise.all(workers);
+    let pendingLists = [...entriesByChain.values()];
+    while (pendingLists.some((entries) => entries.length > 0)) {
+      const { version } = this.registry;
+      const workers = pendingLists.flatMap((entries) => {
+        const sharedIterator = entries.values();
+        const length = Math.min(entries.length, MAX_BATCH_OPERATIONS_IN_FLIGHT);
+        return Array.from({ length }, () => submitEntries(sharedIterator));
+      });
+      await Promise.all(workers);
+      if (this.registry.version === version) break;
+      pendingLists = [...entriesByChain.values()].map((entries) =>
+        entries.filter(([index]) => predatesRotation(this.registry, results[index])),
+      );
+    }
     return results;
   }
 
@@ -397,7 +409,7 @@ export class Client {
   /** Yields the unclaimed exits that a wallet has sent or is owed. No proof covers them. */
   listUnclaimedTransfers(
     query: listings.UnclaimedQuery,
-    options?: CallOptions,
+    options?: listings.SearchOptions,
   ): AsyncGenerator<listings.UnclaimedTransfer, void> {
     const fetchPage = listings.createUnclaimedFetcher({ ...query });
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
@@ -406,7 +418,7 @@ export class Client {
   /** Yields every sender of a transfer id. Senders choose their ids, so there may be several. */
   findTransfers(
     query: listings.TransferIdQuery,
-    options?: CallOptions,
+    options?: listings.SearchOptions,
   ): AsyncGenerator<listings.TransferMatch, void> {
     const fetchPage = listings.createMatchFetcher({ ...query });
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
@@ -453,6 +465,20 @@ export class Client {
    */
   subscribeDeposits(options: SubscribeOptions): AsyncGenerator<EpochDeposits, void> {
     return this.#epochReader.readDeposits({ ...options });
+  }
+}
+
+/** Returns whether `result` is a receipt that needs a proof for a key that `registry` has retired. */
+function predatesRotation(
+  registry: Registry,
+  result?: OperationReceipt | ButtonwoodError,
+): boolean {
+  if (!result || result instanceof ButtonwoodError) return false;
+  try {
+    registry.verifyReceiptCertificate(result.encoded);
+    return false;
+  } catch {
+    return true;
   }
 }
 

@@ -14,6 +14,7 @@ export type {
   BalanceQuery,
   HistoryEntry,
   HistoryQuery,
+  SearchOptions,
   TokenBalance,
   TransferIdQuery,
   TransferMatch,

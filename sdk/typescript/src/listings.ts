@@ -3,7 +3,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { readAmount } from "./amount.js";
 import type { Caller, CallOptions, Service } from "./caller.js";
-import { checkProof, createUnavailableError } from "./error.js";
+import { ButtonwoodError, checkProof, createUnavailableError } from "./error.js";
 import type * as proto from "./proto.js";
 
 export type HistoryQuery = MessageInitShape<typeof proto.ListHistoryRequestSchema>;
@@ -37,6 +37,11 @@ export interface TransferMatch {
   sender: string;
 }
 
+export interface SearchOptions extends CallOptions {
+  /** Sees each closed chain. Without it, such a chain ends the search with `NOT_FOUND`. */
+  onClosedChain?: (chain: number) => void;
+}
+
 interface Page<Item> {
   items: Item[];
   nextPageToken: string;
@@ -54,19 +59,27 @@ export async function* iteratePages<Item>(
   caller: Caller,
   fetchPage: FetchPage<Item>,
   pageToken = "",
-  options?: CallOptions,
+  options?: SearchOptions,
 ): AsyncGenerator<Item, void> {
+  const isClosed = ({ error }: proto.UnansweredChain) => error?.code === "NOT_FOUND";
+  const closedChains = new Set<number>();
   do {
     const page = await caller.call(async (service, signal) => {
       const fetched = await fetchPage(service, pageToken, signal);
-      const [unanswered] = fetched.unansweredChains ?? [];
+      const unanswered = fetched.unansweredChains?.find((entry) => !isClosed(entry));
       if (!unanswered) return fetched;
       const cause = unanswered.error?.message ?? "no cause given";
       throw createUnavailableError(`chain ${String(unanswered.chain)} did not answer: ${cause}`);
     }, options);
+    for (const { chain = 0 } of page.unansweredChains ?? []) closedChains.add(chain);
     yield* page.items;
     pageToken = page.nextPageToken;
   } while (pageToken !== "");
+  if (closedChains.size > 0 && !options?.onClosedChain) {
+    const reason = `the listing lacks the items of closed chains: ${[...closedChains].join(", ")}`;
+    throw new ButtonwoodError("NOT_FOUND", reason);
+  }
+  for (const chain of closedChains) options?.onClosedChain?.(chain);
 }
 
 export function createBalanceFetcher(query: BalanceQuery): FetchPage<TokenBalance> {

@@ -138,6 +138,22 @@ test("a search that misses a chain fails instead of finding nothing", async (con
   await assert.rejects(matches.next(), { retriable: true, message: /chain 1 did not answer/ });
 });
 
+test("a search yields the other chains' items before it reports a closed one", async (context) => {
+  const match = { source: 0, sender: alice.address };
+  const unansweredChains = [{ chain: 1, error: { code: "NOT_FOUND", retriable: false } }];
+  const override = () => ({ findTransfers: () => ({ matches: [match], unansweredChains }) });
+  const proxied = await connectThroughProxy(context, override, LONG_TIMEOUT_MS);
+  const query = { transferId: generateTransferId() };
+  const matches = proxied.findTransfers(query);
+  assert.deepEqual((await matches.next()).value, match);
+  await assert.rejects(matches.next(), { code: "NOT_FOUND", retriable: false });
+
+  const closedChains: number[] = [];
+  const options = { onClosedChain: (chain: number) => closedChains.push(chain) };
+  assert.deepEqual(await collectItems(proxied.findTransfers(query, options)), [match]);
+  assert.deepEqual(closedChains, [1]);
+});
+
 test("a batch has one result for each operation, in order", async () => {
   const recipient = await generateAddress();
   const amounts = Array.from({ length: 1500 }, (_, index) => (index === 700 ? 2n ** 100n : 1n));

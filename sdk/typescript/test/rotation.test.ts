@@ -4,13 +4,20 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { startDevnet } from "@buttonwood/test-support/devnet";
 import { Client, Registry, verifyOperationReceipt, Wallet } from "../src/index.js";
-import { buildWithdrawal, generateAddress, readAliceSecretKey } from "./support.js";
+import {
+  buildWithdrawal,
+  createProxyHandler,
+  generateAddress,
+  readAliceSecretKey,
+  requireReceipts,
+  startServer,
+} from "./support.js";
 
 const devnet = await startDevnet(2);
 after(devnet.stop);
 
-async function rotateKey(holder: string): Promise<void> {
-  const added = await devnet.runCommand("add-key", holder, "--key-file", `${holder}.key`);
+async function rotateKey(holder: string, keyFile = `${holder}.key`): Promise<void> {
+  const added = await devnet.runCommand("add-key", holder, "--key-file", keyFile);
   const { public_key: publicKey } = added as { public_key: string };
   await devnet.runCommand("operator", "rotate-key", holder, "--public-key", publicKey);
 }
@@ -50,4 +57,29 @@ test("receipts and deposits verify across key rotations", async () => {
   assert.deepEqual(verifyOperationReceipt(registry, encoded, signed).exits, oldReceipt.exits);
   assert.deepEqual(await streamedAmounts, [1n, 2n]);
   assert.deepEqual(await collectAmounts(client), [1n, 2n]);
+});
+
+test("all receipts of a batch verify with the registry at its end", async (context) => {
+  let rotation: Promise<void> | undefined;
+  let reportFirstResponse: () => void;
+  const firstResponse = new Promise<void>((resolve) => (reportFirstResponse = resolve));
+  let requestCount = 0;
+  const handler = createProxyHandler(devnet, (upstream) => ({
+    async submitBatch(request) {
+      if (requestCount++ > 0)
+        await (rotation ??= firstResponse.then(() => rotateKey("aggregator", "next.key")));
+      return upstream.submitBatch(request).finally(reportFirstResponse);
+    },
+  }));
+  const client = await Client.connect({ ...devnet, urls: [await startServer(context, handler)] });
+  const alice = await Wallet.fromSecretKey(await readAliceSecretKey(devnet));
+  const payment = { kind: "transfer", recipient: await generateAddress(), amount: 1n } as const;
+  // Each chain's operations have their own request.
+  const operations = await Promise.all(
+    [0, 1].map((chain) => client.signAction(alice, chain, { ...payment, token: `${chain}:0` })),
+  );
+  const receipts = requireReceipts(await client.submitBatch(operations));
+  for (const [index, signed] of operations.entries()) {
+    verifyOperationReceipt(client.registry, receipts[index]?.encoded ?? assert.fail(), signed);
+  }
 });

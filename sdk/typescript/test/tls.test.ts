@@ -51,6 +51,12 @@ test("only a server of the pinned network is trusted, at its own address", async
   await assert.rejects(fetch(proxyUrl), /is of the node at/);
 });
 
+test("connecting to another network fails for good", async () => {
+  const otherId = "07".repeat(32);
+  const options = { urls: [url.origin], networkId: otherId, fetch: createNetworkFetch(otherId) };
+  await assert.rejects(Client.connect(options), { code: "WRONG_NETWORK", retriable: false });
+});
+
 test("an error from a server that has not proved its certificate is never final", async (context) => {
   const value = { code: "INSUFFICIENT_BALANCE", message: "forged", retriable: false };
   const handler = createProxyHandler(devnet, () => ({

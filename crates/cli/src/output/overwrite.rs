@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use buttonwood_audit::EXPORT_MAGIC;
-use buttonwood_deployment::{BACKUP_MAGIC, read_key_file};
+use buttonwood_deployment::{BACKUP_MAGIC, NetworkBackup, read_key_file};
 
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::key_file::ENCRYPTED_PREFIX;
@@ -33,7 +33,7 @@ fn identify_file(path: &Path) -> Result<Option<ProtectedKind>, Failure> {
     if prefix.starts_with(EXPORT_MAGIC) {
         return Ok(Some(ProtectedKind::Export));
     }
-    if prefix.starts_with(BACKUP_MAGIC) {
+    if prefix.starts_with(BACKUP_MAGIC) || NetworkBackup::is_metadata_file(path) {
         return Ok(Some(ProtectedKind::Backup));
     }
     let text = String::from_utf8_lossy(&prefix);

@@ -110,3 +110,16 @@ async fn client_commands_use_the_deployment_and_keep_a_tls_key() {
     let outcome = run(directory, "devnet up --json --devnet .");
     outcome.expect_error(2, "DEVNET_MISMATCH", "not a devnet");
 }
+
+#[tokio::test]
+async fn an_output_file_replaces_no_file_of_a_network_backup() {
+    let network = Network::start().await;
+    network.run("deploy backup --output-directory backup --deployment .").expect_json();
+    let write_witness = |name: &str| {
+        network.run(&format!("witness --chain 0 --height 1 --output-file backup/{name}"))
+    };
+    for name in ["manifest.bin", "chain-0-genesis.bin"] {
+        write_witness(name).expect_error(2, "DATA_EXISTS", "a backup");
+    }
+    (0..2).for_each(|_| drop(write_witness("witness.bin").expect_json()));
+}

@@ -106,6 +106,9 @@ async fn an_external_output_does_not_end_the_wait_for_the_others() {
     let report = network.run(&format!("{TRANSFER} {outputs}")).expect_json();
     let stages = [0, 1].map(|index| report["outputs"][index]["stage"].clone());
     assert_eq!(stages, [json!("settled"), json!("exit_certified")]);
+
+    let listing = format!("unclaimed --chain 0 --role sender {}", network.alice.get_address());
+    assert!(network.run(&listing).expect_text().contains("runs other software"));
 }
 
 #[tokio::test]

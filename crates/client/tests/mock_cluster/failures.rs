@@ -287,6 +287,54 @@ async fn stream_resumes_without_gap_or_repeat_after_faults_and_cancellation() {
 }
 
 #[tokio::test]
+async fn stream_reconnects_or_fails_although_every_call_is_cancelled() {
+    async fn poll_epoch(stream: &mut TransferStream) -> Result<EpochTransfers, ApiError> {
+        let started_at = tokio::time::Instant::now();
+        loop {
+            if let Some(result) = stream.receive_epoch().now_or_never() {
+                return result;
+            }
+            assert!(started_at.elapsed() < Duration::from_secs(60), "the stream has stalled");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let subscribe =
+        |client: &Client| client.subscribe_transfers(ChainId(0), TransferKind::Exits, Height(1));
+    server.lock_chains().certify_epoch(ChainId(0), Vec::new(), Vec::new());
+    server.rewrite_next_reply(|mut reply| {
+        let Ok(ChainReply::ReadTransfers(epochs)) = &mut reply else { unreachable!() };
+        epochs.push(epochs[0].clone());
+        reply
+    });
+    poll_epoch(&mut subscribe(&client)).await.unwrap();
+
+    drop(server);
+    let client = client.with_retry_policy(RetryPolicy::from_deadline(Duration::from_millis(100)));
+    assert!(poll_epoch(&mut subscribe(&client)).await.unwrap_err().is_retriable());
+}
+
+#[tokio::test]
+async fn an_export_through_a_server_with_a_stale_registry_passes_its_audit() {
+    let server = MockServer::start().await;
+    let stale_registry = server.connect().await.get_registry();
+    {
+        let mut chains = server.lock_chains();
+        let change = RegistryChange::SetChainQuota { chain: ChainId(1), quota: Quota::default() };
+        let entry = RegistryEntry { update: chains.network.sign_update(change), retirement: None };
+        chains.network.registry.apply_entry(entry).unwrap();
+        chains.certify_epoch(ChainId(0), Vec::new(), Vec::new());
+    }
+    let client = server.connect().await;
+    server.lock_state().is_aggregator_down = true;
+    server.lock_state().stale_registry = Some(stale_registry);
+    let mut export = Vec::new();
+    buttonwood_audit::export_chain(&client, ChainId(0), &mut export).await.unwrap();
+    buttonwood_audit::audit_export(&export[..], None).unwrap();
+}
+
+#[tokio::test]
 async fn stream_refuses_a_skipped_epoch() {
     let server = MockServer::start().await;
     let client = server.connect().await.with_retry_policy(RetryPolicy::none());
@@ -328,7 +376,7 @@ async fn remote_url_needs_the_network_id() {
 #[tokio::test]
 async fn an_unlisted_token_is_refused_for_good_only_under_the_latest_registry() {
     let server = MockServer::start().await;
-    let client = server.connect().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
     let token = TokenId { issuer: ChainId(0), index: 9 };
     let output = Output { token, claim_mode: ClaimMode::Automatic, ..build_output(1, 5) };
     for (is_down, expected) in [(true, ErrorCode::Unavailable), (false, ErrorCode::RefusedByPolicy)]

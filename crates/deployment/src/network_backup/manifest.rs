@@ -28,6 +28,7 @@ use crate::files::{BACKUP_MANIFEST, CHAIN_GENESIS, PUBLIC_MODE, replace_file};
 use crate::{ConfigErrorCode, DeploymentError};
 
 const MANIFEST_FILE: &str = "manifest.bin";
+const GENESIS_SUFFIX: &str = "-genesis.bin";
 /// Bounds the memory and the temporary disk space of restores, real or trial.
 pub(super) const MAX_CONCURRENT_RESTORES: usize = 8;
 
@@ -85,7 +86,7 @@ impl BackupFiles {
     }
 
     pub fn get_genesis_path(&self, chain: ChainId) -> PathBuf {
-        self.directory.join(format!("chain-{chain}-genesis.bin"))
+        self.directory.join(format!("chain-{chain}{GENESIS_SUFFIX}"))
     }
 
     /// Returns the hash of the group's file, and what `inspect` finds in a trial restore of it.
@@ -189,6 +190,13 @@ pub struct NetworkBackup {
 }
 
 impl NetworkBackup {
+    /// Returns whether `path` is the manifest or a chain's genesis in a backup's directory.
+    pub fn is_metadata_file(path: &Path) -> bool {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        (name == MANIFEST_FILE || name.ends_with(GENESIS_SUFFIX))
+            && path.with_file_name(MANIFEST_FILE).is_file()
+    }
+
     /// Reads only the manifest.
     pub fn open(
         directory: &Path,
