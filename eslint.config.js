@@ -21,5 +21,14 @@ export default defineConfig(
       ],
     },
   },
-  { files: ["reproductions/**"], extends: [typescript.configs.disableTypeChecked] },
+  {
+    files: ["reproductions/**"],
+    extends: [typescript.configs.disableTypeChecked],
+    rules: {
+      "@typescript-eslint/no-unused-vars": [
+        "error",
+        { argsIgnorePattern: "^_$", varsIgnorePattern: "^_$" },
+      ],
+    },
+  },
 );

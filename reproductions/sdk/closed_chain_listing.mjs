@@ -46,7 +46,6 @@ await runScript(async () => {
       const startedAtMs = Date.now();
       let [itemCount, outcome] = [0, "ended"];
       try {
-        // eslint-disable-next-line @typescript-eslint/no-unused-vars
         for await (const _ of listing) itemCount++;
       } catch (error) {
         console.log(`${name}: ${error.message}`);
