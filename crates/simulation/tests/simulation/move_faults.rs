@@ -80,7 +80,7 @@ fn count_copies(cluster: &Cluster) -> usize {
 }
 
 /// After `copy_count` copies, one peer of the moved replica of `group` stops receiving entries, too late
-/// for the last check of the group. The other loses its disk once the old process has left the group.
+/// for the last check of the group. The other loses its disk at the switch, or while the move waits for it.
 fn lose_disk_at_switch(cluster: &mut Cluster, apply: &Command, group: GroupId, copy_count: usize) {
     let replica = find_moved_replica(cluster, group);
     cluster.wait_until("copying", |cluster| count_copies(cluster) == copy_count);
@@ -89,12 +89,17 @@ fn lose_disk_at_switch(cluster: &mut Cluster, apply: &Command, group: GroupId, c
     peers.sort_by_key(|peer| cluster.find_leader(group) == Some(*peer));
     let (lagging_machines, other_machines) =
         (cluster.list_machines(&[peers[0]]), cluster.list_machines(&[replica, peers[1]]));
-    // The start of a new machine heals the network.
-    for _ in 0..500 {
+    let directory = cluster.open_deployment().get_node_directory(replica);
+    let deadline = cluster.simulation.get_elapsed() + 5 * SECOND;
+    while directory.exists() && cluster.simulation.get_elapsed() < deadline {
+        // The start of a new machine heals the network.
         cluster.simulation.block_links(&other_machines, &lagging_machines);
         cluster.run_for(SECOND / 100);
     }
-    assert_eq!(cluster.find_leader(group), None, "the old process still takes part");
+    assert!(
+        !directory.exists() || cluster.find_leader(group).is_none(),
+        "the move has not passed its last check of the group"
+    );
     erase_disk(cluster, peers[1]);
     cluster.simulation.reset_connections(lagging_machines[0]);
     cluster.simulation.heal_network();
