@@ -95,7 +95,7 @@ pub struct Enrollment {
     pub controller: SignedNodeRecord,
     pub supervisor: SignedNodeRecord,
     pub credential_seed: [u8; 32],
-    /// The supervisor accepts no earlier one. Copying the bundle to the host resets it.
+    /// The supervisor accepts no earlier one. The deployment's copy has the published one.
     pub version: LayoutVersion,
 }
 
@@ -108,6 +108,17 @@ impl Enrollment {
 
     pub fn write(&self, bundle: &Path, network: NetworkId) -> Result<(), DeploymentError> {
         replace_file(&bundle.join(ENROLLMENT_FILE), &ENROLLMENT.encode(network, self), SECRET_MODE)
+    }
+
+    /// Records the published `version` in the deployment's `bundle`, so that a host which gets a new
+    /// copy of that bundle still refuses earlier layouts.
+    pub fn write_version(bundle: &Path, version: LayoutVersion) -> Result<(), DeploymentError> {
+        match Self::read(bundle)? {
+            Some((network, found)) if found.version != version => {
+                Self { version, ..found }.write(bundle, network)
+            }
+            _ => Ok(()),
+        }
     }
 }
 

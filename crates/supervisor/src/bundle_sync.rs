@@ -18,6 +18,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 
+use crate::layout_check::check_layout_is_current;
 use crate::{
     BundleContents, BundleReply, BundleRequest, BundleService, CpuSample, Enrollment,
     GENESIS_CHUNK_BYTES, HostReport, NodeRunner, OldData, create_bundle_endpoint, write_files,
@@ -162,8 +163,12 @@ impl<'a, R: NodeRunner> Session<'a, R> {
                 )));
             }
             let contents = Arc::new(contents);
+            let BundleSync { bundle, runner } = self.sync;
+            check_layout_is_current(runner, bundle, self.network, &contents).await?;
             self.forget_changed_copies(&contents);
             self.install_contents(contents.clone()).await?;
+            // A removed replica may have passed its restart gate before it stopped.
+            check_layout_is_current(runner, bundle, self.network, &contents).await?;
             let enrollment = Enrollment { version, ..self.enrollment.clone() };
             enrollment.write(&self.sync.bundle, self.network)?;
             (self.enrollment, self.installed) = (enrollment, Some(contents));

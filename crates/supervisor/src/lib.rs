@@ -4,6 +4,7 @@ mod bundle_files;
 mod bundle_service;
 mod bundle_sync;
 mod cpu_time;
+mod layout_check;
 mod node_runner;
 mod process;
 mod rotating_log;

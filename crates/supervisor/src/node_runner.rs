@@ -1,11 +1,15 @@
 //! [`NodeRunner`]: what [`BundleSync`](crate::BundleSync) needs from the host's processes and data.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use buttonwood_protocol::NodeId;
+use buttonwood_protocol::{NodeId, NodeRecord};
+use buttonwood_replication::{read_saved_record, save_record};
 use buttonwood_runtime::Host;
-use buttonwood_server::files::remove_path;
+use buttonwood_server::error::IoContext;
+use buttonwood_server::files::{remove_path, sync_parent_directory};
+use buttonwood_server::layout::{DATA_DIRECTORY, list_names};
 use buttonwood_server::{DeploymentError, LoadedNode};
 
 use crate::{CpuSample, SupervisorHandle};
@@ -21,6 +25,11 @@ pub trait NodeRunner {
 
     /// The caller sets the sample's `time_ms`.
     fn measure_cpu(&self) -> impl Future<Output = CpuSample>;
+
+    /// Returns the record of the incarnation to which this host's data of `node` belongs, if it is known.
+    fn read_saved_record(&self, _node: NodeId) -> impl Future<Output = Option<NodeRecord>> {
+        std::future::ready(None)
+    }
 
     /// Replaces this host's data of `node` by a copy of that replica, which runs on another host.
     fn copy_replica(
@@ -53,22 +62,73 @@ impl NodeRunner for ProcessRunner {
         Host::real().run_blocking(move || CpuSample::measure(process_ids)).await
     }
 
+    async fn read_saved_record(&self, node: NodeId) -> Option<NodeRecord> {
+        let state_directory = self.data_directory.join(node.to_string());
+        Host::real().run_blocking(move || find_saved_record(&state_directory)).await
+    }
+
     async fn copy_replica(&self, node: NodeId, config_path: PathBuf) -> Result<(), String> {
         let state_directory = self.data_directory.join(node.to_string());
         let load = move || {
-            remove_path(&state_directory)?;
+            discard_state(&state_directory)?;
             LoadedNode::load_with_state(&config_path, Some(state_directory))
                 .map_err(DeploymentError::from)
         };
         let loaded = Host::real().run_blocking(load).await.map_err(|error| error.to_string())?;
-        loaded.copy_running_replica().await.map_err(|error| error.to_string())
+        let path = loaded.get_data_path().map_err(|error| error.to_string())?;
+        let signed = loaded.records.iter().find(|signed| signed.record.node == node);
+        let record = signed.expect("a loaded node has a record").record.clone();
+        loaded.copy_running_replica().await.map_err(|error| error.to_string())?;
+        let save = move || save_record(&**Host::real().get_file_system(), &path, &record);
+        Host::real().run_blocking(save).await.map_err(|error| error.to_string())
     }
 
     async fn delete_data(&self, node: NodeId) -> Result<(), DeploymentError> {
         let path = self.data_directory.join(node.to_string());
         match path.exists() {
-            true => Host::real().run_blocking(move || remove_path(&path)).await,
+            true => Host::real().run_blocking(move || discard_state(&path)).await,
             false => Ok(()),
         }
+    }
+}
+
+fn find_saved_record(state_directory: &Path) -> Option<NodeRecord> {
+    read_saved_record(&**Host::real().get_file_system(), &state_directory.join(DATA_DIRECTORY))
+        .ok()?
+}
+
+/// Data without a saved record may be newer than the installed layout, so it is only renamed.
+fn discard_state(directory: &Path) -> Result<(), DeploymentError> {
+    // A hidden directory is an unfinished copy.
+    let is_data = |name: &String| !name.starts_with('.') && directory.join(name).is_dir();
+    if !directory.exists()
+        || find_saved_record(directory).is_some()
+        || !list_names(directory).with_path("list", directory)?.iter().any(is_data)
+    {
+        return remove_path(directory);
+    }
+    let target =
+        directory.with_extension(format!("retained-{:016x}", Host::real().get_random_u64()));
+    fs::rename(directory, &target).with_path("rename", directory)?;
+    sync_parent_directory(&target)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_without_a_saved_record_is_renamed_instead_of_deleted() {
+        let root = tempfile::tempdir().unwrap();
+        for (node, name) in [("chain-0-replica-0", DATA_DIRECTORY), ("chain-1-replica-0", ".copy")]
+        {
+            fs::create_dir_all(root.path().join(node).join(name)).unwrap();
+            discard_state(&root.path().join(node)).unwrap();
+        }
+        let [name] = &list_names(root.path()).unwrap()[..] else {
+            panic!("expected one directory")
+        };
+        assert!(name.starts_with("chain-0-replica-0.retained-"), "{name}");
+        assert!(root.path().join(name).join(DATA_DIRECTORY).exists());
     }
 }

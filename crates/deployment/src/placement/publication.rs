@@ -9,7 +9,8 @@ use super::PlacementEditor;
 use crate::files::{PUBLISHED_BUNDLE, SECRET_MODE, create_directory, get_parent, replace_file};
 use crate::membership_files::LEARNED_FILE;
 use crate::{
-    BundleContents, Deployment, DeploymentError, Files, LayoutVersion, OldData, layout, read_files,
+    BundleContents, Deployment, DeploymentError, Enrollment, Files, LayoutVersion, OldData, layout,
+    read_files,
 };
 
 pub(super) fn get_published_path(deployment: &Deployment, supervisor: NodeId) -> PathBuf {
@@ -88,10 +89,16 @@ impl PlacementEditor {
                     contents.removed_nodes.insert(*node, OldData::Keep);
                 }
             }
-            if read_published(&self.deployment, supervisor)?
-                .is_none_or(|(_, published)| published != contents)
-            {
-                changes.push((get_published_path(&self.deployment, supervisor), contents));
+            let bundle = self.deployment.get_bundle_directory(host);
+            match read_published(&self.deployment, supervisor)? {
+                Some((version, published)) if published == contents => {
+                    Enrollment::write_version(&bundle, version)?;
+                }
+                _ => changes.push((
+                    get_published_path(&self.deployment, supervisor),
+                    bundle,
+                    contents,
+                )),
             }
         }
         if changes.is_empty() {
@@ -101,11 +108,12 @@ impl PlacementEditor {
         self.placement.version_tags.push(tag);
         self.save_placement()?;
         let version = LayoutVersion { number: self.placement.version_tags.len() as u64, tag };
-        changes.into_iter().try_for_each(|(path, contents)| {
+        changes.into_iter().try_for_each(|(path, bundle, contents)| {
             create_directory(get_parent(&path))?;
             let bytes =
                 PUBLISHED_BUNDLE.encode(self.deployment.get_network_id(), &(version, contents));
-            replace_file(&path, &bytes, SECRET_MODE)
+            replace_file(&path, &bytes, SECRET_MODE)?;
+            Enrollment::write_version(&bundle, version)
         })
     }
 }

@@ -293,6 +293,39 @@ fn a_host_with_an_unknown_layout_version_can_be_removed() {
 }
 
 #[test]
+fn an_older_controller_changes_nothing_after_the_bundles_are_copied_again() {
+    let hosts = Hosts::start_with(Hosts::add_controller_address);
+    let a2 = format_host("a2", 5, hosts.first_port);
+    hosts.edit_topology(|text| text.replace(&a2, &format!("{a2}roles = []\n")));
+    hosts.apply_topology();
+    assert!(hosts.list_directories("a2/data").is_empty());
+    hosts.copy_files("deployment", "older-copy");
+    fs::create_dir_all(hosts.get_path("older-copy/hosts/a2/nodes")).unwrap();
+    hosts.edit_topology(|text| text.replace("roles = []\n", ""));
+    hosts.apply_topology();
+    let nodes = hosts.list_directories("a2/data");
+    assert!(nodes.iter().any(|node| node.get_group().is_some()), "{nodes:?}");
+
+    HOSTS.into_iter().for_each(|host| hosts.update_bundle(host));
+    let command = format!("{CONTROLLER} --deployment older-copy");
+    drop(hosts.run_until(&command, "older or a second copy"));
+
+    // As in the bundles of release 0.2.0. Only the replicas' data now shows that the layout is old.
+    for bundle in HOSTS.map(|host| hosts.get_path(&format!("{host}/bundle"))) {
+        Enrollment::write_version(&bundle, LayoutVersion::default()).unwrap();
+    }
+    let mut controller = hosts.run_until(&command, "serving the bundles");
+    hosts.wait_while_running(&mut controller, |_| {
+        assert_eq!(hosts.list_directories("a2/bundle/nodes"), nodes);
+        let log = fs::read_to_string(hosts.get_path("a2/supervisor.log")).unwrap();
+        log.contains("whose data is on this host")
+    });
+    drop(controller);
+    assert_eq!(hosts.list_directories("a2/data"), nodes);
+    hosts.run("deploy wait").expect_json();
+}
+
+#[test]
 fn a_members_running_chain_moves_to_the_operators_hosts_while_a_controller_runs() {
     let mut hosts = Hosts::start_with(Hosts::add_controller_address);
     let mut controller = hosts.run_until(CONTROLLER, "serving the bundles");
