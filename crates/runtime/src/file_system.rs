@@ -48,6 +48,10 @@ pub trait File: Send + Sync {
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable (`fdatasync`).
     fn sync(&self) -> io::Result<()>;
+    /// Returns whether reads and writes bypass the page cache.
+    fn is_direct(&self) -> bool {
+        false
+    }
     /// Returns the operating system's descriptor, if this is one of its files.
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
         None

@@ -65,6 +65,10 @@ impl File for NativeFile {
         self.file.sync_data()
     }
 
+    fn is_direct(&self) -> bool {
+        self.is_direct
+    }
+
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
         Some(self.file.as_fd())
     }

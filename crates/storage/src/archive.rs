@@ -3,6 +3,7 @@
 //! A record may span segments. The archive does not record its own durable length; the tables do.
 
 mod repair;
+mod salvage;
 mod start;
 
 use std::num::NonZeroU64;
@@ -77,7 +78,7 @@ impl Archive {
         let mut retained_count = 0;
         for name in self.file_system.list(&self.directory).with_path("list", &self.directory)? {
             let path = self.directory.join(&name);
-            match name.strip_prefix(SEGMENT_PREFIX).and_then(|index| index.parse::<u64>().ok()) {
+            match parse_segment_name(&name) {
                 Some(index) if indexes.contains(&index) => retained_count += 1,
                 Some(_) => self.file_system.remove(&path).with_path("remove", &path)?,
                 None => {}
@@ -322,6 +323,10 @@ impl Archive {
     fn get_segment_path(&self, index: u64) -> PathBuf {
         self.directory.join(format!("{SEGMENT_PREFIX}{index:08}"))
     }
+}
+
+fn parse_segment_name(name: &str) -> Option<u64> {
+    name.strip_prefix(SEGMENT_PREFIX)?.parse().ok()
 }
 
 impl Tail {

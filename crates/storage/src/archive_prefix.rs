@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::StoreSnapshot;
 use crate::archive::ArchiveStart;
 use crate::generation::Generation;
 
@@ -26,6 +27,18 @@ pub struct PrefixSummary {
     pub length: u64,
     /// Of the last `SUMMARIZED_BYTES` that are in the last segment.
     pub(crate) checksum: u64,
+}
+
+impl StoreSnapshot {
+    /// For the substitute of a store that could not be opened, returns that store's archive. Blocks.
+    pub fn salvage_archive(&self) -> Option<ArchivePrefix> {
+        self.generation.parent.salvage_archive()
+    }
+
+    /// Frees the disk space of failed imports. Blocks.
+    pub fn remove_failed_imports(&self) -> crate::error::Result<()> {
+        self.generation.parent.remove_unused_generations()
+    }
 }
 
 impl ArchivePrefix {

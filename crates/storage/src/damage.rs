@@ -47,7 +47,8 @@ impl DamageTracker {
     /// Adopts the damage that stopped the previous process, if any did.
     pub fn read_marker(&self) -> Result<()> {
         let path = &self.marker_path;
-        if let Some(contents) = self.file_system.read_file(path).with_path("read", path)? {
+        let contents = self.file_system.read_file(path).with_path("read", path);
+        if let Some(contents) = contents.map_err(StorageError::classify_read_failure)? {
             let damage = decode(&contents);
             self.damage.send_replace(
                 damage.map_err(|error| StorageError::corrupt(path, error.to_string()))?,

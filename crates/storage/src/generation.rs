@@ -17,7 +17,7 @@ use crate::data_directory::{create_directory_durably, restore_file};
 use crate::error::{IoContext, Result, StorageError};
 use crate::id_index::{MANIFEST_KEY, RunFiles};
 use crate::tables::{Batch, TableView, Tables, build_empty_view, open_tables};
-use crate::{ColdTier, DataDirectory, StoreSettings, StoreSnapshot};
+use crate::{ArchivePrefix, ColdTier, DataDirectory, StoreSettings, StoreSnapshot};
 
 const STATE_DIRECTORY: &str = "state";
 const CURRENT_FILE: &str = "current";
@@ -87,7 +87,8 @@ impl StateDirectory {
     fn read_current_number(&self) -> Result<u64> {
         let path = self.path.join(CURRENT_FILE);
         let generations = &self.catalog.lock().generations;
-        match self.get_file_system().read_file(&path).with_path("read", &path)? {
+        let contents = self.get_file_system().read_file(&path).with_path("read", &path);
+        match contents.map_err(StorageError::classify_read_failure)? {
             // Generation 0 is created first, and is removed only after `current` is durable.
             None if generations.first_key_value().is_none_or(|(number, _)| *number == 0) => Ok(0),
             None => Err(StorageError::corrupt(&path, "the file is missing")),
@@ -140,18 +141,40 @@ impl StateDirectory {
         })
     }
 
+    /// Returns the archive of the current generation, if that generation could not be opened.
+    pub fn salvage_archive(self: &Arc<Self>) -> Option<ArchivePrefix> {
+        let catalog = self.catalog.lock();
+        let is_closed =
+            |number: &u64| catalog.generations.get(number).is_some_and(|it| it.strong_count() == 0);
+        let number = catalog.current_number.filter(is_closed)?;
+        drop(catalog);
+        let generation = self.build_generation(number);
+        let offsets = generation.archive.salvage_files()?;
+        let start = generation.archive.pin_start(offsets.start);
+        Some(ArchivePrefix { generation, start, length: offsets.end })
+    }
+
+    /// Returns it empty, without IO.
+    fn build_generation(self: &Arc<Self>, number: u64) -> Arc<Generation> {
+        let path = self.path.join(format_generation_name(number));
+        let archive = Archive::new(
+            self.get_file_system().clone(),
+            &path,
+            self.settings.archive_segment_bytes,
+        );
+        let (tables, parent) = (Mutex::new(None), self.clone());
+        let id_files = Mutex::new(RunFiles::new(self.data_directory.get_host(), path.clone()));
+        Arc::new(Generation { archive, id_files, tables, number, path, parent })
+    }
+
     fn open_generation(
         self: &Arc<Self>,
         number: u64,
         requires_flush: impl FnOnce() -> Result<bool>,
     ) -> Result<Arc<Generation>> {
-        let file_system = self.get_file_system();
-        let path = self.path.join(format_generation_name(number));
-        create_directory_durably(&**file_system, &path).with_path("create", &path)?;
-        let archive = Archive::new(file_system.clone(), &path, self.settings.archive_segment_bytes);
-        let (tables, parent) = (Mutex::new(None), self.clone());
-        let id_files = Mutex::new(RunFiles::new(self.data_directory.get_host(), path.clone()));
-        let generation = Arc::new(Generation { archive, id_files, tables, number, path, parent });
+        let (file_system, generation) = (self.get_file_system(), self.build_generation(number));
+        create_directory_durably(&**file_system, &generation.path)
+            .with_path("create", &generation.path)?;
         let names = file_system.list(&generation.path).with_path("list", &generation.path)?;
         if names.iter().any(|name| name == TABLES_NAME) {
             *generation.tables.lock() = Some(generation.open_tables()?);

@@ -54,6 +54,7 @@ impl File for Stalling<dyn File> {
         read_at(offset: u64, buffer: &mut [u8]) -> io::Result<()>;
         write_at(offset: u64, bytes: &[u8]) -> io::Result<()>;
         get_status() -> io::Result<FileStatus>;
+        is_direct() -> bool;
         set_length(length: u64) -> io::Result<()>;
         deallocate_before(end_offset: u64) -> io::Result<()>;
         evict_from_cache(end_offset: NonZeroU64) -> io::Result<()>;

@@ -1,7 +1,8 @@
 //! An in-memory file system that keeps only what POSIX promises through a power loss.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
@@ -33,11 +34,19 @@ struct DiskState {
 struct Image {
     inodes: Vec<Inode>,
     is_full: bool,
+    lacks_direct_io: bool,
+    /// By inode and block index, the number of reads that still fail.
+    unreadable_blocks: BTreeMap<(InodeId, usize), u64>,
 }
 
 impl Default for Image {
     fn default() -> Self {
-        Self { inodes: vec![Inode::Directory(Cached::new())], is_full: false }
+        Self {
+            inodes: vec![Inode::Directory(Cached::new())],
+            is_full: false,
+            lacks_direct_io: false,
+            unreadable_blocks: BTreeMap::new(),
+        }
     }
 }
 
@@ -88,6 +97,20 @@ impl SimulatedDisk {
         let inode = state.resolve_path(path)?;
         state.get_file(inode)?.corrupt_byte(offset as usize);
         Ok(())
+    }
+
+    /// Makes the next `failure_count` reads of the block at `offset` fail with `EIO`, unless the whole
+    /// block is overwritten first. A write to a part of it reads it.
+    pub fn fail_reads(&self, path: &Path, offset: u64, failure_count: u64) -> io::Result<()> {
+        let mut state = self.0.lock();
+        let block = (state.resolve_path(path)?, offset as usize / DIRECT_IO_ALIGNMENT_BYTES);
+        state.image.unreadable_blocks.insert(block, failure_count);
+        Ok(())
+    }
+
+    /// Makes `open_direct` fall back to `open`.
+    pub fn disable_direct_io(&self) {
+        self.0.lock().image.lacks_direct_io = true;
     }
 
     /// Returns the path and length of every file under `directory`, recursively.
@@ -190,6 +213,31 @@ impl DiskState {
         Ok(())
     }
 
+    /// Fails if `range` touches an unreadable block, unless it is a write of that whole block.
+    fn access_blocks(
+        &mut self,
+        inode: InodeId,
+        range: Range<usize>,
+        is_write: bool,
+    ) -> io::Result<()> {
+        let length = self.get_file(inode)?.get_visible().len();
+        let first = (inode, range.start / DIRECT_IO_ALIGNMENT_BYTES);
+        let end = (inode, range.end.div_ceil(DIRECT_IO_ALIGNMENT_BYTES));
+        for ((_, index), failure_count) in self.image.unreadable_blocks.range_mut(first..end) {
+            let start = index * DIRECT_IO_ALIGNMENT_BYTES;
+            if is_write
+                && range.start <= start
+                && length.min(start + DIRECT_IO_ALIGNMENT_BYTES) <= range.end
+            {
+                *failure_count = 0;
+            } else if *failure_count > 0 {
+                *failure_count -= 1;
+                return Err(io::Error::from_raw_os_error(libc::EIO));
+            }
+        }
+        Ok(())
+    }
+
     fn sync_inode(&mut self, inode: InodeId) {
         self.begin_operation();
         self.sync_count += 1;
@@ -206,7 +254,8 @@ impl FileSystem for SimulatedDisk {
     }
 
     fn open_direct(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.open_file(path, DIRECT_IO_ALIGNMENT_BYTES)
+        let lacks_direct_io = self.0.lock().image.lacks_direct_io;
+        self.open_file(path, if lacks_direct_io { 1 } else { DIRECT_IO_ALIGNMENT_BYTES })
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -325,6 +374,7 @@ impl File for SimulatedFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let offset = self.check_alignment(offset, buffer.len())?;
         let mut state = self.disk.0.lock();
+        state.access_blocks(self.inode, offset..offset + buffer.len(), false)?;
         let contents = state.get_file(self.inode)?.get_visible();
         let bytes = contents.get(offset..).unwrap_or_default().get(..buffer.len());
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
@@ -334,7 +384,13 @@ impl File for SimulatedFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let offset = self.check_alignment(offset, bytes.len())?;
         let change = FileChange::Write { offset, bytes: bytes.into() };
-        self.disk.0.lock().change_file(self.inode, offset + bytes.len(), change)
+        let mut state = self.disk.0.lock();
+        state.access_blocks(self.inode, offset..offset + bytes.len(), true)?;
+        state.change_file(self.inode, offset + bytes.len(), change)
+    }
+
+    fn is_direct(&self) -> bool {
+        self.alignment > 1
     }
 
     fn get_status(&self) -> io::Result<FileStatus> {

@@ -10,14 +10,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use buttonwood_protocol::{decode, encode};
+use buttonwood_runtime::File;
 
 use super::Archive;
 use crate::StoreSnapshot;
-use crate::error::{IoContext, Result, StorageError};
+use crate::error::{IoContext, Result, StorageError, indicates_damage};
 use crate::generation::Generation;
 use crate::record::{BLOCK_BYTES, HEADER_BYTES, split_valid_block};
 
 const SCAN_OFFSET_FILE: &str = "scan-offset";
+const PAGE_BYTES: usize = 4 << 10;
 const MAX_BLOCK_BYTES: usize = HEADER_BYTES + BLOCK_BYTES;
 /// How far after a corrupt block the next valid one is searched for.
 const MAX_SKIPPED_BYTES: usize = 1 << 20;
@@ -72,6 +74,25 @@ impl Archive {
         offset < written_length
             && self.tracker.is_block_needed(offset)
             && self.read_valid_block(offset).is_none()
+    }
+
+    /// The kernel reads a page before it changes a part of it, so an unreadable page is first replaced
+    /// with zeros. Its other blocks stay corrupt until they are repaired too.
+    fn overwrite_bytes(&self, file: &dyn File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        match file.write_at(offset, bytes) {
+            Err(error) if indicates_damage(&error) => {}
+            result => return result,
+        }
+        let first_page_offset = offset - offset % PAGE_BYTES as u64;
+        for start in (first_page_offset..offset + bytes.len() as u64).step_by(PAGE_BYTES) {
+            // No append may extend the last page meanwhile.
+            let _tail = self.tail.lock();
+            let zeros = vec![0; PAGE_BYTES.min(file.get_length()?.saturating_sub(start) as usize)];
+            if file.read_at(start, &mut zeros.clone()).is_err() {
+                file.write_at(start, &zeros)?;
+            }
+        }
+        file.write_at(offset, bytes)
     }
 
     /// Creates segment `index` if it is missing, and directs later appends to the file at its path.
@@ -194,7 +215,7 @@ impl ArchiveRepairer {
         {
             for extent in archive.split_into_extents(start, block.len()) {
                 archive.use_segment(&None, extent.segment_index, "repair", |file| {
-                    file.write_at(extent.segment_offset, &block[extent.range])
+                    archive.overwrite_bytes(file, extent.segment_offset, &block[extent.range])
                 })?;
             }
             replaced_count += 1;

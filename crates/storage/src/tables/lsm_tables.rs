@@ -78,6 +78,19 @@ fn verify_version_file(file_system: &dyn FileSystem, path: &Path) -> Result<Opti
     }
 }
 
+/// `lsm-tree` fails or panics on any entry among its table files that is not one. This moves each to
+/// `path`, where it is ignored.
+fn move_foreign_entries(path: &Path) -> std::io::Result<()> {
+    // `lsm-tree` creates a missing directory, and reports an unreadable one.
+    for entry in std::fs::read_dir(path.join("tables")).into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.parse::<u64>().is_err() || entry.path().is_dir() {
+            std::fs::rename(entry.path(), path.join(format!("foreign-{name}")))?;
+        }
+    }
+    Ok(())
+}
+
 impl LsmTables {
     pub fn open(
         file_system: &dyn FileSystem,
@@ -90,6 +103,7 @@ impl LsmTables {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
             result => result.with_path("sync", path)?,
         }
+        move_foreign_entries(path).with_path("move a foreign file in", path)?;
         verify_version_file(file_system, path)?;
         let sequence = SequenceNumberCounter::default();
         // Partitioned, unpinned filters and indexes live in the bounded block cache.

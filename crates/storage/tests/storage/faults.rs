@@ -250,3 +250,68 @@ fn import_shares_the_full_segments_of_its_base_on_a_native_disk() {
     let record = open_native_store(root.path()).get_archive().read_record(locations[3]);
     assert!(record == vec![4; MAX_RECORD_BYTES]);
 }
+
+#[test]
+fn an_unreadable_sector_of_the_archive_is_overwritten_with_a_peers_blocks() {
+    let disks = [SimulatedDisk::default(), SimulatedDisk::default()];
+    let [(store, location), (peer, _)] = disks.each_ref().map(|disk| {
+        let mut store = open_simulated_store(disk);
+        let location = store.append_record(&[7; 20_000]);
+        store.freeze().run();
+        (store, location)
+    });
+    let [repairer, source] =
+        [&store, &peer].map(|it| it.get_flushed_snapshot().get_archive_repairer());
+    for sector_offset in [8192, 20_000] {
+        let path = Path::new("/data/node/state/generation-0/archive-00000000");
+        disks[0].fail_reads(path, sector_offset, u64::MAX).unwrap();
+        let offset = repairer.scan_blocks(0, 1 << 20);
+        assert_eq!(list_corrupt_blocks(&store), [offset]);
+        repairer.replace_blocks(offset, &source.read_valid_blocks(offset, 1 << 20)).unwrap();
+        assert_eq!(store.get_archive().read_record(location), [7; 20_000]);
+    }
+}
+
+#[test]
+fn unreadable_metadata_does_not_prevent_a_start() {
+    let disk = SimulatedDisk::default();
+    let store = open_simulated_store(&disk);
+    import_chunks(&store, &export_chunks(&store.get_flushed_snapshot(), 64)).unwrap().commit();
+    drop(store);
+    for path in ["/data/node/identity", "/data/node/state/current"] {
+        disk.fail_reads(path.as_ref(), 0, u64::MAX).unwrap();
+    }
+    let host = Host::real().with_file_system(Arc::new(disk));
+    let directory = DataDirectory::open(&host, "/data/node", IDENTITY).unwrap();
+    assert!(Store::open_or_substitute(&directory, || Ok(false)).unwrap().1.is_some());
+}
+
+#[test]
+fn an_import_reuses_the_archive_of_a_store_whose_tables_cannot_be_opened() {
+    let disks = [SimulatedDisk::default(), SimulatedDisk::default()];
+    let [_, (peer, location)] = disks.each_ref().map(|disk| {
+        let mut store = open_simulated_store(disk);
+        store.append_record(&[1; 5000]);
+        let location = store.append_record(&vec![2; 4 << 20]);
+        store.discard_archive_before(location);
+        (store.freeze().run(), location)
+    });
+    let disk = disks[0].copy();
+    disk.corrupt_byte("/data/node/state/generation-0/tables".as_ref(), 0).unwrap();
+    let host = Host::real().with_file_system(Arc::new(disk));
+    let directory = DataDirectory::open(&host, "/data/node", IDENTITY).unwrap();
+    let (substitute, _) = Store::open_or_substitute(&directory, || Ok(false)).unwrap();
+    let base = substitute.get_flushed_snapshot().salvage_archive().unwrap();
+    assert_eq!(base.get_start(), location.get_offset());
+
+    let mut exporter = peer.resume_export(base.summarize());
+    let (mut importer, mut copied_bytes) = (substitute.begin_import().with_base(base), 0);
+    while let Some(chunk) = exporter.read_chunk(64 << 10).unwrap() {
+        copied_bytes += chunk.len();
+        importer.write_chunk(&chunk).unwrap();
+    }
+    assert!(copied_bytes < 2 << 20, "{copied_bytes} bytes were copied");
+    assert!(
+        importer.finish().unwrap().commit().get_archive().read_record(location) == vec![2; 4 << 20]
+    );
+}

@@ -135,3 +135,13 @@ fn an_identity_whose_checksum_is_damaged_too_is_restored_but_another_nodes_is_re
         assert!(matches!(result, Err(StorageError::IdentityMismatch { .. })));
     }
 }
+
+#[test]
+fn foreign_entries_among_the_table_files_are_ignored() {
+    let root = tempfile::tempdir().unwrap();
+    drop(build_store(root.path()));
+    let directory = root.path().join("state/generation-1/tables/tables");
+    fs::write(directory.join(".keep"), []).unwrap();
+    fs::create_dir(directory.join("lost+found")).unwrap();
+    assert_eq!(open_native_store(root.path()).get(b"key").as_deref(), Some(&b"new"[..]));
+}
