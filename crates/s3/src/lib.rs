@@ -118,8 +118,13 @@ impl ObjectStore for S3Store {
 
     fn read_range(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
         let length = range.end - range.start;
-        let read =
-            self.run_request(name, async move |client, path| client.get_range(&path, range).await);
+        let read = self.run_request(name, async move |client, path| {
+            let result = client.get_range(&path, range.clone()).await;
+            // The client has no error of its own for a range that starts after the object's end.
+            let is_truncated = matches!(result, Err(object_store::Error::Generic { .. }))
+                && client.head(&path).await.is_ok_and(|object| object.size < range.end);
+            if is_truncated { Ok(Bytes::new()) } else { result }
+        });
         Box::pin(async move {
             let bytes = read.await?;
             if bytes.len() as u64 == length {

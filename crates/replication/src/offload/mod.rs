@@ -38,6 +38,8 @@ const MAX_ROUND_SEGMENTS: usize = 4;
 /// A slower round is followed by a single segment, because concurrent ones might share the bandwidth
 /// until all time out.
 const SLOW_ROUND_DURATION: Duration = Duration::from_secs(5);
+/// At one probe every 5 minutes, a sweep of all objects takes under a week.
+const PROBES_PER_SWEEP: u64 = 1500;
 
 #[derive(Debug, thiserror::Error)]
 enum OffloadError {
@@ -71,6 +73,9 @@ pub(crate) async fn offload_history(context: Arc<ReplicaContext>) {
         Offloader { context: context.clone(), attempted_ends: BTreeMap::new(), has_backlog: false };
     let tier = context.get_flushed_snapshot().get_cold_tier().clone();
     let run_steps = async {
+        // Random, so that restarts do not starve the last objects.
+        let cold_end = context.get_flushed_snapshot().get_archive_prefix().get_start();
+        let mut sweep_offset = host.get_random_u64().checked_rem(cold_end).unwrap_or(0);
         loop {
             if !std::mem::take(&mut offloader.has_backlog) {
                 sleep(schedule.draw_interval(host.get_random_u64())).await;
@@ -82,6 +87,9 @@ pub(crate) async fn offload_history(context: Arc<ReplicaContext>) {
             tier.retry_failed_pages().await;
             if schedule.take_probe(Instant::now()) {
                 context.get_flushed_snapshot().probe_cold_page(host.get_random_u64()).await;
+                let count = tier.get_status().totals.segment_count.div_ceil(PROBES_PER_SWEEP);
+                let snapshot = context.get_flushed_snapshot();
+                sweep_offset = snapshot.sweep_cold_objects(sweep_offset, count as usize).await;
             }
         }
     };

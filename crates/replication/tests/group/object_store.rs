@@ -370,3 +370,16 @@ fn a_power_loss_at_any_disk_operation_up_to_the_deletion_loses_nothing() {
         recover_and_check(cluster, &[1]);
     }
 }
+
+#[test]
+fn a_small_lost_object_among_large_ones_is_reported_without_a_read() {
+    let (mut cluster, store) = start_cluster(1);
+    cluster.wait_until_cold(4);
+    cluster.commit_mebibytes(20);
+    cluster.wait_until_cold((20 << 20) / RECORD_BYTES);
+    store.lock_objects().pop_first().unwrap();
+    cluster.wait_until(|cluster| {
+        cluster.run_for_ms(1000);
+        cluster.get_cold_status(0).damaged_object_count == 1
+    });
+}

@@ -80,6 +80,29 @@ impl StoreSnapshot {
         &self.generation.parent.cold_tier
     }
 
+    /// Verifies the last pages of up to `segment_count` objects that end after `offset`, which finds each
+    /// that is missing or truncated. Returns the offset for the next call, which is 0 after the last
+    /// object. The tier's status shows the results.
+    pub async fn sweep_cold_objects(self, mut offset: u64, segment_count: usize) -> u64 {
+        let tier = self.get_cold_tier().clone();
+        let list_segments = move || {
+            let segments = segment::iterate_segments(&*self.tables, offset).take(segment_count);
+            Vec::from_iter(segments.map_while(Result::ok))
+        };
+        let segments = tier.host.run_blocking(list_segments).await;
+        let is_last_step = segments.len() < segment_count;
+        for segment in segments {
+            let index = (segment.get_length().saturating_sub(1) / segment::PAGE_BYTES) as usize;
+            let (end, page) =
+                (segment.get_offsets().end, ColdPage { segment: segment.into(), index });
+            if let Err(ColdError::Unavailable { .. }) = tier.download_pages(vec![page]).await {
+                return offset;
+            }
+            offset = end;
+        }
+        if is_last_step { 0 } else { offset }
+    }
+
     /// Downloads and verifies one page, which `random` selects by its offset. The tier's status shows
     /// the result.
     pub async fn probe_cold_page(self, random: u64) {

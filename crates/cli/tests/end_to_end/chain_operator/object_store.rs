@@ -106,6 +106,7 @@ async fn objects_are_create_only_and_a_credential_covers_one_prefix() {
     }
     assert_eq!(own.read_range("name", 1..5).await.unwrap(), "rigi");
     assert_eq!(own.read_range("name", 1..9).await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    assert_eq!(own.read_range("name", 8..9).await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
     assert_eq!(own.read_range("other", 0..1).await.unwrap_err().kind(), ErrorKind::NotFound);
     let read_error = foreign.read_range("name", 0..1).await.unwrap_err();
     for error in [read_error, foreign.create_object("other", "a".into()).await.unwrap_err()] {
