@@ -1,7 +1,8 @@
 """OPS-5, OPS-13, P1: `replace-host` in an older copy of `deployment` reuses incarnations, and a crash then loses certified epochs.
 
 host-2 has been replaced by first-2, which runs. The operator returns to a copy of `deployment` from before that, in which
-host-2 looks dead, and replaces it by second-2. That does not catch up, so the operator copies the bundle to host-0 and
+host-2 looks dead, and replaces it by second-2. That must be refused, so the operator repeats it
+while every host is stopped. second-2 does not catch up, so the operator copies the bundle to host-0 and
 restarts it. host-0 later crashes under load, and restarts with its disk. Epochs are lost only on a chain whose replica on
 host-1 is the lazy follower at that moment, so about half of the runs exit 0.
 With --control the current `deployment` is used.
@@ -60,7 +61,17 @@ def test_replacement(network, is_control):
         shutil.rmtree(network.deployment)
         (network.directory / "older").rename(network.deployment)
         network.hosts[2] = "host-2"
+        exit_code, result = network.run_command(
+            "deploy", "replace-host", "host-2", "--address", f"{network.address_prefix}22"
+        )
+        if exit_code != 3 or "older or a second copy" not in str(result):
+            return False, f"expected replace-host to refuse the older copy; got exit code {exit_code}: {result}"
+    # While no node answers, the command cannot know that its copy is old.
+    running_hosts = ["host-0", "host-1", "first-2"]
+    network.stop_hosts(running_hosts, signal.SIGTERM)
     result = network.replace_host(network.hosts[2], "second-2", 22)
+    for host in running_hosts:
+        network.start_host(host)
     log("replace-host exits with 0; first unreached node:", result.get("unreached_nodes", [])[:1])
     network.copy_bundle("second-2")
     network.start_host("second-2")

@@ -175,7 +175,9 @@ async fn replace_host(
     // An interrupted command may have renamed the host.
     let nodes = deployment.list_host_nodes(old_host).unwrap_or_default();
     let operator = Operator::new(&deployment)?;
-    let probes = join_all(nodes.iter().map(|node| operator.probe_node(*node))).await;
+    let probes = join_all(nodes.iter().map(|node| operator.probe_node(*node)));
+    let (probes, record_check) = tokio::join!(probes, operator.check_records_are_current(&nodes));
+    record_check.map_err(Failure::from_admin_error)?;
     let is_old_host_running = probes.iter().any(Result::is_ok);
     let deployment = deployment
         .replace_host(old_host, new_host, addresses)

@@ -207,6 +207,7 @@ async fn apply_change(
         }
         ReplaceReplica { chain, request_file, output_file } => {
             let request = read_request(&request_file, &output_file)?;
+            admin.check_replica_records(chain).await.map_err(Failure::from_admin_error)?;
             admin.replace_replica(chain, &request).map_err(Failure::from_admin_error)?;
             return write_admission(admin, chain, &output_file);
         }

@@ -18,6 +18,7 @@ mod object_store_spec;
 mod operator;
 mod placement;
 mod prometheus_targets;
+mod record_check;
 mod replacement;
 mod retry;
 mod signing_keys;

@@ -108,14 +108,23 @@ impl PushClient {
     }
 }
 
-/// Asks `node` for the registry entries that the copy with `digest` lacks. They are not verified.
+/// Asks `node` for what the copy with `digest` lacks. It is not verified.
+pub async fn pull_membership(
+    operator: &Endpoint,
+    node: NodeId,
+    digest: &MembershipDigest,
+) -> Result<MembershipUpdate, TransportError> {
+    let update = RpcClient::<PullService>::new(operator, node).call(digest, PULL_TIMEOUT).await;
+    update.map(Option::unwrap_or_default)
+}
+
+/// Returns the registry entries of [`pull_membership`].
 pub async fn pull_registry_entries(
     operator: &Endpoint,
     node: NodeId,
     digest: &MembershipDigest,
 ) -> Result<Vec<RegistryEntry>, TransportError> {
-    let update = RpcClient::<PullService>::new(operator, node).call(digest, PULL_TIMEOUT).await?;
-    Ok(update.unwrap_or_default().registry_entries)
+    Ok(pull_membership(operator, node, digest).await?.registry_entries)
 }
 
 type Saver = Arc<dyn Fn(MembershipUpdate) -> Result<(), String> + Send + Sync>;

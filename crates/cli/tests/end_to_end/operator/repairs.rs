@@ -70,6 +70,20 @@ fn replicas_of_a_hosted_member_are_checked_and_replaced_with_their_host() {
 }
 
 #[test]
+fn an_older_copy_of_the_deployment_cannot_replace_a_host_again() {
+    let mut hosts = Hosts::start();
+    hosts.copy_files("deployment", "older-copy");
+    hosts.kill_host("b1");
+    hosts.run(REPLACE_B1).expect_json();
+    hosts.start_new_host("b2");
+    hosts.run("deploy wait").expect_json();
+    hosts
+        .run("deploy replace-host b1 --name b3 --address 127.0.0.10 --deployment older-copy")
+        .expect_error(3, "CHANGE_REFUSED", "older or a second copy");
+    assert!(!hosts.get_path("older-copy/hosts/b3").exists());
+}
+
+#[test]
 fn a_members_replica_outside_the_bundle_is_reported_until_it_is_replaced_too() {
     let mut hosts = Hosts::start();
     hosts.admit_member_at(MEMBER_ADDRESSES);
