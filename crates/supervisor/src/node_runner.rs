@@ -27,9 +27,7 @@ pub trait NodeRunner {
     fn measure_cpu(&self) -> impl Future<Output = CpuSample>;
 
     /// Returns the record of the incarnation to which this host's data of `node` belongs, if it is known.
-    fn read_saved_record(&self, _node: NodeId) -> impl Future<Output = Option<NodeRecord>> {
-        std::future::ready(None)
-    }
+    fn read_saved_record(&self, node: NodeId) -> impl Future<Output = Option<NodeRecord>>;
 
     /// Replaces this host's data of `node` by a copy of that replica, which runs on another host.
     fn copy_replica(

@@ -28,7 +28,7 @@ const DELETION_MESSAGES: [&str; 2] = ["cannot write the Raft log", "not found"];
 const STOPPED_GROUP_TIMEOUT_MS: u64 = 30_000;
 const STATUS_INTERVAL: Duration = Duration::from_millis(400);
 
-/// A byte that was inverted on the disk of `node`.
+/// A byte that was inverted or deleted on the disk of `node`.
 pub(super) struct Corruption {
     node: NodeId,
     path: PathBuf,
@@ -73,7 +73,7 @@ impl FaultInjector<'_> {
         });
     }
 
-    /// Inverts bytes outside the Raft log. Each group has one disk that does so during a run.
+    /// Inverts bytes outside the Raft log, or deletes the tables. Each group has one disk that does so during a run.
     pub(super) fn corrupt_stored_data(&mut self) {
         // Until a lost disk is recovered, this disk may have the only copy of a committed entry.
         let Some(group) = self.draw_intact_group() else { return };
@@ -84,17 +84,27 @@ impl FaultInjector<'_> {
             (self.cluster.simulation.get_disk(machine).clone(), Path::new(DATA_DIRECTORY));
         let mut files = disk.list_files(root).unwrap_or_default();
         files.retain(|(path, length)| *length > 0 && !path.starts_with(root.join("log")));
+        let mut has_lost_tables = false;
         for (path, length) in files {
             if self.random.random_ratio(1, 3) {
                 let offset = self.random.random_range(0..length);
                 self.cluster
                     .log_action(format_args!("  on {node}: {} at {offset}", path.display()));
-                disk.corrupt_byte(&path, offset).expect("the file exists");
+                if path.ends_with("tables") && offset % 3 == 0 {
+                    disk.remove(&path).expect("the file exists");
+                    has_lost_tables = true;
+                } else {
+                    disk.corrupt_byte(&path, offset).expect("the file exists");
+                }
                 let value = read_byte(&disk, &path, offset);
                 self.corruptions.push(Corruption { node, path, offset, value });
             }
         }
         self.allow_panics(machine, &[CORRUPTION_MESSAGE]);
+        if has_lost_tables {
+            self.record_fault("start without tables");
+            self.restart_machine(machine);
+        }
     }
 
     pub(super) fn lose_any_disk(&mut self) {
@@ -198,6 +208,7 @@ impl FaultInjector<'_> {
             corruption.node != node
                 && corruption.node.get_group() == node.get_group()
                 && read_byte(disk, &corruption.path, corruption.offset) == corruption.value
+                && corruption.path.parent().is_some_and(|parent| disk.list(parent).is_ok())
         };
         settings.retained_log_bytes < ReplicationSettings::default().retained_log_bytes
             && self.corruptions.iter().any(is_on_peer)

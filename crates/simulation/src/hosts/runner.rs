@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use buttonwood_deployment::backup::remove_restore_marker;
 use buttonwood_deployment::{CpuSample, DeploymentError, LoadedNode, NodeRunner};
-use buttonwood_protocol::NodeId;
+use buttonwood_protocol::{NodeId, NodeRecord};
 use buttonwood_replication::{BackupChunk, BackupStream, import_backup};
 use buttonwood_runtime::Host;
 use buttonwood_runtime::simulation::SimulatedDisk;
@@ -26,6 +26,8 @@ pub(super) struct Mailbox {
     /// `None` deletes a node's data.
     pub new_disks: BTreeMap<NodeId, Option<SimulatedDisk>>,
     pub cpu_times_ms: BTreeMap<NodeId, u64>,
+    /// As of the supervisor's last scan.
+    pub saved_records: BTreeMap<NodeId, Option<NodeRecord>>,
 }
 
 pub(super) struct SimulatedRunner(pub Arc<Mutex<Mailbox>>);
@@ -50,6 +52,10 @@ impl NodeRunner for SimulatedRunner {
 
     async fn measure_cpu(&self) -> CpuSample {
         CpuSample { cpu_times_ms: self.0.lock().cpu_times_ms.clone(), ..CpuSample::default() }
+    }
+
+    async fn read_saved_record(&self, node: NodeId) -> Option<NodeRecord> {
+        self.0.lock().saved_records.get(&node)?.clone()
     }
 
     async fn copy_replica(&self, node: NodeId, config_path: PathBuf) -> Result<(), String> {

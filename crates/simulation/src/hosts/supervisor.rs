@@ -9,6 +9,7 @@ use std::time::Duration;
 use buttonwood_deployment::{BundleSync, Deployment, layout, read_key_file};
 use buttonwood_messages::health::{DeliverySurvey, HealthService, NodeReport};
 use buttonwood_protocol::{NodeId, SignedNodeRecord};
+use buttonwood_replication::read_saved_record;
 use buttonwood_runtime::simulation::{Failure, MachineId, ProcessStatus, SimulatedDisk};
 use buttonwood_transport::serve_rpc;
 use parking_lot::Mutex;
@@ -17,7 +18,7 @@ use send_wrapper::SendWrapper;
 use super::runner::{Mailbox, SimulatedRunner};
 use super::{GATEWAY_HOST, HOST_NAMES};
 use crate::cluster::CLIENTS;
-use crate::node::NodeProgram;
+use crate::node::{DATA_DIRECTORY, NodeProgram};
 use crate::observer::ObservedRole;
 use crate::{Client, Cluster};
 
@@ -159,6 +160,11 @@ impl Cluster {
         }
         for (node, disk) in std::mem::take(&mut mailbox.new_disks) {
             self.replace_data(name, node, disk);
+        }
+        for (node, machine) in &self.hosts.by_name[name].node_machines {
+            let saved =
+                read_saved_record(self.simulation.get_disk(*machine), DATA_DIRECTORY.as_ref());
+            mailbox.saved_records.insert(*node, saved.ok().flatten());
         }
         for node in std::mem::take(&mut mailbox.reloading_nodes) {
             let machine = self.find_running_machine(name, node);
