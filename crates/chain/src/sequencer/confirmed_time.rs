@@ -9,6 +9,8 @@ use buttonwood_runtime::LocalTime;
 const MAX_AGE: Duration = Duration::from_secs(5);
 /// An older confirmation is renewed before an operation is queued.
 const RENEWAL_AGE: Duration = Duration::from_millis(3_500);
+/// The aggregator reports a checkpoint up to a second old, and its reply takes time too.
+const MAX_REPLY_LAG_MS: u64 = 1_500;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ConfirmedTime {
@@ -39,7 +41,13 @@ impl ConfirmedTime {
         let is_recent = now.duration_since(self.received_at) <= MAX_AGE;
         let estimated_ms =
             is_recent.then(|| self.time_ms.max(self.max_time_ms).saturating_add(elapsed_ms));
-        AdmissionTime { confirmed_ms: self.time_ms, estimated_ms }
+        let age_ms = now.duration_since(self.received_at).as_millis() as u64;
+        let earliest_ms = self.time_ms.saturating_add(age_ms);
+        let current_ms = match now.unix_time_ms.checked_sub(earliest_ms) {
+            Some(..=MAX_REPLY_LAG_MS) => now.unix_time_ms,
+            _ => earliest_ms,
+        };
+        AdmissionTime { confirmed_ms: self.time_ms, current_ms, estimated_ms }
     }
 }
 
@@ -47,6 +55,8 @@ impl ConfirmedTime {
 pub struct AdmissionTime {
     /// An operation with an earlier `valid_until_ms` has expired for good.
     pub confirmed_ms: u64,
+    /// The wall clock if it agrees with the confirmation, or else the earliest that the time may be.
+    pub current_ms: u64,
     /// The latest that the current time may be, or `None` without a recent confirmation.
     estimated_ms: Option<u64>,
 }

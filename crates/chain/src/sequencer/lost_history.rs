@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::ChainView;
-use buttonwood_messages::recovery::{GetRecoveryStatus, ReportCheckpoint};
+use buttonwood_messages::recovery::{AcceptedLoss, GetRecoveryStatus, ReportCheckpoint};
 use buttonwood_protocol::{Height, RegistryVersion};
+use buttonwood_storage::StorageError;
+use futures::FutureExt;
 
 use super::{Chain, Interruption};
+use crate::state::tables::ADMISSION_TIMES;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -31,46 +34,75 @@ pub async fn wait_for_loss(chain: &Chain, start_version: RegistryVersion) -> Int
     }
 }
 
-/// Returns the registry version at which the operator last accepted a loss, or 0, as of `view`.
-pub async fn fetch_loss_version(
+/// Returns the loss that the operator last accepted, as of `view`.
+pub async fn fetch_last_loss(
     chain: &Chain,
     view: &ChainView,
-) -> Result<RegistryVersion, Interruption> {
+) -> Result<Option<AcceptedLoss>, Interruption> {
     let status = chain.context.aggregator.call(GetRecoveryStatus).await;
     match status.map_err(|error| Interruption::Conflict(error.to_string()))?.last_loss {
-        None => Ok(RegistryVersion(0)),
-        Some(loss) if loss.registry_version <= view.quota.registry_version => {
-            Ok(loss.registry_version)
-        }
+        None => Ok(None),
+        Some(loss) if loss.registry_version <= view.quota.registry_version => Ok(Some(loss)),
         Some(_) => Err(Interruption::Conflict("a loss was accepted during recovery".to_owned())),
     }
 }
 
+/// Returns the height of the last epoch from before the cut of `loss`, which is at least the
+/// certified `cut_height`, and at most `MAX_UNSTORED_EPOCHS` above it.
+async fn find_retained_height(
+    chain: &Chain,
+    cut_height: Height,
+    loss: AcceptedLoss,
+) -> Result<Height, StorageError> {
+    let mut height = cut_height;
+    loop {
+        let state = chain.replica.lock_state().await;
+        let next = state.machine.fetch_header(&state.store, height.next());
+        let admitted_at_ms = ADMISSION_TIMES.get(&state.store, &height.next());
+        drop(state);
+        let precedes_cut = Box::pin(next).await?.is_some_and(|next| {
+            next.stored_height <= cut_height
+                && next.registry_version < loss.registry_version
+                && admitted_at_ms.unwrap_or(next.timestamp_ms) <= loss.cut_time_ms
+        });
+        if !precedes_cut {
+            return Ok(height);
+        }
+        height = height.next();
+    }
+}
+
 /// Returns `Ok` unless the chain's next epoch belongs to a history whose loss the operator has
-/// accepted. Then it returns the chain to its certified header, and the sequencer has to start again.
+/// accepted. Then it returns the chain to its state at the cut, and the sequencer has to start again.
 pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), Interruption> {
     // Accepting a loss rotates the aggregator's key, so a chain with a later header has none to discard.
     if view.header.registry_version >= chain.context.registry.get().get_aggregator_key().1 {
         return Ok(());
     }
-    let loss_version = fetch_loss_version(chain, view).await?;
+    let Some(loss) = fetch_last_loss(chain, view).await? else { return Ok(()) };
     let report_failure =
         |error| Interruption::Conflict(format!("cannot read the epochs after the cut: {error}"));
     let (cut_height, mut result) = (view.header.height, Ok(()));
+    let retained_height =
+        find_retained_height(chain, cut_height, loss).await.map_err(report_failure)?;
     loop {
         let state = chain.replica.lock_state().await;
         let next = state.machine.fetch_header(&state.store, cut_height.next());
-        let step = state.machine.plan_rewind(&state.store, cut_height);
         let height = state.machine.get_header().height;
+        let step = match height > retained_height {
+            true => state.machine.plan_rewind(&state.store, retained_height).boxed(),
+            false => state.machine.plan_replay(&state.store, cut_height, loss).boxed(),
+        };
         drop(state);
         let is_lost = Box::pin(next).await.map_err(report_failure)?.is_some_and(|next| {
-            next.registry_version < loss_version && next.previous_hash == view.header.compute_hash()
+            next.registry_version < loss.registry_version
+                && next.previous_hash == view.header.compute_hash()
         });
         if !is_lost {
             return result;
         }
-        tracing::warn!(chain = %chain.id, %height, %cut_height, "discarding lost epochs");
-        let command = Box::pin(step).await.map_err(report_failure)?;
+        tracing::warn!(chain = %chain.id, %height, %cut_height, %retained_height, "discarding lost epochs");
+        let command = step.await.map_err(report_failure)?;
         let split = move || command.split_into_entries();
         for entry in chain.context.get_host().run_blocking(split).await {
             chain.replica.propose(entry).await?;

@@ -46,6 +46,7 @@ impl Proposal {
                 refusals,
                 skips_block: self.skips_block,
             },
+            content.admitted_at_ms,
             &content.operation_hashes,
         )
     }

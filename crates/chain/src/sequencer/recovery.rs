@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, ChainView};
 use buttonwood_node::AggregatorCallError;
-use buttonwood_protocol::{EpochHeader, RegistryVersion, Witness};
+use buttonwood_protocol::{EpochHeader, Witness};
 
 use super::certification::Certification;
 use super::confirmed_time::ConfirmedTime;
-use super::lost_history::{discard_lost_epochs, fetch_loss_version, report_certificate};
+use super::lost_history::{discard_lost_epochs, fetch_last_loss, report_certificate};
 use super::time_renewal::fetch_view_and_time;
 use super::{Chain, Interruption};
 use crate::state::ChainMachine;
@@ -28,9 +28,7 @@ pub async fn recover_certification(
     discard_lost_epochs(chain, &view).await?;
     let mut known_height = stored_height;
     // A replica that led before an accepted loss remembers a height of the lost history.
-    if certified_height < remembered_height
-        && fetch_loss_version(chain, &view).await? == RegistryVersion(0)
-    {
+    if certified_height < remembered_height && fetch_last_loss(chain, &view).await?.is_none() {
         known_height = known_height.max(remembered_height);
     }
     if certified_height < known_height {

@@ -25,6 +25,7 @@ use super::verifier::{Verifier, estimate_chunk_cost};
 use super::{Chain, Interruption, Sequencer};
 use crate::state::{
     Epoch, PreparedEpoch, PreparedEpochs, RunId, SequencerRun, State, list_refusals,
+    list_revived_refusals,
 };
 
 /// The time to load a large table of refusals.
@@ -64,8 +65,9 @@ impl Shell {
         let loaded = chain.access_state(REFUSAL_LOAD_COST, move |State { machine, store }| {
             let (authority, refusals) =
                 (machine.get_token_authority(), list_refusals(store, None, usize::MAX));
+            let revived_refusals = list_revived_refusals(store, header.timestamp_ms);
             (
-                Executor::new(&header, authority, refusals, max_epoch_bytes),
+                Executor::new(&header, authority, refusals, revived_refusals, max_epoch_bytes),
                 machine.open_prepared_epochs(),
             )
         });

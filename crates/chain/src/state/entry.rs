@@ -11,7 +11,7 @@ use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
 use super::command_part::CommandPart;
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
-use super::{Abandonment, MigrationStep, Recall, RefusalChanges, Rewind};
+use super::{Abandonment, MigrationStep, Recall, RefusalChanges, Replay, Rewind};
 
 const IS_COMPRESSED: &str = "a checksummed command has the format in which it was proposed";
 
@@ -27,6 +27,10 @@ pub enum Command {
     Migrate(MigrationStep),
     Recall(Recall),
     Part(CommandPart),
+    /// An epoch whose timestamp lags the admission of its first operation or manual claim, and
+    /// that time in milliseconds. A recovery compares it with the cut.
+    TimedEpoch(SealedEpoch, u64),
+    Replay(Replay),
 }
 
 impl Command {

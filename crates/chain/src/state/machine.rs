@@ -22,7 +22,7 @@ use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
 pub use self::abandonment::Abandonment;
-pub use self::lost_history::{Rewind, check_backup_holds_header};
+pub use self::lost_history::{Replay, Rewind, check_backup_holds_header};
 use super::archived_epoch::EncodedOperations;
 use super::history::{self, Compactor, HistoryForm};
 use super::operation_index::{has_table_operations, index_operations_beside};
@@ -211,6 +211,21 @@ impl ChainMachine {
         Ledger { chain: self.get_header().chain, token_authority: self.token_authority, state }
     }
 
+    fn apply_sealed_epoch(
+        &mut self,
+        store: &mut Store,
+        sealed: SealedEpoch,
+        derived: Option<DerivedOperations>,
+    ) -> Option<Arc<Epoch>> {
+        self.is_next_epoch(&sealed).then(|| {
+            sealed.refusals.write_to(store);
+            let form = if sealed.skips_block { HistoryForm::Packed } else { HistoryForm::Compact };
+            let epoch = self.apply_entry(store, sealed.entry, derived, form);
+            self.last_run = Some((sealed.run, self.header_hash));
+            epoch
+        })
+    }
+
     fn apply_entry(
         &mut self,
         store: &mut Store,
@@ -326,14 +341,16 @@ impl StateMachine for ChainMachine {
         match decoded.unwrap_or_else(|| Command::decompress(command)) {
             Command::Epoch(entry) => (entry.parent_hash == self.header_hash)
                 .then(|| self.apply_entry(store, entry, None, HistoryForm::Whole)),
-            Command::SealedEpoch(sealed) => self.is_next_epoch(&sealed).then(|| {
-                sealed.refusals.write_to(store);
-                let form =
-                    if sealed.skips_block { HistoryForm::Packed } else { HistoryForm::Compact };
-                let epoch = self.apply_entry(store, sealed.entry, derived, form);
-                self.last_run = Some((sealed.run, self.header_hash));
-                epoch
-            }),
+            Command::SealedEpoch(sealed) => self.apply_sealed_epoch(store, sealed, derived),
+            Command::TimedEpoch(sealed, admitted_at_ms) => {
+                let epoch = self.apply_sealed_epoch(store, sealed, derived)?;
+                tables::ADMISSION_TIMES.put(store, &epoch.get_header().height, &admitted_at_ms);
+                Some(epoch)
+            }
+            Command::Replay(replay) => {
+                self.apply_replay(store, &replay);
+                None
+            }
             Command::Abandon(abandonment) => {
                 self.abandon_epochs(store, &abandonment);
                 None

@@ -28,9 +28,11 @@ pub use epoch_reader::{EpochItems, EpochReader, ItemReader, ProvenKind, report_r
 pub use epoch_source::{ArchivedSource, EpochSource, LoadedEpoch};
 pub use history::{MigrationStep, Recall};
 pub use ledger::{DraftLedger, LedgerWrites};
-pub use machine::{Abandonment, ChainMachine, Rewind, check_backup_holds_header};
+pub use machine::{Abandonment, ChainMachine, Replay, Rewind, check_backup_holds_header};
 pub use prepared_epoch::{PreparedEpoch, PreparedEpochs};
-pub use refusal::{Refusal, RefusalChanges, list_refusals};
+pub use refusal::{
+    Refusal, RefusalChanges, compute_refusal_bucket, list_refusals, list_revived_refusals,
+};
 pub use snapshot::ChainSnapshot;
 pub use wallet_index::{EntryLocation, WalletIndex};
 

@@ -13,6 +13,8 @@ use super::{Command, SealedEpoch};
 
 /// About 100 operations, which take under a millisecond to apply.
 const MAX_SMALL_COMMAND_BYTES: usize = 16 << 10;
+/// Up to this lag, an epoch's timestamp serves as its admission time, which saves a table row.
+const MAX_TIMESTAMP_LAG_MS: u64 = 100;
 
 /// What applying derives from an entry's operations alone.
 pub(super) type DerivedOperations = (LedgerBatch, EncodedOperations);
@@ -30,9 +32,23 @@ pub struct PreparedEpochs(Mutex<VecDeque<PreparedEpoch>>);
 
 impl PreparedEpoch {
     /// `hashes` are those of the entry's operations.
-    pub fn new(sealed: SealedEpoch, hashes: &[OperationHashes]) -> Self {
-        let command = Command::SealedEpoch(sealed);
-        let Command::SealedEpoch(SealedEpoch { entry, .. }) = &command else { unreachable!() };
+    pub fn new(
+        sealed: SealedEpoch,
+        admitted_at_ms: Option<u64>,
+        hashes: &[OperationHashes],
+    ) -> Self {
+        let command = match admitted_at_ms {
+            Some(time_ms)
+                if time_ms > sealed.entry.timestamp_ms.saturating_add(MAX_TIMESTAMP_LAG_MS) =>
+            {
+                Command::TimedEpoch(sealed, time_ms)
+            }
+            _ => Command::SealedEpoch(sealed),
+        };
+        let (Command::SealedEpoch(sealed) | Command::TimedEpoch(sealed, _)) = &command else {
+            unreachable!()
+        };
+        let entry = &sealed.entry;
         let derive = || {
             (
                 LedgerBatch::from_hashes(&entry.operations, hashes),

@@ -2,10 +2,12 @@
 //! no header or witness. An extra record is always safe, so they carry no height.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_merkle::hash_parts;
 use buttonwood_messages::ErrorCode;
+use buttonwood_protocol::encode;
 use buttonwood_storage::Store;
 
-use super::tables::{OperationKey, REFUSALS};
+use super::tables::{EXPIRED_REFUSALS, OperationKey, REFUSALS};
 
 /// Refuses each signing of one transfer id whose `valid_until_ms` is at most this one's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -13,6 +15,18 @@ pub struct Refusal {
     pub key: OperationKey,
     pub valid_until_ms: u64,
     pub code: ErrorCode,
+}
+
+impl Refusal {
+    fn supersedes_record(&self, stored: Option<Self>) -> bool {
+        stored.is_none_or(|stored| stored.valid_until_ms < self.valid_until_ms)
+    }
+}
+
+/// Returns one of 65,536 buckets, which bounds the table of expired records.
+pub fn compute_refusal_bucket(key: &OperationKey) -> u32 {
+    let [high, low, ..] = hash_parts(&[&encode(key)]);
+    u16::from_be_bytes([high, low]).into()
 }
 
 /// What one epoch does to the records.
@@ -27,11 +41,15 @@ impl RefusalChanges {
     /// Of two records with one key, the one with the later `valid_until_ms` stays.
     pub fn write_to(&self, store: &mut Store) {
         for key in &self.expired {
+            let Some(expired) = REFUSALS.get(store, key) else { continue };
             REFUSALS.delete(store, key);
+            let bucket = compute_refusal_bucket(key);
+            if expired.supersedes_record(EXPIRED_REFUSALS.get(store, &bucket)) {
+                EXPIRED_REFUSALS.put(store, &bucket, &expired);
+            }
         }
         for refusal in &self.recorded {
-            let stored = REFUSALS.get(store, &refusal.key);
-            if stored.is_none_or(|stored| stored.valid_until_ms < refusal.valid_until_ms) {
+            if refusal.supersedes_record(REFUSALS.get(store, &refusal.key)) {
                 REFUSALS.put(store, &refusal.key, refusal);
             }
         }
@@ -41,4 +59,12 @@ impl RefusalChanges {
 /// Returns up to `limit` records that follow the key `after` in the table's order.
 pub fn list_refusals(store: &Store, after: Option<OperationKey>, limit: usize) -> Vec<Refusal> {
     REFUSALS.list_after(store, after.as_ref(), limit)
+}
+
+/// Returns each bucket's latest deleted record, if `timestamp_ms` has not passed it. That happens only
+/// after a recovery, which returns the chain's timestamp to that of the cut.
+pub fn list_revived_refusals(store: &Store, timestamp_ms: u64) -> Vec<Refusal> {
+    let mut refusals = EXPIRED_REFUSALS.list_after(store, None, usize::MAX);
+    refusals.retain(|refusal| refusal.valid_until_ms >= timestamp_ms);
+    refusals
 }

@@ -7,6 +7,7 @@ mod final_errors;
 mod floods;
 mod full_disks;
 mod id_collisions;
+mod lost_history;
 mod move_faults;
 mod object_store;
 mod operator;

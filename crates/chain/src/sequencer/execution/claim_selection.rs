@@ -76,6 +76,9 @@ impl Execution<'_> {
             bundle.exits.iter().for_each(|exit| ledger.apply_credit(&exit.payment));
             drop(ledger);
             self.executor.draft.push_bundle(bundle);
+            if let ClaimOrigin::Client(_) = origin {
+                self.executor.draft.content.admitted_at_ms.get_or_insert(self.rules.time.current_ms);
+            }
         }
         let (draft_height, mut required_height) = (self.executor.draft.content.height, Height(0));
         let results = Vec::from_iter(selections.into_iter().map(|selection| {

@@ -114,6 +114,7 @@ impl Executor {
         header: &EpochHeader,
         token_authority: Address,
         refusals: Vec<Refusal>,
+        revived_refusals: Vec<Refusal>,
         max_epoch_bytes: usize,
     ) -> Self {
         let parent = EpochContent {
@@ -128,7 +129,8 @@ impl Executor {
             draft: Draft::new(&parent, max_epoch_bytes),
             overlays: VecDeque::new(),
             ledger: DraftLedger::default(),
-            refusals: RefusalTable::new(refusals, header.timestamp_ms),
+            refusals: RefusalTable::new(refusals, header.timestamp_ms)
+                .with_revived_records(revived_refusals),
             budgets: ClaimBudgets::default(),
             budget_retry_at: None,
         }

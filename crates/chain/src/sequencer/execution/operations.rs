@@ -97,8 +97,12 @@ impl Execution<'_> {
         // The next certificate brings a later time.
         let expiry = time.check_expiry_is_known(operation.valid_until_ms);
         expiry.inspect_err(|_| self.executor.draft.status.has_work = true)?;
+        self.executor.refusals.check_revived_records(&key, operation.valid_until_ms)?;
         match self.execute_operation(&verified) {
-            Ok(()) => Ok(self.executor.draft.push_operation(verified)),
+            Ok(()) => {
+                self.executor.draft.content.admitted_at_ms.get_or_insert(time.current_ms);
+                Ok(self.executor.draft.push_operation(verified))
+            }
             Err(error) if error.is_retriable() => Err(error),
             // A deferred operation before it may yet fund it, or create its token.
             Err(_) if !decisions.deferred_operations.is_empty() => {

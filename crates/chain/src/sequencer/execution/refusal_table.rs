@@ -10,7 +10,7 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use foldhash::HashMap;
 
 use crate::state::tables::OperationKey;
-use crate::state::{Refusal, RefusalChanges};
+use crate::state::{Refusal, RefusalChanges, compute_refusal_bucket};
 
 /// A record that lives longer than this counts toward the long-lived pool.
 const MAX_SHORT_LIFETIME_MS: u64 = 3_600_000;
@@ -46,6 +46,8 @@ pub struct RefusalTable {
     client_counts: BTreeMap<(Pool, Option<ClientId>), usize>,
     /// Since the last [`Self::take_changes`].
     recorded: Vec<Refusal>,
+    /// By bucket, the latest of the records that expired only in a lost history.
+    revived_records: HashMap<u32, Refusal>,
 }
 
 impl Pool {
@@ -55,6 +57,14 @@ impl Pool {
             false => Self::LongLived,
         }
     }
+}
+
+fn build_recorded_error(code: ErrorCode, valid_until_ms: u64) -> ApiError {
+    let message = format!(
+        "the chain has refused this transfer id for good up to valid_until_ms={valid_until_ms}; to \
+         try again, sign it with a later time"
+    );
+    ApiError::new(code, message)
 }
 
 impl RefusalTable {
@@ -67,18 +77,41 @@ impl RefusalTable {
         table
     }
 
+    pub fn with_revived_records(mut self, records: Vec<Refusal>) -> Self {
+        let add_bucket = |record: Refusal| (compute_refusal_bucket(&record.key), record);
+        self.revived_records = records.into_iter().map(add_bucket).collect();
+        self
+    }
+
     /// Fails with the recorded code if a record covers the signing of `key` with `valid_until_ms`.
     pub fn check_signing(&self, key: &OperationKey, valid_until_ms: u64) -> Result<(), ApiError> {
         match self.records.get(key) {
             Some(record) if valid_until_ms <= record.valid_until_ms => {
-                let message = format!(
-                    "the chain has refused this transfer id for good up to valid_until_ms={}; to \
-                     try again, sign it with a later time",
-                    record.valid_until_ms
-                );
-                Err(ApiError::new(record.code, message))
+                Err(build_recorded_error(record.code, record.valid_until_ms))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Likewise for the revived records. The error is retriable if another key's record stands for the bucket.
+    pub fn check_revived_records(&self, key: &OperationKey, valid_until_ms: u64) -> Result<(), ApiError> {
+        if self.revived_records.is_empty() {
+            return Ok(());
+        }
+        let record = self.revived_records.get(&compute_refusal_bucket(key));
+        match record.filter(|record| valid_until_ms <= record.valid_until_ms) {
+            None => Ok(()),
+            Some(record) if record.key == *key => {
+                Err(build_recorded_error(record.code, record.valid_until_ms))
+            }
+            Some(record) => {
+                let message = format!(
+                    "after a recovery, the chain cannot tell whether it has refused this transfer \
+                     id up to valid_until_ms={}; sign it with a later time",
+                    record.valid_until_ms
+                );
+                Err(ApiError::new(ErrorCode::Unavailable, message))
+            }
         }
     }
 
@@ -198,6 +231,24 @@ mod tests {
         let counts = [(); 6].map(|()| table.take_changes(valid_until_ms + 1).expired.len());
         assert_eq!(counts, [4_096, 4_096, 4_096, 4_096, 3_616, 0]);
         assert_eq!(exhaust_budget(table, 1, u64::MAX), count);
+    }
+
+    #[test]
+    fn revived_record_refuses_its_key_finally_and_the_rest_of_its_bucket_retriably() {
+        let (key, code) = (build_key(1, 0), ErrorCode::UnknownToken);
+        let record = Refusal { key, valid_until_ms: 100, code };
+        let table = RefusalTable::default().with_revived_records(vec![record]);
+        let [colliding_key, other_key] = [true, false].map(|is_colliding| {
+            let (mut keys, bucket) =
+                ((1..).map(|index| build_key(1, index)), compute_refusal_bucket(&key));
+            keys.find(|key| (compute_refusal_bucket(key) == bucket) == is_colliding).unwrap()
+        });
+        let list_codes = |time_ms| {
+            [key, colliding_key, other_key]
+                .map(|key| table.check_revived_records(&key, time_ms).err().map(|error| error.code))
+        };
+        assert_eq!(list_codes(100), [Some(code), Some(ErrorCode::Unavailable), None]);
+        assert_eq!(list_codes(101), [None; 3]);
     }
 
     #[test]

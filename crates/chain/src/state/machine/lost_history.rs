@@ -1,12 +1,14 @@
 //! Discards the epochs that follow a network's cut, and checks that a backup holds the cut.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Certificate, ChainGenesis, EpochHeader, Hash, Height};
+use buttonwood_messages::recovery::AcceptedLoss;
+use buttonwood_protocol::{Certificate, ChainGenesis, EpochHeader, Hash, Height, RegistryVersion};
 use buttonwood_replication::{ReplicatedState, replay_log};
 use buttonwood_storage::{DataDirectory, StorageError, Store};
 
 use super::ChainMachine;
-use crate::state::history::RecallPlan;
+use crate::state::history::{HistoryForm, RecallPlan};
+use crate::state::tables::ADMISSION_TIMES;
 use crate::state::{Command, EpochSource};
 
 /// Bounds the time and memory of one [`Rewind`], unless a single epoch is larger.
@@ -18,6 +20,15 @@ pub struct Rewind {
     /// The command is a no-op unless this is the hash of the current header.
     header_hash: Hash,
     height: Height,
+}
+
+/// Executes the epochs that were committed but not certified at the cut again, under the registry
+/// version of the loss. That is one command, so no failover or read finds their operations missing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Replay {
+    rewind: Rewind,
+    cut_sequence: u64,
+    registry_version: RegistryVersion,
 }
 
 impl ChainMachine {
@@ -67,22 +78,66 @@ impl ChainMachine {
             byte_count += source.get_record_bytes();
             height = target_height.max(Height(source.get_first_height().0 - 1));
         }
-        let recall = RecallPlan::new(store, self.get_header().height, height);
         let rewind = Rewind { header_hash: self.header_hash, height };
+        self.plan_step(store, height, Command::Rewind(rewind))
+    }
+
+    /// Likewise returns the next step towards replaying the epochs above `cut_height`, of which none
+    /// may store a certificate above that height.
+    pub fn plan_replay(
+        &self,
+        store: &Store,
+        cut_height: Height,
+        loss: AcceptedLoss,
+    ) -> impl Future<Output = Result<Command, StorageError>> + use<> {
+        let AcceptedLoss { cut_sequence, registry_version, .. } = loss;
+        let rewind = Rewind { header_hash: self.header_hash, height: cut_height };
+        let replay = Replay { rewind, cut_sequence, registry_version };
+        self.plan_step(store, cut_height, Command::Replay(replay))
+    }
+
+    /// Returns `command`, which rewinds to `height`, or a recall that has to precede it.
+    fn plan_step(
+        &self,
+        store: &Store,
+        height: Height,
+        command: Command,
+    ) -> impl Future<Output = Result<Command, StorageError>> + use<> {
+        let recall = RecallPlan::new(store, self.get_header().height, height);
         async move {
             match recall {
                 Some(plan) => plan.fetch_records().await.map(Command::Recall),
-                None => Ok(Command::Rewind(rewind)),
+                None => Ok(command),
             }
         }
     }
 
-    pub(super) fn apply_rewind(&mut self, store: &mut Store, rewind: &Rewind) {
+    fn can_apply_rewind(&self, store: &Store, rewind: &Rewind) -> bool {
         // A segment may have entered the manifest since the step was planned.
-        if rewind.header_hash == self.header_hash
+        rewind.header_hash == self.header_hash
             && RecallPlan::new(store, self.get_header().height, rewind.height).is_none()
-        {
+    }
+
+    pub(super) fn apply_rewind(&mut self, store: &mut Store, rewind: &Rewind) {
+        if self.can_apply_rewind(store, rewind) {
+            for height in rewind.height.0 + 1..=self.get_header().height.0 {
+                ADMISSION_TIMES.delete(store, &Height(height));
+            }
             self.rewind_to(store, rewind.height, drop);
+        }
+    }
+
+    pub(super) fn apply_replay(&mut self, store: &mut Store, replay: &Replay) {
+        if !self.can_apply_rewind(store, &replay.rewind) {
+            return;
+        }
+        let mut epochs = Vec::new();
+        self.rewind_to(store, replay.rewind.height, |epoch| epochs.push(epoch));
+        while let Some(mut epoch) = epochs.pop() {
+            let input = &mut epoch.record.witness.input;
+            input.claims.retain(|claims| claims.checkpoint.checkpoint.sequence <= replay.cut_sequence);
+            input.registry_version = replay.registry_version;
+            self.replay_epoch(store, epoch, HistoryForm::Compact);
         }
     }
 }

@@ -102,8 +102,13 @@ impl Run {
             certificates[stored_height.0 as usize..].iter().map(|it| it.inclusion.clone());
         certification.add_inclusions(stored_height.next(), inclusions.collect());
         let refusals = list_refusals(&chain.store, None, usize::MAX);
-        let executor =
-            Executor::new(machine.get_header(), get_wallet(), refusals, settings.max_epoch_bytes);
+        let executor = Executor::new(
+            machine.get_header(),
+            get_wallet(),
+            refusals,
+            Vec::new(),
+            settings.max_epoch_bytes,
+        );
         let identity = SequencerRun { id: RunId(id), base_hash: machine.get_header_hash() };
         Self {
             identity,

@@ -1,0 +1,89 @@
+//! Only the aggregator is restored from a backup, and the chains return to its cut.
+
+use buttonwood_messages::ErrorCode;
+use buttonwood_messages::chain::{GetOperation, OperationStatus, SubmitOperations};
+use buttonwood_protocol::{ClaimMode, GroupId, SignedOperation};
+use buttonwood_runtime::simulation::SimulatedDisk;
+use buttonwood_simulation::{Cluster, Configuration, Target};
+use buttonwood_transport::testing::list_replicas;
+
+use crate::final_errors::{sign_again, sign_token_operations, submit_operation};
+use crate::restores::{copy_disks, read_halt, swap_disks, write_restore_marker};
+use crate::support::*;
+use crate::time::set_clock_offsets;
+
+fn recover_aggregator(cluster: &mut Cluster, backups: &[SimulatedDisk]) {
+    backups.iter().for_each(write_restore_marker);
+    swap_disks(cluster, GroupId::Aggregator, backups);
+    assert!(read_halt(cluster).is_some());
+    cluster.simulation.run_for(2 * SECOND);
+    cluster.run_as_operator("accepting the loss", |client| async move {
+        accept_loss(&client).await;
+    });
+    // The source learns of the rotation with its next pull of the membership.
+    cluster.simulation.run_for(90 * SECOND);
+}
+
+fn read_operation_status(cluster: &mut Cluster, signed: &SignedOperation) -> OperationStatus {
+    let (sender, transfer_id) = (signed.compute_sender(), signed.operation.transfer_id);
+    cluster.run_as_operator("reading an operation", move |client| async move {
+        client.retry_call(SOURCE, GetOperation { sender, transfer_id }).await.unwrap()
+    })
+}
+
+fn commit_uncertified_withdrawal(cluster: &mut Cluster) -> SignedOperation {
+    let signed = cluster.run_as_operator("withdrawing", |client| async move {
+        let signed = sign_withdrawal(&client, 1, ClaimMode::Automatic);
+        let call = SubmitOperations { operations: vec![signed.clone()] };
+        _ = tokio::time::timeout(SECOND / 4, client.call_chain(SOURCE, Target::Leader, call)).await;
+        signed
+    });
+    cluster.simulation.run_for(SECOND);
+    let status = read_operation_status(cluster, &signed);
+    assert!(matches!(status, OperationStatus::Committed { .. }), "{status:?}");
+    signed
+}
+
+#[test]
+fn a_recovery_keeps_only_the_uncertified_operations_from_before_the_cut() {
+    for is_certified_after_cut in [false, true] {
+        let cluster = &mut Cluster::start(Configuration::new(1));
+        measure_withdrawal_ms(cluster, 1);
+        let replicas = cluster.list_machines(&list_replicas(GroupId::Chain(SOURCE)));
+        let checkers = cluster.list_machines(&cluster.list_checkers());
+        cluster.simulation.block_links(&replicas, &checkers);
+        // Both epochs have the timestamp of the last certificate, which precedes the cut.
+        let earlier = commit_uncertified_withdrawal(cluster);
+        let backups = copy_disks(cluster, GroupId::Aggregator);
+        cluster.simulation.run_for(SECOND / 4);
+        let later = commit_uncertified_withdrawal(cluster);
+        cluster.simulation.heal_network();
+        if is_certified_after_cut {
+            (0..3).for_each(|_| _ = measure_withdrawal_ms(cluster, 1));
+        }
+        recover_aggregator(cluster, &backups);
+        let status = read_operation_status(cluster, &earlier);
+        assert!(matches!(status, OperationStatus::Certified { .. }), "{status:?}");
+        let status = read_operation_status(cluster, &later);
+        assert!(matches!(status, OperationStatus::Unknown { .. }), "{status:?}");
+        assert_eq!(submit_operation(cluster, &later), None);
+    }
+}
+
+#[test]
+fn a_refusal_holds_although_the_clocks_of_a_lost_history_passed_its_expiry() {
+    let (cluster, group) = (&mut Cluster::start(Configuration::new(2)), GroupId::Aggregator);
+    let [payment, _, creation] = &sign_token_operations(cluster, 600_000);
+    assert_eq!(submit_operation(cluster, payment), Some(ErrorCode::InsufficientBalance));
+    assert_eq!(submit_operation(cluster, creation), None);
+    let backups = copy_disks(cluster, group);
+
+    set_clock_offsets(cluster, [3_600_000; 3]);
+    swap_disks(cluster, group, &backups);
+    (0..3).for_each(|_| _ = measure_withdrawal_ms(cluster, 1));
+    set_clock_offsets(cluster, [0; 3]);
+    recover_aggregator(cluster, &backups);
+    assert_eq!(submit_operation(cluster, payment), Some(ErrorCode::InsufficientBalance));
+    let payment = sign_again(cluster, payment, 1);
+    assert_eq!(submit_operation(cluster, &payment), None);
+}
