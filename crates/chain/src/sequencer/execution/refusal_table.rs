@@ -94,7 +94,11 @@ impl RefusalTable {
     }
 
     /// Likewise for the revived records. The error is retriable if another key's record stands for the bucket.
-    pub fn check_revived_records(&self, key: &OperationKey, valid_until_ms: u64) -> Result<(), ApiError> {
+    pub fn check_revived_records(
+        &self,
+        key: &OperationKey,
+        valid_until_ms: u64,
+    ) -> Result<(), ApiError> {
         if self.revived_records.is_empty() {
             return Ok(());
         }

@@ -28,7 +28,9 @@ impl ChainMachine {
         self.rewind_to(store, parent_height, |epoch| epochs.push(epoch));
         while let Some(mut epoch) = epochs.pop() {
             let claims = &mut epoch.record.witness.input.claims;
-            let forged = claims.extract_if(.., |claims| abandonment.forged_checkpoints.contains(&claims.checkpoint));
+            let forged = claims.extract_if(.., |claims| {
+                abandonment.forged_checkpoints.contains(&claims.checkpoint)
+            });
             // A forged delivery may have moved its source's cursor past any unclaimed exit.
             for claims in forged.flat_map(|claims| claims.sources) {
                 let first_gap = self.find_gap(store, claims.source.chain, Position(0));

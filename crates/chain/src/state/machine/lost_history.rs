@@ -135,7 +135,9 @@ impl ChainMachine {
         self.rewind_to(store, replay.rewind.height, |epoch| epochs.push(epoch));
         while let Some(mut epoch) = epochs.pop() {
             let input = &mut epoch.record.witness.input;
-            input.claims.retain(|claims| claims.checkpoint.checkpoint.sequence <= replay.cut_sequence);
+            input
+                .claims
+                .retain(|claims| claims.checkpoint.checkpoint.sequence <= replay.cut_sequence);
             input.registry_version = replay.registry_version;
             self.replay_epoch(store, epoch, HistoryForm::Compact);
         }

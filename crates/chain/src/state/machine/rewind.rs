@@ -4,8 +4,7 @@
 use std::sync::Arc;
 
 use buttonwood_protocol::{
-    ChainId, CheckpointInclusion, ClaimMode, EpochRecord, Gap, Height, Position,
-    TokenOperation,
+    ChainId, CheckpointInclusion, ClaimMode, EpochRecord, Gap, Height, Position, TokenOperation,
 };
 use buttonwood_storage::Store;
 
