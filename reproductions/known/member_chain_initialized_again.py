@@ -44,7 +44,9 @@ def test_stale_copy(network, is_control):
         "--timeout-seconds",
         4,
     )
-    log("token create:", network.run_command("token", "create", *options, "--index", 0, "--amount", "5base"))
+    creation = ("token", "create", *options, "--index", 0, "--amount", "5base")
+    first_result = network.run_command(*creation)
+    log("token create:", first_result)
 
     def get_stage():
         response = network.call_until_final(
@@ -52,8 +54,9 @@ def test_stale_copy(network, is_control):
         )
         return response.get("stage", response)
 
-    if get_stage() != "STAGE_COMMITTED":
-        raise HarnessError(f"the operation is at {get_stage()}, expected STAGE_COMMITTED")
+    is_refused = "first certificate" in str(first_result) and get_stage() == "STAGE_UNKNOWN"
+    if not is_refused and get_stage() != "STAGE_COMMITTED":
+        raise HarnessError(f"the operation is at {get_stage()}, expected STAGE_COMMITTED or a retriable refusal")
     network.stop_hosts(hosts, signal.SIGTERM)
     time.sleep(20)  # A gateway resends a call to its chain for up to 16 s.
     topology = network.directory / "topology.toml"
@@ -63,11 +66,14 @@ def test_stale_copy(network, is_control):
     for name in hosts:
         network.start_host(name)
     network.run_operator("resume-chain", chain)
+    if is_refused:
+        wait_until(lambda: network.run_command(*creation)[0] == 0, 15)
     wait_until(lambda: get_stage() == "STAGE_SETTLED", 15)
     stage = get_stage()
     return (
         stage == "STAGE_SETTLED",
-        f"expected STAGE_SETTLED for the committed operation; got {stage}, and exit code {exit_code} from `deploy apply`",
+        f"expected STAGE_SETTLED for the {'resent' if is_refused else 'committed'} operation; "
+        f"got {stage}, and exit code {exit_code} from `deploy apply`",
     )
 
 

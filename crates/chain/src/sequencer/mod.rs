@@ -166,9 +166,24 @@ impl Sequencer {
         }
     }
 
+    /// An admitted chain acknowledges no change before its first certificate. Until then, nothing
+    /// outside its disks shows that it has started, so the operator could start it again on empty ones.
+    pub fn check_first_certificate(&self) -> Result<(), ApiError> {
+        let id = self.chain.id;
+        let is_admitted = id.0 as usize >= self.chain.context.genesis.chains.len();
+        if is_admitted && self.epochs.get_certified_height() == Height(0) {
+            let problem = self.chain.progress.lock().problem.clone();
+            let cause = problem.map_or_else(String::new, |problem| format!(": {problem}"));
+            let message = format!("chain {id} is waiting for its first certificate{cause}");
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        Ok(())
+    }
+
     /// Queues a client's job, or says why the chain takes none now.
     pub fn submit_job(&self, client: ClientId, job: Job) -> Result<(), ApiError> {
         let id = self.chain.id;
+        self.check_first_certificate()?;
         self.chain.disk_guard.check_space(id)?;
         if self.shell.is_pipeline_full() {
             let message = format!("chain {id} has {MAX_UNCERTIFIED_EPOCHS} uncertified epochs");

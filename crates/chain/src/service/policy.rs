@@ -24,6 +24,7 @@ impl Call<'_> {
         call: SetClaimPolicy,
     ) -> Result<VersionedPolicy, ApiError> {
         call.check_limits()?;
+        self.sequencer.check_first_certificate()?;
         let next = self.authorize_update(call.update).await?;
         let chain = &self.sequencer.chain;
         if self.get_claim_policy().await?.version.checked_add(1) == Some(next.version) {
