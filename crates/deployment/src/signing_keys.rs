@@ -3,13 +3,25 @@
 use std::fs;
 use std::path::Path;
 
-use buttonwood_protocol::{KeyHolder, NodeId, PublicKey};
+use buttonwood_protocol::{ChainId, CheckerId, KeyHolder, NodeId, PublicKey, Registry};
 
 use crate::config::edit_config_text;
 use crate::error::{IoContext, refuse_change};
 use crate::files::{read_or_create_key_file, replace_key_file, sync_parent_directory};
 use crate::layout::get_added_key_file;
+use crate::placement::Placement;
 use crate::{Deployment, DeploymentError, NodeConfig};
+
+/// Returns the party whose key `key` is or was.
+pub(crate) fn find_key_holder(registry: &Registry, key: PublicKey) -> Option<KeyHolder> {
+    let chains = (0..registry.get_chain_count()).map(ChainId).map(KeyHolder::Chain);
+    let checkers = (0..=u16::MAX).take(registry.get_checkers().len());
+    [KeyHolder::Operator, KeyHolder::Aggregator]
+        .into_iter()
+        .chain(chains)
+        .chain(checkers.map(CheckerId).map(KeyHolder::Checker))
+        .find(|holder| registry.list_keys(*holder).contains(&key))
+}
 
 impl Deployment {
     /// Copies the key in `key_file`, which is generated if it does not exist, to each node of `holder`
@@ -18,6 +30,34 @@ impl Deployment {
     /// Unless `is_forced`, it refuses an existing aggregator key that no node lists. This directory may
     /// be a copy from before that key was used, and the key's lost checkpoints would verify again.
     pub fn add_signing_key(
+        &self,
+        holder: KeyHolder,
+        key_file: &Path,
+        is_forced: bool,
+    ) -> Result<(PublicKey, Vec<NodeId>), DeploymentError> {
+        // `deploy apply` and the controller rewrite and move the nodes' files.
+        let locked = Placement::read(self)?.map(|_| self.lock_and_reopen()).transpose()?;
+        let deployment = locked.as_ref().map_or(self, |(deployment, _)| deployment);
+        deployment.write_signing_key(holder, key_file, is_forced)
+    }
+
+    /// The hosts of `holder` must not get the secret of another party, which may be about to use it.
+    fn check_key_has_no_other_holder(
+        &self,
+        holder: KeyHolder,
+        key: PublicKey,
+    ) -> Result<(), DeploymentError> {
+        let nodes = self.list_records().into_iter().map(|signed| signed.record.node);
+        let holders = nodes
+            .filter(|node| self.get_node_directory(*node).join(get_added_key_file(key)).exists())
+            .filter_map(NodeId::get_key_holder);
+        let mut holders = holders.chain(find_key_holder(&self.read_registry()?, key));
+        holders.find(|other| *other != holder).map_or(Ok(()), |other| {
+            Err(refuse_change(format!("key {key} belongs to {other}; name a new key file")))
+        })
+    }
+
+    fn write_signing_key(
         &self,
         holder: KeyHolder,
         key_file: &Path,
@@ -37,6 +77,7 @@ impl Deployment {
         let (is_generated, partial_path) =
             (!key_file.exists(), key_file.with_added_extension("partial"));
         let key = read_or_create_key_file(if is_generated { &partial_path } else { key_file })?;
+        self.check_key_has_no_other_holder(holder, key.get_public_key())?;
         let name = get_added_key_file(key.get_public_key());
         let mut listing_nodes = Vec::new();
         for node in &nodes {

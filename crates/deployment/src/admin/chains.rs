@@ -10,16 +10,30 @@ use buttonwood_protocol::{
 
 use super::RegistryAdmin;
 use crate::error::refuse_change;
-use crate::files::{CHAIN_GENESIS, create_directory, get_parent};
+use crate::files::{CHAIN_GENESIS, PUBLIC_MODE, create_directory, get_parent, replace_file};
 use crate::layout::get_chain_genesis_file;
 use crate::{Admission, AdmissionRequest, Deployment, DeploymentError};
 
 /// Holds the request of each admitted chain, named by its first key.
 const REQUESTS_DIRECTORY: &str = "operator/requests";
+/// Holds an empty file for each replaced credential of a member's replica.
+const RETIRED_CREDENTIALS_DIRECTORY: &str = "operator/retired-credentials";
 
 impl Deployment {
     fn get_saved_request_path(&self, first_key: PublicKey) -> PathBuf {
         self.get_root().join(REQUESTS_DIRECTORY).join(format!("{first_key}.toml"))
+    }
+
+    fn get_retirement_path(&self, credential: PublicKey) -> PathBuf {
+        self.get_root().join(RETIRED_CREDENTIALS_DIRECTORY).join(credential.to_string())
+    }
+
+    /// Requires that `credential` is not current. Earlier releases saved only the admitted request.
+    fn is_retired_credential(&self, first_key: PublicKey, credential: PublicKey) -> bool {
+        let admitted = AdmissionRequest::read(&self.get_saved_request_path(first_key));
+        let mut replicas = admitted.iter().flat_map(|request| &request.replicas);
+        self.get_retirement_path(credential).exists()
+            || replicas.any(|replica| replica.credential == credential)
     }
 
     /// That of an admitted chain follows from its request.
@@ -151,6 +165,13 @@ impl RegistryAdmin {
                     record.node
                 )));
             }
+            if self.deployment.is_retired_credential(request.key, record.credential) {
+                return Err(refuse_change(format!(
+                    "the request names a credential of {} that has been replaced; use the member's \
+                     latest request",
+                    record.node
+                )));
+            }
             self.check_record_is_distinct(&record)?;
             let incarnation =
                 current.compute_next_incarnation(self.registry.get_operator_key_index());
@@ -161,6 +182,12 @@ impl RegistryAdmin {
                 "the request replaces {} replicas, but a chain can lose only one disk at a time",
                 replacements.len()
             )));
+        }
+        for record in &replacements {
+            let retired = self.deployment.get_record(record.node)?.record.credential;
+            let path = self.deployment.get_retirement_path(retired);
+            create_directory(get_parent(&path))?;
+            replace_file(&path, &[], PUBLIC_MODE)?;
         }
         self.issue_records(replacements)
     }

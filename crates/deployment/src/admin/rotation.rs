@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_protocol::{
-    ChainId, CheckerId, GroupId, KeyHolder, NodeId, PublicKey, REPLICA_COUNT, RegistryChange,
-};
+use buttonwood_protocol::{GroupId, KeyHolder, NodeId, PublicKey, REPLICA_COUNT, RegistryChange};
 
 use super::RegistryAdmin;
 use crate::DeploymentError;
 use crate::error::refuse_change;
+use crate::signing_keys::find_key_holder;
 
 pub(super) fn join_failures(failures: &BTreeMap<NodeId, String>) -> String {
     Vec::from_iter(failures.iter().map(|(node, cause)| format!("{node}: {cause}"))).join("; ")
@@ -71,13 +70,7 @@ impl RegistryAdmin {
 
     /// A revoked key must stay revoked, and no two parties share one.
     pub(super) fn check_key_is_unused(&self, key: PublicKey) -> Result<(), DeploymentError> {
-        let chains = (0..self.registry.get_chain_count()).map(ChainId).map(KeyHolder::Chain);
-        let checkers = (0..=u16::MAX).take(self.registry.get_checkers().len());
-        let mut holders = [KeyHolder::Operator, KeyHolder::Aggregator]
-            .into_iter()
-            .chain(chains)
-            .chain(checkers.map(CheckerId).map(KeyHolder::Checker));
-        match holders.find(|holder| self.registry.list_keys(*holder).contains(&key)) {
+        match find_key_holder(&self.registry, key) {
             Some(holder) => Err(refuse_change(format!("key {key} is or was the key of {holder}"))),
             None => Ok(()),
         }
