@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use buttonwood_messages::chain::{ChainService, ClientId, ClientRequest, GetCertificate};
 use buttonwood_messages::recovery::{GetRecoveryStatus, Halt};
-use buttonwood_node::AggregatorClient;
-use buttonwood_protocol::{ChainId, CheckerId, GroupId, NodeId, SecretKey, SignedNodeRecord};
+use buttonwood_node::{AggregatorClient, MembershipDigest, pull_registry_entries};
+use buttonwood_protocol::{
+    ChainId, CheckerId, GroupId, NodeId, Registry, SecretKey, SignedNodeRecord,
+};
 use buttonwood_replication::{
     AdminError, ReplicaStatus, Role, get_replica_status, initialize_group,
 };
 use buttonwood_runtime::Host;
 use buttonwood_transport::{Endpoint, GroupClient};
+use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 
@@ -132,6 +135,22 @@ impl Operator {
             retry_until(deadline, format!("{node} to listen"), move || self.probe_node(node))
         });
         probes.buffer_unordered(MAX_CONCURRENT_GROUPS).try_collect().await
+    }
+
+    /// Returns the latest registry of the aggregator replicas that answer, of which one must.
+    pub(crate) async fn pull_registry(&self) -> Result<Registry, String> {
+        let mut registry = self.deployment.read_registry().map_err(|error| error.to_string())?;
+        let digest = MembershipDigest::compute(&registry, self.endpoint.get_directory());
+        let pulls = list_replicas(GroupId::Aggregator)
+            .map(|node| pull_registry_entries(&self.endpoint, node, &digest));
+        let replies = join_all(pulls).await;
+        if let [Err(error), Err(_), Err(_)] = &replies[..] {
+            return Err(error.to_string());
+        }
+        for entries in replies.into_iter().flatten() {
+            registry.apply_later_entries(&entries).map_err(|error| error.to_string())?;
+        }
+        Ok(registry)
     }
 
     /// Returns why the aggregator's leader certifies nothing, if it has halted.

@@ -6,8 +6,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use buttonwood_deployment::object_store::read_credential_file;
-use buttonwood_deployment::{ConfigError, Deployment, HostAddresses, LoadedNode, Topology};
-use buttonwood_protocol::{Address, Amount, ChainId, GroupId, NodeId};
+use buttonwood_deployment::{
+    ConfigError, Deployment, HostAddresses, LoadedNode, Topology, TopologyPlan,
+};
+use buttonwood_protocol::{Address, Amount, ChainId, GroupId, KeyHolder, NodeId};
 use tempfile::TempDir;
 
 const TOPOLOGY: &str = r#"chain_count = 6
@@ -280,4 +282,49 @@ fn a_bad_object_store_credential_is_refused_without_quoting_it() {
         let error = read_topology(&topology, ALLOCATIONS).err().unwrap().to_string();
         assert!(error.contains("chain-5.toml") && !error.contains("123456789"), "{error}");
     }
+}
+
+#[test]
+fn a_plan_refuses_each_edit_that_it_would_ignore() {
+    let [authority, other_authority] = [1, 2].map(|byte| Address([byte; 20]).to_string());
+    let original = format!(
+        "controller_address = '10.0.0.9:6000'\ntoken_authority = '{authority}'\n{}",
+        TOPOLOGY.replace(r#"roles = ["chain"]"#, "roles = []")
+    );
+    let root = tempfile::tempdir().unwrap();
+    read_topology(&original, ALLOCATIONS).unwrap().generate(root.path()).unwrap();
+    let deployment = Deployment::open(root.path()).unwrap();
+    let find_error = |text: &str| {
+        let plan = TopologyPlan::compute(&deployment, &read_topology(text, ALLOCATIONS).unwrap());
+        plan.err().map(|error| error.to_string())
+    };
+    assert_eq!(find_error(&original), None);
+    assert_eq!(find_error(&original.replace("token_authority", "# token_authority")), None);
+    let edits = [
+        ("10.0.0.4", "10.0.0.5", r#"the address of host "a2""#),
+        ("api.example", "new.example", r#"the public_address of host "a1""#),
+        ("10.0.0.1", "0.0.0.0", r#"the listen_address of host "a1""#),
+        (&authority, &other_authority, "the token_authority of chain 0"),
+        (r#""900""#, r#""901""#, "the supply_cap_base_units of token 0:0"),
+    ];
+    let accepted_edits = Vec::from_iter(edits.into_iter().filter(|(old, new, expected)| {
+        find_error(&original.replace(old, new)).is_none_or(|error| !error.contains(expected))
+    }));
+    assert_eq!(accepted_edits, []);
+}
+
+#[test]
+fn the_key_of_one_holder_is_not_added_to_another() {
+    let (deployment, root) = generate_deployment();
+    let (next_key_file, holder) = (root.path().join("next.key"), KeyHolder::Chain(ChainId(0)));
+    deployment.add_signing_key(KeyHolder::Aggregator, &next_key_file, false).unwrap();
+    let files = list_files(root.path());
+    for (key_file, expected) in [
+        (next_key_file, "belongs to aggregator"),
+        (root.path().join("operator/operator.key"), "belongs to operator"),
+    ] {
+        let error = deployment.add_signing_key(holder, &key_file, true).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+    assert_eq!(list_files(root.path()), files);
 }

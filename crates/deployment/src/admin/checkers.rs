@@ -54,6 +54,17 @@ impl RegistryAdmin {
         self.submit_change(RegistryChange::AddChecker { key }).await
     }
 
+    /// Ids enter the registry in order, so a checker that never ran is added before it is removed.
+    pub(crate) async fn remove_unlisted_checker(
+        &mut self,
+        checker: CheckerId,
+    ) -> Result<(), DeploymentError> {
+        let loaded = self.deployment.load_node(NodeId::Checker(checker.0))?;
+        let key = loaded.signing_keys[0].get_public_key();
+        self.submit_change(RegistryChange::AddChecker { key }).await?;
+        self.submit_change(RegistryChange::RemoveChecker { checker }).await
+    }
+
     fn write_checker(&self, node: NodeId, host: Option<&str>) -> Result<(), DeploymentError> {
         let addresses = self.allocate_addresses(node, host)?;
         let directory = layout::get_node_directory(

@@ -15,14 +15,13 @@ mod tokens;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, GetRegistry, UpdateRegistry};
-use buttonwood_node::{AggregatorCallError, AggregatorClient, pull_registry_entries};
+use buttonwood_node::{AggregatorCallError, AggregatorClient};
 use buttonwood_protocol::{
-    GroupId, NodeId, NodeRecord, Registry, RegistryChange, RegistryEntry, RegistryUpdate,
-    RegistryVersion, SignedNodeRecord, list_replicas,
+    NodeId, NodeRecord, Registry, RegistryChange, RegistryEntry, RegistryUpdate, RegistryVersion,
+    SignedNodeRecord,
 };
 use buttonwood_runtime::LockedFile;
 use buttonwood_transport::Endpoint;
-use futures::future::join_all;
 use tokio::time::Instant;
 
 pub use self::publication::Publication;
@@ -71,19 +70,10 @@ impl RegistryAdmin {
     ) -> Result<Self, DeploymentError> {
         let deployment = Self::complete_interrupted_rotation(deployment).await?;
         let mut admin = Self::open_offline(&deployment, timeout)?;
-        let digest = admin.compute_digest();
-        let replies = retry_until(admin.compute_deadline(), "the registry", || async {
-            let pulls = list_replicas(GroupId::Aggregator)
-                .map(|node| pull_registry_entries(&admin.endpoint, node, &digest));
-            let replies = join_all(pulls).await;
-            match &replies[..] {
-                [Err(error), Err(_), Err(_)] => Err(error.to_string()),
-                _ => Ok(replies),
-            }
-        });
-        for entries in replies.await?.into_iter().flatten() {
-            admin.registry.apply_later_entries(&entries).map_err(refuse_change)?;
-        }
+        let operator = Operator::new(&admin.deployment)?;
+        admin.registry =
+            retry_until(admin.compute_deadline(), "the registry", || operator.pull_registry())
+                .await?;
         admin.deployment.write_registry(&admin.registry)?;
         Ok(admin)
     }

@@ -40,9 +40,11 @@ pub async fn apply_topology(
     let admin = RegistryAdmin::open_without_leader(deployment, timeout).await?;
     let mut editor = PlacementEditor::open(deployment)?;
     let plan = TopologyPlan::compute(&editor.deployment, topology)?;
+    Operator::new(&editor.deployment)?
+        .check_signing_keys(admin.get_registry(), plan.list_member_configs())
+        .await?;
     report_plan(&plan);
-    editor.placement.hosting = plan.hosting.clone();
-    editor.placement.hosting.settings = plan.settings.merge_tables();
+    editor.placement.hosting = plan.merge_hosting(&editor.placement.hosting);
     editor.placement.needs_rebalancing = plan.needs_rebalancing;
     editor.save_placement()?;
     editor.enroll_hosts()?;
@@ -53,7 +55,14 @@ pub async fn apply_topology(
     let mut application =
         Application { admin, editor, server, plan: &plan, timeout, report_progress };
     let result = application.run_steps().await;
-    let Application { editor, server, .. } = application;
+    let Application { mut editor, server, .. } = application;
+    // A move has dropped its node's standbys, without which the controller cannot rebuild it.
+    let mut nodes = editor.deployment.map_nodes_to_hosts().into_keys();
+    if nodes.any(|node| !editor.placement.standbys.contains_key(&node))
+        && let Err(error) = editor.renew_standbys()
+    {
+        report_progress(&format!("cannot renew the standbys: {error}"));
+    }
     server.close().await;
     result.map(|()| (plan, editor.unlock().0))
 }
@@ -65,6 +74,7 @@ impl Application<'_> {
         self.release_withheld_replicas().await?;
         self.admin.reopen_deployment()?;
         self.admin.confirm_registry().await?;
+        self.remove_nodes_without_directory().await?;
         self.move_nodes().await?;
         // The plan has balanced the hosts for the configured sequencers.
         if self.plan.needs_rebalancing || self.plan.hosting.pins_sequencers() {
@@ -192,6 +202,18 @@ impl Application<'_> {
         }
     }
 
+    /// Their ports count as free, so they must have exited before any node starts.
+    async fn remove_nodes_without_directory(&mut self) -> Result<(), DeploymentError> {
+        let signer = self.editor.create_signer()?;
+        for &node in &self.plan.removed_nodes {
+            if self.editor.deployment.get_host_name(node).is_none() {
+                (self.report_progress)(&format!("removing {node}"));
+                self.editor.remove_node(&signer, node)?;
+            }
+        }
+        self.distribute_bundles().await
+    }
+
     /// New checkers count before any other stops counting, and a removed node stops before it is fenced.
     async fn update_pools(&mut self) -> Result<(), DeploymentError> {
         self.admin.reopen_deployment()?;
@@ -203,12 +225,15 @@ impl Application<'_> {
                 && !self.admin.get_registry().is_removed_checker(node)
                 && self.admin.get_registry().get_checker_key(CheckerId(id)).is_none()
             {
-                self.admin.add_checker(CheckerId(id), None).await?;
+                match self.plan.removed_nodes.contains(&node) {
+                    true => self.admin.remove_unlisted_checker(CheckerId(id)).await?,
+                    false => self.admin.add_checker(CheckerId(id), None).await?,
+                }
                 sleep(REGISTRY_CHANGE_INTERVAL).await;
             }
         }
         let signer = self.editor.create_signer()?;
-        for &node in &self.plan.removed_nodes {
+        for node in self.list_placed_nodes(&self.plan.removed_nodes) {
             (self.report_progress)(&format!("removing {node}"));
             if let NodeId::Checker(id) = node {
                 self.admin.remove_checker(CheckerId(id)).await?;

@@ -158,30 +158,41 @@ impl PlacementEditor {
         })
     }
 
-    /// Replaces the standbys that a move, a rotation or a change of the hosts has made unusable.
+    /// Replaces the standbys that a move, a rotation or a change of the hosts has made unusable, or
+    /// that are no longer on the best hosts.
     pub fn renew_standbys(&mut self) -> Result<(), DeploymentError> {
         self.reopen_deployment()?;
         let (hosting, registry) =
             (self.placement.hosting.clone(), self.deployment.read_registry()?);
         let nodes = self.deployment.map_nodes_to_hosts();
-        let mut standbys = self.placement.standbys.clone();
-        standbys.retain(|node, standbys| {
-            nodes.contains_key(node)
-                && standbys
-                    .iter()
-                    .all(|standby| self.placement.is_usable(&self.deployment, &registry, standby))
-        });
-        self.placement.standbys = standbys;
         let mut replanner = Replanner::new(&hosting.hosts, &hosting.chain_weights, &nodes);
-        let mut signer = self.create_signer()?;
+        let mut renewals = Vec::new();
+        self.placement.standbys.retain(|node, _| nodes.contains_key(node));
         for node in nodes.into_keys() {
-            let mut standbys = self.placement.standbys.get(&node).cloned().unwrap_or_default();
-            while standbys.len() < STANDBYS_PER_NODE {
-                let taken_hosts =
-                    Vec::from_iter(standbys.iter().map(|standby| standby.host.as_str()));
-                let Some(host) = replanner.choose_standby_host(node, &taken_hosts) else { break };
-                standbys.push(self.sign_assignment(&mut signer, node, host)?);
+            let (mut hosts, mut names) = (Vec::new(), Vec::new());
+            while hosts.len() < STANDBYS_PER_NODE
+                && let Some(host) = replanner.choose_standby_host(node, &names)
+            {
+                hosts.push(host);
+                names.push(host.name.as_str());
             }
+            let is_usable =
+                |standby| self.placement.is_usable(&self.deployment, &registry, standby);
+            let is_current = self.placement.standbys.get(&node).is_some_and(|standbys| {
+                standbys.iter().map(|standby| &standby.host).eq(&names)
+                    && standbys.iter().all(is_usable)
+            });
+            if !is_current {
+                self.placement.standbys.remove(&node);
+                renewals.push((node, hosts));
+            }
+        }
+        // Only now, so that the ports of all dropped standbys are free.
+        let mut signer = self.create_signer()?;
+        for (node, hosts) in renewals {
+            let standbys =
+                hosts.into_iter().map(|host| self.sign_assignment(&mut signer, node, host));
+            let standbys = standbys.collect::<Result<_, _>>()?;
             self.placement.standbys.insert(node, standbys);
         }
         self.save_placement()

@@ -35,6 +35,8 @@ const MAX_STARTUP_DELAY: Duration = Duration::from_secs(12);
 pub(super) struct BundleServer {
     shared: Arc<Shared>,
     endpoint: Endpoint,
+    /// By supervisor, the first call of [`Self::measure_silence`].
+    listing_times: Mutex<BTreeMap<NodeId, Instant>>,
     _task: JoinSet<()>,
 }
 
@@ -92,7 +94,7 @@ impl BundleServer {
         };
         retry_until(Instant::now() + LISTEN_TIMEOUT, "the port of controller_address", listen)
             .await?;
-        Ok(Self { shared, endpoint, _task: task })
+        Ok(Self { shared, endpoint, listing_times: Mutex::default(), _task: task })
     }
 
     /// Releases the port.
@@ -100,14 +102,12 @@ impl BundleServer {
         self.endpoint.close().await;
     }
 
-    /// Returns how long `supervisor` has not polled this server.
+    /// Returns how long `supervisor` has not polled this server. For one that has never polled, that
+    /// counts from the first call, because it may have been enrolled just before.
     pub fn measure_silence(&self, supervisor: NodeId) -> Duration {
-        self.shared
-            .reports
-            .lock()
-            .get(&supervisor)
-            .map_or(self.shared.started_at, |(time, _)| *time)
-            .elapsed()
+        let polled_at = self.shared.reports.lock().get(&supervisor).map(|(time, _)| *time);
+        let listed_at = *self.listing_times.lock().entry(supervisor).or_insert_with(Instant::now);
+        polled_at.unwrap_or(listed_at).elapsed()
     }
 
     pub fn is_polling(&self, supervisor: NodeId) -> bool {

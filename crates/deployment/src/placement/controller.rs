@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use buttonwood_protocol::{NodeId, list_replicas};
+use buttonwood_protocol::{GroupId, NodeId, list_replicas};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -131,9 +131,13 @@ impl Controller<'_> {
         }
         editor.publish_bundles(&[])?;
         let (deployment, placement) = &editor.unlock();
+        let operator = Operator::new(deployment)?;
         let server = match &self.server {
             Some(server) => server,
             None => {
+                if let Ok(registry) = operator.pull_registry().await {
+                    operator.check_signing_keys(&registry, []).await?;
+                }
                 let server = BundleServer::start(deployment, placement, Vec::new()).await?;
                 let address = &placement.hosting.controller_address;
                 (self.report)(&format!("serving the bundles at {address}"));
@@ -142,7 +146,7 @@ impl Controller<'_> {
             }
         };
         server.check_deployment_is_latest()?;
-        let round = Round { deployment, placement, server, operator: Operator::new(deployment)? };
+        let round = Round { deployment, placement, server, operator };
         let installed_replicas = round.list_installed_replicas(&self.released_replicas)?;
         if !installed_replicas.is_empty() {
             let decisions = Decisions { installed_replicas, ..Decisions::default() };
@@ -313,6 +317,13 @@ impl Round<'_> {
         dead_nodes
     }
 
+    /// Otherwise the controller may be on the minority's side of a partition, and silent hosts alive.
+    async fn reaches_aggregator_majority(&self) -> bool {
+        let replicas = list_replicas(GroupId::Aggregator);
+        let statuses = join_all(replicas.map(|node| self.operator.get_replica_status(node))).await;
+        2 * statuses.iter().flatten().count() > statuses.len()
+    }
+
     async fn decide_rebuilds(&self, timeout: Duration) -> Result<Decisions, DeploymentError> {
         let Self { deployment, placement, server, operator } = self;
         let mut decisions = Decisions::default();
@@ -336,6 +347,7 @@ impl Round<'_> {
         }
 
         let (registry, live_hosts) = (deployment.read_registry()?, self.collect_samples()?);
+        let reaches_majority = dead_nodes.is_empty() || self.reaches_aggregator_majority().await;
         for &node in &dead_nodes {
             let mut standbys = placement.standbys.get(&node).into_iter().flatten();
             let standby = standbys.find(|standby| {
@@ -347,6 +359,9 @@ impl Round<'_> {
             });
             let cause = match (find_rebuild_obstacle(node, &dead_nodes, &health), standby) {
                 _ if has_returned => continue,
+                (None, _) if node.get_group().is_none() && !reaches_majority => {
+                    "the controller does not reach a majority of the aggregator"
+                }
                 (None, _) if !self.has_live_peer_hosts(node, &live_hosts) => {
                     "the supervisor of another replica of its group does not reach the controller"
                 }

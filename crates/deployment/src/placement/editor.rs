@@ -151,12 +151,12 @@ impl PlacementEditor {
         Ok(())
     }
 
-    /// From then on, the machine that has the bundle of `host` gets nothing from the controller.
+    /// From then on, the machine that has the bundle of `host` gets nothing from the controller. Its
+    /// removed nodes stay listed, because it still has their directories if it is added again.
     pub fn revoke_enrollment(&mut self, host: &str) -> Result<(), DeploymentError> {
         if let Some(supervisor) = self.placement.supervisors.remove(host) {
             remove_path(&get_published_path(&self.deployment, supervisor))?;
         }
-        self.placement.removed_nodes.remove(host);
         self.placement.retired_ports.remove(host);
         self.save_placement()
     }
@@ -178,6 +178,9 @@ impl PlacementEditor {
                 listen_address: host.listen_address,
             } = addresses.clone();
         }
+        // They have the old machine's addresses.
+        let standbys = &mut self.placement.standbys;
+        standbys.retain(|_, standbys| standbys.iter().all(|standby| standby.host != old_host));
         self.enroll_hosts()?;
         self.renew_standbys()
     }

@@ -10,6 +10,8 @@ mod balancer;
 mod bundle_server;
 mod controller;
 mod editor;
+mod fixed_keys;
+mod key_check;
 mod moves;
 mod old_data;
 mod peer_logs;

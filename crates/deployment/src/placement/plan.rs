@@ -1,16 +1,18 @@
 //! [`TopologyPlan`]: the steps from a deployment to an edited topology. It writes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use buttonwood_protocol::{ChainId, GroupId, NodeId, Registry, list_replicas};
+use buttonwood_protocol::{ChainId, GroupId, NodeId, Registry, SignedNodeRecord, list_replicas};
 
+use super::fixed_keys::{check_address, check_genesis_keys};
 use super::settings::SettingsChange;
 use super::{Hosting, Placement};
 use crate::error::refuse_spec;
+use crate::network_health::list_peers;
 use crate::replacement::is_at_host;
 use crate::topology::Replanner;
-use crate::{Deployment, DeploymentError, HostSpec, Topology};
+use crate::{Deployment, DeploymentError, HostRole, HostSpec, Topology};
 
 #[derive(Clone, Debug)]
 pub struct NodeMove {
@@ -50,7 +52,10 @@ impl TopologyPlan {
         })?;
         let (registry, placement) = (deployment.read_registry()?, Placement::read(deployment)?);
         check_genesis_keys(deployment, &registry, topology)?;
-        hosting.hosts.iter().try_for_each(|host| check_address(deployment, host))?;
+        hosting
+            .hosts
+            .iter()
+            .try_for_each(|host| check_address(deployment, placement.as_ref(), host))?;
         let (old_names, new_names) = (
             deployment.list_hosts(),
             Vec::from_iter(hosting.hosts.iter().map(|host| host.name.clone())),
@@ -88,7 +93,8 @@ impl TopologyPlan {
             nodes.entry(node).or_default();
         }
 
-        let mut replanner = Replanner::new(&hosting.hosts, &hosting.chain_weights, &nodes);
+        let locations = locate_member_replicas(deployment, &hosting.hosts, nodes.clone());
+        let mut replanner = Replanner::new(&hosting.hosts, &hosting.chain_weights, &locations);
         if needs_rebalancing {
             replanner.rebalance_hosts();
         }
@@ -116,64 +122,29 @@ impl TopologyPlan {
             hosting,
         })
     }
-}
 
-/// Refuses an edit of a key that only `deploy generate` reads, unless the registry already agrees.
-fn check_genesis_keys(
-    deployment: &Deployment,
-    registry: &Registry,
-    topology: &Topology,
-) -> Result<(), DeploymentError> {
-    let (genesis, spec) = (deployment.get_genesis(), &topology.spec);
-    let mut chains = genesis.chains.iter().zip(&spec.chains);
-    let has_new_quota = chains.any(|(first, chain)| {
-        let current = registry.get_chain(first.first_header.chain).map(|record| record.quota);
-        ![Some(first.quota), current].contains(&Some(chain.quota))
-    });
-    let thresholds = [genesis.attestation_threshold, registry.get_attestation_threshold()];
-    let mut listings = spec.token_listings.iter();
-    let edits = [
-        ("chain_count", "admit-chain", spec.chains.len() != genesis.chains.len()),
-        ("quota", "set-quota", has_new_quota),
-        (
-            "attestation_threshold",
-            "set-threshold",
-            !thresholds.contains(&spec.attestation_threshold),
-        ),
-        (
-            "tokens",
-            "list-token",
-            listings.any(|listing| registry.get_token_listing(listing.token) != Some(listing)),
-        ),
-        (
-            "checker_count",
-            "set-threshold",
-            spec.checker_count < registry.get_attestation_threshold().into(),
-        ),
-    ];
-    match edits.into_iter().find(|(_, _, is_edited)| *is_edited) {
-        Some((key, command, _)) => {
-            Err(refuse_spec(format!("this change of {key} needs `buttonwood operator {command}`")))
+    /// Returns every host, role and setting that a node may have while the plan is incomplete.
+    pub(super) fn merge_hosting(&self, previous: &Hosting) -> Hosting {
+        let mut hosts = self.hosting.hosts.clone();
+        for old in &previous.hosts {
+            match hosts.iter_mut().find(|host| host.name == old.name) {
+                Some(host) => {
+                    let has_role = |role: &_| old.roles.contains(role) || host.roles.contains(role);
+                    host.roles = HostRole::ALL.into_iter().filter(has_role).collect();
+                }
+                None if self.removed_hosts.contains(&old.name) => hosts.push(old.clone()),
+                None => {}
+            }
         }
-        None => Ok(()),
+        Hosting { hosts, settings: self.settings.merge_tables(), ..self.hosting.clone() }
     }
-}
 
-/// A name stands for one machine, and two hosts at one address could hold two replicas of a group.
-fn check_address(deployment: &Deployment, host: &HostSpec) -> Result<(), DeploymentError> {
-    let HostSpec { name, address, .. } = host;
-    for node in deployment.list_nodes() {
-        let Some(own_host) = deployment.get_host_name(node) else { continue };
-        let record = deployment.get_record(node)?.record;
-        if is_at_host(&record, address) != (own_host == name) {
-            return Err(refuse_spec(format!(
-                "host {name:?} has the address {address:?}, but {node} of host {own_host:?} is at {}; give \
-                 another machine another name, or run `buttonwood deploy replace-host`",
-                record.address
-            )));
-        }
+    /// Lists the configuration of each member's replica that moves into a bundle.
+    pub(super) fn list_member_configs(&self) -> impl Iterator<Item = (NodeId, PathBuf)> {
+        let nodes = self.moves.iter().filter(|step| step.source.is_none()).map(|step| step.node);
+        nodes
+            .filter_map(|node| Some((node, self.members[&node.get_chain()?].get_config_path(node))))
     }
-    Ok(())
 }
 
 /// Adds the pools' new nodes to `nodes`, and takes out and returns those that go. No index is used twice.
@@ -187,7 +158,9 @@ fn resize_pools(
     let is_removed = |node: &NodeId| {
         registry.is_removed_checker(*node) || listed_nodes.binary_search(node).is_err()
     };
-    let mut removed_nodes = Vec::from_iter(nodes.keys().copied().filter(is_removed));
+    // A removed checker runs on, also if its directory has been deleted from the bundle.
+    let known_nodes = BTreeSet::from_iter(nodes.keys().chain(&listed_nodes).copied());
+    let mut removed_nodes = Vec::from_iter(known_nodes.into_iter().filter(is_removed));
     let constructors: [fn(u16) -> NodeId; 3] = [NodeId::Checker, NodeId::Relayer, NodeId::Gateway];
     for (build_node, size) in
         constructors.into_iter().zip([spec.checker_count, spec.relayer_count, spec.gateway_count])
@@ -207,6 +180,23 @@ fn resize_pools(
     }
     nodes.retain(|node, _| !removed_nodes.contains(node));
     removed_nodes
+}
+
+/// Gives a member's replica the host at whose address it runs already, so that no peer moves there.
+fn locate_member_replicas(
+    deployment: &Deployment,
+    hosts: &[HostSpec],
+    mut nodes: BTreeMap<NodeId, Option<String>>,
+) -> BTreeMap<NodeId, Option<String>> {
+    for SignedNodeRecord { record, .. } in deployment.list_records() {
+        if nodes.get(&record.node) == Some(&None)
+            && let Some(host) = hosts.iter().find(|host| is_at_host(&record, &host.address))
+            && list_peers(record.node).all(|peer| nodes[&peer].as_ref() != Some(&host.name))
+        {
+            nodes.insert(record.node, Some(host.name.clone()));
+        }
+    }
+    nodes
 }
 
 fn open_members(

@@ -190,3 +190,41 @@ fn an_apply_starts_no_withheld_replacement_while_the_old_process_has_only_one_pe
     cluster.wait_until("draining", |cluster| apply.has_exited(cluster));
     finish_run(cluster, workload);
 }
+
+#[test]
+fn a_host_that_dies_before_its_new_checker_starts_can_be_removed() {
+    let (mut cluster, workload) = start_cluster(1);
+    let checker_count = cluster.list_checkers().len() as u16;
+    let (checker, resize) =
+        (NodeId::Checker(checker_count), cluster.start_checker_resize(checker_count + 1));
+    cluster
+        .wait_until("assigning", |cluster| cluster.open_deployment().get_record(checker).is_ok());
+    resize.kill(&mut cluster);
+    let host = cluster.open_deployment().get_host_name(checker).unwrap().to_owned();
+    cluster.set_host_power(&host, false);
+    let removal = cluster.start_host_removal(&host);
+    cluster.wait_until("removing", |cluster| removal.has_exited(cluster));
+    assert!(cluster.open_deployment().read_registry().unwrap().is_removed_checker(checker));
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn the_controller_rebuilds_a_dead_host_after_an_apply_has_timed_out() {
+    for has_moved_nodes in [false, true] {
+        let (mut cluster, workload) = start_cluster(1);
+        let replica = find_moved_replica(&cluster, GroupId::Aggregator);
+        let directory = cluster.open_deployment().get_node_directory(replica);
+        let removal = cluster.start_host_removal(SOURCE_HOST);
+        cluster.wait_until("switching", |_| !has_moved_nodes || !directory.exists());
+        cluster.separate_supervisor_from_controller(Some("gateways"));
+        cluster.wait_until("timing out", |_| removal.count_lines_with("host gateways") > 0);
+        removal.kill(&mut cluster);
+        cluster.separate_supervisor_from_controller(None);
+
+        let (deployment, _controller) = (cluster.open_deployment(), cluster.start_controller());
+        let host = if has_moved_nodes { deployment.get_host_name(replica).unwrap() } else { "a1" };
+        cluster.set_host_power(host, false);
+        cluster.wait_until("rebuilding", |cluster| cluster.list_current_nodes(host).is_empty());
+        finish_run(cluster, workload);
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_deployment::{Enrollment, LayoutVersion};
+use buttonwood_deployment::{Enrollment, HostAddresses, LayoutVersion, layout};
 use buttonwood_messages::health::HealthService;
 use buttonwood_protocol::{GroupId, NodeId, SignedNodeRecord};
 use buttonwood_runtime::simulation::ProcessStatus;
@@ -377,6 +377,67 @@ fn a_host_cannot_move_the_sequencer_of_another_by_a_false_report() {
     cluster.report_node_falsely("c1", leader);
     cluster.run_for(30 * SECOND);
     assert_eq!(controller.count_lines_with(&format!("the sequencer of chain {DESTINATION} ")), 0);
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn a_controller_on_the_minority_side_of_a_partition_rebuilds_nothing() {
+    let (mut cluster, workload) = start_cluster(3);
+    let controller = cluster.start_controller();
+    cluster.run_for(3 * SECOND);
+    let has_checker = |name: &&str| cluster.list_current_nodes(name).contains(&NodeId::Checker(0));
+    let checker_host = HOST_NAMES.into_iter().find(has_checker).unwrap();
+    cluster.separate_controller_from(&["b1", "c1", checker_host]);
+    cluster.run_for(40 * SECOND);
+    assert_eq!(controller.count_lines_with("rebuilding"), 0);
+    assert!(controller.count_lines_with("does not reach a majority") > 0);
+    cluster.separate_controller_from(&[]);
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn a_replacement_host_is_not_dead_before_the_timeout() {
+    let (mut cluster, _workload) = start_cluster(3);
+    let (controller, deployment) = (cluster.start_controller(), cluster.open_deployment());
+    cluster.run_for(10 * SECOND);
+    cluster.run_as_operator("replacing", move |_| async move {
+        let address = "127.0.1.99".to_owned();
+        let addresses = HostAddresses { address, public_address: None, listen_address: None };
+        deployment.replace_host("c1", "c2", &addresses).unwrap();
+    });
+    let replaced_at = cluster.simulation.get_elapsed();
+    cluster.wait_until("finding it dead", |_| controller.count_lines_with("host c2 is dead") > 0);
+    assert!(cluster.simulation.get_elapsed() >= replaced_at + 5 * SECOND);
+}
+
+#[test]
+fn a_replica_is_rebuilt_in_its_zone_on_a_host_that_was_added_after_its_standbys() {
+    let (mut cluster, workload) = start_cluster(3);
+    for drained_host in [Some("b2"), None] {
+        let apply = cluster.start_apply(drained_host);
+        cluster.wait_until("applying", |cluster| apply.has_exited(cluster));
+    }
+    let (replicas, _controller) = (list_replicas(&cluster, "b1"), cluster.start_controller());
+    cluster.set_host_power("b1", false);
+    cluster.wait_until("rebuilding", |cluster| cluster.list_current_nodes("b1").is_empty());
+    for replica in replicas {
+        assert_eq!(cluster.open_deployment().get_host_name(replica), Some("b2"), "{replica}");
+    }
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn a_host_that_was_removed_while_dead_drops_its_former_nodes_when_it_is_added_again() {
+    let (mut cluster, workload) = start_cluster(3);
+    cluster.set_host_power("c1", false);
+    let removal = cluster.start_host_removal("c1");
+    cluster.wait_until("removing", |cluster| removal.has_exited(cluster));
+    let apply = cluster.start_apply(Some("c1"));
+    cluster.wait_until("enrolling", |_| apply.count_lines_with("waiting for every host") > 0);
+    let nodes_directory = cluster.copy_bundle("c1").join(layout::NODES_DIRECTORY);
+    cluster.set_host_power("c1", true);
+    cluster.wait_until("adding", |cluster| apply.has_exited(cluster));
+    assert_eq!(layout::list_node_directories(&nodes_directory).unwrap(), [].into());
     finish_run(cluster, workload);
 }
 

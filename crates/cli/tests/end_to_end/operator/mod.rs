@@ -8,6 +8,7 @@ mod placement;
 mod registry;
 mod repairs;
 mod rotation;
+mod stale_files;
 mod status;
 
 use std::collections::BTreeMap;

@@ -12,11 +12,11 @@ use serde_json::{Value, json};
 use crate::harness::{TIMEOUT, build_command, wait_until};
 use crate::hosts::{CHAIN_COUNT, HOSTS, Hosts, Load, format_host};
 
-const APPLY: &str = "deploy apply topology.toml";
-const CONTROLLER: &str = "deploy controller --dead-host-seconds 5";
+pub const APPLY: &str = "deploy apply topology.toml";
+pub const CONTROLLER: &str = "deploy controller --dead-host-seconds 5";
 
 /// Dropping it kills the command.
-struct Background(Child);
+pub struct Background(Child);
 
 impl Drop for Background {
     fn drop(&mut self) {
@@ -25,19 +25,19 @@ impl Drop for Background {
 }
 
 impl Hosts {
-    fn edit_topology(&self, edit: impl FnOnce(String) -> String) {
+    pub fn edit_topology(&self, edit: impl FnOnce(String) -> String) {
         let path = self.get_path("topology.toml");
         fs::write(&path, edit(fs::read_to_string(&path).unwrap())).unwrap();
     }
 
-    fn add_controller_address(&self) {
+    pub fn add_controller_address(&self) {
         self.edit_topology(|text| {
             format!("controller_address = '127.0.0.1:{}'\n{text}", self.first_port)
         });
     }
 
     /// Returns once the command has printed `text` to `command.log`.
-    fn run_until(&self, arguments: &str, text: &str) -> Background {
+    pub fn run_until(&self, arguments: &str, text: &str) -> Background {
         let arguments = format!("{arguments} --timeout-seconds {}", TIMEOUT.as_secs());
         let log = File::create(self.get_path("command.log")).unwrap();
         let mut command = Background(
@@ -380,21 +380,19 @@ async fn the_controller_rebuilds_a_dead_host_without_the_operators_key_and_a_sec
 #[test]
 fn the_controller_leaves_a_group_alone_while_a_second_replica_is_down() {
     let mut hosts = Hosts::start_with(Hosts::add_controller_address);
-    let list_records = |hosts: &Hosts| {
-        let records = hosts.open_deployment().list_records().into_iter();
-        Vec::from_iter(records.filter(|signed| signed.record.node.get_group().is_some()))
-    };
-    let records = list_records(&hosts);
+    let records = hosts.open_deployment().list_records();
     // With two hosts in zone a, these two have a replica of every group.
     ["b1", "c1"].into_iter().for_each(|host| hosts.kill_host(host));
     let mut controller = hosts.run_until(CONTROLLER, "another replica of its group is down");
-    hosts.wait_for_output(&mut controller, "has caught up");
-    assert_eq!(list_records(&hosts), records);
+    hosts.wait_for_output(&mut controller, "does not reach a majority");
+    assert_eq!(hosts.open_deployment().list_records(), records);
     drop(controller);
 
     // A replaced host follows the controller as well.
     hosts.start_host("c1");
-    hosts.run("deploy replace-host b1 --name b2 --address 127.0.0.9").expect_json();
+    hosts
+        .run("deploy replace-host b1 --name b2 --address 127.0.0.9 --listen-address 127.0.0.9")
+        .expect_json();
     hosts.start_new_host("b2");
     hosts.edit_topology(|text| text.replace("'b1'", "'b2'").replace("127.0.0.3", "127.0.0.9"));
     hosts.apply_topology();
@@ -455,4 +453,37 @@ fn a_new_gateway_does_not_get_the_tls_key_of_another() {
     assert!(!directory.join("tls.key").exists());
     let gateway = NodeConfig::read(&directory.join("node.toml")).unwrap().gateway.unwrap();
     assert_eq!((gateway.tls_key_file, gateway.self_signed_tls), (None, Some(true)));
+}
+
+#[test]
+fn a_removed_checker_stops_although_its_directory_has_left_the_bundle() {
+    let hosts = Hosts::start_with(Hosts::add_controller_address);
+    hosts.run_operator("remove-checker 0").expect_json();
+    fs::remove_dir_all(hosts.open_deployment().get_node_directory(NodeId::Checker(0))).unwrap();
+    assert_eq!(hosts.get_plan()["removed_nodes"], json!(["checker-0"]));
+    hosts.apply_topology();
+}
+
+#[test]
+fn no_key_is_added_while_a_topology_is_applied() {
+    let hosts = Hosts::start_with(Hosts::add_controller_address);
+    hosts.edit_topology(|text| text + &format_host("b2", 9, hosts.first_port));
+    let _command = hosts.run_until(APPLY, "waiting for every host's supervisor");
+    let outcome = hosts.run("add-key chain-0 --key-file next.key --deployment deployment");
+    outcome.expect_error(4, "OPERATOR_BUSY", "");
+}
+
+#[test]
+fn a_members_replicas_on_the_operators_hosts_stay_there() {
+    let hosts = Hosts::start_with(Hosts::add_controller_address);
+    let (addresses, names) = (["127.0.0.4", "127.0.0.2", "127.0.0.3"], ["c1", "a1", "b1"]);
+    hosts.admit_member_at(addresses);
+    for (address, host) in addresses.into_iter().zip(names) {
+        hosts.copy_files(&format!("member/hosts/at-{address}"), &format!("{host}/bundle"));
+    }
+    hosts.run("member init").expect_json();
+    check_member_is_hosted(&hosts);
+    for (replica, expected) in list_replicas(GroupId::Chain(ChainId(CHAIN_COUNT))).zip(names) {
+        assert_eq!(hosts.open_deployment().get_host_name(replica), Some(expected));
+    }
 }

@@ -14,6 +14,8 @@ pub(crate) struct Replanner<'a> {
     costs: BTreeMap<NodeId, f64>,
     /// By a host and another: the cost that the other takes over if the first dies.
     standby_loads: BTreeMap<(usize, usize), f64>,
+    /// The present host of each node that can stay there.
+    kept_hosts: BTreeMap<NodeId, usize>,
 }
 
 /// The hub's nodes do not move for load, so sequencers make room for them.
@@ -52,10 +54,12 @@ impl<'a> Replanner<'a> {
             },
             costs: nodes.keys().map(|node| (*node, compute_cost(*node))).collect(),
             standby_loads: BTreeMap::new(),
+            kept_hosts: BTreeMap::new(),
         };
         for (&node, name) in nodes {
             if let Some(host) = hosts.iter().position(|host| host.can_keep(node, name.as_deref())) {
                 replanner.add_node(node, host);
+                replanner.kept_hosts.insert(node, host);
             }
         }
         for node in replanner.list_nodes_by_cost() {
@@ -80,6 +84,7 @@ impl<'a> Replanner<'a> {
                 [source, target].map(|host| self.placer.count_neighbours(host, &peers));
             let is_better = match node {
                 NodeId::Gateway(_) => false,
+                _ if self.may_deadlock(node, target) => false,
                 _ if after == before => {
                     node.get_chain().is_some() && self.evens_load(node, source, target)
                 }
@@ -87,6 +92,13 @@ impl<'a> Replanner<'a> {
             };
             self.add_node(node, if is_better { target } else { source });
         }
+    }
+
+    /// A replica that must leave its host may be down, and then no peer can move to make room for it.
+    fn may_deadlock(&self, node: NodeId, target: usize) -> bool {
+        let mut replicas = node.get_group().into_iter().flat_map(list_replicas);
+        !self.kept_hosts.contains_key(&node)
+            && replicas.any(|peer| self.kept_hosts.get(&peer) == Some(&target))
     }
 
     /// Returns the best host for `node` if its own dies, apart from `excluded_names`.
@@ -247,6 +259,33 @@ mod tests {
         let expected = nodes.iter().filter(|(_, host)| host.as_deref() == Some("host4"));
         let moved = list_moved_nodes(&Replanner::new(&hosts, &CHAIN_WEIGHTS, &nodes), &nodes);
         assert_eq!(moved, Vec::from_iter(expected.map(|(node, _)| *node)));
+    }
+
+    #[test]
+    fn no_replica_of_a_removed_host_waits_for_a_peer_to_leave_its_target() {
+        for (host_count, chain_count) in
+            (4..10).flat_map(|hosts| (1..9).map(move |chains| (hosts, chains)))
+        {
+            let topology = build_topology(host_count, 3, chain_count);
+            let indexes = place_nodes(&topology.hosts, &topology.spec, &BTreeSet::new()).unwrap();
+            let nodes = BTreeMap::from_iter(
+                indexes
+                    .iter()
+                    .map(|(node, host)| (*node, Some(topology.hosts[*host].name.clone()))),
+            );
+            for removed_index in 0..host_count {
+                let mut hosts = build_topology(host_count + 2, 3, 1).hosts;
+                hosts[host_count].zone = "new".to_owned();
+                hosts.remove(removed_index);
+                let mut replanner = Replanner::new(&hosts, &CHAIN_WEIGHTS[..chain_count], &nodes);
+                replanner.rebalance_hosts();
+                for (&node, _) in indexes.iter().filter(|(_, host)| **host == removed_index) {
+                    for peer in node.get_group().into_iter().flat_map(list_replicas) {
+                        assert_ne!(nodes[&peer].as_ref(), Some(&replanner.get_host(node).name));
+                    }
+                }
+            }
+        }
     }
 
     #[test]

@@ -1,0 +1,88 @@
+//! Commands that run on an earlier copy of a directory, or on an earlier request.
+
+use buttonwood_deployment::create_key_file;
+
+use super::admission::install_admission;
+use super::placement::{APPLY, CONTROLLER};
+use super::rotation::add_key;
+use crate::harness::{run, wait_until};
+use crate::hosts::{CHAIN_COUNT, HOSTS, Hosts, get_wallet};
+
+const MEMBER_HOSTS: [&str; 3] = ["127.0.0.21", "127.0.0.22", "127.0.0.23"];
+
+#[test]
+fn an_admitted_chain_acknowledges_nothing_while_an_early_copy_could_start_it_again() {
+    let mut hosts = Hosts::start();
+    hosts.admit_member_at(MEMBER_HOSTS);
+    hosts.run_operator(&format!("pause-chain {CHAIN_COUNT}")).expect_json();
+    MEMBER_HOSTS.into_iter().for_each(|host| hosts.start_member_host(host));
+    let _initialization = hosts.run_until("member init", "");
+    create_key_file(&hosts.get_path("authority.key"), get_wallet(3).get_key()).unwrap();
+    let options = format!("--key authority.key --chain {CHAIN_COUNT} --deployment deployment");
+    let commands = ["token create --index 0 --amount 5base", "policy set --minimum 0:0=5base"];
+    for command in commands {
+        let arguments = format!("{command} {options} --json --timeout-seconds 3");
+        wait_until("the sequencer refuses the change", || {
+            let outcome = run(hosts.directory.path(), &arguments);
+            assert_ne!(outcome.exit_code, Some(0), "{outcome:?}");
+            outcome.stdout.contains("waiting for its first certificate")
+        });
+    }
+    hosts.run_operator(&format!("resume-chain {CHAIN_COUNT}")).expect_json();
+    for command in commands {
+        hosts.run(&format!("{command} {options}")).expect_json();
+    }
+}
+
+#[test]
+fn a_copy_from_before_a_rotation_publishes_no_bundle_without_the_new_key() {
+    let hosts = Hosts::start_with(Hosts::add_controller_address);
+    hosts.copy_files("deployment", "stale");
+    let rotation = add_key(&hosts, "aggregator");
+    HOSTS.into_iter().for_each(|host| hosts.update_bundle(host));
+    hosts.run_operator(&rotation).expect_json();
+    for command in [CONTROLLER, APPLY, APPLY] {
+        hosts.run_until(&format!("{command} --deployment stale"), "lack the current key");
+    }
+    hosts.run(APPLY).expect_json();
+}
+
+#[test]
+fn a_members_chain_is_not_moved_in_without_its_current_key() {
+    let mut hosts = Hosts::start_with(Hosts::add_controller_address);
+    hosts.admit_member_at(MEMBER_HOSTS);
+    hosts.copy_files("member", "stale");
+    let arguments = format!("add-key chain-{CHAIN_COUNT} --key-file next.key --deployment member");
+    let report = hosts.run(&arguments).expect_json();
+    MEMBER_HOSTS.into_iter().for_each(|host| hosts.start_member_host(host));
+    hosts.run("member init").expect_json();
+    let key = report["public_key"].as_str().unwrap();
+    hosts.run_operator(&format!("rotate-key chain-{CHAIN_COUNT} --public-key {key}")).expect_json();
+    hosts.edit_topology(|text| format!("hosted_members = ['stale']\n{text}"));
+    hosts.run(APPLY).expect_error(3, "CHANGE_REFUSED", "lack the current key");
+}
+
+#[test]
+fn an_earlier_request_gives_no_record_to_a_replaced_credential() {
+    let hosts = Hosts::start();
+    hosts.admit_member_at(MEMBER_HOSTS);
+    let replace_replica = |directory: &str| {
+        hosts.run_operator(&format!(
+            "replace-replica {CHAIN_COUNT} {directory}/request.toml --output-file admission.bin"
+        ))
+    };
+    for host in ["127.0.0.24", "127.0.0.25"] {
+        hosts.copy_files("member", &format!("before-{host}"));
+        let (port, public_port) = (hosts.first_port + 38, hosts.first_port + 39);
+        hosts
+            .run(&format!("member replace 1 --replica {host}:{port},{host}:{public_port}"))
+            .expect_json();
+        for _ in 0..2 {
+            replace_replica("member").expect_json();
+        }
+        install_admission(&hosts, "admission.bin").expect_json();
+    }
+    for directory in ["before-127.0.0.24", "before-127.0.0.25"] {
+        replace_replica(directory).expect_error(3, "CHANGE_REFUSED", "has been replaced");
+    }
+}

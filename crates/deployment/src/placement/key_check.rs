@@ -1,0 +1,64 @@
+//! Refuses to publish a node's files that lack its current signing key.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use buttonwood_node::{MembershipUpdate, PushClient, PushScope};
+use buttonwood_protocol::{NodeId, PublicKey, Registry};
+use futures::future::join_all;
+
+use crate::error::refuse_change;
+use crate::files::get_parent;
+use crate::{DeploymentError, NodeConfig, Operator, read_key_file};
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A listed file that cannot be read here may exist only on the node's host.
+fn may_list_key(config_path: &Path, key: PublicKey) -> Result<bool, DeploymentError> {
+    Ok(NodeConfig::read(config_path)?.signing_key_files.iter().any(|file| {
+        let secret = read_key_file(&get_parent(config_path).join(file)).ok();
+        secret.is_none_or(|secret| secret.get_public_key() == key)
+    }))
+}
+
+impl Operator {
+    /// Covers every bundle and `member_configs`. Files without the key are accepted only if the running
+    /// nodes lack it too, as after a forced rotation.
+    pub(super) async fn check_signing_keys(
+        &self,
+        registry: &Registry,
+        member_configs: impl IntoIterator<Item = (NodeId, PathBuf)>,
+    ) -> Result<(), DeploymentError> {
+        let mut nodes_without_key = BTreeMap::<PublicKey, Vec<(NodeId, PathBuf)>>::new();
+        let nodes = self.deployment.map_nodes_to_hosts().into_keys();
+        let configs = nodes.map(|node| (node, self.deployment.get_config_path(node)));
+        for (node, path) in configs.chain(member_configs) {
+            if let Some(key) = node.get_key_holder().and_then(|holder| registry.get_key(holder))
+                && !may_list_key(&path, key)?
+            {
+                nodes_without_key.entry(key).or_default().push((node, path));
+            }
+        }
+        for (key, nodes) in nodes_without_key {
+            let reports = join_all(nodes.iter().map(|(node, _)| self.fetch_held_keys(*node))).await;
+            let reports = Vec::from_iter(reports.into_iter().flatten());
+            if reports.is_empty() || reports.iter().any(|held_keys| held_keys.contains(&key)) {
+                let (node, path) = &nodes[0];
+                return Err(refuse_change(format!(
+                    "the signing_key_files of {} lack the current key {key} of {node}; use the latest \
+                     directory, or add that key with `buttonwood add-key`",
+                    path.display()
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_held_keys(&self, node: NodeId) -> Option<Vec<PublicKey>> {
+        let client = PushClient::new(&self.endpoint, node);
+        let push =
+            client.push_update(MembershipUpdate::default(), PushScope::Changes, REPORT_TIMEOUT);
+        push.await.ok()?.signing_keys.ok()
+    }
+}
