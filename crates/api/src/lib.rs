@@ -27,3 +27,6 @@ mod generated {
 pub mod proto {
     pub use crate::generated::buttonwood::v1::*;
 }
+
+/// The HTTP header with the id of the network that a request is for.
+pub const NETWORK_HEADER: &str = "buttonwood-network";

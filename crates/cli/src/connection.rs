@@ -1,8 +1,11 @@
 //! Finds the network that a command acts on, and connects a client to it.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use buttonwood_client::{Client, ClientSettings, ErrorCode, RetryPolicy, TrustRoots};
 use buttonwood_deployment::{Deployment, read_text_file};
-use buttonwood_protocol::NetworkId;
+use buttonwood_protocol::{NetworkId, Registry};
 
 use crate::arguments::GlobalOptions;
 use crate::devnet::Devnet;
@@ -78,4 +81,12 @@ fn read_trust_roots(options: &GlobalOptions) -> Result<TrustRoots, Failure> {
     TrustRoots::from_pem(&read_text_file(path)?).map_err(|error| {
         Failure::from_code(error.code, format!("--ca-file {}: {}", path.display(), error.message))
     })
+}
+
+/// Returns a registry that the aggregator has confirmed since `client` connected. The first server
+/// may be partitioned, and lack chains and tokens.
+pub async fn confirm_registry(client: &Client) -> Result<Arc<Registry>, Failure> {
+    // Only an answer with the aggregator's checkpoint gives the time.
+    client.compute_valid_until_ms(Duration::ZERO).await?;
+    Ok(client.get_registry())
 }

@@ -116,10 +116,10 @@ pub async fn run_command(
                 kinds: kinds.collect(),
                 order: if oldest_first { Order::OldestFirst } else { Order::NewestFirst },
             };
-            let page =
+            let (page, error) =
                 read_pages(page, async |page| client.list_history(&query, page).await).await?;
             let entries = page.items.iter().map(|entry| describe_entry(entry, registry));
-            finish_report("entries", entries.collect(), &page, registry)
+            finish_report("entries", entries.collect(), &page, error, registry)
         }
         ListingCommand::Unclaimed { wallet, role, other_chain, page } => {
             let role = match role {
@@ -129,69 +129,84 @@ pub async fn run_command(
             let query =
                 UnclaimedQuery { chain: wallet.chain, wallet: wallet.address, role, other_chain };
             let read_page = async |page: &_| client.list_unclaimed_transfers(query, page).await;
-            let page = read_pages(page, read_page).await?;
+            let (page, error) = read_pages(page, read_page).await?;
             let transfers =
                 page.items.iter().map(|transfer| describe_unclaimed(transfer, registry));
-            finish_report("transfers", transfers.collect(), &page, registry)
+            finish_report("transfers", transfers.collect(), &page, error, registry)
         }
         ListingCommand::FindTransfer { id, chain, page } => {
-            let page =
+            let (page, error) =
                 read_pages(page, async |page| client.find_transfers(id, chain, page).await).await?;
             let transfers = futures::stream::iter(&page.items)
                 .map(|found| describe_match(client, id, found))
                 .buffered(MAX_CONCURRENT_STATUSES);
-            finish_report("transfers", transfers.collect().await, &page, registry)
+            finish_report("transfers", transfers.collect().await, &page, error, registry)
         }
         ListingCommand::FindWallet { address } => {
             let all = PageArguments { limit: u32::MAX, page_token: None };
-            let page =
+            let (page, error) =
                 read_pages(all, async |page| client.find_wallet(address, page).await).await?;
             finish_report(
                 "chains",
                 page.items.iter().map(|chain| json!(chain.0)).collect(),
                 &page,
+                error,
                 registry,
             )
         }
     }
 }
 
-/// Joins pages until they have `limit` items or the listing ends.
+/// Joins pages until they have `limit` items or the listing ends. It also returns the error of a
+/// page after the first.
 async fn read_pages<T>(
     PageArguments { limit, page_token }: PageArguments,
     read_page: impl AsyncFn(&PageRequest) -> Result<Page<T>, ApiError>,
-) -> Result<Page<T>, ApiError> {
+) -> Result<(Page<T>, Option<ApiError>), ApiError> {
+    let (mut has_page, mut page_error) = (false, None);
     let next = Some(PageRequest { size: None, token: page_token });
     let mut joined = Page { items: Vec::new(), next, unanswered_chains: Vec::new() };
     while let Some(request) = &mut joined.next
         && joined.items.len() < limit as usize
     {
         request.size = Some(MAX_PAGE_ITEMS.min(limit as usize - joined.items.len()) as u32);
-        let page = read_page(request).await?;
+        let page = match read_page(request).await {
+            Err(error) if has_page => {
+                page_error = Some(error);
+                break;
+            }
+            result => result?,
+        };
+        has_page = true;
         joined.items.extend(page.items);
         joined.unanswered_chains.extend(page.unanswered_chains);
         joined.next = page.next;
     }
     joined.unanswered_chains.sort_by_key(|(chain, _)| *chain);
     joined.unanswered_chains.dedup_by_key(|(chain, _)| *chain);
-    Ok(joined)
+    Ok((joined, page_error))
 }
 
-/// Fails, with the items that were found, if a chain that is not closed did not answer.
+/// Fails, with the items that were found, after a `page_error`, or if a chain that is not closed did
+/// not answer.
 fn finish_report<T>(
     name: &str,
     items: Vec<Value>,
     page: &Page<T>,
+    page_error: Option<ApiError>,
     registry: &Registry,
 ) -> Result<Value, Failure> {
     let next_page_token = page.next.as_ref().map(|next| &next.token);
     let mut report = json!({ name: items, "next_page_token": next_page_token });
-    if page.unanswered_chains.is_empty() {
-        return Ok(report);
+    if !page.unanswered_chains.is_empty() {
+        let chains = page.unanswered_chains.iter();
+        report["unanswered_chains"] = chains
+            .map(|(chain, error)| json!({ "chain": chain.0, "cause": error.message }))
+            .collect();
     }
-    let chains = page.unanswered_chains.iter();
-    report["unanswered_chains"] =
-        chains.map(|(chain, error)| json!({ "chain": chain.0, "cause": error.message })).collect();
+    if let Some(error) = page_error {
+        return Err(Failure::from(error).with_partial_report(report));
+    }
     let mut missing =
         page.unanswered_chains.iter().filter(|(chain, _)| !registry.is_chain_closed(*chain));
     let Some((_, first_error)) = missing.next() else { return Ok(report) };

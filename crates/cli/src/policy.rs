@@ -11,7 +11,7 @@ use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::arguments::GlobalOptions;
-use crate::connection::connect;
+use crate::connection::{confirm_registry, connect};
 use crate::failure::Failure;
 use crate::key_file::{KeyFile, PassphraseArguments};
 use crate::views::add_amount;
@@ -61,6 +61,12 @@ pub struct PolicyChanges {
 }
 
 impl PolicyChanges {
+    /// A known source can thus be blocked while the aggregator is down.
+    fn needs_latest_registry(&self, registry: &Registry) -> bool {
+        [&self.accept, &self.refuse, &self.minimum].iter().any(|tokens| !tokens.is_empty())
+            || self.block.iter().chain(&self.unblock).any(|id| registry.get_chain(*id).is_none())
+    }
+
     /// Returns the tokens that the changes name and `policy` did not.
     fn apply_to(
         &self,
@@ -142,7 +148,15 @@ pub async fn run_command(
 ) -> Result<Value, Failure> {
     let client = connect(options).await?;
     let (PolicyCommand::Show { chain } | PolicyCommand::Set { chain, .. }) = command;
-    let (mut current, registry) = (client.get_claim_policy(chain).await?, client.get_registry());
+    let mut current = client.get_claim_policy(chain).await?;
+    let needs_latest_registry = match &command {
+        PolicyCommand::Show { .. } => current.policy.accepted_tokens.is_none(),
+        PolicyCommand::Set { changes, .. } => changes.needs_latest_registry(&client.get_registry()),
+    };
+    let registry = match needs_latest_registry {
+        true => confirm_registry(&client).await?,
+        false => client.get_registry(),
+    };
     if let PolicyCommand::Set { key, passphrase, changes, .. } = command {
         let wallet = KeyFile::read(&key)?.unlock_wallet(&passphrase)?;
         let mut policy = current.policy.clone();

@@ -12,7 +12,7 @@ use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
-use crate::connection::connect;
+use crate::connection::{confirm_registry, connect};
 use crate::failure::Failure;
 use crate::output::write_file;
 use crate::views::{add_amount, describe_certificate, describe_transfer};
@@ -95,6 +95,9 @@ async fn get_balances(
     addresses: &[Address],
     token: Option<String>,
 ) -> Result<Value, Failure> {
+    if token.as_ref().is_some_and(|text| parse_token(text, &client.get_registry()).is_err()) {
+        confirm_registry(client).await?;
+    }
     let registry = &client.get_registry();
     let token = token.map(|text| parse_token(&text, registry)).transpose()?;
     let balances = match client.get_balances(chain, addresses, token).await {

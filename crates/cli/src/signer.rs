@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use crate::amounts::convert_error_amounts;
 use crate::arguments::{GlobalOptions, parse_transfer_id};
-use crate::connection::connect;
+use crate::connection::{confirm_registry, connect};
 use crate::failure::Failure;
 use crate::key_file::{KeyFile, PassphraseArguments};
 use crate::output::print_notice;
@@ -55,9 +55,7 @@ impl Signer {
     ) -> Result<Self, Failure> {
         let wallet = KeyFile::read(&arguments.key)?.unlock_wallet(&arguments.passphrase)?;
         let (client, chain) = (connect(options).await?, arguments.chain);
-        if client.get_registry().get_chain(chain).is_none()
-            && client.fetch_latest_registry().await?.get_chain(chain).is_none()
-        {
+        if confirm_registry(&client).await?.get_chain(chain).is_none() {
             let message = format!("chain {chain} is not in the registry");
             return Err(Failure::from_code(ErrorCode::UnknownChain, message));
         }

@@ -6,7 +6,7 @@ use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::arguments::{GlobalOptions, parse_address};
-use crate::connection::connect;
+use crate::connection::{confirm_registry, connect};
 use crate::failure::Failure;
 use crate::signer::{Signer, SignerArguments};
 use crate::views::{add_amount, describe_listings};
@@ -45,9 +45,8 @@ pub struct IssuanceArguments {
 pub async fn run_command(command: TokenCommand, options: &GlobalOptions) -> Result<Value, Failure> {
     let (issuance, cap) = match &command {
         TokenCommand::List => {
-            return Ok(
-                json!({ "tokens": describe_listings(&connect(options).await?.get_registry()) }),
-            );
+            let registry = confirm_registry(&connect(options).await?).await?;
+            return Ok(json!({ "tokens": describe_listings(&registry) }));
         }
         TokenCommand::Create { issuance, cap } => {
             (issuance, Some(cap.as_ref().unwrap_or(&issuance.amount)))

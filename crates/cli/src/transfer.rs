@@ -6,7 +6,7 @@ use buttonwood_client::{
 };
 use buttonwood_input::{parse_amount, parse_token, refuse_value};
 use buttonwood_protocol::{
-    Action, Address, ChainId, ClaimMode, OperationReceipt, Output, Registry, TransferId,
+    Action, Address, ChainId, ClaimMode, Exit, OperationReceipt, Output, Registry, TransferId,
 };
 use clap::{ArgGroup, Args};
 use futures::future::join_all;
@@ -100,7 +100,7 @@ pub async fn run_command(
         report["recipient"] = json!(recipient.to_string());
         return Ok(add_amount(report, token, amount, &registry));
     }
-    let reported = fetch_outputs(&signer, transfer_id).await;
+    let reported = fetch_outputs(&signer, transfer_id, receipt.get_exits()).await;
     let is_reported = reported.is_some();
     let mut outputs = reported.unwrap_or_else(|| list_proven_outputs(&signer.client, &receipt));
     let result = match arguments.manual || arguments.no_wait {
@@ -115,11 +115,17 @@ pub async fn run_command(
     )))
 }
 
-/// Returns `None` if a destination does not answer, or the server is behind.
-async fn fetch_outputs(signer: &Signer, transfer_id: TransferId) -> Option<Vec<OutputStatus>> {
+/// Returns `None` if a destination does not answer, or the server is behind or omits one of `exits`.
+async fn fetch_outputs(
+    signer: &Signer,
+    transfer_id: TransferId,
+    exits: &[Exit],
+) -> Option<Vec<OutputStatus>> {
     let client = signer.client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
     match client.get_transfer_status(signer.build_query(transfer_id)).await {
-        Ok(TransferStatus::Certified { outputs, .. }) => Some(outputs),
+        Ok(TransferStatus::Certified { receipt, outputs }) if receipt.get_exits() == exits => {
+            Some(outputs)
+        }
         _ => None,
     }
 }

@@ -3,7 +3,9 @@
 use std::io;
 use std::time::Duration;
 
+use buttonwood_api::NETWORK_HEADER;
 use buttonwood_api::limits::MAX_RESPONSE_BYTES;
+use buttonwood_protocol::NetworkId;
 use buttonwood_runtime::shorten_retransmission_timeout;
 use connectrpc::client::{ClientConfig, Http2Connection};
 use connectrpc::http::Uri;
@@ -103,8 +105,9 @@ pub(crate) async fn connect_with_tls(
     connect(build_config(store)).await
 }
 
-/// Returns a stub that connects on first use, and again after a failure.
-pub(crate) fn build_stub<C>(uri: &Uri, connector: C) -> Stub
+/// Returns a stub that connects on first use, and again after a failure. A server of another
+/// network than `network` refuses its requests.
+pub(crate) fn build_stub<C>(uri: &Uri, network: Option<NetworkId>, connector: C) -> Stub
 where
     C: Service<Uri, Error: Into<BoxError>, Future: Send> + Clone + Send + Sync + 'static,
     C::Response: hyper::rt::Read + hyper::rt::Write + Send + Unpin + 'static,
@@ -120,7 +123,11 @@ where
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .lazy_with_connector(connector, uri.clone());
-    let config = ClientConfig::new(uri.clone()).with_default_max_message_size(MAX_RESPONSE_BYTES);
+    let mut config =
+        ClientConfig::new(uri.clone()).with_default_max_message_size(MAX_RESPONSE_BYTES);
+    if let Some(network) = network {
+        config = config.with_default_header(NETWORK_HEADER, network.to_string());
+    }
     Stub::new(connection.shared(MAX_QUEUED_CALLS), config)
 }
 

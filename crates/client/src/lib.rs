@@ -51,6 +51,7 @@ mod trust_roots;
 mod verifier;
 mod wallet;
 
+pub use buttonwood_api::limits::MAX_HUB_PAYLOAD_BYTES;
 pub use buttonwood_api::proto::ReplicaScope;
 pub use buttonwood_api::{
     ChainProblem, ClaimWait, NetworkHealth, NetworkInfo, OutputStatus, ProblemKind, Stage,

@@ -95,9 +95,11 @@ fn parse_page<'a, M, T>(
 }
 
 impl Client {
-    /// Returns the last page that `read_page` gave within `MAX_PAGE_ATTEMPTS` and the deadline.
+    /// Returns the most complete page that `read_page` gave within `MAX_PAGE_ATTEMPTS` and the
+    /// deadline. Each attempt moves `route` to the next server, because one may be partitioned.
     async fn retry_incomplete_page<T, F: Future<Output = Result<Page<T>, ApiError>>>(
         &self,
+        route: Option<ChainId>,
         read_page: impl Fn() -> F,
     ) -> Result<Page<T>, ApiError> {
         let (policy, started_at) = (self.caller.policy, Instant::now());
@@ -110,9 +112,14 @@ impl Client {
             {
                 break;
             }
+            let failure = Failure::new(ErrorCode::Unavailable, "the page is incomplete");
+            self.caller.routes.record_failure(route, &self.caller.select_server(route), &failure);
             sleep(policy.max_backoff).await;
             match timeout(remaining_time - policy.max_backoff, read_page()).await {
-                Ok(Ok(newer_page)) => page = newer_page,
+                Ok(Ok(newer_page)) => {
+                    page =
+                        std::cmp::min_by_key(newer_page, page, |page| page.unanswered_chains.len())
+                }
                 _ => break,
             }
         }
@@ -175,7 +182,7 @@ impl Client {
                 )
             })
         };
-        self.retry_incomplete_page(read_page).await
+        self.retry_incomplete_page(None, read_page).await
     }
 
     /// Lists the senders that have used `transfer_id` on `source`, or with `None` on any chain.
@@ -198,7 +205,7 @@ impl Client {
                 parse_page(page, &matches, TryInto::try_into, &next_page_token, &unanswered_chains)
             })
         };
-        self.retry_incomplete_page(read_page).await
+        self.retry_incomplete_page(source, read_page).await
     }
 
     /// Lists the chains on which `wallet` has a balance or a history. It ignores `page.size`.
@@ -221,7 +228,7 @@ impl Client {
                 parse_page(page, &chains, parse_chain, &next_page_token, &unanswered_chains)
             })
         };
-        self.retry_incomplete_page(read_page).await
+        self.retry_incomplete_page(None, read_page).await
     }
 
     /// Returns 1 to `max_count` consecutive epochs, from `from_height` or else from the newest or

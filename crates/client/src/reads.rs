@@ -126,7 +126,7 @@ impl Client {
         from_height: Height,
         max_count: u32,
     ) -> Result<Vec<CertifiedEpoch>, ApiError> {
-        let call = self.caller.call(Some(chain), |server| async move {
+        let call = self.caller.call_download(Some(chain), |server| async move {
             let request = proto::ReadEpochsRequest {
                 chain: Some(chain.0),
                 from_height: Some(from_height.0),
@@ -151,7 +151,7 @@ impl Client {
 
     /// Returns the genesis to which the chain's first header in the registry commits.
     pub async fn get_chain_genesis(&self, chain: ChainId) -> Result<ChainGenesis, ApiError> {
-        let call = self.caller.call(Some(chain), |server| async move {
+        let call = self.caller.call_download(Some(chain), |server| async move {
             let mut bytes = Vec::new();
             for chunk_index in 0..u32::MAX {
                 let request = proto::GetChainGenesisRequest { chain: Some(chain.0), chunk_index };

@@ -15,6 +15,9 @@ use crate::failure::Failure;
 use crate::routes::Routes;
 use crate::server::Server;
 
+/// An attempt at a download may take this many times the deadline.
+const DOWNLOAD_TIMEOUT_FACTOR: u32 = 10;
+
 #[derive(Clone, Copy, Debug)]
 pub struct RetryPolicy {
     /// After this time a call fails with its last retriable error. Zero allows one attempt.
@@ -107,6 +110,17 @@ impl Caller {
     ) -> Result<T, ApiError> {
         Retry::new(self, chain).repeat_attempts(&attempt).await
     }
+
+    /// [`Self::call`] for a large response, which a retry would only download again. Pings still
+    /// detect a silent server, and the deadline still ends the retries.
+    pub async fn call_download<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        chain: Option<ChainId>,
+        attempt: impl Fn(Arc<Server>) -> F,
+    ) -> Result<T, ApiError> {
+        let min_attempt_timeout = self.policy.deadline.saturating_mul(DOWNLOAD_TIMEOUT_FACTOR);
+        Retry { min_attempt_timeout, ..Retry::new(self, chain) }.repeat_attempts(&attempt).await
+    }
 }
 
 /// The state of one call.
@@ -115,6 +129,7 @@ pub(crate) struct Retry<'a> {
     chain: Option<ChainId>,
     started_at: Instant,
     backoff: Backoff,
+    min_attempt_timeout: Duration,
     /// The URLs that answered `WRONG_CHAIN`, or named a sequencer that did.
     wrong_chain_urls: BTreeSet<String>,
     /// The URL that named a sequencer in the previous attempt.
@@ -140,6 +155,7 @@ impl<'a> Retry<'a> {
             chain,
             started_at,
             backoff: Backoff::new(caller.policy.initial_backoff, caller.policy.max_backoff),
+            min_attempt_timeout: Duration::ZERO,
             wrong_chain_urls: BTreeSet::new(),
             redirecting_url: None,
             last_error: None,
@@ -175,7 +191,8 @@ impl<'a> Retry<'a> {
     ) -> Result<Option<T>, ApiError> {
         let Caller { routes, policy, .. } = self.caller;
         let started_at = Instant::now();
-        let limit = policy.get_attempt_timeout(self.get_remaining_time());
+        let limit =
+            policy.get_attempt_timeout(self.get_remaining_time()).max(self.min_attempt_timeout);
         let (failure, is_past_deadline) = match timeout(limit, attempt).await {
             Ok(Ok(output)) => return Ok(Some(output)),
             Ok(Err(failure)) => (failure, false),

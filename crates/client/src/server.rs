@@ -3,6 +3,7 @@
 use buttonwood_api::field::refuse_field;
 use buttonwood_api::proto::ButtonwoodClient;
 use buttonwood_messages::ApiError;
+use buttonwood_protocol::NetworkId;
 use connectrpc::client::SharedHttp2Connection;
 use connectrpc::http::Uri;
 use connectrpc::http::uri::{Authority, Scheme};
@@ -54,6 +55,7 @@ pub(crate) fn parse_url(url: &str) -> Result<Uri, ApiError> {
 /// connections fail when `detector` finds the server silent.
 fn build_abortable_stub<C>(
     uri: &Uri,
+    network: Option<NetworkId>,
     connector: C,
     silent_until: watch::Receiver<Instant>,
     detector: Arc<SilenceDetector>,
@@ -75,7 +77,7 @@ where
         }
         .boxed()
     };
-    build_stub(uri, connector.map_future(abort_if_silent))
+    build_stub(uri, network, connector.map_future(abort_if_silent))
 }
 
 impl Server {
@@ -89,16 +91,18 @@ impl Server {
         let address = format!("{host}:{port}");
         let is_tls = uri.scheme() == Some(&Scheme::HTTPS);
         let silent_until = watch::Sender::new(Instant::now());
+        let network = trust_roots.expected_network;
         Ok(Arc::new_cyclic(|server| {
             let detector = SilenceDetector::new(server.clone(), known_servers.clone());
             let stub = if is_tls {
                 let trust_roots = trust_roots.clone();
                 let connector =
                     tower::service_fn(move |uri| connect_with_tls(uri, trust_roots.clone()));
-                build_abortable_stub(&uri, connector, silent_until.subscribe(), detector)
+                build_abortable_stub(&uri, network, connector, silent_until.subscribe(), detector)
             } else {
                 build_abortable_stub(
                     &uri,
+                    network,
                     build_plain_connector(),
                     silent_until.subscribe(),
                     detector,

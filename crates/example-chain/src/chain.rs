@@ -7,30 +7,55 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use buttonwood_client::{Client, HubClient, RetryPolicy};
+use buttonwood_client::{Client, HubClient, MAX_HUB_PAYLOAD_BYTES, RetryPolicy};
 use buttonwood_protocol::{
-    Amount, Certificate, ChainId, ChainState, CheckpointCache, ClaimBundle, EpochInput,
-    ExecutedEpoch, Height, NoSource, Position, SecretKey, TokenId, TransferId, VerifiedClaims,
-    Withdrawal, Witness, decode, encode, merge_claims,
+    Amount, Certificate, ChainId, ChainState, CheckpointCache, ClaimBundle, EpochHeader,
+    EpochInput, ExecutedEpoch, Height, NoSource, Position, SecretKey, TokenId, TransferId,
+    VerifiedClaims, Withdrawal, Witness, decode, encode, measure_encoding, merge_claims,
 };
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::journal::Journal;
 
-/// With at most 1,000 exits each, this many bundles fit the public limit on a witness.
-const MAX_EPOCH_BUNDLES: usize = 16;
+/// Within these two limits, a witness usually fits `MAX_HUB_PAYLOAD_BYTES`.
+const MAX_EPOCH_BUNDLES: usize = 512;
+const MAX_EPOCH_CREDITS: usize = 16_000;
+/// A key rotation adds up to this to a witness for each of its checkpoints.
+const MAX_RETIREMENT_PROOF_BYTES: usize = 4 + 64 * 32;
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Chain {
     client: Client,
     hub: HubClient,
     journal: Journal,
+    first_header: EpochHeader,
     /// Unusable after an error, which therefore ends the process.
     state: ChainState,
     /// For each source, the position after its last credited exit.
     cursors: BTreeMap<ChainId, Position>,
     /// The claim proof of each withdrawal.
     proofs: BTreeMap<TransferId, ClaimBundle>,
+}
+
+/// Returns the next bundles of `source`, up to an epoch's limits, `SOURCE_TIMEOUT` or an error.
+async fn fetch_bundles(
+    client: Client,
+    source: ChainId,
+    destination: ChainId,
+    mut from: Position,
+) -> Vec<ClaimBundle> {
+    let (mut bundles, mut exit_count, started_at) = (Vec::new(), 0, Instant::now());
+    while bundles.len() < MAX_EPOCH_BUNDLES
+        && exit_count < MAX_EPOCH_CREDITS
+        && started_at.elapsed() < SOURCE_TIMEOUT
+        && let Ok(Some(bundle)) = client.get_incoming_exits(source, destination, from).await
+        && let Some(last_exit) = bundle.exits.last()
+    {
+        (from, exit_count) = (last_exit.position.next(), exit_count + bundle.exits.len());
+        bundles.push(bundle);
+    }
+    bundles
 }
 
 impl Chain {
@@ -45,6 +70,7 @@ impl Chain {
             state: state.context("the first header is not empty")?,
             client,
             journal,
+            first_header: record.first_header.clone(),
             cursors: BTreeMap::new(),
             proofs: BTreeMap::new(),
         })
@@ -74,15 +100,28 @@ impl Chain {
             let (client, from) = (client.clone(), self.cursors.get(&source).copied());
             if !registry.lacks_replicas(source) {
                 let from = from.unwrap_or_default();
-                requests.spawn(async move { client.get_incoming_exits(source, id, from).await });
+                requests.spawn(fetch_bundles(client, source, id, from));
             }
         }
-        let mut claims = Vec::new();
-        for bundle in requests.join_all().await.into_iter().flatten().flatten() {
+        let lists = requests.join_all().await.into_iter();
+        let mut bundles = Vec::from_iter(lists.flat_map(|list| list.into_iter().enumerate()));
+        // Sources alternate, and each epoch starts with another, so that none starves.
+        let (height, chain_count) = (self.get_height().0, u64::from(registry.get_chain_count()));
+        bundles.sort_by_key(|(index, bundle)| {
+            (*index, (u64::from(bundle.source.chain.0) + height) % chain_count)
+        });
+        let (mut claims, mut credit_count) = (Vec::new(), 0);
+        for (_, bundle) in bundles.into_iter().take(MAX_EPOCH_BUNDLES) {
+            credit_count += bundle.exits.len();
+            if credit_count > MAX_EPOCH_CREDITS {
+                break;
+            }
             claims.extend(self.select_unclaimed(bundle)?);
         }
-        claims.truncate(MAX_EPOCH_BUNDLES);
-        self.seal_epoch(claims, Vec::new()).await
+        while !self.seal_epoch(claims.clone(), Vec::new()).await? {
+            claims.truncate(claims.len() / 2);
+        }
+        Ok(())
     }
 
     /// Pays `withdrawal` unless its transfer id has been paid, and returns its claim proof.
@@ -90,8 +129,12 @@ impl Chain {
         let _lock = self.journal.acquire_lock()?;
         self.certify_pending().await?;
         let Withdrawal { destination, payment } = withdrawal;
-        if !self.proofs.contains_key(&payment.transfer_id) {
-            self.seal_epoch(Vec::new(), vec![withdrawal]).await?;
+        if self.proofs.contains_key(&payment.transfer_id) {
+            // A recovery may have discarded its epoch.
+            self.confirm_header().await?;
+        } else {
+            let is_sealed = self.seal_epoch(Vec::new(), vec![withdrawal]).await?;
+            ensure!(is_sealed, "the witness of one withdrawal is too large");
         }
         let mut proof = self.proofs[&payment.transfer_id].clone();
         if (proof.destination, proof.exits[0].payment) != (destination, payment) {
@@ -111,11 +154,8 @@ impl Chain {
         }))
     }
 
-    async fn seal_epoch(
-        &mut self,
-        claims: Vec<VerifiedClaims>,
-        withdrawals: Vec<Withdrawal>,
-    ) -> Result<()> {
+    /// Fails unless the aggregator holds the journal's last header. Returns the aggregator's time.
+    async fn confirm_header(&self) -> Result<u64> {
         let (view, header) = (self.hub.get_chain_view().await?, self.state.get_header());
         ensure!(
             view.header == *header,
@@ -124,6 +164,16 @@ impl Chain {
             header.height,
             view.header.height
         );
+        Ok(view.quota.time_ms)
+    }
+
+    /// Returns `false`, with the state unchanged, if the witness is too large for a gateway.
+    async fn seal_epoch(
+        &mut self,
+        claims: Vec<VerifiedClaims>,
+        withdrawals: Vec<Withdrawal>,
+    ) -> Result<bool> {
+        let (timestamp_ms, header) = (self.confirm_header().await?, self.state.get_header());
         let registry = self.client.fetch_latest_registry().await?;
         for Withdrawal { destination, .. } in &withdrawals {
             ensure!(registry.get_chain(*destination).is_some(), "there is no chain {destination}");
@@ -132,7 +182,7 @@ impl Chain {
         let (height, input) = (
             header.height.next(),
             EpochInput {
-                timestamp_ms: view.quota.time_ms,
+                timestamp_ms,
                 registry_version: registry.get_version().max(header.registry_version),
                 stored_height: header.height,
                 claims: merge_claims(claims),
@@ -142,8 +192,15 @@ impl Chain {
         );
         // An invalid input must never become durable: the chain could not get past it.
         let (epoch, previous) = self.state.execute(&input, &NoSource)?;
-        self.journal.write_record(&format!("input-{height}"), &encode(&input))?;
-        self.finish_epoch(epoch, Witness::new(previous, input)).await
+        let witness = Witness::new(previous, input);
+        let proof_bytes = witness.input.claims.len() * MAX_RETIREMENT_PROOF_BYTES;
+        if measure_encoding(&witness) + proof_bytes > MAX_HUB_PAYLOAD_BYTES {
+            self.state = ChainState::open(self.first_header.clone(), Vec::new())
+                .expect("`new` has opened it");
+            return self.certify_pending().await.map(|()| false);
+        }
+        self.journal.write_record(&format!("input-{height}"), &encode(&witness.input))?;
+        self.finish_epoch(epoch, witness).await.map(|()| true)
     }
 
     /// Replays the epochs that this process has not seen, and gets the last one certified.

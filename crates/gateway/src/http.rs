@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use buttonwood_api::field::check_length;
 use buttonwood_api::limits::MAX_REQUEST_BYTES;
-use buttonwood_api::{convert_connect_error, read_connect_error, to_connect_error};
+use buttonwood_api::{NETWORK_HEADER, convert_connect_error, read_connect_error, to_connect_error};
 use buttonwood_messages::{ApiError, ErrorCode};
 use bytes::{Bytes, BytesMut};
 use connectrpc::{ConnectError, ConnectRpcBody};
+use futures::StreamExt;
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full, Limited};
-use hyper::body::{Body, Incoming};
+use http_body_util::{BodyExt, BodyStream, Full, Limited, StreamBody};
+use hyper::body::{Body, Frame, Incoming};
 use hyper::{Request, Response};
 use tokio::time::timeout;
 use tower::ServiceExt;
@@ -24,6 +25,8 @@ use crate::service::RpcService;
 use crate::{ApiServer, explorer};
 
 const SUBMIT_STREAM_PATH: &str = "/buttonwood.v1.Buttonwood/SubmitStream";
+/// Their responses have the genesis, from which a client reports another network itself.
+const GENESIS_METHODS: [&str; 2] = ["/GetNetworkInfo", "/GetTlsCertificate"];
 const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A client that reads only after its upload gets the refusal of a body of up to this size. For a
@@ -57,6 +60,7 @@ pub(crate) async fn handle_request(
     request.extensions_mut().insert(client.clone());
     let mut reservation = Reservation::new(&client.request_bytes);
     let call = async {
+        check_network(&server, &request)?;
         client.response_bytes.check_limit()?;
         let charge = UploadCharge::new(client.clone());
         let response = call_rpc(server.rpc.clone(), request, &mut reservation, charge).await?;
@@ -81,6 +85,19 @@ pub(crate) async fn handle_request(
     Ok(response.map(|body| track_body(body.map_frame(keep_reservation).boxed_unsync())))
 }
 
+/// The refusal is retriable, because the client's next URL may be of its network.
+fn check_network(server: &ApiServer, request: &Request<Incoming>) -> Result<(), ApiError> {
+    let Some(expected) = request.headers().get(NETWORK_HEADER) else { return Ok(()) };
+    let network = server.gateway.backend.get_registry().get_network();
+    if expected.to_str().is_ok_and(|text| text.parse().ok() == Some(network))
+        || GENESIS_METHODS.iter().any(|method| request.uri().path().ends_with(method))
+    {
+        return Ok(());
+    }
+    let message = format!("this server is in network {network}, not in the request's");
+    Err(ApiError::new(ErrorCode::Unavailable, message))
+}
+
 async fn call_rpc(
     rpc: RpcService,
     request: Request<Incoming>,
@@ -88,8 +105,13 @@ async fn call_rpc(
     mut charge: UploadCharge,
 ) -> Result<Response<ConnectRpcBody>, ApiError> {
     if request.uri().path() == SUBMIT_STREAM_PATH {
-        // The RPC layer buffers one message at a time.
-        reservation.try_add_bytes(MAX_REQUEST_BYTES)?;
+        let mut buffer = reservation.open_message_buffer()?;
+        let charge_frame = move |frame: Result<Frame<Bytes>, hyper::Error>| {
+            let frame = frame.map_err(io::Error::other)?;
+            buffer.add_data(frame.data_ref().map_or(&[], |data| data)).map_err(io::Error::other)?;
+            io::Result::Ok(frame)
+        };
+        let request = request.map(|body| StreamBody::new(BodyStream::new(body).map(charge_frame)));
         let Ok(response) = rpc.oneshot(request).await;
         return Ok(response);
     }

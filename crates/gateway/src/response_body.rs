@@ -15,6 +15,7 @@ use http_body_util::combinators::UnsyncBoxBody;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::clients::{ByteAccount, Reservation};
 
@@ -26,8 +27,8 @@ pub(crate) struct ResponseBody {
     /// `None` after a stall.
     source: Arc<Mutex<Option<Source>>>,
     account: Arc<ByteAccount>,
-    /// Up to one chunk, the body needs no task.
-    read_bytes: usize,
+    /// A body that ends with its first chunk needs none.
+    stall_task: Option<AbortOnDropHandle<()>>,
 }
 
 struct Source {
@@ -41,7 +42,7 @@ struct Source {
 impl ResponseBody {
     pub fn new(body: UnsyncBoxBody<Bytes, Infallible>, account: Arc<ByteAccount>) -> Self {
         let source = Source { body, remainder: Bytes::new(), taken_at: None };
-        Self { source: Arc::new(Mutex::new(Some(source))), account, read_bytes: 0 }
+        Self { source: Arc::new(Mutex::new(Some(source))), account, stall_task: None }
     }
 }
 
@@ -77,10 +78,11 @@ impl Body for ResponseBody {
                 Ok(bytes) => Reservation::track_bytes(&this.account, bytes),
                 Err(trailers) => return Poll::Ready(Some(Ok(trailers))),
             };
-            if this.read_bytes <= CHUNK_BYTES && this.read_bytes + bytes.len() > CHUNK_BYTES {
-                tokio::spawn(drop_when_stalled(Arc::downgrade(&this.source)));
+            let has_more = bytes.len() > CHUNK_BYTES || !source.body.is_end_stream();
+            if has_more && this.stall_task.is_none() {
+                let task = tokio::spawn(drop_when_stalled(Arc::downgrade(&this.source)));
+                this.stall_task = Some(AbortOnDropHandle::new(task));
             }
-            this.read_bytes += bytes.len();
             if bytes.len() <= CHUNK_BYTES {
                 source.taken_at = Some(Instant::now());
                 return Poll::Ready(Some(Ok(Frame::data(bytes))));
@@ -115,6 +117,16 @@ mod tests {
     use http_body_util::{BodyExt, Full};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unread_stream_ends_after_a_small_first_message() {
+        let frames = futures::stream::repeat_with(|| Ok(Frame::data(Bytes::from_static(b"small"))));
+        let source = http_body_util::StreamBody::new(frames).boxed_unsync();
+        let mut body = ResponseBody::new(source, ByteAccount::new(&Arc::default()));
+        body.frame().await.unwrap().unwrap();
+        sleep(3 * STALL_TIMEOUT).await;
+        body.frame().await.unwrap().unwrap_err();
+    }
 
     #[tokio::test(start_paused = true)]
     async fn slow_reader_is_served_and_a_stalled_one_frees_its_bytes() {

@@ -1,12 +1,12 @@
 // An exchange's deposit feed. It appends the verified deposits of some wallets to a journal, and
 // resumes after a crash without a gap or repeat.
 //
-// One line of the journal holds one epoch: its deposits and its height, which is the cursor. They
+// One line of the journal holds one epoch: its deposits and a cursor, its height and hash. They
 // become durable together, so a crash leaves either both or an incomplete line, which the next start
 // overwrites. A line and its offset follow from the chain and the wallets alone, so a second feed that
 // overlaps with this one writes the same bytes to the same offsets, and repeats nothing.
 //
-// With a database, credit the deposits and store the height in one transaction.
+// With a database, credit the deposits and store the cursor in one transaction.
 
 import { constants } from "node:fs";
 import { type FileHandle, open, readFile } from "node:fs/promises";
@@ -25,8 +25,12 @@ interface JournalLine {
   network: string;
   chain: number;
   height: bigint;
+  /** Absent at height 0, and in the lines of release 0.2.0 or earlier. */
+  headerHash?: string | undefined;
   deposits: Deposit[];
 }
+
+type StoredLine = Pick<JournalLine, "headerHash"> & { height: string; deposits: object[] };
 
 function readOptions() {
   const { values } = parseArgs({
@@ -74,7 +78,7 @@ async function findLineStart(journal: FileHandle, end: number): Promise<number> 
   return 0;
 }
 
-/** Returns the offset after the last complete line, and the first height that the journal lacks. */
+/** Returns the offset after the last complete line, and that line. */
 async function recoverJournal(journal: FileHandle, prefix: string) {
   const { size } = await journal.stat();
   const head = Buffer.alloc(Math.min(size, prefix.length));
@@ -83,11 +87,22 @@ async function recoverJournal(journal: FileHandle, prefix: string) {
     throw new Error("--journal-file is not a journal of this network and chain");
   }
   const end = await findLineStart(journal, size);
-  if (end === 0) return { offset: 0, fromHeight: 0n };
+  if (end === 0) return { offset: 0 };
   const start = await findLineStart(journal, end - 1);
   const { buffer } = await journal.read(Buffer.alloc(end - start), 0, end - start, start);
-  const { height } = JSON.parse(buffer.toString()) as { height: string };
-  return { offset: end, fromHeight: BigInt(height) + 1n };
+  return { offset: end, lastLine: JSON.parse(buffer.toString()) as StoredLine };
+}
+
+/** For a line without a hash: returns that of its epoch, if that still has the line's deposits. */
+async function fetchLineHash(client: Client, chain: number, line: StoredLine) {
+  for await (const epoch of client.subscribeDeposits({ chain, fromHeight: BigInt(line.height) })) {
+    const certified = new Set(epoch.deposits.map(formatJson));
+    if (line.deposits.every((deposit) => certified.has(formatJson(deposit))))
+      return epoch.headerHash;
+    break;
+  }
+  const reason = `epoch ${line.height} lacks a deposit of the journal's last line`;
+  throw new ButtonwoodError("HISTORY_CHANGED", reason);
 }
 
 /** Durably writes `line` at `offset`, and returns the offset after it. */
@@ -99,7 +114,7 @@ async function writeLine(journal: FileHandle, offset: number, line: JournalLine)
   return offset + bytes.length;
 }
 
-function formatJson(value: Partial<JournalLine>): string {
+function formatJson(value: object): string {
   return JSON.stringify(value, (_, item: unknown) =>
     typeof item === "bigint" ? String(item) : item,
   );
@@ -112,17 +127,28 @@ async function runFeed(): Promise<never> {
   const network = client.registry.networkId;
   const journal = await openJournal(journalFile);
   const linePrefix = `${formatJson({ network, chain }).slice(0, -1)},`;
-  let { offset, fromHeight } = await recoverJournal(journal, linePrefix);
+  const { offset: endOffset, lastLine } = await recoverJournal(journal, linePrefix);
+  let offset = endOffset;
+  let fromHeight = lastLine ? BigInt(lastLine.height) + 1n : 0n;
+  let previousHash = lastLine?.headerHash;
   for (;;) {
     console.error(`following chain ${chain} from height ${fromHeight}`);
     try {
-      for await (const epoch of client.subscribeDeposits({ chain, fromHeight })) {
-        const { height } = epoch;
+      if (lastLine) previousHash ??= await fetchLineHash(client, chain, lastLine);
+      for await (const epoch of client.subscribeDeposits({ chain, fromHeight, previousHash })) {
+        const { height, headerHash } = epoch;
         const deposits = epoch.deposits.filter(({ recipient }) => wallets.has(recipient));
         if (deposits.length > 0 || height % CURSOR_INTERVAL_EPOCHS === 0n) {
-          offset = await writeLine(journal, offset, { network, chain, height, deposits });
+          offset = await writeLine(journal, offset, {
+            network,
+            chain,
+            height,
+            headerHash,
+            deposits,
+          });
         }
         fromHeight = height + 1n;
+        previousHash = headerHash;
       }
     } catch (error) {
       if (!(error instanceof ButtonwoodError && error.retriable)) throw error;

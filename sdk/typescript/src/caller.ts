@@ -1,6 +1,11 @@
 // Runs a call as a series of attempts, with timeouts, backoff, failover and a deadline.
 
-import { type Client as ConnectClient, ConnectError, createClient } from "@connectrpc/connect";
+import {
+  type Client as ConnectClient,
+  ConnectError,
+  createClient,
+  type Interceptor,
+} from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { ButtonwoodError, classifyAttemptError, createUnavailableError } from "./error.js";
 import { LivenessMonitor } from "./liveness.js";
@@ -16,6 +21,14 @@ const INITIAL_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 250;
 /** Retriable for an operation, which can still execute elsewhere or later, but not worth a wait. */
 const UNSERVED_CHAIN_CODES = ["UNKNOWN_CHAIN", "WRONG_CHAIN", "NOT_FOUND"];
+/** Every gateway would give these errors. */
+const CHAIN_STATE_CODES = ["NOT_CERTIFIED", "QUOTA_EXCEEDED"];
+const NETWORK_HEADER = "buttonwood-network";
+const DOWNLOAD_PATH = /\/(Subscribe\w+|ReadEpochs|GetChainGenesis)$/;
+/** A download's attempt is extended as long as each period brings its server's downloads this much. */
+const MIN_DOWNLOAD_PROGRESS_BYTES = 64 * 1024;
+/** Other downloads could otherwise extend a stalled one forever. */
+const MAX_DOWNLOAD_EXTENSIONS = 30;
 
 /** The generated client of one server. It neither retries nor verifies. */
 export type Service = ConnectClient<typeof Buttonwood>;
@@ -44,7 +57,11 @@ export interface CallOptions {
 /** `signal` aborts when the attempt is given up, but never after it has succeeded. */
 export type Attempt<T> = (service: Service, signal: AbortSignal) => Promise<T>;
 
-export function createService(url: string, fetchResponse: CallerOptions["fetch"]): Service {
+export function createService(
+  url: string,
+  fetchResponse: CallerOptions["fetch"],
+  networkId?: string,
+): Service {
   if (!/^https?:\/\//i.test(url) || !URL.canParse(url)) {
     const reason = `url ${JSON.stringify(url)} is not an absolute http or https URL`;
     throw new ButtonwoodError("INVALID_ARGUMENT", reason);
@@ -53,9 +70,18 @@ export function createService(url: string, fetchResponse: CallerOptions["fetch"]
   // collection, and leaks the connection. With "manual", a redirect fails by its status instead.
   const fetchWithoutRedirects: typeof fetch = (input, options) =>
     (fetchResponse ?? fetch)(input, { ...options, redirect: "manual" });
+  const addNetwork: Interceptor = (next) => (request) => {
+    if (networkId !== undefined) request.header.set(NETWORK_HEADER, networkId);
+    return next(request);
+  };
   return createClient(
     Buttonwood,
-    createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: fetchWithoutRedirects }),
+    createConnectTransport({
+      baseUrl: url,
+      useBinaryFormat: true,
+      fetch: fetchWithoutRedirects,
+      interceptors: [addNetwork],
+    }),
   );
 }
 
@@ -66,7 +92,27 @@ async function probeService(service: Service, signal: AbortSignal): Promise<void
   });
 }
 
+/** Returns a `fetch` that adds the bytes of each download to `progress` as they arrive. */
+function countDownloads(fetchResponse: CallerOptions["fetch"], progress: Progress): typeof fetch {
+  return async (input, options) => {
+    const response = await (fetchResponse ?? fetch)(input, options);
+    if (!response.ok || !response.body || !DOWNLOAD_PATH.test(input as string)) return response;
+    const counter = new TransformStream<Uint8Array, Uint8Array>({
+      transform(chunk, controller) {
+        progress.byteCount += chunk.length;
+        controller.enqueue(chunk);
+      },
+    });
+    return new Response(response.body.pipeThrough(counter), response);
+  };
+}
+
+interface Progress {
+  byteCount: number;
+}
+
 interface Server {
+  progress: Progress;
   url: string;
   service: Service;
   monitor: LivenessMonitor;
@@ -81,12 +127,22 @@ export class Caller {
   readonly #onRetry: CallerOptions["onRetry"];
   #serverIndex = 0;
 
-  constructor({ urls, timeoutMs = DEFAULT_TIMEOUT_MS, onRetry, fetch }: CallerOptions) {
+  constructor(
+    { urls, timeoutMs = DEFAULT_TIMEOUT_MS, onRetry, fetch }: CallerOptions,
+    networkId?: string,
+  ) {
     if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
       const reason = `timeoutMs is ${timeoutMs}; expected 1 to ${MAX_TIMEOUT_MS}`;
       throw new ButtonwoodError("INVALID_ARGUMENT", reason);
     }
-    const servers = urls.map((url) => ({ url, service: createService(url, fetch) }));
+    const servers = urls.map((url) => {
+      const progress = { byteCount: 0 };
+      return {
+        url,
+        progress,
+        service: createService(url, countDownloads(fetch, progress), networkId),
+      };
+    });
     const probes = servers.map(({ service }) => probeService.bind(undefined, service));
     this.#servers = servers.map((server, index) => {
       return { ...server, monitor: new LivenessMonitor(probes, index, server.url) };
@@ -96,10 +152,13 @@ export class Caller {
   }
 
   /** Runs `attempt` until it succeeds, fails with a final error, or the timeout has passed. */
-  async call<T>(attempt: Attempt<T>, { signal }: CallOptions = {}): Promise<T> {
+  async call<T>(
+    attempt: Attempt<T>,
+    { signal, isDownload = false }: CallOptions & { isDownload?: boolean } = {},
+  ): Promise<T> {
     const deadlineMs = performance.now() + this.#timeoutMs;
     let lastError: ButtonwoodError | undefined;
-    // Only once, because a probe can also wait behind the call's own upload.
+    // Only once between two errors, because a probe can also wait behind the call's own upload.
     let mayLeaveSilentServer = true;
     for (
       let backoffMs = INITIAL_BACKOFF_MS;
@@ -115,7 +174,14 @@ export class Caller {
       let nextIndex = (serverIndex + 1) % this.#servers.length;
       try {
         const monitor = mayLeaveSilentServer ? server.monitor : undefined;
-        const outcome = await runAttempt(attempt, server.service, monitor, timeoutMs, signal);
+        const outcome = await runAttempt(
+          attempt,
+          server.service,
+          monitor,
+          timeoutMs,
+          signal,
+          isDownload ? server.progress : undefined,
+        );
         if (outcome && "value" in outcome) return outcome.value;
         if (outcome) {
           nextIndex = outcome.responsiveIndex;
@@ -126,10 +192,11 @@ export class Caller {
         error = earlierError ?? createUnavailableError(`${server.url} did not answer in time`);
       } catch (thrown) {
         error = classifyAttemptError(thrown, server.url);
+        mayLeaveSilentServer = true;
       }
       signal?.throwIfAborted();
       if (!error.retriable || UNSERVED_CHAIN_CODES.includes(error.code)) throw error;
-      if (this.#serverIndex === serverIndex && error.code !== "NOT_CERTIFIED") {
+      if (this.#serverIndex === serverIndex && !CHAIN_STATE_CODES.includes(error.code)) {
         this.#serverIndex = nextIndex;
       }
       const delayMs = backoffMs * (0.5 + Math.random() / 2);
@@ -150,6 +217,7 @@ function runAttempt<T>(
   monitor: LivenessMonitor | undefined,
   timeoutMs: number,
   signal: AbortSignal | undefined,
+  progress: Progress = { byteCount: 0 },
 ): Promise<Outcome<T>> {
   const controller = new AbortController();
   let cancelAttempt: () => void;
@@ -164,7 +232,15 @@ function runAttempt<T>(
       resolve({ responsiveIndex });
       controller.abort();
     };
-    timer = setTimeout(cancelAttempt, timeoutMs);
+    const startTimer = (extensionCount: number) => {
+      const requiredBytes = progress.byteCount + MIN_DOWNLOAD_PROGRESS_BYTES;
+      timer = setTimeout(() => {
+        if (progress.byteCount < requiredBytes || extensionCount === MAX_DOWNLOAD_EXTENSIONS)
+          cancelAttempt();
+        else startTimer(extensionCount + 1);
+      }, timeoutMs);
+    };
+    startTimer(0);
     signal?.addEventListener("abort", cancelAttempt);
     monitor?.addListener(leaveServer);
     attempt(service, controller.signal).then((value) => {

@@ -1,5 +1,6 @@
 // The client of one pinned network. Its calls retry, fail over and verify.
 
+import { hex } from "@scure/base";
 import { readAmount } from "./amount.js";
 import {
   type Attempt,
@@ -101,8 +102,7 @@ export class Client {
   /** Throws `WRONG_NETWORK` if the server that answers is not in `options.networkId`. */
   static async connect(options: ClientOptions & CallOptions): Promise<Client> {
     options = { ...options };
-    parseHex("networkId", options.networkId, 32);
-    const caller = new Caller(options);
+    const caller = new Caller(options, hex.encode(parseHex("networkId", options.networkId, 32)));
     return caller.call(async (service, signal) => {
       const info = await service.getNetworkInfo({}, { signal }).catch((error: unknown) => {
         // Connect wraps what `options.fetch` throws for another network's certificate.
@@ -121,8 +121,8 @@ export class Client {
     return this.#verifier.registry;
   }
 
-  refreshRegistry(options?: CallOptions): Promise<void> {
-    return this.#caller.call((service) => this.#verifier.refreshNetworkInfo(service), options);
+  refreshRegistry(options: CallOptions = {}): Promise<void> {
+    return this.#destinationChecker.fetchLatestRegistry(options);
   }
 
   /** Runs any call of the generated service with retries and failover, but without verification. */

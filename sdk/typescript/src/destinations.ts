@@ -69,7 +69,7 @@ export class DestinationChecker {
       if (!applyPolicy(reading)) return undefined;
     }
     // The chain may have been admitted, closed or reopened, or the token listed.
-    await this.#fetchLatestRegistry(options);
+    await this.fetchLatestRegistry(options);
     if (registry.isChainClosed(destination)) {
       const reason = `the operator has closed destination chain ${destination}`;
       return new ButtonwoodError("INVALID_DESTINATION", reason);
@@ -80,7 +80,8 @@ export class DestinationChecker {
     return applyPolicy(await this.#readPolicy(destination, 0, options));
   }
 
-  #fetchLatestRegistry(options: CallOptions): Promise<void> {
+  /** Accepts only a server that has reached the aggregator. */
+  fetchLatestRegistry(options: CallOptions): Promise<void> {
     return this.#caller.call(async (service, signal) => {
       const info = await service.getNetworkInfo({}, { signal });
       this.#verifier.acceptNetworkInfo(info);

@@ -9,6 +9,8 @@ import { Registry } from "./protocol/registry.js";
 import { verifyTlsCertificate } from "./protocol/tls-certificate.js";
 
 const CERTIFICATE_TIMEOUT_MS = 10_000;
+/** For each server. Further calls wait. A gateway admits 1,000 for each client by default. */
+const MAX_CONNECTIONS = 512;
 
 /** A dispatcher that trusts only one certificate, and the operator's key that has vouched for it. */
 interface Pin {
@@ -24,10 +26,10 @@ function bindDispatcher(dispatcher: Dispatcher): typeof fetch {
     }) as Promise<unknown> as Promise<Response>;
 }
 
-function isSelfSignedError(error: unknown): boolean {
+function getSocketErrorCode(error: unknown): string {
   const cause =
     error instanceof Error ? (error.cause as NodeJS.ErrnoException | undefined) : undefined;
-  return cause?.code === "DEPTH_ZERO_SELF_SIGNED_CERT";
+  return cause?.code ?? "";
 }
 
 /** The connection is not authenticated, so its response must prove itself. */
@@ -47,7 +49,9 @@ async function fetchUnverifiedCertificate(url: URL): Promise<GetTlsCertificateRe
 
 /** Pass the result to `Client.connect` as `fetch`. */
 export function createNetworkFetch(networkId: string): NetworkFetch {
-  const defaultDispatcher = new Agent();
+  const defaultDispatcher = new Agent({ connections: MAX_CONNECTIONS });
+  /** Concurrent calls share one fetch of a certificate. */
+  const pendingPins = new Map<string, Promise<Pin>>();
   const pinsByOrigin = new Map<string, Pin>();
   let knownRegistry: Registry | undefined;
 
@@ -57,7 +61,10 @@ export function createNetworkFetch(networkId: string): NetworkFetch {
     const registry = knownRegistry ?? new Registry(networkId, network.encodedGenesis);
     registry.applyEntries(network.encodedRegistryEntries);
     const certificate = verifyTlsCertificate(registry, url, encodedCertificate);
-    const dispatcher = new Agent({ connect: { ca: new X509Certificate(certificate).toString() } });
+    const dispatcher = new Agent({
+      connections: MAX_CONNECTIONS,
+      connect: { ca: new X509Certificate(certificate).toString() },
+    });
     return { dispatcher, operatorKeyIndex: registry.operatorKeyIndex };
   }
 
@@ -69,17 +76,24 @@ export function createNetworkFetch(networkId: string): NetworkFetch {
 
   const fetchFromNetwork: typeof fetch = async (input, options) => {
     const url = new URL(input as string);
+    const dispatcher = selectDispatcher(url);
     try {
-      return await bindDispatcher(selectDispatcher(url))(input, options);
+      return await bindDispatcher(dispatcher)(input, options);
     } catch (error) {
-      if (!isSelfSignedError(error)) {
+      const code = getSocketErrorCode(error);
+      if (code !== "DEPTH_ZERO_SELF_SIGNED_CERT") {
         // The server may have changed to an authority's certificate.
-        if (!options?.signal?.aborted) pinsByOrigin.delete(url.origin);
+        if (/CERT|UNABLE_TO_VERIFY/.test(code)) pinsByOrigin.delete(url.origin);
         throw error;
       }
     }
     // The handshake failed, so the request has not been sent.
-    const pin = await createPin(url);
+    const latestDispatcher = selectDispatcher(url);
+    if (latestDispatcher !== dispatcher) return bindDispatcher(latestDispatcher)(input, options);
+    const pending =
+      pendingPins.get(url.origin) ?? createPin(url).finally(() => pendingPins.delete(url.origin));
+    pendingPins.set(url.origin, pending);
+    const pin = await pending;
     pinsByOrigin.set(url.origin, pin);
     return bindDispatcher(pin.dispatcher)(input, options);
   };

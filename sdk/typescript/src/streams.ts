@@ -2,8 +2,9 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { concatBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
 import type { Caller, CallOptions, Service } from "./caller.js";
-import { checkProof, createUnavailableError } from "./error.js";
+import { ButtonwoodError, checkProof, createUnavailableError } from "./error.js";
 import type { SubscribeResponse } from "./proto.js";
 import { computeAddress, hashHeader } from "./protocol/hashes.js";
 import {
@@ -19,7 +20,7 @@ import {
   type EpochHeader,
   type SignedOperation,
 } from "./protocol/schema.js";
-import { checkBigint, decodeValue } from "./protocol/values.js";
+import { checkBigint, decodeValue, parseHex } from "./protocol/values.js";
 import type { Verifier } from "./verifier.js";
 
 const MAX_GENESIS_BYTES = 2 ** 30;
@@ -27,6 +28,8 @@ const MAX_GENESIS_BYTES = 2 ** 30;
 export interface SubscribeOptions extends CallOptions {
   chain: number;
   fromHeight: bigint;
+  /** The `headerHash` of the epoch before `fromHeight`. Another one throws `HISTORY_CHANGED`. */
+  previousHash?: string | undefined;
 }
 
 /** One increase of a wallet's balance. */
@@ -47,6 +50,8 @@ type DepositOrigin =
 export interface EpochDeposits {
   height: bigint;
   deposits: Deposit[];
+  /** Store it with `height`, and resume with it as `previousHash`. Height 0 has none. */
+  headerHash?: string;
 }
 
 interface Subscription {
@@ -72,6 +77,9 @@ export class EpochReader {
     const { chain } = options;
     checkBigint("fromHeight", options.fromHeight);
     let previous: EpochHeader | undefined;
+    const { previousHash } = options;
+    const firstHash =
+      previousHash === undefined ? undefined : parseHex("previousHash", previousHash, 32);
     let subscription: Subscription | undefined;
     const receivePage = async (service: Service, signal: AbortSignal) => {
       const fromHeight = previous ? previous.height + 1n : options.fromHeight;
@@ -89,7 +97,7 @@ export class EpochReader {
         const page = await this.#verifier.verify(service, (registry) =>
           response.value.epochs.map(({ encoded }) => verifyEpochTransfers(registry, kind, encoded)),
         );
-        checkConsecutive(page, chain, fromHeight, previous);
+        checkConsecutive(page, chain, fromHeight, previous ? hashHeader(previous) : firstHash);
         return page;
       } catch (error) {
         controller.abort();
@@ -98,7 +106,7 @@ export class EpochReader {
     };
     try {
       for (;;) {
-        const page = await this.#caller.call(receivePage, options);
+        const page = await this.#caller.call(receivePage, { ...options, isDownload: true });
         previous = page.at(-1)?.certificate.header ?? previous;
         yield page;
       }
@@ -140,7 +148,11 @@ export class EpochReader {
           return { ...origin, recipient, token, amount };
         });
         const localDeposits = (operationLists.shift() ?? []).flatMap(listLocalDeposits);
-        yield numberDeposits(chain, certificate.header.height, [...credits, ...localDeposits]);
+        const epoch = numberDeposits(chain, certificate.header.height, [
+          ...credits,
+          ...localDeposits,
+        ]);
+        yield { ...epoch, headerHash: hex.encode(hashHeader(certificate.header)) };
       }
     }
   }
@@ -149,39 +161,45 @@ export class EpochReader {
   #readOperations(headers: EpochHeader[], options: SubscribeOptions): Promise<SignedOperation[][]> {
     const fromHeight = headers[0]?.height;
     const request = { chain: options.chain, fromHeight, maxCount: headers.length };
-    return this.#caller.call(async (service, signal) => {
-      const { epochs } = await service.readEpochs(request, { signal });
-      checkProof(epochs.length > 0, "ReadEpochs returned no epochs");
-      return epochs.map(({ encoded }, index) => {
-        const header = headers[index];
-        checkProof(header !== undefined, `ReadEpochs returned over ${headers.length} epochs`);
-        const { operations } = decodeValue(certifiedEpochCoder, encoded);
-        verifyEpochOperations(header, operations);
-        return operations;
-      });
-    }, options);
+    return this.#caller.call(
+      async (service, signal) => {
+        const { epochs } = await service.readEpochs(request, { signal });
+        checkProof(epochs.length > 0, "ReadEpochs returned no epochs");
+        return epochs.map(({ encoded }, index) => {
+          const header = headers[index];
+          checkProof(header !== undefined, `ReadEpochs returned over ${headers.length} epochs`);
+          const { operations } = decodeValue(certifiedEpochCoder, encoded);
+          verifyEpochOperations(header, operations);
+          return operations;
+        });
+      },
+      { ...options, isDownload: true },
+    );
   }
 
   getChainGenesis(chain: number, options?: CallOptions): Promise<ChainGenesis> {
-    return this.#caller.call(async (service, signal) => {
-      const chunks = [];
-      let byteCount = 0;
-      for (let chunkCount = 1; chunks.length < chunkCount;) {
-        const chunkIndex: number = chunks.length;
-        const response = await service.getChainGenesis({ chain, chunkIndex }, { signal });
-        chunks.push(response.chunk);
-        chunkCount = response.chunkCount ?? 0;
-        byteCount += response.chunk.length;
-        checkProof(
-          byteCount <= MAX_GENESIS_BYTES,
-          `the genesis exceeds ${MAX_GENESIS_BYTES} bytes`,
+    return this.#caller.call(
+      async (service, signal) => {
+        const chunks = [];
+        let byteCount = 0;
+        for (let chunkCount = 1; chunks.length < chunkCount;) {
+          const chunkIndex: number = chunks.length;
+          const response = await service.getChainGenesis({ chain, chunkIndex }, { signal });
+          chunks.push(response.chunk);
+          chunkCount = response.chunkCount ?? 0;
+          byteCount += response.chunk.length;
+          checkProof(
+            byteCount <= MAX_GENESIS_BYTES,
+            `the genesis exceeds ${MAX_GENESIS_BYTES} bytes`,
+          );
+        }
+        const encoded = concatBytes(...chunks);
+        return this.#verifier.verify(service, (registry) =>
+          registry.verifyChainGenesis(chain, encoded),
         );
-      }
-      const encoded = concatBytes(...chunks);
-      return this.#verifier.verify(service, (registry) =>
-        registry.verifyChainGenesis(chain, encoded),
-      );
-    }, options);
+      },
+      { ...options, isDownload: true },
+    );
   }
 }
 
@@ -201,18 +219,20 @@ function checkConsecutive(
   page: EpochTransfers[],
   chain: number,
   fromHeight: bigint,
-  previous: EpochHeader | undefined,
+  previousHash: Uint8Array | undefined,
 ): void {
   for (const [index, { certificate }] of page.entries()) {
     const { header } = certificate;
     const height = fromHeight + BigInt(index);
     checkProof(
-      header.chain === chain &&
-        header.height === height &&
-        (!previous || equalBytes(header.previousHash, hashHeader(previous))),
+      header.chain === chain && header.height === height,
       `expected the next epoch, ${height} of chain ${chain}; found ${header.height} of chain ${header.chain}`,
     );
-    previous = header;
+    if (previousHash && !equalBytes(header.previousHash, previousHash)) {
+      const reason = `certified epoch ${height} of chain ${chain} does not extend the one that was read before; a recovery may have discarded that one`;
+      throw new ButtonwoodError("HISTORY_CHANGED", reason);
+    }
+    previousHash = hashHeader(header);
   }
 }
 

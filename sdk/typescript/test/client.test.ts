@@ -505,6 +505,16 @@ test("another network's server, receipts and signatures are refused", async (con
   const operation = { ...signed.operation, transferId: generateTransferId() };
   const foreign = await signOperation(other.networkId, alice, operation);
   await assert.rejects(client.submit(foreign), { code: "INVALID_SIGNATURE" });
+
+  let requestCount = 0;
+  const handler = createProxyHandler(devnet, (upstream) => ({
+    submitBatch: (request) =>
+      request.operations.length > 0 && requestCount++ === 0
+        ? refuseCall("UNAVAILABLE", true)
+        : upstream.submitBatch(request),
+  }));
+  const urls = [await startServer(context, handler), ...other.urls];
+  assert.deepEqual(await (await Client.connect({ ...devnet, urls })).submit(signed), receipt);
 });
 
 test("a closed chain takes no withdrawal, and its policy holds once it reopens", async (context) => {

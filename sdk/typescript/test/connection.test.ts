@@ -137,3 +137,30 @@ test("a silent remote gateway is left sooner than one on a loopback address", as
   assert.deepEqual(await advanceTime(200), ["https://gateway.test"]);
   assert.deepEqual(await advanceTime(1300), ["https://gateway.test", "http://127.0.0.1:1"]);
 });
+
+test("a call leaves a silent gateway again after another's retriable error", async (context) => {
+  let callCount = 0;
+  const silentUrl = await startServer(context, () => undefined);
+  const url = await startServer(context, (request, response) => {
+    if (request.url?.endsWith("/GetNetworkInfo") && ++callCount === 1) response.statusCode = 503;
+    response.setHeader("content-type", "application/proto").end();
+  });
+  const caller = new Caller({ urls: [silentUrl, url], timeoutMs: ATTEMPT_TIMEOUT_MS - 1 });
+  await caller.call((service, signal) => service.getNetworkInfo({}, { signal }));
+});
+
+test("a download outlasts its timeout while bytes arrive", async (context) => {
+  // Each part is an unknown field of 16,384 bytes. Together they take 7 s.
+  const part = Buffer.concat([Buffer.of(0x7a, 0x80, 0x80, 1), Buffer.alloc(16_384)]);
+  const url = await startServer(context, (_, response) => {
+    response.setHeader("content-type", "application/proto");
+    let partCount = 0;
+    const timer = setInterval(
+      () => (++partCount < 140 ? response.write(part) : response.end()),
+      50,
+    );
+    response.on("close", clearInterval.bind(undefined, timer));
+  });
+  const caller = new Caller({ urls: [url], timeoutMs: 5000 });
+  await caller.call((service, signal) => service.readEpochs({}, { signal }), { isDownload: true });
+});

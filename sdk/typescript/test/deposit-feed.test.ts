@@ -174,3 +174,15 @@ test("the feed refuses another chain's journal, and leaves it unchanged", async 
   await assert.rejects(runProgram(process.execPath, listFeedArguments(1)), /not a journal/);
   assert.equal(await readFile(journalFile, "utf8"), contents);
 });
+
+test("the feed stops on a journal of a discarded history", async () => {
+  const line = { network: devnet.networkId, chain: 1, height: "1", deposits: [] };
+  for (const discarded of [{ headerHash: "00".repeat(32) }, { deposits: [{ id: "1:1:0" }] }]) {
+    const contents = `${JSON.stringify({ ...line, ...discarded })}\n`;
+    await writeFile(journalFile, contents);
+    await writeFile(walletsFile, alice.address);
+    const feed = runProgram(process.execPath, listFeedArguments(1), { timeout: 60_000 });
+    await assert.rejects(feed, /HISTORY_CHANGED/);
+    assert.equal(await readFile(journalFile, "utf8"), contents);
+  }
+});

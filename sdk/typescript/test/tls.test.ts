@@ -1,6 +1,7 @@
 // A gateway's self-signed certificate, verified from the network id.
 
 import assert from "node:assert/strict";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
 import { appendFile, readFile } from "node:fs/promises";
 import { createServer as createHttpsServer } from "node:https";
@@ -49,6 +50,21 @@ test("only a server of the pinned network is trusted, at its own address", async
   await once(proxy.listen(0, "127.0.0.2").unref(), "listening");
   const proxyUrl = `https://127.0.0.2:${(proxy.address() as AddressInfo).port}`;
   await assert.rejects(fetch(proxyUrl), /is of the node at/);
+});
+
+test("concurrent calls share one certificate and stay within the connection limit", async (context) => {
+  const client = await Client.connect({
+    urls: [url.origin],
+    networkId,
+    fetch: createNetworkFetch(networkId),
+  });
+  let connectionCount = 0;
+  const countConnection = () => connectionCount++;
+  subscribe("undici:client:beforeConnect", countConnection);
+  context.after(() => unsubscribe("undici:client:beforeConnect", countConnection));
+  const wallet = await generateAddress();
+  await Promise.all(Array.from({ length: 1200 }, () => client.getBalance(0, wallet, "0:0")));
+  assert.ok(connectionCount < 1000, `${connectionCount} connections`);
 });
 
 test("connecting to another network fails for good", async () => {

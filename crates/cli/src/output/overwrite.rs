@@ -10,8 +10,8 @@ use buttonwood_deployment::{BACKUP_MAGIC, NetworkBackup, read_key_file};
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::key_file::ENCRYPTED_PREFIX;
 
-/// Holds every magic string, and exceeds the length of an unencrypted key file.
-const PREFIX_BYTES: usize = 256;
+/// Also covers a key that follows a chain of certificates in one PEM file.
+const PREFIX_BYTES: usize = 1 << 20;
 /// Ends the first line of a gateway's TLS key.
 const PEM_KEY_MARKER: &str = "PRIVATE KEY-----";
 

@@ -106,6 +106,11 @@ async fn client_commands_use_the_deployment_and_keep_a_tls_key() {
     let outcome = run_client("witness --chain 0 --height 1 --output-file key.pem");
     outcome.expect_error(2, "DATA_EXISTS", "a secret key");
 
+    let combined = format!("{}\n-----BEGIN PRIVATE KEY-----\n", "certificate".repeat(500));
+    std::fs::write(directory.join("combined.pem"), combined).unwrap();
+    let outcome = run_client("witness --chain 0 --height 1 --output-file combined.pem");
+    outcome.expect_error(2, "DATA_EXISTS", "a secret key");
+
     std::fs::create_dir_all(directory.join("hosts/a1/nodes")).unwrap();
     let outcome = run(directory, "devnet up --json --devnet .");
     outcome.expect_error(2, "DEVNET_MISMATCH", "not a devnet");

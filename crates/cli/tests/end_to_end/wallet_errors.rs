@@ -56,6 +56,7 @@ async fn a_local_refusal_of_a_given_id_is_not_final() {
     network.run(&repeat).expect_error(4, "REFUSED_BY_POLICY", "may still execute");
     client.submit(delayed).await.unwrap();
     assert_eq!(network.run(&repeat).expect_json()["stage"], "exit_certified");
+    network.run(&repeat.replace(" --no-wait", "")).expect_error(4, "REFUSED_BY_POLICY", "debited");
 }
 
 #[tokio::test]

@@ -63,13 +63,31 @@ impl Payout {
         };
         let part = batch.build_part(offset, receipt.get_exits().len().max(1));
         self.check_receipt(&receipt, part.transfer_id, self.plan.build_action(&part))?;
-        self.outcomes.record_part(
-            batch,
-            &part,
-            receipt.certificate.header.height,
-            receipt.get_exits(),
-        );
-        Ok(Some(part))
+        self.accept_part(batch, &part, &receipt).await.map(|()| Some(part))
+    }
+
+    /// Records that `part` of `batch` has executed, with the exits of `receipt`.
+    pub(super) async fn accept_part(
+        &self,
+        batch: &Batch,
+        part: &Batch,
+        receipt: &OperationReceipt,
+    ) -> Result<(), ApiError> {
+        // A receipt verifies with any subset of its exits, and the next part would pay the omitted
+        // ones again. Only the content hash proves that the operation has no further output.
+        if part.range.end < batch.range.end {
+            let (sender, ids) = (self.wallet.get_address(), [part.transfer_id]);
+            let items = self.client.prove_operations(self.plan.source, sender, &ids).await?;
+            let expected = self.build_unsigned(part.transfer_id, self.plan.build_action(part));
+            if items[0].is_none_or(|item| item.hash != expected.compute_content_hash()) {
+                let message =
+                    format!("the receipt of transfer {} omits some of its exits", part.transfer_id);
+                return Err(ApiError::new(ErrorCode::InvalidResponse, message));
+            }
+        }
+        let height = receipt.certificate.header.height;
+        self.outcomes.record_part(batch, part, height, receipt.get_exits());
+        Ok(())
     }
 
     /// Records what earlier runs have paid.

@@ -90,11 +90,7 @@ impl Payout {
         let part = batch.build_part(offset, max_row_count);
         let error = match self.submit_action(part.transfer_id, self.plan.build_action(&part)).await
         {
-            Ok(receipt) => {
-                let height = receipt.certificate.header.height;
-                self.outcomes.record_part(batch, &part, height, receipt.get_exits());
-                return Ok(part);
-            }
+            Ok(receipt) => return self.accept_part(batch, &part, &receipt).await.map(|()| part),
             Err(error) => error,
         };
         // A run that saw another quota has paid a part of another size.

@@ -335,6 +335,21 @@ async fn an_export_through_a_server_with_a_stale_registry_passes_its_audit() {
 }
 
 #[tokio::test]
+async fn a_page_of_epochs_may_take_longer_than_the_attempt_timeout() {
+    let server = MockServer::start().await;
+    server.lock_chains().certify_epoch(ChainId(0), Vec::new(), Vec::new());
+    let attempt_timeout = Duration::from_millis(10);
+    let policy =
+        RetryPolicy { attempt_timeout, ..RetryPolicy::from_deadline(Duration::from_secs(10)) };
+    let client = server.connect().await.with_retry_policy(policy);
+    server.rewrite_replies(move |_, reply| {
+        std::thread::sleep(10 * attempt_timeout);
+        reply
+    });
+    assert_eq!(client.read_epochs(ChainId(0), Height(1), 1).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
 async fn stream_refuses_a_skipped_epoch() {
     let server = MockServer::start().await;
     let client = server.connect().await.with_retry_policy(RetryPolicy::none());

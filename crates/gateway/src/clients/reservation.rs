@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use buttonwood_api::limits::MAX_REQUEST_BYTES;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_runtime::Throttle;
 use bytes::Bytes;
@@ -14,6 +15,10 @@ const MAX_ACCOUNT_BYTES: usize = 256 << 20;
 const MAX_TOTAL_BYTES: usize = 4 << 30;
 /// An account may hold this much whatever the others hold.
 const MIN_ACCOUNT_BYTES: usize = 64 << 10;
+/// A streamed message follows its flags and its big-endian `u32` length.
+const MESSAGE_PREFIX_BYTES: usize = 5;
+/// What an open request stream counts beside its messages.
+const STREAM_BYTES: usize = 32 << 10;
 
 /// The bytes that the server holds for one party.
 pub(crate) struct ByteAccount {
@@ -80,6 +85,16 @@ impl Reservation {
         self.account.check_limit()
     }
 
+    /// Reserves the bytes of an open request stream, and returns the account of its messages.
+    pub fn open_message_buffer(&mut self) -> Result<MessageBuffer, ApiError> {
+        self.try_add_bytes(STREAM_BYTES)?;
+        Ok(MessageBuffer {
+            reservation: Self::new(&self.account),
+            prefix: Vec::new(),
+            remaining_bytes: 0,
+        })
+    }
+
     /// Returns `bytes`, which count toward `account` until they are dropped.
     pub fn track_bytes(account: &Arc<ByteAccount>, bytes: Bytes) -> Bytes {
         let mut reservation = Self::new(account);
@@ -95,6 +110,42 @@ impl Drop for Reservation {
     }
 }
 
+/// Reserves a stream's largest message so far: the RPC layer buffers one at a time, and may keep
+/// that capacity.
+pub(crate) struct MessageBuffer {
+    reservation: Reservation,
+    /// The received part of the next message's prefix.
+    prefix: Vec<u8>,
+    /// Of the current message.
+    remaining_bytes: usize,
+}
+
+impl MessageBuffer {
+    pub fn add_data(&mut self, mut data: &[u8]) -> Result<(), ApiError> {
+        while let Some((byte, rest)) =
+            data.get(self.remaining_bytes..).and_then(<[u8]>::split_first)
+        {
+            (data, self.remaining_bytes) = (rest, 0);
+            self.prefix.push(*byte);
+            if let Ok([flags, length @ ..]) =
+                <[u8; MESSAGE_PREFIX_BYTES]>::try_from(&self.prefix[..])
+            {
+                self.prefix.clear();
+                self.remaining_bytes = u32::from_be_bytes(length) as usize;
+                let is_compressed = flags & 1 == 1;
+                let size = if is_compressed { usize::MAX } else { self.remaining_bytes };
+                let growth =
+                    size.min(MAX_REQUEST_BYTES).saturating_sub(self.reservation.byte_count);
+                if growth > 0 {
+                    self.reservation.try_add_bytes(growth)?;
+                }
+            }
+        }
+        self.remaining_bytes -= data.len();
+        Ok(())
+    }
+}
+
 /// Response data that counts as buffered until the HTTP layer has written and dropped it.
 struct ReservedBytes {
     bytes: Bytes,
@@ -104,5 +155,25 @@ struct ReservedBytes {
 impl AsRef<[u8]> for ReservedBytes {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_reserves_its_largest_message_however_its_frames_are_split() {
+        let encode =
+            |length: u32| [&[0][..], &length.to_be_bytes(), &vec![9; length as usize]].concat();
+        let data = [10, 0, 700, 20].map(encode).concat();
+        for frame_size in [1, 4, 15, data.len()] {
+            let account = ByteAccount::new(&Arc::default());
+            let mut buffer = Reservation::new(&account).open_message_buffer().unwrap();
+            data.chunks(frame_size).for_each(|frame| buffer.add_data(frame).unwrap());
+            assert_eq!(account.held_bytes.load(Ordering::Relaxed), 700);
+            buffer.add_data(&[1, 0, 0, 0, 1]).unwrap();
+            assert_eq!(account.held_bytes.load(Ordering::Relaxed), MAX_REQUEST_BYTES);
+        }
     }
 }

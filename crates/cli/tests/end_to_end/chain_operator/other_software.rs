@@ -179,4 +179,23 @@ async fn example_chain_exchanges_tokens_and_never_equivocates() {
     network.run(&format!("{OPERATOR} close-chain 1")).expect_json();
     assert!(example.run(&example.format_withdrawal(3, 5)).unwrap_err().contains("1 is closed"));
     example.wait_for_balance("70");
+
+    // A repeat must not return a proof from a journal that the aggregator does not confirm.
+    let status = Command::new("cp").args(["-r", "journal", "stale"]).current_dir(root).status();
+    assert!(status.unwrap().success());
+    example.wait_for_balance("70");
+    let repeat = example.run(&withdrawal.replacen("journal", "stale", 1));
+
+    // Some epoch credits more than one epoch of a source.
+    (0..30).for_each(|_| drop(network.run(&transfer).expect_json()));
+    let mut balances = vec![70];
+    wait_until("the backlog is credited", || {
+        balances.push(example.run(&format!("journal balance {TOKEN}")).unwrap().parse().unwrap());
+        balances.ends_with(&[70 + 30 * 50])
+    });
+    let is_batched = balances.windows(2).any(|pair| pair[1] - pair[0] > 50);
+    assert_eq!(
+        (repeat.is_err_and(|error| error.contains("prevent a fork")), is_batched),
+        (true, true)
+    );
 }

@@ -1,0 +1,13 @@
+# A partitioned first gateway gave wrong answers
+
+An independent tester, a model, cut the first gateway off and listed a token. `policy set` dropped that token, the repeat of a settled transfer
+exited 2, and `find-wallet` never asked the healthy gateway.
+
+**Cause.** Commands used the registry from `connect`, even if that answer had no checkpoint. An incomplete page was requested again from the same server.
+
+**Fix.** Commands that sign, that list or name tokens, or that meet an unknown chain first get an answer with a checkpoint, from any server. TypeScript's
+`refreshRegistry` does too. An incomplete page moves to the next server. A listing whose later page fails prints the earlier ones.
+
+**Cost.** Those commands exit 4 while the aggregator is down, a payout's dry run and `token list` included. Blocking a known source still works.
+
+**Tests.** Three in `sdk/typescript/test/command-line.test.ts`.

@@ -1,0 +1,129 @@
+// The command line, and so the Rust SDK, through a proxy that stands for a stale or lying gateway.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { writeFile } from "node:fs/promises";
+import { createServer } from "node:http2";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { after, test, type TestContext } from "node:test";
+import { startDevnet } from "@buttonwood/test-support/devnet";
+import { hashExit } from "../src/protocol/hashes.js";
+import { operationReceiptBodyCoder, receiptCoder } from "../src/protocol/schema.js";
+import { createProxyHandler, generateAddress, type Overrides, refuseCall } from "./support.js";
+
+const devnet = await startDevnet(2);
+after(devnet.stop);
+const KEY = ["--key", join(devnet.directory, "wallets/alice.key")];
+
+async function startProxy(context: TestContext, override: Overrides): Promise<string[]> {
+  const server = createServer(createProxyHandler(devnet, override) as never);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  return ["--url", `http://127.0.0.1:${(server.address() as AddressInfo).port}`];
+}
+
+/** Starts two proxies. `isStale` holds for the one that calls it first. */
+async function startProxyPair(
+  context: TestContext,
+  override: (isStale: () => boolean) => Overrides,
+): Promise<string[]> {
+  let staleIndex: number | undefined;
+  const proxies = [0, 1].map((index) =>
+    startProxy(
+      context,
+      override(() => (staleIndex ??= index) === index),
+    ),
+  );
+  return (await Promise.all(proxies)).flat();
+}
+
+test("a receipt that omits an exit does not make a payout's row unpaid", async (context) => {
+  const recipient = await generateAddress();
+  const rows = [
+    "destination,recipient,token,amount",
+    `1,${recipient},DEV0,1`,
+    `1,${recipient},DEV0,2`,
+  ];
+  await writeFile(join(devnet.temporaryDirectory, "a.csv"), rows.join("\n"));
+  const payout = ["transfer", ...KEY, "--chain", "0", "--file", "a.csv", "--name", "june"];
+  await devnet.runCommand(...payout);
+  const urls = await startProxy(context, (upstream) => ({
+    async getReceipt(request) {
+      const response = await upstream.getReceipt(request);
+      if (response.encoded.length === 0) return response;
+      const { certificate, body } = receiptCoder.decode(response.encoded);
+      const original = operationReceiptBodyCoder.decode(body).inclusion;
+      const [first, second] = original.kind === "exits" ? original.exits : [];
+      if (!first || !second) return response;
+      const inclusion = { kind: "exits" as const, exits: [first], proof: [hashExit(second)] };
+      return {
+        encoded: receiptCoder.encode({
+          certificate,
+          body: operationReceiptBodyCoder.encode({ inclusion }),
+        }),
+      };
+    },
+  }));
+  const dryRun = devnet.runCommand(...payout, ...urls, "--dry-run");
+  await assert.rejects(dryRun, { code: 4, stdout: /INVALID_RESPONSE.*omits some/ });
+});
+
+test("a policy change keeps a token that the first gateway does not know", async (context) => {
+  await devnet.runCommand(
+    ..."operator list-token 0:7 --symbol NEW --decimals 0 --force".split(" "),
+  );
+  const urls = await startProxyPair(context, (isStale) => (upstream) => ({
+    async getNetworkInfo(request) {
+      const info = await upstream.getNetworkInfo(request);
+      return isStale()
+        ? { ...info, encodedRegistryEntries: [], encodedCheckpoint: new Uint8Array() }
+        : info;
+    },
+  }));
+  const report = await devnet.runCommand(
+    "policy",
+    "set",
+    "--chain",
+    "1",
+    "--refuse",
+    "DEV1",
+    ...KEY,
+    ...urls,
+  );
+  assert.deepEqual((report as { accepted_tokens: string[] }).accepted_tokens, ["DEV0", "NEW"]);
+});
+
+test("a search asks the next gateway for an incomplete page", async (context) => {
+  const unansweredChains = [{ chain: 1, error: { code: "UNAVAILABLE", retriable: true } }];
+  const urls = await startProxyPair(context, (isStale) => () => ({
+    findWallet: () => (isStale() ? { unansweredChains } : { chains: [1] }),
+  }));
+  const report = await devnet.runCommand("find-wallet", await generateAddress(), ...urls);
+  assert.deepEqual((report as { chains: number[] }).chains, [1]);
+});
+
+test("a search prints its earlier pages if a later one fails", async (context) => {
+  const urls = await startProxy(context, () => ({
+    findWallet: ({ pageToken }) =>
+      pageToken ? refuseCall("UNKNOWN_CHAIN", true) : { chains: [1], nextPageToken: "next" },
+  }));
+  const search = devnet.runCommand("find-wallet", await generateAddress(), ...urls);
+  await assert.rejects(search, { code: 4, stdout: /"chains":\[1\],"next_page_token":"next"/ });
+});
+
+test("each request names the pinned network", async (context) => {
+  const urls = await startProxy(context, () => ({
+    findWallet: (_, { requestHeader }) => ({
+      chains: requestHeader.get("buttonwood-network") === devnet.networkId ? [1] : [],
+    }),
+  }));
+  const report = await devnet.runCommand(
+    "find-wallet",
+    await generateAddress(),
+    "--network",
+    devnet.networkId,
+    ...urls,
+  );
+  assert.deepEqual((report as { chains: number[] }).chains, [1]);
+});
