@@ -1,0 +1,33 @@
+"""REP-6: each of a chain's replicas has one flipped bit in a different part of its tables, and none is repaired.
+
+With --control only two replicas have one.
+"""
+
+from harness import IS_CONTROL, Cluster, Load, flip_bit, log, poll_until, run_test, wait_until
+
+
+def test_three_damaged_tables():
+    with Cluster() as cluster:
+        cluster.start()
+        replicas = cluster.list_replicas("chain-0")
+        load = Load(cluster)
+        wait_until(lambda: all(it.fetch_metrics().get("raft_flushed_index") for it in replicas), 60, "a flush")
+        load.stop()
+        damaged_replicas = replicas[:2] if IS_CONTROL else replicas
+        for node in replicas:
+            node.stop()
+        for index, node in enumerate(damaged_replicas):
+            path = max(node.data_directory.glob("state/*/tables/tables/*"), key=lambda it: it.stat().st_size)
+            flip_bit(path, path.stat().st_size * (index + 1) // 5)
+        for node in replicas:
+            node.start()
+
+        def is_repaired(node):
+            return node.is_ready() and node.fetch_metrics().get('storage_repairs_total{part="tables"}')
+
+        has_held = bool(poll_until(lambda: all(map(is_repaired, damaged_replicas)), 90))
+        log(f"/readyz {[node.fetch_readiness() for node in replicas]}")
+        return has_held, f"expected every damaged replica to be repaired; got {'that' if has_held else 'none in 90 s'}"
+
+
+run_test(test_three_damaged_tables)
