@@ -9,7 +9,9 @@ use futures::{Stream, StreamExt};
 use openraft::raft::{AppendEntriesRequest, AppendResult};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::messages::{AppendRequest, AppendService, MAX_APPENDS_IN_FLIGHT, Reply, Response};
+use crate::messages::{
+    AppendRequest, AppendService, MAX_APPENDS_IN_FLIGHT, PeerRequest, Reply, Response,
+};
 use crate::peers::{PeerError, Peers};
 use crate::raft_types::Types;
 
@@ -22,7 +24,7 @@ const MIN_BYTES_PER_MS: u64 = 100;
 pub(crate) struct AppendConnection {
     peers: Arc<Peers>,
     target: u8,
-    sender: Sender<AppendRequest>,
+    sender: Sender<PeerRequest<AppendRequest>>,
     receiver: Receiver<Reply>,
     /// The timeout of each unanswered request, oldest first.
     timeouts: VecDeque<Duration>,
@@ -96,6 +98,7 @@ impl AppendConnection {
         }
         let transfer_time_ms = request.get_size_bytes() as u64 / MIN_BYTES_PER_MS;
         self.timeouts.push_back(RESPONSE_TIMEOUT + Duration::from_millis(transfer_time_ms));
+        let request = self.peers.history.build_request(request);
         // The send may wait for all earlier requests to be transmitted.
         Ok(timeout(self.timeouts.iter().sum(), self.sender.send(&request)).await??)
     }

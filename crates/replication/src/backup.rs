@@ -20,6 +20,7 @@ pub(crate) use self::objects::serve_objects;
 pub use self::replay::{has_log_entries, replay_log};
 pub(crate) use self::server::serve_backups;
 use crate::MAX_COMMAND_BYTES;
+use crate::history::History;
 use crate::types::{Entry, LogId};
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -43,6 +44,8 @@ enum Content {
     /// Follows `Start` if the client has asked for parts. `State` then lacks those of its base. A file
     /// stores this chunk, and none of the parts' bytes.
     Parts(SnapshotParts),
+    /// Precedes `End`. A backup without it is of the default history.
+    History(History),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

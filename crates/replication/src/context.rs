@@ -17,6 +17,7 @@ use crate::backup::serve_backups;
 use crate::commit_batcher::CommitBatcher;
 use crate::failure_detector::LeaderContact;
 use crate::gate::{Gate, Report};
+use crate::history::{HistoryFile, HistoryState, StoredHistory};
 use crate::leader_fitness::LeaderCheck;
 use crate::log::Log;
 use crate::messages::Refusal;
@@ -53,6 +54,7 @@ impl StoredState {
 pub(crate) struct ReplicaContext {
     pub peers: Arc<Peers>,
     pub directory: DataDirectory,
+    pub history_file: Arc<HistoryFile>,
     pub settings: ReplicationSettings,
     pub state: Arc<dyn SharedState>,
     pub flushed: watch::Sender<FlushedState>,
@@ -104,7 +106,18 @@ impl ReplicaContext {
             log.enable_write_ring();
         }
         let recovered = Report::new(&log.get_hard_state(), log.get_last_id());
-        let peers = Peers::new(endpoint.clone(), log, group, index, &settings);
+        let history_file = Arc::new(HistoryFile::new(directory.clone()));
+        let stored = match log.get_history() {
+            Some(stored) => stored,
+            None => {
+                let file = history_file.clone();
+                let history = host.run_blocking(move || file.read_history()).await?;
+                // If such a log has a vote, it is of a release without histories.
+                StoredHistory { history, has_caught_up: true }
+            }
+        };
+        let history = HistoryState::new(stored, recovered.term, host.get_random_u64());
+        let peers = Peers::new(endpoint.clone(), log, history, group, index, &settings);
         let incarnation = peers.own_record.record.incarnation;
         let replacement = peers.get_incarnation(index);
         if incarnation < replacement {
@@ -147,6 +160,7 @@ impl ReplicaContext {
             commit_batcher: Mutex::new(CommitBatcher::new(apply_interval, Instant::now())),
             peers: Arc::new(peers),
             directory,
+            history_file,
             preferred_leader: watch::Sender::new(settings.preferred_leader),
             settings,
             state,

@@ -297,11 +297,12 @@ fn compute_ping_timeout(context: &ReplicaContext) -> Duration {
 fn spawn_ping(context: &Arc<ReplicaContext>, leader: u8) {
     let client = context.peers.get_control_client(leader).clone();
     let limit = context.settings.get_election_timeout();
+    let request = context.peers.history.build_request(ControlRequest::Ping);
     let context = Arc::downgrade(context);
     tokio::spawn(async move {
         let Ok(Ok(())) = timeout(limit, client.connect()).await else { return };
         let started_at = Instant::now();
-        if let Ok(reply) = client.call(&ControlRequest::Ping, limit).await
+        if let Ok(reply) = client.call(&request, limit).await
             && let Some(context) = context.upgrade()
             && context.peers.accept_reply(leader, reply).is_ok()
         {

@@ -13,6 +13,7 @@ mod model;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::REPLICA_COUNT;
 
+use crate::history::HistoryReport;
 use crate::types::{HardState, LogId, PerReplica, list_peers};
 
 /// A replica's state. A peer's is from some moment after it received a probe, unsynced entries included.
@@ -79,12 +80,16 @@ impl Gate {
     /// Starts another round, which can only lower the log floor. That is necessary when a peer
     /// reported unsynced entries and then lost them: no candidate could reach the old floor.
     pub fn start_round(&mut self) {
-        self.nonce = self.nonce.wrapping_add(1);
+        self.start_round_with_nonce(self.nonce.wrapping_add(1));
+    }
+
+    pub fn start_round_with_nonce(&mut self, nonce: u64) {
+        self.nonce = nonce;
         self.reports = Default::default();
     }
 
     /// Records the reply of replica `peer` to the probe that carried `nonce`.
-    pub fn receive_report(&mut self, peer: u8, nonce: u64, report: Report) {
+    pub fn record_report(&mut self, peer: u8, nonce: u64, report: Report) {
         if nonce != self.nonce {
             return;
         }
@@ -96,14 +101,39 @@ impl Gate {
         for (index, slot) in self.reports.iter_mut().enumerate() {
             slot.take_if(|report| report.incarnations[index] < self.incarnations[index]);
         }
-        if !self.list_missing_peers().is_empty() {
-            return;
-        }
-        let reports = self.reports.iter().flatten();
-        let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
+    }
+
+    /// Takes the floors from a complete round, whose `histories` have shown that this replica may run.
+    /// A peer in another history counts as an empty disk.
+    pub fn complete_round(&mut self, histories: &PerReplica<HistoryReport>) {
+        let history = &histories[usize::from(self.index)].state.stored.history;
+        let reports = self.reports.iter().zip(histories).filter_map(|(report, peer)| {
+            report.filter(|_| peer.state.get_id() == history.get_id())
+        });
+        // A restored peer reports no term, and the ids up to the base must not be used again.
+        let base_term = history.get_base_log_id().map_or(0, |id| id.term);
+        let term = reports.clone().map(|report| report.term).fold(base_term, u64::max);
         let last_log_id = reports.filter_map(|report| report.last_log_id).max();
         let floor = self.floor.get_or_insert(Floor { term, last_log_id });
         floor.last_log_id = floor.last_log_id.min(last_log_id);
+    }
+
+    /// Records a report in a group that has only one history.
+    #[cfg(test)]
+    pub fn receive_report(&mut self, peer: u8, nonce: u64, report: Report) {
+        self.record_report(peer, nonce, report);
+        if nonce == self.nonce && self.list_missing_peers().is_empty() {
+            self.complete_round(&Default::default());
+        }
+    }
+
+    /// Starts a round for the history that the replica has changed to. If the gate is open, the replica
+    /// must catch up again, with `base_log_id`.
+    pub fn enter_history(&mut self, base_log_id: Option<LogId>) {
+        self.start_round();
+        if let Some(floor) = &mut self.floor {
+            floor.last_log_id = base_log_id;
+        }
     }
 
     /// Returns the peers whose reports the current round still needs, in ascending order.

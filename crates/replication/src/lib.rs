@@ -8,6 +8,7 @@ mod admin;
 mod append_stream;
 mod applier;
 mod backup;
+mod checksummed_file;
 mod commit_batcher;
 mod context;
 mod error;
@@ -17,6 +18,8 @@ mod flush_schedule;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod gate;
+mod gate_rounds;
+mod history;
 mod lazy_follower;
 mod leader_fitness;
 mod leader_placement;

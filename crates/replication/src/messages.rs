@@ -13,6 +13,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest as RaftVoteRequest,
 };
 
+use crate::history::HistoryState;
 use crate::leader_fitness::{Impairment, LeaderNeed};
 use crate::raft_types::Types;
 use crate::types::{Entry, HardState, LogId, MAX_COMMAND_BYTES, Vote};
@@ -36,13 +37,20 @@ fn are_peers(client: NodeId, server: NodeId) -> bool {
     client != server && get_group(client).is_some() && get_group(client) == get_group(server)
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct PeerRequest<T> {
+    /// The sender's. A replica of another history answers only a probe.
+    pub history_id: u64,
+    pub body: T,
+}
+
 /// Small calls, which must not wait behind entries or snapshots.
 pub(crate) struct ControlService;
 
 impl Service for ControlService {
     const ID: u8 = 1;
     const NAME: &str = "raft-control";
-    type Request = ControlRequest;
+    type Request = PeerRequest<ControlRequest>;
     type Response = Reply;
     const MAX_REQUEST_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
     const MAX_RESPONSE_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
@@ -58,7 +66,7 @@ pub(crate) struct AppendService;
 impl Service for AppendService {
     const ID: u8 = 2;
     const NAME: &str = "raft-append";
-    type Request = AppendRequest;
+    type Request = PeerRequest<AppendRequest>;
     type Response = Reply;
     const MAX_REQUEST_BYTES: usize = MAX_COMMAND_BYTES + MAX_SMALL_MESSAGE_BYTES;
     const MAX_RESPONSE_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
@@ -75,7 +83,7 @@ pub(crate) struct SnapshotService;
 impl Service for SnapshotService {
     const ID: u8 = 3;
     const NAME: &str = "raft-snapshot";
-    type Request = SnapshotRequest;
+    type Request = PeerRequest<SnapshotRequest>;
     type Response = Reply;
     const MAX_REQUEST_BYTES: usize =
         SNAPSHOT_CHUNK_BYTES + MAX_VALUE_BYTES + MAX_SMALL_MESSAGE_BYTES;
@@ -95,7 +103,7 @@ pub(crate) struct ArchiveCopyService;
 impl Service for ArchiveCopyService {
     const ID: u8 = 6;
     const NAME: &str = "archive-copy";
-    type Request = u64;
+    type Request = PeerRequest<u64>;
     type Response = Reply;
     const MAX_REQUEST_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
     const MAX_RESPONSE_BYTES: usize = ARCHIVE_COPY_BYTES + MAX_SMALL_MESSAGE_BYTES;
@@ -112,7 +120,7 @@ pub(crate) struct StateCopyService;
 impl Service for StateCopyService {
     const ID: u8 = 7;
     const NAME: &str = "state-copy";
-    type Request = StateCopyRequest;
+    type Request = PeerRequest<StateCopyRequest>;
     type Response = Reply;
     const MAX_REQUEST_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
     const MAX_RESPONSE_BYTES: usize = SnapshotService::MAX_REQUEST_BYTES + MAX_COMMAND_BYTES;
@@ -134,12 +142,13 @@ pub(crate) struct StateCopyRequest {
     pub base: buttonwood_storage::PrefixSummary,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum ControlRequest {
-    /// The restart gate's question. `record` is the sender's.
+    /// The restart gate's question. `record` and `history` are the sender's.
     Probe {
         nonce: u64,
         record: SignedNodeRecord,
+        history: Box<HistoryState>,
     },
     Heartbeat(AppendRequest),
     PreVote(VoteRequest),
@@ -159,7 +168,7 @@ pub(crate) enum ControlRequest {
     ConfirmSilence(Vote),
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AppendRequest {
     pub vote: Vote,
     pub previous_id: Option<LogId>,
@@ -167,7 +176,7 @@ pub(crate) struct AppendRequest {
     pub entries: Vec<Entry>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct VoteRequest {
     pub vote: Vote,
     pub last_log_id: Option<LogId>,
@@ -199,6 +208,8 @@ pub(crate) enum Refusal {
     Failed(String),
     #[error("the peer's log ends before the requested entry, or conflicts with it")]
     LacksEntry,
+    #[error("the peer is in another history, {0:016x}")]
+    OtherHistory(u64),
 }
 
 impl Refusal {
@@ -242,6 +253,7 @@ pub(crate) struct ProbeResponse {
     pub hard_state: HardState,
     pub last_log_id: Option<LogId>,
     pub has_passed_gate: bool,
+    pub history: HistoryState,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -5,14 +5,23 @@ use buttonwood_metrics::{LabeledCounter, Scrape};
 use crate::{ReplicaStatus, Role, StoragePart};
 
 const MAX_READY_SYNC_AGE_MS: u64 = 2000;
-const ROLE_NAMES: [&str; 7] =
-    ["uninitialized", "rebuilding", "gated", "catching_up", "leaderless", "follower", "leader"];
+const ROLE_NAMES: [&str; 8] = [
+    "uninitialized",
+    "rebuilding",
+    "gated",
+    "diverged",
+    "catching_up",
+    "leaderless",
+    "follower",
+    "leader",
+];
 
 fn get_role_name(role: &Role) -> &'static str {
     match role {
         Role::Uninitialized => "uninitialized",
         Role::Rebuilding => "rebuilding",
         Role::Gated { .. } => "gated",
+        Role::Diverged { .. } => "diverged",
         Role::CatchingUp => "catching_up",
         Role::Follower { leader: None } => "leaderless",
         Role::Follower { leader: Some(_) } => "follower",

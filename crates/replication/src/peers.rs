@@ -9,6 +9,7 @@ use buttonwood_transport::{Endpoint, RpcClient, TransportError};
 use parking_lot::Mutex;
 
 use crate::ReplicationSettings;
+use crate::history::{HistoryFence, HistoryState};
 use crate::lazy_follower::LazyFollower;
 use crate::leader_fitness::FITNESS_CALL_TIMEOUT;
 use crate::log::Log;
@@ -52,6 +53,7 @@ pub(crate) enum PeerError {
 pub(crate) struct Peers {
     pub endpoint: Endpoint,
     pub log: Log,
+    pub history: HistoryFence,
     pub log_pins: LogPins,
     /// openraft purges nothing that it is sending, so the stream of a follower that lacks this entry is ended.
     pub overdue_purge_index: Mutex<Option<u64>>,
@@ -79,6 +81,7 @@ impl Peers {
     pub fn new(
         endpoint: Endpoint,
         log: Log,
+        history: HistoryState,
         group: GroupId,
         own_index: u8,
         settings: &ReplicationSettings,
@@ -91,7 +94,8 @@ impl Peers {
         let own_record = endpoint.get_record();
         let log_pins = LogPins::default();
         Self {
-            watermark: Watermark::open(endpoint.get_host(), &own_record.record),
+            watermark: Watermark::open(endpoint.get_host(), &own_record.record, history.get_id()),
+            history: HistoryFence::new(log.clone(), history),
             endpoint,
             log,
             log_pins,
@@ -219,7 +223,8 @@ impl Peers {
             }
             _ => self.call_timeout,
         };
-        self.accept_reply(index, self.get_control_client(index).call(request, timeout).await?)
+        let request = self.history.build_request(request.clone());
+        self.accept_reply(index, self.get_control_client(index).call(&request, timeout).await?)
     }
 }
 
@@ -240,7 +245,14 @@ mod tests {
         let host = Host::real().with_file_system(Arc::new(SimulatedDisk::default()));
         let (log, _writer) = Log::open(host.clone(), "/".into(), None).await.unwrap();
         let endpoint = network.build_endpoint(host, own_node);
-        let peers = Peers::new(endpoint, log, group, 0, &ReplicationSettings::default());
+        let peers = Peers::new(
+            endpoint,
+            log,
+            HistoryState::default(),
+            group,
+            0,
+            &ReplicationSettings::default(),
+        );
         for (node, expected_incarnation) in [
             (NodeId::Gateway(1), 0),
             (NodeId::Replica { group: GroupId::Chain(ChainId(0)), index: 1 }, 0),

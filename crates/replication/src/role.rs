@@ -35,6 +35,12 @@ pub enum Role {
     },
     /// Its state was corrupt at the start, and it is copying a peer's. The restart gate follows.
     Rebuilding,
+    /// Behind the gate, because the group's logs are of histories that cannot be merged.
+    Diverged {
+        /// By replica index.
+        history_ids: Vec<u64>,
+        directory: String,
+    },
 }
 
 impl fmt::Display for Role {
@@ -65,6 +71,12 @@ impl fmt::Display for Role {
             }
             Self::Follower { leader: None } => write!(formatter, "follower: waiting for a leader"),
             Self::Rebuilding => write!(formatter, "rebuilding its damaged state from a peer"),
+            Self::Diverged { history_ids, directory } => write!(
+                formatter,
+                "diverged: the logs of replicas 0 to 2 are of the histories {history_ids:016x?}; \
+                 stop each replica of an unwanted history and move its data away, which for this \
+                 one is {directory}"
+            ),
             Self::Leader { term } => write!(formatter, "leader in term {term}"),
         }
     }

@@ -5,8 +5,10 @@
 use std::io;
 use std::path::Path;
 
-use buttonwood_protocol::{NodeRecord, decode, encode};
+use buttonwood_protocol::NodeRecord;
 use buttonwood_runtime::FileSystem;
+
+use crate::checksummed_file::{read_value, save_value};
 
 const RECORD_FILE: &str = "incarnation";
 
@@ -15,14 +17,7 @@ pub fn read_saved_record(
     file_system: &dyn FileSystem,
     directory: &Path,
 ) -> io::Result<Option<NodeRecord>> {
-    let Some(contents) = file_system.read_file(&directory.join(RECORD_FILE))? else {
-        return Ok(None);
-    };
-    let record = contents
-        .split_last_chunk()
-        .filter(|(body, checksum)| crc32fast::hash(body).to_le_bytes() == **checksum)
-        .and_then(|(body, _)| decode(body).ok());
-    record.map(Some).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "checksum mismatch"))
+    read_value(file_system, &directory.join(RECORD_FILE))
 }
 
 /// Durably saves `record` in the data `directory`, unless it is the saved one. Blocks.
@@ -31,10 +26,5 @@ pub fn save_record(
     directory: &Path,
     record: &NodeRecord,
 ) -> io::Result<()> {
-    if read_saved_record(file_system, directory).is_ok_and(|saved| saved.as_ref() == Some(record)) {
-        return Ok(());
-    }
-    let mut contents = encode(record);
-    contents.extend(crc32fast::hash(&contents).to_le_bytes());
-    file_system.write_file_atomically(&directory.join(RECORD_FILE), &contents)
+    save_value(file_system, &directory.join(RECORD_FILE), record).map(drop)
 }

@@ -12,11 +12,13 @@ use tokio::time::Instant;
 use crate::context::ReplicaContext;
 use crate::failover::{drop_lease_if_leader_campaigns, replace_leader_if_stopped};
 use crate::failure_detector::confirm_silence;
+use crate::history::{HistoryState, change_history, record_catch_up};
 use crate::leader_fitness::{compare_fitness, list_missing_needs};
 use crate::leader_placement::report_applied_index;
 use crate::messages::{
     AppendRequest, AppendService, ControlRequest, ControlService, MAX_APPENDS_IN_FLIGHT,
-    ProbeResponse, Refusal, Reply, Response, SnapshotService, StateCopyService, VoteRequest,
+    PeerRequest, ProbeResponse, Refusal, Reply, Response, SnapshotService, StateCopyService,
+    VoteRequest,
 };
 use crate::peers::get_peer_index;
 use crate::repair::{serve_archive_copies, serve_state_copy};
@@ -72,13 +74,17 @@ async fn serve_appends(
     context: Arc<ReplicaContext>,
     peer: NodeRecord,
     sender: Sender<Reply>,
-    receiver: Receiver<AppendRequest>,
+    receiver: Receiver<PeerRequest<AppendRequest>>,
 ) {
     let requests = futures::stream::unfold(receiver, |mut receiver| async move {
         Some((receiver.receive().await.ok()?, receiver))
     });
+    let handle_request = |request| async {
+        let (request, _guard) = context.peers.history.admit_request(request)?;
+        handle_append(&context, &peer, request).await
+    };
     let mut replies = requests
-        .map(|request| context.peers.serve_request(&peer, handle_append(&context, &peer, request)))
+        .map(|request| context.peers.serve_request(&peer, handle_request(request)))
         .buffered(MAX_APPENDS_IN_FLIGHT)
         .boxed();
     while let Some(reply) = replies.next().await
@@ -113,11 +119,17 @@ async fn handle_append(
 async fn handle_control(
     context: &Arc<ReplicaContext>,
     peer: &NodeRecord,
-    request: ControlRequest,
+    request: PeerRequest<ControlRequest>,
 ) -> Result<Response, Refusal> {
+    let (request, _guard) = match request.body {
+        ControlRequest::Probe { .. } => (request.body, None),
+        _ => {
+            context.peers.history.admit_request(request).map(|(body, guard)| (body, Some(guard)))?
+        }
+    };
     match request {
-        ControlRequest::Probe { nonce, record } if record.record == *peer => {
-            handle_probe(context, nonce, record).await
+        ControlRequest::Probe { nonce, record, history } if record.record == *peer => {
+            handle_probe(context, nonce, record, &history).await
         }
         ControlRequest::Probe { .. } => {
             Err(Refusal::from_error("the probe's record differs from the connection's"))
@@ -155,13 +167,17 @@ async fn handle_probe(
     context: &ReplicaContext,
     nonce: u64,
     record: SignedNodeRecord,
+    history: &HistoryState,
 ) -> Result<Response, Refusal> {
     let log = &context.peers.log;
     context.peers.register_record(record);
-    log.wait_until_synced().await.map_err(Refusal::from_error)?;
+    change_history(context, |state| state.find_proposal(context.peers.own_index, history));
+    record_catch_up(context).await.map_err(Refusal::from_error)?;
+    let report = context.peers.history.get_report();
     Ok(Response::Probe(Box::new(ProbeResponse {
         nonce,
-        last_log_id: log.get_last_id(),
+        last_log_id: report.last_log_id,
+        history: report.state,
         hard_state: log.get_hard_state(),
         has_passed_gate: context.get_raft().is_ok(),
     })))

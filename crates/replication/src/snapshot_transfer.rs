@@ -13,7 +13,7 @@ use crate::applier::{
 };
 use crate::context::ReplicaContext;
 use crate::messages::{
-    Refusal, Reply, Response, SNAPSHOT_CHUNK_BYTES, SnapshotRequest, SnapshotService,
+    PeerRequest, Refusal, Reply, Response, SNAPSHOT_CHUNK_BYTES, SnapshotRequest, SnapshotService,
 };
 use crate::peers::{PeerError, Peers, get_peer_index};
 use crate::request_checks::check_vote;
@@ -56,9 +56,11 @@ pub(crate) async fn send_snapshot(
     let mut exporter = host.run_blocking(move || snapshot.resume_export(base)).await;
     while let Some((chunk, returned)) = export_chunk(peers, exporter, SNAPSHOT_CHUNK_BYTES).await? {
         exporter = returned;
-        timeout(CHUNK_TIMEOUT, sender.send(&SnapshotRequest::Chunk(chunk))).await??;
+        let request = peers.history.build_request(SnapshotRequest::Chunk(chunk));
+        timeout(CHUNK_TIMEOUT, sender.send(&request)).await??;
     }
-    timeout(CHUNK_TIMEOUT, sender.send(&SnapshotRequest::Install { vote })).await??;
+    let request = peers.history.build_request(SnapshotRequest::Install { vote });
+    timeout(CHUNK_TIMEOUT, sender.send(&request)).await??;
     match peers.accept_reply(target, timeout(INSTALL_TIMEOUT, receiver.receive()).await??)? {
         Response::SnapshotInstalled { vote } => Ok(vote),
         _ => Err(PeerError::UnexpectedResponse),
@@ -70,7 +72,7 @@ pub(crate) async fn receive_snapshot(
     context: &ReplicaContext,
     peer: &NodeRecord,
     sender: &Sender<Reply>,
-    mut receiver: Receiver<SnapshotRequest>,
+    mut receiver: Receiver<PeerRequest<SnapshotRequest>>,
 ) -> Result<Response, Refusal> {
     let raft = context.get_raft()?;
     let host = context.peers.endpoint.get_host();
@@ -92,11 +94,13 @@ pub(crate) async fn receive_snapshot(
         context.partial_import.send_replace(None);
         Refusal::from_error(error)
     };
-    let vote = loop {
+    let (vote, _guard) = loop {
         let request = timeout(CHUNK_TIMEOUT, receiver.receive()).await;
-        let chunk = match request.map_err(Refusal::from_error)?.map_err(Refusal::from_error)? {
+        let request = request.map_err(Refusal::from_error)?.map_err(Refusal::from_error)?;
+        let (request, guard) = context.peers.history.admit_request(request)?;
+        let chunk = match request {
             SnapshotRequest::Chunk(chunk) => chunk,
-            SnapshotRequest::Install { vote } => break vote,
+            SnapshotRequest::Install { vote } => break (vote, guard),
         };
         let write = move || importer.write_chunk(&chunk).map(|()| importer);
         importer = host.run_blocking(write).await.map_err(discard_partial_import)?;

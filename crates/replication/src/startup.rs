@@ -4,19 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_runtime::Backoff;
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::try_join;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::Role;
 use crate::context::ReplicaContext;
 use crate::failover::{campaign_if_former_leader, replace_outdated_candidates};
 use crate::failure_detector::replace_silent_leaders;
-use crate::gate::Report;
+use crate::gate_rounds::{GateRounds, Restarting};
+use crate::history::{record_catch_up, save_history_file};
 use crate::leader_fitness::hand_over_when_impaired;
 use crate::leader_placement::follow_leader_preference;
 use crate::log_adapter::LogStorage;
-use crate::messages::{ControlRequest, ProbeResponse, Refusal, Response};
+use crate::messages::{ControlRequest, ProbeResponse, Response};
 use crate::network::Network;
 use crate::offload::offload_history;
 use crate::peers::{PeerError, Peers};
@@ -32,13 +33,20 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Passes the gate and then runs the tasks that accompany Raft.
 pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
-    if *context.role.borrow() == Role::Rebuilding {
-        Box::pin(rebuild_state_at_start(&context)).await;
-        let waiting_for = context.lock_gate().list_missing_peers();
-        context.set_role(Role::Gated { waiting_for });
-    }
-    let term_floor = pass_gate(&context).await;
+    let rounds = GateRounds::new(&context);
+    // A peer sends its state only within one history, which the gate may have to change first.
+    let rebuild = async {
+        if rounds.is_rebuilding() {
+            Box::pin(rebuild_state_at_start(&context)).await;
+            rounds.finish_rebuild();
+        }
+        Ok(())
+    };
+    let Ok(((), term_floor)) = try_join(rebuild, pass_gate(&context, &rounds)).await else {
+        return;
+    };
     save_own_record(&context).await;
+    save_history_file(&context).await;
     let stored_vote = context.peers.log.get_vote();
     let raft = start_raft(&context, term_floor).await;
     let raft = context.raft.get_or_init(|| raft);
@@ -56,7 +64,7 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
     tasks.spawn(async move { replace_outdated_candidates(&task_context, &task_raft).await });
     tokio::join!(
         biased;
-        enable_elections_after_catch_up(&context, raft),
+        follow_history(&context, raft, &rounds).map(drop),
         campaign_if_former_leader(&context, raft, stored_vote.filter(|vote| vote.term >= term_floor)),
         publish_roles(&context, raft),
         purge_after_flushes(&context, raft),
@@ -70,7 +78,8 @@ pub(crate) async fn probe_peer(
     index: u8,
     nonce: u64,
 ) -> Result<Box<ProbeResponse>, PeerError> {
-    let request = ControlRequest::Probe { nonce, record: peers.own_record.clone() };
+    let history = Box::new(peers.history.get_report().state);
+    let request = ControlRequest::Probe { nonce, record: peers.own_record.clone(), history };
     let Response::Probe(response) = peers.call_peer(index, &request).await? else {
         return Err(PeerError::UnexpectedResponse);
     };
@@ -82,44 +91,21 @@ pub(crate) async fn probe_peer(
     Ok(response)
 }
 
-/// Probes, once, each peer whose report the gate's current round lacks.
-async fn probe_missing_peers(context: &ReplicaContext) {
-    let nonce = context.lock_gate().get_nonce();
-    let missing_peers = context.lock_gate().list_missing_peers();
-    let probe = |index| async move {
-        let response = match probe_peer(&context.peers, index, nonce).await {
-            Ok(response) => response,
-            Err(PeerError::Transport(error)) if !error.is_retriable() => {
-                return tracing::error!(peer = index, %error, "the restart gate cannot be passed");
-            }
-            Err(
-                error @ (PeerError::ConflictingRecords { .. }
-                | PeerError::Refused(Refusal::Replaced(_))),
-            ) => {
-                return tracing::error!(peer = index, %error, "the restart gate cannot be passed");
-            }
-            Err(error) => return tracing::debug!(peer = index, %error, "probe failed"),
-        };
-        let report = Report::new(&response.hard_state, response.last_log_id);
-        let mut gate = context.lock_gate();
-        gate.receive_report(index, response.nonce, report);
-        if gate.get_term_floor().is_none() {
-            context.set_role(Role::Gated { waiting_for: gate.list_missing_peers() });
-        }
-    };
-    join_all(missing_peers.into_iter().map(probe)).await;
-}
-
 /// Returns the gate's term floor once it is open.
-async fn pass_gate(context: &ReplicaContext) -> u64 {
-    if let Some(term_floor) = context.lock_gate().get_term_floor() {
-        return term_floor;
-    }
+async fn pass_gate(context: &ReplicaContext, rounds: &GateRounds<'_>) -> Result<u64, Restarting> {
     let mut backoff = Backoff::new(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+    let get_term_floor = || context.lock_gate().get_term_floor();
     loop {
-        probe_missing_peers(context).await;
-        if let Some(term_floor) = context.lock_gate().get_term_floor() {
-            return term_floor;
+        if get_term_floor().is_none() {
+            let history_id = context.peers.history.get_id();
+            rounds.probe_missing_peers().await?;
+            // A running peer adopts a new history only until its log grows.
+            if get_term_floor().is_none() && context.peers.history.get_id() != history_id {
+                rounds.probe_missing_peers().await?;
+            }
+        }
+        if let Some(term_floor) = get_term_floor() {
+            return Ok(term_floor);
         }
         sleep(backoff.take_delay()).await;
     }
@@ -155,17 +141,39 @@ async fn start_raft(context: &ReplicaContext, term_floor: u64) -> Raft {
     result.unwrap_or_else(|error| panic!("cannot start Raft from the recovered log: {error}"))
 }
 
-async fn enable_elections_after_catch_up(context: &ReplicaContext, raft: &Raft) {
+/// Repeats the catch-up whenever the history changes, until the process has to restart.
+async fn follow_history(
+    context: &ReplicaContext,
+    raft: &Raft,
+    rounds: &GateRounds<'_>,
+) -> Result<(), Restarting> {
+    loop {
+        enable_elections_after_catch_up(context, raft, rounds).await?;
+        record_catch_up(context).await.expect("the log's writer runs as long as this task");
+        context.peers.history.check_requested.notified().await;
+        save_history_file(context).await;
+        sleep(context.settings.get_election_timeout() / 4).await;
+        context.lock_gate().start_round();
+        rounds.probe_missing_peers().await?;
+    }
+}
+
+async fn enable_elections_after_catch_up(
+    context: &ReplicaContext,
+    raft: &Raft,
+    rounds: &GateRounds<'_>,
+) -> Result<(), Restarting> {
     while !context.may_campaign() {
         let last_id = context.peers.log.get_last_id();
         sleep(context.settings.get_election_timeout() / 4).await;
         // No leader is filling the log. The entries of the floor may no longer exist anywhere.
         if context.peers.log.get_last_id() == last_id {
             context.lock_gate().start_round();
-            probe_missing_peers(context).await;
+            rounds.probe_missing_peers().await?;
         }
     }
     // The next sync, which makes the log that has caught up durable, is the first to be recorded.
     context.peers.log.record_watermarks(context.peers.watermark.clone());
     raft.runtime_config().elect(true);
+    Ok(())
 }

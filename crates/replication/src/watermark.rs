@@ -4,6 +4,7 @@
 //! can, so that a crash need not be taken for a rollback.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshDeserialize;
 use buttonwood_protocol::{NodeRecord, encode};
@@ -25,6 +26,7 @@ struct Progress {
     committed_id: Option<LogId>,
     /// The last entry that another leader has announced as committed.
     announced_id: Option<LogId>,
+    is_stopped: bool,
 }
 
 pub(crate) struct Watermark {
@@ -32,15 +34,27 @@ pub(crate) struct Watermark {
     memory: Arc<dyn File>,
     /// Has hashed the owner, so that another incarnation's record is invalid.
     hasher: crc32fast::Hasher,
+    /// Is hashed too, because terms and log ids of different histories cannot be compared.
+    history_id: AtomicU64,
 }
 
 impl Watermark {
     /// Returns `None` for a process without a supervisor.
-    pub fn open(host: &Host, owner: &NodeRecord) -> Option<Arc<Self>> {
+    pub fn open(host: &Host, owner: &NodeRecord, history_id: u64) -> Option<Arc<Self>> {
         let mut hasher = crc32fast::Hasher::new();
         hasher.update(&encode(&(owner.node, owner.incarnation, owner.credential)));
         let memory = host.get_supervisor_memory()?.clone();
-        Some(Arc::new(Self { progress: Mutex::default(), memory, hasher }))
+        Some(Arc::new(Self {
+            progress: Mutex::default(),
+            memory,
+            hasher,
+            history_id: history_id.into(),
+        }))
+    }
+
+    /// Makes later records valid only for a disk of that history.
+    pub fn set_history_id(&self, history_id: u64) {
+        self.history_id.store(history_id, Ordering::SeqCst);
     }
 
     pub fn read_report(&self) -> Option<Report> {
@@ -53,6 +67,9 @@ impl Watermark {
     /// Called before any reply that the sync of `synced` allows.
     pub fn record_sync(&self, synced: Report) {
         let mut progress = self.progress.lock();
+        if progress.is_stopped {
+            return;
+        }
         progress.synced = Some(synced);
         self.write_report(Report {
             last_log_id: synced.last_log_id.max(progress.committed_id),
@@ -89,12 +106,19 @@ impl Watermark {
         self.memory.write_at(0, &record).expect("the supervisor's memory is writable");
     }
 
+    /// Erases the record, and writes no other.
+    pub fn stop_recording(&self) {
+        *self.progress.lock() = Progress { is_stopped: true, ..Progress::default() };
+        self.erase_report();
+    }
+
     pub fn erase_report(&self) {
         self.memory.set_length(0).expect("the supervisor's memory is writable");
     }
 
     fn compute_checksum(&self, body: &[u8]) -> [u8; CHECKSUM_BYTES] {
         let mut hasher = self.hasher.clone();
+        hasher.update(&self.history_id.load(Ordering::SeqCst).to_le_bytes());
         hasher.update(body);
         hasher.finalize().to_le_bytes()
     }

@@ -6,6 +6,7 @@ use tokio::task::JoinSet;
 use super::{BackupChunk, Content};
 use crate::applier::{APPLIED_ID_KEY, decode_applied_id};
 use crate::context::LOG_DIRECTORY;
+use crate::history::StoredHistory;
 use crate::log::Log;
 use crate::offload::decode_command;
 use crate::types::{Entry, Payload, get_next_index};
@@ -63,6 +64,9 @@ pub async fn import_backup(
                 }
             }
             Content::State(chunk) => importer.write_chunk(&chunk).map_err(describe_error)?,
+            Content::History(history) => {
+                log.set_history(&StoredHistory { history, has_caught_up: false });
+            }
             Content::End { last_index } if next_index.checked_sub(1) == Some(last_index) => {
                 break last_index;
             }

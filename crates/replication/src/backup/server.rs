@@ -130,5 +130,8 @@ async fn send_backup(
         sleep(FOLLOW_INTERVAL).await;
         session.send_applied_entries().await?;
     }
+    // Last, because a replica changes its history only to one that contains all that it has sent.
+    let history = context.peers.history.get_report().state.stored.history;
+    session.send_chunk(Content::History(history)).await?;
     session.send_chunk(Content::End { last_index: session.next_index - 1 }).await
 }

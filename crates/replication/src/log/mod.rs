@@ -33,6 +33,7 @@ pub(crate) use self::scan::LogScan;
 use self::segment::Location;
 use self::writer::{SealedSegment, SegmentPool, run_writer};
 use crate::gate::Report;
+use crate::history::StoredHistory;
 use crate::types::{Entry, HardState, LogId, Vote, get_next_index};
 use crate::watermark::Watermark;
 
@@ -56,6 +57,7 @@ struct State {
     /// Until Raft starts, the entries on the other side of a gap that recovery has found.
     alternative_index: Option<Index>,
     hard_state: HardState,
+    history: Option<StoredHistory>,
     batch: Batch,
     /// Of the last record that was written.
     last_location: Option<Location>,
@@ -125,6 +127,7 @@ impl Log {
             index: recovered.index,
             alternative_index: recovered.detached_index,
             hard_state: recovered.hard_state,
+            history: recovered.history,
             batch: Batch::default(),
             last_location: None,
             has_writer: true,
@@ -219,6 +222,21 @@ impl Log {
         if hard_state != state.hard_state {
             state.hard_state = hard_state.clone();
             state.batch.records.push(Record::HardState(Box::new(hard_state)));
+            self.0.batch_queued.notify_one();
+        }
+    }
+
+    /// Returns `None` for an empty log, and for one of a release without histories.
+    pub fn get_history(&self) -> Option<StoredHistory> {
+        self.lock_state().history.clone()
+    }
+
+    /// Changes the history, and queues it for writing if it differs.
+    pub fn set_history(&self, history: &StoredHistory) {
+        let mut state = self.lock_state();
+        if state.history.as_ref() != Some(history) {
+            state.history = Some(history.clone());
+            state.batch.records.push(Record::History(Box::new(history.clone())));
             self.0.batch_queued.notify_one();
         }
     }
@@ -342,7 +360,7 @@ fn read_locations(locations: &[Location]) -> io::Result<Vec<Entry>> {
             run[0].segment.read_records(run[0].range.start..run[run.len() - 1].range.end)?;
         entries.extend(records.into_iter().filter_map(|record| match record {
             Record::Entry { entry, .. } => Some(entry),
-            Record::HardState(_) => None,
+            Record::HardState(_) | Record::History(_) => None,
         }));
     }
     Ok(entries)

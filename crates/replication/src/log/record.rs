@@ -5,6 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::history::StoredHistory;
 use crate::types::{Entry, HardState, LogId};
 
 const HEADER_BYTES: usize = 8;
@@ -12,10 +13,12 @@ pub(super) const CHECKSUM_OFFSET: usize = 4;
 
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Record {
-    /// Replaces the hard state. Every segment starts with one.
+    /// Replaces the hard state. Every segment has one before its entries.
     HardState(Box<HardState>),
     /// Replaces all entries after `previous_id`, so truncations and purges need no record.
     Entry { previous_id: Option<LogId>, entry: Entry },
+    /// Replaces the history. Once the log has one, every later segment starts with one.
+    History(Box<StoredHistory>),
 }
 
 impl Record {

@@ -17,6 +17,7 @@ use super::record::{Record, decode_record, is_followed_by_valid_record};
 use super::segment::{Location, Segment, parse_segment_name};
 use super::writer::SealedSegment;
 use crate::context::LOG_DIRECTORY;
+use crate::history::StoredHistory;
 use crate::types::{Entry, HardState, LogId, get_next_index};
 
 #[derive(Default)]
@@ -24,6 +25,7 @@ pub(super) struct RecoveredLog {
     pub index: Index,
     /// The newest chain of entries, if a gap separates it from `index`.
     pub detached_index: Option<Index>,
+    pub history: Option<StoredHistory>,
     pub hard_state: HardState,
     /// The segment that holds `hard_state`.
     pub hard_state_sequence: Option<u64>,
@@ -111,6 +113,7 @@ impl RecoveredLog {
             let range = offset as u64..(offset + length) as u64;
             offset += length;
             match record {
+                Record::History(history) => self.history = Some(*history),
                 Record::HardState(hard_state) => {
                     self.hard_state = *hard_state;
                     self.hard_state_sequence = Some(sequence);

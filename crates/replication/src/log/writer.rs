@@ -119,6 +119,8 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
             batch_count += 1;
             if appender.length == 0 {
                 batch.records.insert(0, Record::HardState(Box::new(log.get_hard_state())));
+                // First, because a start keeps the last segment that has a hard state.
+                batch.records.splice(..0, log.get_history().map(Box::new).map(Record::History));
             }
             let (records, file_system) = (batch.records, pool.host.get_file_system().clone());
             let is_atomic = batch.needs_new_segment;

@@ -21,14 +21,16 @@ const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) fn serve_archive_copies(context: Arc<ReplicaContext>) -> impl Future<Output = ()> {
     let endpoint = context.peers.endpoint.clone();
-    serve_rpc::<ArchiveCopyService>(&endpoint, move |peer: Arc<NodeRecord>, offset| {
+    serve_rpc::<ArchiveCopyService>(&endpoint, move |peer: Arc<NodeRecord>, request| {
         let context = context.clone();
         async move {
             let repairer = context.get_flushed_snapshot().get_archive_repairer();
-            let read = move || {
-                Ok(Response::ArchiveBlocks(repairer.read_valid_blocks(offset, ARCHIVE_COPY_BYTES)))
+            let read_blocks = async {
+                let (offset, _guard) = context.peers.history.admit_request(request)?;
+                let read = move || repairer.read_valid_blocks(offset, ARCHIVE_COPY_BYTES);
+                Ok(Response::ArchiveBlocks(context.run_blocking(read).await))
             };
-            context.peers.serve_request(&peer, context.run_blocking(read)).await
+            context.peers.serve_request(&peer, read_blocks).await
         }
     })
 }
@@ -88,7 +90,7 @@ async fn copy_blocks(
     repairer: ArchiveRepairer,
     offset: u64,
 ) -> Result<(), PeerError> {
-    let reply = client.call(&offset, COPY_TIMEOUT).await?;
+    let reply = client.call(&context.peers.history.build_request(offset), COPY_TIMEOUT).await?;
     let Response::ArchiveBlocks(copies) = context.peers.accept_reply(*peer, reply)? else {
         return Err(PeerError::UnexpectedResponse);
     };

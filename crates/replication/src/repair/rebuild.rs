@@ -26,7 +26,7 @@ const MAX_COPY_INTERVAL: Duration = Duration::from_secs(16);
 pub(crate) async fn rebuild_state_at_start(context: &ReplicaContext) {
     let log = &context.peers.log;
     let base = select_base(&context.get_flushed_snapshot());
-    let StateCopy { imported, missing_entries } =
+    let StateCopy { imported, missing_entries, history_guard: _guard } =
         copy_from_any_peer(context, log.get_purged_id(), base).await;
     if !missing_entries.is_empty() {
         let flushed_id = decode_applied_id(imported.get(APPLIED_ID_KEY));

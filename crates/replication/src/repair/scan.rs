@@ -113,10 +113,12 @@ async fn scan_log(context: &ReplicaContext) -> io::Result<()> {
 
 async fn scan_tables(context: &ReplicaContext) -> io::Result<()> {
     let (log, snapshot) = (context.peers.log.clone(), context.get_flushed_snapshot());
+    let history_file = context.history_file.clone();
     let restore = move || {
         // The files of a directory that has replaced this replica's must not be overwritten.
         log.check_directory()?;
-        snapshot.restore_metadata().map_err(io::Error::other)
+        Ok(snapshot.restore_metadata().map_err(io::Error::other)?
+            | history_file.copy_from_log(&log)?)
     };
     let restored = context.run_blocking(restore).await;
     if let Ok(true) = restored {

@@ -10,8 +10,9 @@ use tokio::time::timeout;
 use crate::Role;
 use crate::applier::FlushedState;
 use crate::context::ReplicaContext;
+use crate::history::HistoryGuard;
 use crate::messages::{
-    Refusal, Reply, Response, SNAPSHOT_CHUNK_BYTES, StateCopyRequest, StateCopyService,
+    PeerRequest, Refusal, Reply, Response, SNAPSHOT_CHUNK_BYTES, StateCopyRequest, StateCopyService,
 };
 use crate::peers::PeerError;
 use crate::snapshot_transfer::{CHUNK_TIMEOUT, export_chunk};
@@ -21,6 +22,8 @@ pub(super) struct StateCopy {
     pub imported: ImportedSnapshot,
     /// The entries between `imported` and this replica's log. Empty once Raft has started.
     pub missing_entries: Vec<Entry>,
+    /// Keeps this replica in the history of the copy.
+    pub history_guard: HistoryGuard,
 }
 
 /// Imports, beside the current state, a flush of replica `peer` for a log that follows `purged_id`.
@@ -36,7 +39,9 @@ pub(super) async fn copy_state(
     let mut importer = context.get_flushed_snapshot().begin_import().with_base(base.clone());
     let base = context.run_blocking(move || base.summarize()).await;
     let (accepts_entries, mut missing_entries) = (context.get_raft().is_err(), Vec::new());
-    sender.send(&StateCopyRequest { purged_id, accepts_entries, base }).await?;
+    let history_guard = peers.history.acquire_guard();
+    let request = StateCopyRequest { purged_id, accepts_entries, base };
+    sender.send(&peers.history.build_request(request)).await?;
     loop {
         match peers.accept_reply(peer, timeout(CHUNK_TIMEOUT, receiver.receive()).await??)? {
             Response::StateChunk(chunk) => {
@@ -46,7 +51,7 @@ pub(super) async fn copy_state(
             Response::LogEntry(entry) if accepts_entries => missing_entries.push(entry),
             Response::StateSent => {
                 let imported = context.run_blocking(|| importer.finish()).await?;
-                return Ok(StateCopy { imported, missing_entries });
+                return Ok(StateCopy { imported, missing_entries, history_guard });
             }
             _ => return Err(PeerError::UnexpectedResponse),
         }
@@ -57,11 +62,12 @@ pub(crate) async fn serve_state_copy(
     context: Arc<ReplicaContext>,
     peer: NodeRecord,
     sender: Sender<Reply>,
-    mut receiver: Receiver<StateCopyRequest>,
+    mut receiver: Receiver<PeerRequest<StateCopyRequest>>,
 ) {
     let peers = &context.peers;
     let send_chunks = async {
         let request = timeout(CHUNK_TIMEOUT, receiver.receive()).await??;
+        let (request, _guard) = peers.history.admit_request(request)?;
         let (flushed, entries) = timeout(CHUNK_TIMEOUT, prepare_copy(&context, &request)).await??;
         let send_response = async |response| {
             let reply = peers.serve_request(&peer, async { Ok(response) }).await;
@@ -118,11 +124,15 @@ async fn prepare_copy(
     Ok((flushed.clone(), Vec::new()))
 }
 
+fn may_lack_state(context: &ReplicaContext) -> bool {
+    matches!(*context.role.borrow(), Role::Rebuilding | Role::Diverged { .. })
+}
+
 /// Returns whether this replica has a state and a log, and neither contains the entry `id`.
 fn lacks_entry(context: &ReplicaContext, id: LogId) -> bool {
     let log = &context.peers.log;
     // In this order, because the entry may be purged meanwhile.
-    *context.role.borrow() != Role::Rebuilding
+    !may_lack_state(context)
         && log.get_last_id().is_some()
         && !log.contains_entry(id)
         && get_next_index(log.get_purged_id()) <= id.index
@@ -136,7 +146,7 @@ async fn read_flush_with_entries(
     context: &ReplicaContext,
     request: &StateCopyRequest,
 ) -> Option<(FlushedState, Vec<Entry>)> {
-    if !request.accepts_entries || *context.role.borrow() == Role::Rebuilding {
+    if !request.accepts_entries || may_lack_state(context) {
         return None;
     }
     let flushed = context.flushed.borrow().clone();

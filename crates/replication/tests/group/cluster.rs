@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId, SecretKey};
 use buttonwood_replication::{
-    AdminError, NotLeader, Replica, ReplicaStatus, ReplicationSettings, Role, get_replica_status,
-    initialize_group,
+    AdminError, BackupChunk, BackupStream, NotLeader, Replica, ReplicaStatus, ReplicationSettings,
+    Role, get_replica_status, import_backup, initialize_group,
 };
 use buttonwood_runtime::simulation::{
     Failure, MachineId, ProcessStatus, SimulatedDisk, SimulatedObjectStore, Simulation,
@@ -129,9 +129,12 @@ impl Cluster {
                 let replica =
                     Replica::start(&endpoint, directory, settings, load_history).await.unwrap();
                 *slot.lock().unwrap() = Some((replica.clone(), Handle::current()));
-                replica
-                    .serve_admin(false, move || std::future::ready(check.lock().unwrap().clone()))
-                    .await
+                let check = move || std::future::ready(check.lock().unwrap().clone());
+                tokio::select! {
+                    biased;
+                    () = replica.serve_admin(false, check) => {}
+                    () = endpoint.get_host().wait_for_restart_request() => {}
+                }
             }
         }));
     }
@@ -234,6 +237,25 @@ impl Cluster {
     pub fn get_status(&mut self, index: usize) -> ReplicaStatus {
         self.run_on_operator(|operator| async move {
             get_replica_status(&operator, get_node_id(index)).await.unwrap()
+        })
+    }
+
+    /// Returns a disk for replica `index`, restored from a backup that replica `source` sends now.
+    pub fn restore_backup(&mut self, source: usize, index: usize) -> SimulatedDisk {
+        let identity =
+            DirectoryIdentity { network: self.network.network, node: get_node_id(index) };
+        self.run_on_operator(|operator| async move {
+            let mut stream =
+                BackupStream::open(&operator, get_node_id(source), None).await.unwrap();
+            let mut chunks = Vec::new();
+            while chunks.last().and_then(BackupChunk::get_last_index).is_none() {
+                chunks.push(stream.receive_chunk(0).await.unwrap());
+            }
+            let (disk, mut chunks) = (SimulatedDisk::default(), chunks.into_iter());
+            let host = operator.get_host().clone().with_file_system(Arc::new(disk.clone()));
+            let directory = DataDirectory::open(&host, "data", identity).unwrap();
+            import_backup(&directory, || Ok(chunks.next().unwrap())).await.unwrap();
+            disk
         })
     }
 

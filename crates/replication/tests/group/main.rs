@@ -2,6 +2,7 @@
 
 mod batching;
 mod cluster;
+mod histories;
 mod history;
 mod leader_placement;
 mod leadership;

@@ -176,14 +176,22 @@ fn a_round_commits_only_the_segments_before_a_missing_or_altered_object_and_then
     for (index, is_altered) in [(1, false), (3, false), (2, true)] {
         let (mut cluster, store) = start_concurrent_round(10);
         let failure_count = cluster.get_cold_status(0).failure_count;
-        let name = store.lock_objects().keys().nth(index).unwrap().clone();
+        let list_names = || Vec::from_iter(store.lock_objects().keys().cloned());
+        let names = list_names();
+        let name = names[index].clone();
         store.lock_objects().get_mut(&name).unwrap()[20] ^= 1;
         store.lock_objects().retain(|key, _| is_altered || *key != name);
         cluster.wait_until(|cluster| cluster.get_cold_status(0).failure_count > failure_count);
         assert_eq!(cluster.get_cold_status(0).totals.segment_count, index as u64);
         store.set_fault(None);
         cluster.wait_until(|cluster| cluster.get_cold_status(0).totals.byte_count > 33 << 20);
-        assert!(is_altered || store.lock_objects().len() == 5, "a retry has the same names");
+        if !is_altered {
+            assert!(list_names().starts_with(&names), "a retry has the same names");
+            // After a short first segment, a sixth holds the archive's tail. Each must be in the manifest.
+            cluster.wait_until(|cluster| {
+                cluster.get_cold_status(0).totals.segment_count == list_names().len() as u64
+            });
+        }
         cluster.wait_until_cold(1);
         cluster.assert_converged(&[0, 1, 2]);
     }

@@ -1,0 +1,169 @@
+//! [`GateRounds`]: probes the peers for the restart gate, and acts on each complete round.
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use crate::Role;
+use crate::context::ReplicaContext;
+use crate::gate::Report;
+use crate::history::{
+    Decision, HistoryReport, change_history, decide_history, may_discard_data, rename_directory,
+    restart_process,
+};
+use crate::messages::Refusal;
+use crate::peers::PeerError;
+use crate::startup::probe_peer;
+use crate::types::PerReplica;
+
+/// The replica has asked for a restart of its process.
+pub(crate) struct Restarting;
+
+pub(crate) struct GateRounds<'a> {
+    context: &'a ReplicaContext,
+    /// A peer's is that of the reply which the gate has last recorded.
+    reports: Mutex<PerReplica<PeerReport>>,
+    /// Whether the state has yet to be copied from a peer.
+    is_rebuilding: Mutex<bool>,
+}
+
+#[derive(Clone, Default)]
+struct PeerReport {
+    history: HistoryReport,
+    has_passed_gate: bool,
+}
+
+impl<'a> GateRounds<'a> {
+    pub fn new(context: &'a ReplicaContext) -> Self {
+        let is_rebuilding = Mutex::new(*context.role.borrow() == Role::Rebuilding);
+        Self { context, reports: Mutex::default(), is_rebuilding }
+    }
+
+    pub fn is_rebuilding(&self) -> bool {
+        *self.is_rebuilding.lock()
+    }
+
+    pub fn finish_rebuild(&self) {
+        *self.is_rebuilding.lock() = false;
+        self.publish_waiting_role();
+    }
+
+    fn publish_waiting_role(&self) {
+        let waiting_for = self.context.lock_gate().list_missing_peers();
+        let role =
+            if self.is_rebuilding() { Role::Rebuilding } else { Role::Gated { waiting_for } };
+        self.context.set_role(role);
+    }
+
+    fn has_diverged(&self) -> bool {
+        matches!(*self.context.role.borrow(), Role::Diverged { .. })
+    }
+
+    fn is_gate_open(&self) -> bool {
+        self.context.lock_gate().get_term_floor().is_some()
+    }
+
+    /// Probes, once, each peer whose report the gate's current round lacks.
+    pub async fn probe_missing_peers(&self) -> Result<(), Restarting> {
+        let nonce = self.context.lock_gate().get_nonce();
+        let missing_peers = self.context.lock_gate().list_missing_peers();
+        join_all(missing_peers.into_iter().map(|index| self.fetch_report(index, nonce))).await;
+        let peers = &self.context.peers;
+        let (decision, reports) = {
+            // The history changes only under this lock, and that starts another round.
+            let mut gate = self.context.lock_gate();
+            if !gate.list_missing_peers().is_empty() {
+                return Ok(());
+            }
+            let mut reports = self.reports.lock().clone().map(|report| report.history);
+            reports[usize::from(peers.own_index)] = peers.history.get_report();
+            let decision = decide_history(peers.own_index, &reports);
+            match decision {
+                Decision::Run => gate.complete_round(&reports),
+                _ => gate.start_round(),
+            }
+            (decision, reports)
+        };
+        self.apply_decision(decision, reports).await
+    }
+
+    async fn fetch_report(&self, index: u8, nonce: u64) {
+        let response = match probe_peer(&self.context.peers, index, nonce).await {
+            Ok(response) => response,
+            Err(PeerError::Transport(error)) if !error.is_retriable() => {
+                return tracing::error!(peer = index, %error, "the restart gate cannot be passed");
+            }
+            Err(
+                error @ (PeerError::ConflictingRecords { .. }
+                | PeerError::Refused(Refusal::Replaced(_))),
+            ) => {
+                return tracing::error!(peer = index, %error, "the restart gate cannot be passed");
+            }
+            Err(error) => return tracing::debug!(peer = index, %error, "probe failed"),
+        };
+        let report = Report::new(&response.hard_state, response.last_log_id);
+        self.context.lock_gate().record_report(index, response.nonce, report);
+        let history = HistoryReport { state: response.history, last_log_id: report.last_log_id };
+        self.reports.lock()[usize::from(index)] =
+            PeerReport { history, has_passed_gate: response.has_passed_gate };
+        let is_waiting = !self.context.lock_gate().list_missing_peers().is_empty();
+        if is_waiting && !self.is_gate_open() && !self.has_diverged() {
+            self.publish_waiting_role();
+        }
+    }
+
+    async fn apply_decision(
+        &self,
+        decision: Decision,
+        reports: PerReplica<HistoryReport>,
+    ) -> Result<(), Restarting> {
+        let context = self.context;
+        match (decision, self.is_gate_open()) {
+            (Decision::Run, _) if self.has_diverged() => {
+                self.publish_waiting_role();
+            }
+            // Raft has started with the floors of the replica's own history.
+            (Decision::Join(_) | Decision::Stop { has_peer_quorum: true }, true) => {
+                tracing::warn!("both peers are in another history; restarting behind the gate");
+                restart_process(context);
+                return Err(Restarting);
+            }
+            (Decision::Run, _) | (_, true) => {}
+            (Decision::Join(change) | Decision::Create(change), false) => {
+                let version = reports[usize::from(context.peers.own_index)].state.version;
+                change_history(context, |state| (state.version == version).then_some(change));
+                self.publish_waiting_role();
+            }
+            (Decision::Stop { has_peer_quorum }, false) => {
+                return self.stop_replica(has_peer_quorum, reports).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn stop_replica(
+        &self,
+        has_peer_quorum: bool,
+        reports: PerReplica<HistoryReport>,
+    ) -> Result<(), Restarting> {
+        let context = self.context;
+        let role = Role::Diverged {
+            history_ids: reports.map(|report| report.state.get_id()).into(),
+            directory: context.directory.get_path().display().to_string(),
+        };
+        if *context.role.borrow() != role {
+            tracing::error!("{role}");
+            context.set_role(role);
+        }
+        let running_count = self.reports.lock().iter().filter(|it| it.has_passed_gate).count();
+        if has_peer_quorum && running_count > 1 && may_discard_data(context).await {
+            match rename_directory(context).await {
+                Ok(()) => {
+                    restart_process(context);
+                    return Err(Restarting);
+                }
+                Err(error) => tracing::warn!(%error, "cannot rename the data directory"),
+            }
+        }
+        Ok(())
+    }
+}

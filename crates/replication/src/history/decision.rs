@@ -1,0 +1,141 @@
+//! Decides from the reports of all three replicas in which history one of them may run. No IO.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::History;
+use crate::types::{LogId, PerReplica};
+
+/// What the log stores of a [`HistoryState`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredHistory {
+    pub history: History,
+    /// Whether this disk has caught up in `history` since it was last empty or restored.
+    pub has_caught_up: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HistoryState {
+    pub stored: StoredHistory,
+    /// Random at each start, and incremented by each change of the history.
+    pub version: u64,
+    /// The versions of the three states that the history was created from, if this process had one.
+    founder_versions: Option<PerReplica<u64>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct HistoryReport {
+    pub state: HistoryState,
+    pub last_log_id: Option<LogId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct HistoryChange {
+    history: History,
+    /// `None` if the replica joins a history in which its peers run already.
+    founder_versions: Option<PerReplica<u64>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    /// The replica may run in its history. A peer in another one counts as an empty disk.
+    Run,
+    /// Both peers run in another history, which contains the replica's log.
+    Join(HistoryChange),
+    /// No history has a quorum. The group continues the most recent log in a new one.
+    Create(HistoryChange),
+    /// The logs cannot be merged. With `has_peer_quorum`, the peers run without this replica.
+    Stop { has_peer_quorum: bool },
+}
+
+impl HistoryState {
+    /// A disk whose `term` is 0 has lost its vote, whatever else it has kept.
+    pub fn new(mut stored: StoredHistory, term: u64, version: u64) -> Self {
+        stored.has_caught_up &= term > 0;
+        Self { stored, version, founder_versions: None }
+    }
+
+    pub fn get_id(&self) -> u64 {
+        self.stored.history.get_id()
+    }
+
+    /// Returns the change to the history of `peer`, if that was created from this very state of
+    /// replica `index`. So a delayed probe changes nothing.
+    pub fn find_proposal(&self, index: u8, peer: &Self) -> Option<HistoryChange> {
+        let founder_versions = peer.founder_versions;
+        (founder_versions?[usize::from(index)] == self.version)
+            .then(|| HistoryChange { history: peer.stored.history.clone(), founder_versions })
+    }
+
+    /// Makes `change` if its history contains the log up to `last_log_id`, and returns whether it does.
+    pub fn apply_change(&mut self, change: HistoryChange, last_log_id: Option<LogId>) -> bool {
+        let HistoryChange { history, founder_versions } = change;
+        let is_contained = self.stored.history.agrees_until(&history, last_log_id);
+        if is_contained {
+            let stored = StoredHistory { history, has_caught_up: false };
+            *self = Self { stored, version: self.version.wrapping_add(1), founder_versions };
+        }
+        is_contained
+    }
+}
+
+impl HistoryReport {
+    fn get_history(&self) -> &History {
+        &self.state.stored.history
+    }
+
+    fn is_contained_in(&self, history: &History) -> bool {
+        self.get_history().agrees_until(history, self.last_log_id)
+    }
+
+    /// An uninitialized replica has caught up with nothing.
+    fn is_quorum_member(&self, history: &History) -> bool {
+        self.state.stored.has_caught_up
+            && self.last_log_id.is_some()
+            && self.state.get_id() == history.get_id()
+    }
+}
+
+/// Returns what replica `index` does after a round with these `reports`, its own included.
+pub(crate) fn decide_history(index: u8, reports: &PerReplica<HistoryReport>) -> Decision {
+    let own = &reports[usize::from(index)];
+    let latest = reports.iter().max_by_key(|report| report.last_log_id).unwrap_or(own);
+    let can_merge = reports.iter().all(|report| report.is_contained_in(latest.get_history()));
+    let has_quorum = |history: &&History| {
+        reports.iter().filter(|report| report.is_quorum_member(history)).count() > reports.len() / 2
+    };
+    // Two disks from before a branch give way to a third that has continued their logs.
+    let is_current = |history: &&History| !can_merge || latest.is_contained_in(history);
+    let mut histories = reports.iter().map(HistoryReport::get_history);
+    if let Some(history) = histories.find(has_quorum).filter(is_current) {
+        return if history.get_id() == own.state.get_id() {
+            Decision::Run
+        } else if own.is_contained_in(history) {
+            Decision::Join(HistoryChange { history: history.clone(), founder_versions: None })
+        } else {
+            Decision::Stop { has_peer_quorum: true }
+        };
+    }
+    // None of three founders has restarted, so none has forgotten anything of their history.
+    let is_founder = |HistoryReport { state, .. }: &HistoryReport| {
+        state.founder_versions.is_some() && state.get_id() == own.state.get_id()
+    };
+    if reports.iter().all(is_founder) {
+        return Decision::Run;
+    }
+    if !can_merge {
+        return Decision::Stop { has_peer_quorum: false };
+    }
+    // Replicas that decide from the same reports create the same history.
+    let versions = reports.each_ref().map(|report| report.state.version);
+    let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((versions, latest.last_log_id));
+    let history = latest.get_history().create_branch(id, latest.last_log_id);
+    let proposal = reports
+        .iter()
+        .filter_map(|report| own.state.find_proposal(index, &report.state))
+        .find(|proposal| own.is_contained_in(&proposal.history));
+    Decision::Create(
+        proposal.unwrap_or(HistoryChange { history, founder_versions: Some(versions) }),
+    )
+}

@@ -1,0 +1,46 @@
+//! [`HistoryFile`]: a copy of the history beside the tables, for a replica that loses its log.
+
+use std::io;
+use std::path::PathBuf;
+
+use buttonwood_storage::{DataDirectory, StorageError, indicates_damage};
+use parking_lot::Mutex;
+
+use super::History;
+use crate::checksummed_file::{read_value, save_value};
+use crate::log::Log;
+
+const HISTORY_FILE: &str = "history";
+
+/// Each method blocks.
+pub(crate) struct HistoryFile(Mutex<DataDirectory>);
+
+fn get_file_path(directory: &DataDirectory) -> PathBuf {
+    directory.get_path().join(HISTORY_FILE)
+}
+
+impl HistoryFile {
+    pub fn new(directory: DataDirectory) -> Self {
+        Self(Mutex::new(directory))
+    }
+
+    /// Returns the default history if the file is missing or damaged.
+    pub fn read_history(&self) -> Result<History, StorageError> {
+        let directory = self.0.lock();
+        let path = get_file_path(&directory);
+        match read_value(&**directory.get_host().get_file_system(), &path) {
+            Err(error) if indicates_damage(&error) => Ok(History::default()),
+            Err(cause) => Err(StorageError::Io { operation: "read", path, cause }),
+            Ok(history) => Ok(history.unwrap_or_default()),
+        }
+    }
+
+    /// Makes the file hold the history of `log`, and returns whether it had to be written.
+    pub fn copy_from_log(&self, log: &Log) -> io::Result<bool> {
+        let directory = self.0.lock();
+        // The file of a directory that has replaced this replica's must not be overwritten.
+        log.check_directory()?;
+        let history = log.get_history().unwrap_or_default().history;
+        save_value(&**directory.get_host().get_file_system(), &get_file_path(&directory), &history)
+    }
+}

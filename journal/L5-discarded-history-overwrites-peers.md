@@ -1,0 +1,66 @@
+# A replica of a discarded history overwrites its peers
+
+**Found by** two independent testers, models, with `recovery/restore_replica_from_lost_history.py`,
+`leads/restore_aggregator_from_lost_history.py` and `leads/rebuild_uses_discarded_history.py`.
+
+**Symptom.** After a recovery, one replica started on a later backup or an old directory. It won the election and replaced
+both peers' certified epochs, or served its own state, or panicked.
+
+**Cause.** A restored group uses Raft's terms and indexes again, and nothing told the two runs apart. The gate and Raft
+compare only log ids.
+
+## Fix
+
+`crates/replication/src/history` gives each run of a group an id. A history is a list of branches, each with the last log id
+that it inherits, so any two replicas can tell up to which id their logs mean the same entries.
+
+| Rule | Why |
+|---|---|
+| Each request but a probe carries the id, and another id is refused | Appends, votes, snapshots and state and archive copies would each merge data |
+| A replica changes only to a history that contains its whole log | So no log is a mix, and none is lost by the change |
+| The gate opens if two disks have caught up in the replica's history | One of them has each committed entry. The third counts as empty if its history differs. |
+| Otherwise all three continue the most recent log in a new history | Two disks are lost, so ids may repeat |
+| The new id is a hash of a random version of each process, and a peer adopts it only in that version | Concurrent creators agree, and a delayed probe changes nothing |
+| A running replica that finds both peers in another history restarts its process | Raft has started with the old floors |
+| A diverged replica renames its directory only if both peers run, and its own incarnation has never passed the gate on it | Restores and rebuilds need no operator, and original disks can return one at a time |
+
+The log stores the history at the start of each segment, so a change is durable before any later entry. The file `history`
+covers a lost log. The watermark's checksum includes the id.
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| A new history only when two terms are 0 | A restored replica stores a term as soon as it passes the gate. The model's `QuorumBeforeCatchUp` then overwrites a returned disk. |
+| Only the parent's id | A second creation, as after a crash during the first, would shut out older backups and a slow survivor |
+| An id from files that identify the disks | A raw copy has the same file. A log that grew during the creation could also stop the group for good. |
+| Id 0 for a new group | A group that is initialized again would merge with its first disks |
+| Two files instead of a log record | Damage outside the log could then cost a replica its log |
+
+## Why the checks missed it
+
+The simulation, the gate's model and the benchmark all lose one disk of a group at a time. Their recoveries discard the
+lost disks for good, and the model identifies an entry by its term and index, which is the assumption that fails.
+
+`history/model.rs` gives each entry its own number, and restores or returns any disk at any time, with two new entries.
+
+| Faults | States | Weakenings with a counterexample |
+|---|---|---|
+| Three restores | 1,662,221 | The old gate |
+| Two restores, and both disks put back | 2,360,084 | The old gate; no fence; a quorum before catching up |
+| Two restores, a reboot, two creations (ignored test) | 6,936,101 | Not tried |
+
+## Cost
+
+- A log record, a file, a backup chunk, the role `diverged`, and 8 bytes in each request between replicas.
+- A group's first start and a recovery take one more round of probes.
+- Disks of two histories beside an empty one wait for the operator.
+- A renamed directory stays until the operator deletes it.
+
+## Limits
+
+- Recoveries by 0.2.0 and earlier made no id, so their discarded disks and backups are not recognized.
+- Raw copies of two disks carry their votes, so they create no history.
+- Two original disks form a quorum even after `accept-loss`. The third replica keeps the accepted history.
+
+**Tests.** `crates/replication/tests/group/histories.rs`, and the model.
