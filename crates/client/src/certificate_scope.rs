@@ -40,11 +40,11 @@ pub(crate) fn is_limited_to_host(certificate: &[u8], host: &str) -> bool {
 }
 
 /// Verifies a server against a CA file. Unlike rustls's verifier, which ignores a trust anchor's
-/// basic constraints, it accepts an entry with `CA:FALSE` only as the server's own certificate.
+/// basic constraints, it trusts an entry with `CA:FALSE` only for the hosts that the entry names.
 #[derive(Debug)]
 pub(crate) struct CaFileVerifier {
     authorities: RootCertStore,
-    end_entities: Vec<(CertificateDer<'static>, RootCertStore)>,
+    end_entities: Vec<CertificateDer<'static>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -53,9 +53,8 @@ impl CaFileVerifier {
         let (mut authorities, mut end_entities) = (RootCertStore::empty(), Vec::new());
         for certificate in certificates {
             if is_end_entity(&certificate) {
-                let mut store = RootCertStore::empty();
-                store.add(certificate.clone())?;
-                end_entities.push((certificate, store));
+                ParsedCertificate::try_from(&certificate)?;
+                end_entities.push(certificate);
             } else {
                 authorities.add(certificate)?;
             }
@@ -74,8 +73,12 @@ impl ServerCertVerifier for CaFileVerifier {
         _: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        let own_entry = self.end_entities.iter().find(|(entry, _)| entry == certificate);
-        let anchors = own_entry.map_or(&self.authorities, |(_, store)| store);
+        let anchors = &mut self.authorities.clone();
+        for entry in &self.end_entities {
+            if verify_server_name(&entry.try_into()?, server_name).is_ok() {
+                anchors.add(entry.clone())?;
+            }
+        }
         let (parsed, algorithms) = (ParsedCertificate::try_from(certificate)?, self.algorithms.all);
         verify_server_cert_signed_by_trust_anchor(
             &parsed,
