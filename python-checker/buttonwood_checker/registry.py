@@ -21,6 +21,7 @@ SYMBOL_PATTERN = re.compile(rb"[A-Z][A-Z0-9-]{0,19}")
 class AggregatorKey:
     public_key: bytes
     first_sequence: int
+    installed_version: int = 0
     retirement: types.KeyRetirement | None = None
 
 
@@ -108,7 +109,9 @@ class Registry:
         self.verify_signature(
             self._operator_key, Tag.REGISTRY_UPDATE, entry.update_hash, entry.signature
         )
-        if entry.retirement is not None and not isinstance(entry.change, types.RotateAggregatorKey):
+        if entry.retirement is not None and not isinstance(
+            entry.change, types.RotateAggregatorKey | types.RevertCheckpoints
+        ):
             raise VerificationError(f"{type(entry.change).__name__} must not have a retirement")
         self._apply_change(entry)
         self.version = entry.version
@@ -138,7 +141,9 @@ class Registry:
                 _check_threshold(threshold, len(self._active_checkers))
                 self._threshold = threshold
             case types.RotateAggregatorKey(key):
-                self._rotate_aggregator_key(key, entry)
+                self._rotate_aggregator_key(key, entry, self._aggregator_keys[-1])
+            case types.RevertCheckpoints(key, key_version):
+                self._rotate_aggregator_key(key, entry, self._find_retired_key(key_version))
             case types.RotateOperatorKey(key):
                 _check_public_key(key)
                 self._operator_key = key
@@ -183,19 +188,29 @@ class Registry:
         self._active_checkers.add(len(self._checker_keys))
         self._checker_keys.append(key)
 
-    def _rotate_aggregator_key(self, key: bytes, entry: types.RegistryEntry) -> None:
+    def _find_retired_key(self, key_version: int) -> AggregatorKey:
+        for key in self._aggregator_keys[:-1]:
+            if key.installed_version == key_version:
+                return key
+        raise VerificationError(f"version {key_version} installed no retired aggregator key")
+
+    def _rotate_aggregator_key(
+        self, key: bytes, entry: types.RegistryEntry, old_key: AggregatorKey
+    ) -> None:
         _check_public_key(key)
         retirement = entry.retirement
         if retirement is None:
-            raise VerificationError("RotateAggregatorKey must have a retirement")
+            raise VerificationError(f"{type(entry.change).__name__} must have a retirement")
         encoding = pack_fields(
             "<IQ32s", entry.version, retirement.checkpoint_count, retirement.checkpoints_root
         )
         digest = hash_value(Tag.KEY_RETIREMENT, encoding)
         self.verify_signature(key, Tag.KEY_RETIREMENT, digest, retirement.signature)
-        old_key = self._aggregator_keys[-1]
+        if old_key.retirement and old_key.retirement.checkpoint_count < retirement.checkpoint_count:
+            raise VerificationError("a revert must not raise the pinned checkpoint_count")
         first_sequence = check_uint(
             old_key.first_sequence + retirement.checkpoint_count, 64, "first sequence"
         )
         old_key.retirement = retirement
-        self._aggregator_keys.append(AggregatorKey(key, first_sequence))
+        del self._aggregator_keys[self._aggregator_keys.index(old_key) + 1 :]
+        self._aggregator_keys.append(AggregatorKey(key, first_sequence, entry.version))

@@ -133,6 +133,12 @@ class RotateCheckerKey:
     key: bytes
 
 
+@dataclass(frozen=True, slots=True)
+class RevertCheckpoints:
+    key: bytes
+    key_version: int
+
+
 RegistryChange = (
     AdmitChain
     | SetChainActive
@@ -145,11 +151,12 @@ RegistryChange = (
     | RotateAggregatorKey
     | RotateOperatorKey
     | RotateCheckerKey
+    | RevertCheckpoints
 )
 
 
 def _decode_change(reader: Reader) -> RegistryChange:
-    match reader.read_variant("RegistryChange", 11):
+    match reader.read_variant("RegistryChange", 12):
         case 0:
             key, quota = reader.read_public_key(), Quota.decode(reader)
             return AdmitChain(key, quota, reader.read_hash(), reader.read_bool())
@@ -171,8 +178,10 @@ def _decode_change(reader: Reader) -> RegistryChange:
             return RotateAggregatorKey(reader.read_public_key())
         case 9:
             return RotateOperatorKey(reader.read_public_key())
-        case _:
+        case 10:
             return RotateCheckerKey(reader.read_uint(16), reader.read_public_key())
+        case _:
+            return RevertCheckpoints(reader.read_public_key(), reader.read_uint(32))
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,7 +2,7 @@
 
 use buttonwood_node::Keyring;
 use buttonwood_protocol::{
-    Checkpoint, KeyRetirement, RegistryChange, RegistryEntry, RegistryUpdate, Signature,
+    Checkpoint, KeyHolder, KeyRetirement, Registry, RegistryEntry, RegistryUpdate, Signature,
     SignedCheckpoint,
 };
 use parking_lot::Mutex;
@@ -51,9 +51,24 @@ impl Signer {
         state: &AggregatorState,
         update: &RegistryUpdate,
     ) -> Result<RegistryEntry, String> {
-        let registry = state.get_registry();
+        self.build_next_entry(state, state.get_registry(), update)
+    }
+
+    /// As [`Self::build_registry_entry`], but for `registry`, which may have entries that `state` has lost.
+    pub fn build_next_entry(
+        &self,
+        state: &AggregatorState,
+        registry: &Registry,
+        update: &RegistryUpdate,
+    ) -> Result<RegistryEntry, String> {
         let mut entry = RegistryEntry { update: update.clone(), retirement: None };
-        if let RegistryChange::RotateAggregatorKey { key } = update.change {
+        if let Some((KeyHolder::Aggregator, key)) = update.change.get_rotation() {
+            let (_, cut_key_version) = state.get_registry().get_aggregator_key();
+            if update.change != registry.plan_retirement(cut_key_version, key) {
+                return Err(format!(
+                    "the update must retire the aggregator key of registry version {cut_key_version}"
+                ));
+            }
             let new_key = self.keys.get_key(key).ok_or_else(|| {
                 format!("the aggregator's leader lacks the secret key of aggregator key {key}")
             })?;
@@ -61,7 +76,7 @@ impl Signer {
             entry.retirement =
                 Some(KeyRetirement::sign(update.version, count, root, network, &new_key));
         }
-        registry.as_ref().clone().apply_entry(entry.clone()).map_err(|error| error.to_string())?;
+        registry.clone().apply_entry(entry.clone()).map_err(|error| error.to_string())?;
         Ok(entry)
     }
 }

@@ -4,7 +4,9 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use buttonwood_protocol::{Genesis, Registry, RegistryEntry, RegistryVersion, decode, encode};
+use buttonwood_protocol::{
+    Genesis, Registry, RegistryChange, RegistryEntry, RegistryVersion, decode, encode,
+};
 use buttonwood_runtime::Host;
 
 use crate::auditor::build_registry;
@@ -65,7 +67,12 @@ impl KnownRotations {
         genesis: &Genesis,
         version: RegistryVersion,
     ) -> Result<Option<Registry>, AuditError> {
-        let rotation = find_rotation_after(&self.0, version);
+        let revert = self.0.iter().skip(version.0 as usize).rfind(|entry| {
+            matches!(entry.update.change, RegistryChange::RevertCheckpoints { key_version, .. } if key_version <= version)
+        });
+        let rotation = revert
+            .map(|entry| entry.update.version)
+            .or_else(|| find_rotation_after(&self.0, version));
         rotation.map(|version| build_registry(genesis, &self.0[..version.0 as usize])).transpose()
     }
 

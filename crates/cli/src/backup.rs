@@ -12,6 +12,8 @@ use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::arguments::GlobalOptions;
+use crate::connection::open_deployment;
+use crate::devnet::Devnet;
 use crate::failure::{Failure, FailureClass};
 use crate::output::format_time;
 
@@ -100,6 +102,12 @@ pub async fn verify_network_backup(
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
     let backup = NetworkBackup::open(directory, options.network).map_err(convert_backup_error)?;
+    if options.deployment.is_some() || options.devnet.is_some() {
+        let deployment = open_deployment(options, Devnet::open)?;
+        NetworkBackup::open(directory, Some(deployment.get_network_id()))
+            .and_then(|backup| backup.check_deployment(&deployment))
+            .map_err(convert_backup_error)?;
+    }
     let report = backup.verify(&scratch_directory.unwrap_or_else(std::env::temp_dir)).await;
     describe_backup(directory, report.map_err(convert_backup_error)?)
 }

@@ -20,8 +20,8 @@ use crate::views::describe_listings;
 
 /// A report names this many of the nodes that a change has not reached.
 const MAX_LISTED_NODES: usize = 20;
-const BACKUP_NOTICE: &str = "no backup from before a rotation of the aggregator's key can recover the \
-    network: run `buttonwood deploy backup` now, and copy the deployment directory again";
+const BACKUP_NOTICE: &str = "an earlier backup needs the aggregator's retired key: run `buttonwood \
+    deploy backup` now, and copy the deployment directory again";
 
 #[derive(Args)]
 pub struct OperatorArguments {

@@ -129,17 +129,29 @@ impl SignedCheckpoint {
         if registry_version > registry.get_version() {
             return Err(CertificateError::UnknownRegistryVersion(registry_version));
         }
-        let period = registry.get_key_period(sequence);
-        let check @ ((hash, ..), _) = self.build_check(registry);
-        if sequence < period.first_sequence || !cache.verify_once(check) {
+        if sequence < registry.get_key_period(sequence).first_sequence
+            || !cache.verify_once(self.build_check(registry))
+        {
             return Err(CertificateError::InvalidSignature { sequence });
         }
+        self.verify_retirement_proof(retirement_proof, registry)
+    }
+
+    /// The part of [`Self::verify`] that follows the check of the signature.
+    pub fn verify_retirement_proof(
+        &self,
+        retirement_proof: &[Hash],
+        registry: &Registry,
+    ) -> Result<(), CertificateError> {
+        let sequence = self.checkpoint.sequence;
+        let period = registry.get_key_period(sequence);
         let Some(retirement) = &period.retirement else {
             return match retirement_proof {
                 [] => Ok(()),
                 _ => Err(CertificateError::UnusedRetirementProof { sequence }),
             };
         };
+        let hash = self.checkpoint.compute_hash();
         let leaf = (sequence - period.first_sequence, hash_retired_checkpoint_leaf(&hash));
         match compute_root_from_proof(retirement.checkpoint_count, &[leaf], retirement_proof) {
             Ok(root) if root == retirement.checkpoints_root => Ok(()),

@@ -40,7 +40,9 @@ impl RegistryChange {
     pub fn get_rotation(&self) -> Option<(KeyHolder, PublicKey)> {
         match *self {
             Self::RotateOperatorKey { key } => Some((KeyHolder::Operator, key)),
-            Self::RotateAggregatorKey { key } => Some((KeyHolder::Aggregator, key)),
+            Self::RotateAggregatorKey { key } | Self::RevertCheckpoints { key, .. } => {
+                Some((KeyHolder::Aggregator, key))
+            }
             Self::RotateChainKey { chain, key } => Some((KeyHolder::Chain(chain), key)),
             Self::RotateCheckerKey { checker, key } => Some((KeyHolder::Checker(checker), key)),
             _ => None,

@@ -69,14 +69,41 @@ function hashRetiredLeaf({ checkpoint }: SignedCheckpoint): Uint8Array {
 const [first, second] = [signCheckpoint(oldAggregator, 1n), signCheckpoint(oldAggregator, 2n)];
 const rotation = { kind: "rotateAggregatorKey", key: newAggregator.publicKey } as const;
 
-function signRetirement(key: KeyPair): RegistryEntry["retirement"] {
-  const checkpointsRoot = computeRoot([first, second].map(hashRetiredLeaf));
-  const fields = { version: 1, checkpointCount: 2n, checkpointsRoot };
+function signRetirement(
+  key: KeyPair,
+  version = 1,
+  pinned = [first, second],
+): RegistryEntry["retirement"] {
+  const checkpointsRoot = computeRoot(pinned.map(hashRetiredLeaf));
+  const fields = { version, checkpointCount: BigInt(pinned.length), checkpointsRoot };
   const statement = retirementStatementCoder.encode(fields);
   return { ...fields, signature: signStatement(key, Domain.keyRetirement, statement) };
 }
 
 const rotationEntry = signEntry(oldOperator, 1, rotation, signRetirement(newAggregator));
+
+test("a revert voids the checkpoints after its cut, and pins no further one", () => {
+  const nextAggregator = newOperator;
+  const change = {
+    kind: "revertCheckpoints",
+    key: nextAggregator.publicKey,
+    keyVersion: 0,
+  } as const;
+  const signRevert = (pinned: SignedCheckpoint[]) =>
+    signEntry(oldOperator, 2, change, signRetirement(nextAggregator, 2, pinned));
+  const registry = createRegistry();
+  const extension = signRevert([first, second, signCheckpoint(oldAggregator, 3n)]);
+  assert.throws(() => registry.applyEntries([rotationEntry, extension]), /not pinned/);
+
+  registry.applyEntries([rotationEntry, signRevert([first])]);
+  registry.verifyCheckpoint(first, []);
+  registry.verifyCheckpoint(signCheckpoint(nextAggregator, 2n), []);
+  assert.throws(() => registry.verifyCheckpoint(second, [hashRetiredLeaf(first)]), /not signed/);
+  assert.throws(
+    () => registry.verifyCheckpoint(signCheckpoint(newAggregator, 3n), []),
+    /not signed/,
+  );
+});
 
 test("a retired aggregator key vouches only for its pinned checkpoints", () => {
   const registry = createRegistry();

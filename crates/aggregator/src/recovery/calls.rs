@@ -3,7 +3,9 @@
 
 use buttonwood_messages::aggregator::{AggregatorError, AggregatorReply};
 use buttonwood_messages::recovery::Halt;
-use buttonwood_protocol::{NodeId, RegistryUpdate, RegistryVersion, SignedCheckpoint};
+use buttonwood_protocol::{
+    NodeId, RegistryChange, RegistryUpdate, RegistryVersion, SignedCheckpoint,
+};
 
 use crate::round::decide_update;
 use crate::service::{Aggregator, build_redirect};
@@ -41,7 +43,7 @@ impl Aggregator {
         self.replica.confirm_leadership().await.map_err(build_redirect)?;
         let replicated = self.replica.lock_state().await;
         let state = &replicated.machine.state;
-        if let Some(result) = decide_update(state, &self.signer, &update) {
+        if let Some(result @ Ok(_)) = decide_update(state, &self.signer, &update) {
             return result;
         }
         let command = self.build_command(state, &update, accepts_loss);
@@ -60,6 +62,28 @@ impl Aggregator {
         accepts_loss: bool,
     ) -> Result<RecoveryCommand, String> {
         let halt = state.get_halt().ok_or("the aggregator is not halted")?;
+        let list_signatures = || {
+            let (key, _) = state.get_registry().get_aggregator_key();
+            let signatures = self.signer.list_signatures(state);
+            signatures.ok_or_else(|| {
+                format!(
+                    "the aggregator's leader lacks the secret key of {key}, which signs the cut"
+                )
+            })
+        };
+        let now_ms = self.context.get_host().get_unix_time_ms();
+        if accepts_loss && matches!(update.change, RegistryChange::RevertCheckpoints { .. }) {
+            // The operator has pushed the lost entries to this node.
+            let registry = self.context.registry.get();
+            return Ok(RecoveryCommand::ResumeWithRevert {
+                signatures: list_signatures()?,
+                lost_entries: registry
+                    .get_entries_after(state.get_registry().get_version())
+                    .to_vec(),
+                revert: self.signer.build_next_entry(state, &registry, update)?,
+                loss_accepted_at_ms: now_ms,
+            });
+        }
         let entry = self.signer.build_registry_entry(state, update)?;
         match (entry.retirement, accepts_loss) {
             (None, true) => {
@@ -67,16 +91,11 @@ impl Aggregator {
             }
             (None, false) => Ok(RecoveryCommand::ApplyEntry(entry)),
             (Some(_), false) if halt == Halt::Restored => Err(halt.to_string()),
-            (Some(_), _) => {
-                let signatures = self.signer.list_signatures(state);
-                Ok(RecoveryCommand::Resume {
-                    signatures: signatures
-                        .ok_or("the aggregator's leader lacks the current key")?,
-                    rotation: entry,
-                    loss_accepted_at_ms: accepts_loss
-                        .then(|| self.context.get_host().get_unix_time_ms()),
-                })
-            }
+            (Some(_), _) => Ok(RecoveryCommand::Resume {
+                signatures: list_signatures()?,
+                rotation: entry,
+                loss_accepted_at_ms: accepts_loss.then_some(now_ms),
+            }),
         }
     }
 

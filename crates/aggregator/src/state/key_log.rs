@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use buttonwood_merkle::log::Frontier;
-use buttonwood_protocol::{Hash, Registry, RegistryVersion, hash_retired_checkpoint_leaf};
+use buttonwood_protocol::{Hash, Registry, hash_retired_checkpoint_leaf};
 use buttonwood_storage::Store;
 
 use super::tables::Key;
@@ -27,8 +27,7 @@ fn read_subtree(store: &Store, first_sequence: u64, level: u32, index: u64) -> H
 impl KeyLogs {
     pub fn load(store: &Store, registry: &Registry, latest_sequence: u64) -> Self {
         let mut logs = Self { retired_sequences: Vec::new(), frontier: Frontier::default() };
-        let entries = registry.get_entries_after(RegistryVersion(0));
-        for retirement in entries.iter().filter_map(|entry| entry.retirement) {
+        for retirement in registry.iterate_retirements() {
             logs.retire_key(retirement.checkpoint_count);
         }
         let first_sequence = logs.get_first_sequence();

@@ -276,15 +276,20 @@ impl AggregatorState {
         let can_retire = |pinned| {
             pinned == self.key_logs.compute_root() && self.unarchived_checkpoints.is_empty()
         };
-        if !pinned.is_none_or(can_retire)
-            || Arc::make_mut(&mut self.registry).apply_entry(entry.clone()).is_err()
+        if pinned.is_none_or(can_retire)
+            && self.extend_registry(store, entry, time_ms)
+            && let Some((checkpoint_count, _)) = pinned
         {
-            return;
-        }
-        Key::RegistryEntry(entry.update.version).write_value(store, &entry);
-        if let Some((checkpoint_count, _)) = pinned {
             self.key_logs.retire_key(checkpoint_count);
         }
+    }
+
+    /// Returns `false` for an invalid entry. It leaves the keys' logs as they are.
+    fn extend_registry(&mut self, store: &mut Store, entry: RegistryEntry, time_ms: u64) -> bool {
+        if Arc::make_mut(&mut self.registry).apply_entry(entry.clone()).is_err() {
+            return false;
+        }
+        Key::RegistryEntry(entry.update.version).write_value(store, &entry);
         if let RegistryChange::SetChainQuota { chain, quota } = entry.update.change {
             let entry = self.get_chain_mut(chain).expect("the registry lists the chain");
             entry.quota.set_quota(quota, time_ms);
@@ -296,6 +301,7 @@ impl AggregatorState {
             self.chains.push(admitted);
             self.unsaved_chains.insert(next_chain);
         }
+        true
     }
 
     fn get_chain_mut(&mut self, chain: ChainId) -> Option<&mut ChainEntry> {

@@ -29,6 +29,14 @@ pub enum RecoveryCommand {
         rotation: RegistryEntry,
         loss_accepted_at_ms: Option<u64>,
     },
+    /// Applies `lost_entries`, which rotate the aggregator's key, and resumes with `revert`. Between
+    /// the two, the registry would pin checkpoints that the log lacks.
+    ResumeWithRevert {
+        signatures: Vec<(u64, Signature)>,
+        lost_entries: Vec<RegistryEntry>,
+        revert: RegistryEntry,
+        loss_accepted_at_ms: u64,
+    },
 }
 
 impl RecoveryCommand {
@@ -79,36 +87,78 @@ impl AggregatorState {
                 return self.registry.get_version() > version;
             }
             RecoveryCommand::Resume { signatures, rotation, loss_accepted_at_ms } => {
-                let pinned =
-                    rotation.retirement.map(|pin| (pin.checkpoint_count, pin.checkpoints_root));
-                let is_allowed = current_halt
-                    .is_some_and(|halt| halt != Halt::Restored || loss_accepted_at_ms.is_some());
-                let signed_sequence = signatures.last().map_or(0, |(sequence, _)| *sequence);
-                let is_valid = signed_sequence == self.get_sequence()
-                    && pinned == Some(self.compute_key_log_root())
-                    && self.registry.as_ref().clone().apply_entry(rotation.clone()).is_ok();
-                let (cut_sequence, cut_time_ms) = (self.get_sequence(), self.get_time_ms());
-                let proposal = Proposal {
-                    sequence: cut_sequence + 1,
-                    registry_version: version,
+                return self.resume_signing(
+                    store,
                     signatures,
-                    registry_entry: Some(rotation),
-                    ..Proposal::default()
-                };
-                if !(is_allowed && is_valid && self.append_checkpoint(store, proposal)) {
-                    return false;
-                }
-                let registry_version = self.registry.get_version();
-                let loss = loss_accepted_at_ms.map(|accepted_at_ms| AcceptedLoss {
-                    cut_sequence,
-                    cut_time_ms,
-                    registry_version,
+                    Vec::new(),
+                    rotation,
+                    loss_accepted_at_ms,
+                );
+            }
+            RecoveryCommand::ResumeWithRevert {
+                signatures,
+                lost_entries,
+                revert,
+                loss_accepted_at_ms,
+            } => {
+                let accepted_at_ms = Some(loss_accepted_at_ms);
+                return self.resume_signing(
+                    store,
+                    signatures,
+                    lost_entries,
+                    revert,
                     accepted_at_ms,
-                });
-                self.recovery =
-                    RecoveryState { halt: None, last_loss: loss.or(self.recovery.last_loss) };
+                );
             }
         }
+        Key::Recovery.write_value(store, &self.recovery);
+        true
+    }
+
+    fn resume_signing(
+        &mut self,
+        store: &mut Store,
+        signatures: Vec<(u64, Signature)>,
+        lost_entries: Vec<RegistryEntry>,
+        rotation: RegistryEntry,
+        loss_accepted_at_ms: Option<u64>,
+    ) -> bool {
+        let pinned = rotation.retirement.map(|pin| (pin.checkpoint_count, pin.checkpoints_root));
+        let is_allowed = self
+            .recovery
+            .halt
+            .is_some_and(|halt| halt != Halt::Restored || loss_accepted_at_ms.is_some());
+        let signed_sequence = signatures.last().map_or(0, |(sequence, _)| *sequence);
+        let mut registry = self.registry.as_ref().clone();
+        let is_valid = signed_sequence == self.get_sequence()
+            && pinned == Some(self.compute_key_log_root())
+            && lost_entries
+                .iter()
+                .chain([&rotation])
+                .all(|entry| registry.apply_entry(entry.clone()).is_ok());
+        if !(is_allowed && is_valid) {
+            return false;
+        }
+        let (cut_sequence, cut_time_ms) = (self.get_sequence(), self.get_time_ms());
+        for entry in lost_entries {
+            self.extend_registry(store, entry, cut_time_ms);
+        }
+        let proposal = Proposal {
+            sequence: cut_sequence + 1,
+            registry_version: self.registry.get_version(),
+            signatures,
+            registry_entry: Some(rotation),
+            ..Proposal::default()
+        };
+        self.append_checkpoint(store, proposal);
+        let registry_version = self.registry.get_version();
+        let loss = loss_accepted_at_ms.map(|accepted_at_ms| AcceptedLoss {
+            cut_sequence,
+            cut_time_ms,
+            registry_version,
+            accepted_at_ms,
+        });
+        self.recovery = RecoveryState { halt: None, last_loss: loss.or(self.recovery.last_loss) };
         Key::Recovery.write_value(store, &self.recovery);
         true
     }

@@ -5,6 +5,7 @@ use buttonwood_messages::recovery::Halt;
 use buttonwood_protocol::*;
 
 use super::fixture::*;
+use crate::signer::Signer;
 use crate::state::{Proposal, RecoveryCommand};
 
 const EVIDENCE: Halt = Halt::UnknownCheckpoint { sequence: 9 };
@@ -84,4 +85,37 @@ fn a_restored_aggregator_pins_exactly_the_cut_and_refuses_every_earlier_header()
     assert!(!registry.is_checkpoint_key_retired(cut.sequence + 1));
     assert_eq!(leader.check_first_epoch(1), Err(AggregatorError::LostHistory(RegistryVersion(2))));
     assert_eq!(leader.check_first_epoch(2), Ok(()));
+}
+
+#[test]
+fn a_revert_pins_the_cut_instead_of_a_lost_rotation_and_survives_a_reload() {
+    let (mut original, mut leader) = (Leader::new(), Leader::new());
+    let cut = leader.build_view().checkpoint;
+    let lost_key = build_key(UNLISTED_SEED);
+    original.signer = Signer::new(vec![build_key(AGGREGATOR_SEED), lost_key.clone()]);
+    original.commit_proposal(Proposal::default());
+    let lost = original.build_view().checkpoint;
+    original.commit_change(RegistryChange::RotateAggregatorKey { key: lost_key.get_public_key() });
+    let lost_proof = original.build_view().reader.read_retirement_proof(2).unwrap();
+
+    let (registry, key_version) = (original.state.get_registry(), RegistryVersion(0));
+    let key = build_key(NEXT_AGGREGATOR_SEED).get_public_key();
+    let update = sign_update(2, RegistryChange::RevertCheckpoints { key, key_version });
+    let command = RecoveryCommand::ResumeWithRevert {
+        signatures: leader.signer.list_signatures(&leader.state).unwrap(),
+        lost_entries: registry.get_entries_after(key_version).to_vec(),
+        revert: leader.signer.build_next_entry(&leader.state, registry, &update).unwrap(),
+        loss_accepted_at_ms: 0,
+    };
+    assert!(!leader.state.apply_recovery_command(&mut leader.store, command.clone()));
+    assert!(leader.commit_halt(Halt::Restored));
+    assert!(leader.state.apply_recovery_command(&mut leader.store, command));
+    leader.reload_state();
+    let (view, cache) = (leader.build_view(), &CheckpointCache::default());
+    let reverted = leader.state.get_registry();
+    assert_eq!(cut.verify(&view.reader.read_retirement_proof(1).unwrap(), reverted, cache), Ok(()));
+    assert_eq!(view.checkpoint.verify(&[], reverted, cache), Ok(()));
+    assert_eq!(lost.verify(&lost_proof, registry, cache), Ok(()));
+    assert!(lost.verify(&lost_proof, reverted, cache).is_err());
+    assert!(original.build_view().checkpoint.verify(&[], reverted, cache).is_err());
 }

@@ -8,10 +8,10 @@ use buttonwood_messages::aggregator::{GetRetirementRange, RetirementRange};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_EPOCH_CHECKPOINTS;
-use buttonwood_protocol::{CheckpointInclusion, Hash, Registry, Witness};
+use buttonwood_protocol::{CheckpointInclusion, Hash, Registry, RegistryVersion, Witness};
 use buttonwood_runtime::{FairSemaphore, FairSemaphoreLimits};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::Chain;
 
@@ -31,7 +31,7 @@ const FETCH_LIMITS: FairSemaphoreLimits = FairSemaphoreLimits {
 };
 const MAX_CONCURRENT_WITNESS_FETCHES: usize = 16;
 
-/// Paths by checkpoint sequence. A pinned root never changes, so no entry becomes stale.
+/// Paths by checkpoint sequence. Only a revert of checkpoints changes a pinned root.
 pub struct RetirementCache {
     entries: Mutex<Entries>,
     fetchers: FairSemaphore,
@@ -45,6 +45,8 @@ impl Default for RetirementCache {
 
 #[derive(Default)]
 struct Entries {
+    /// That of the registry whose pinned roots the paths lead to.
+    revert_version: RegistryVersion,
     proofs: BTreeMap<u64, Vec<Hash>>,
     insertion_order: VecDeque<u64>,
     /// The latest last. An export names neighbouring checkpoints, so one fetch serves many.
@@ -72,13 +74,19 @@ impl CachedRange {
     }
 }
 
-/// Returns whether `inclusion` has no path although `registry` has retired its key.
+/// Returns whether `inclusion` has no path although `registry` has retired its key, or one that a
+/// revert may have made invalid.
 pub fn lacks_retirement_proof(inclusion: &CheckpointInclusion, registry: &Registry) -> bool {
     let sequence = inclusion.get_checkpoint().sequence;
+    let proof = &inclusion.retirement_proof;
+    let is_outdated = || {
+        registry.get_revert_version() > RegistryVersion(0)
+            && inclusion.checkpoint.verify_retirement_proof(proof, registry).is_err()
+    };
     // Sequences count from 1, so verification refuses 0 with any path.
-    inclusion.retirement_proof.is_empty()
-        && sequence > 0
+    sequence > 0
         && registry.is_checkpoint_key_retired(sequence)
+        && (proof.is_empty() || is_outdated())
 }
 
 /// Returns whether `inclusion` has a path although its key is current in `registry`.
@@ -91,14 +99,24 @@ pub fn has_unexpected_retirement_proof(
 }
 
 impl RetirementCache {
-    pub fn get_proof(&self, sequence: u64) -> Option<Vec<Hash>> {
-        let Entries { proofs, ranges, .. } = &*self.entries.lock();
+    /// Discards the paths from before the last revert of `registry`. Returns `None` if it lacks a revert.
+    fn lock_entries(&self, registry: &Registry) -> Option<MutexGuard<'_, Entries>> {
+        let (mut entries, revert_version) = (self.entries.lock(), registry.get_revert_version());
+        if entries.revert_version < revert_version {
+            *entries = Entries { revert_version, ..Entries::default() };
+        }
+        (entries.revert_version == revert_version).then_some(entries)
+    }
+
+    pub fn get_proof(&self, registry: &Registry, sequence: u64) -> Option<Vec<Hash>> {
+        let Entries { proofs, ranges, .. } = &*self.lock_entries(registry)?;
         let build_proof = || ranges.iter().rev().find_map(|range| range.build_proof(sequence));
         proofs.get(&sequence).cloned().or_else(build_proof)
     }
 
-    fn insert_range(&self, range: CachedRange) {
-        let ranges = &mut self.entries.lock().ranges;
+    fn insert_range(&self, registry: &Registry, range: CachedRange) {
+        let Some(mut entries) = self.lock_entries(registry) else { return };
+        let ranges = &mut entries.ranges;
         ranges.retain(|cached| cached.first_sequence != range.first_sequence);
         if ranges.len() == MAX_CACHED_RANGES {
             ranges.pop_front();
@@ -107,8 +125,9 @@ impl RetirementCache {
     }
 
     /// `proof` must have been verified, or come from the aggregator.
-    pub fn insert_proof(&self, sequence: u64, proof: &[Hash]) {
-        let Entries { proofs, insertion_order, .. } = &mut *self.entries.lock();
+    pub fn insert_proof(&self, registry: &Registry, sequence: u64, proof: &[Hash]) {
+        let Some(mut entries) = self.lock_entries(registry) else { return };
+        let Entries { proofs, insertion_order, .. } = &mut *entries;
         if proofs.insert(sequence, proof.to_vec()).is_none() {
             insertion_order.push_back(sequence);
         }
@@ -127,14 +146,14 @@ impl Chain {
         client: ClientId,
         sequence: u64,
     ) -> Result<Vec<Hash>, ApiError> {
-        let cache = &self.retirement_cache;
-        if let Some(proof) = cache.get_proof(sequence) {
+        let (cache, registry) = (&self.retirement_cache, &self.context.registry.get());
+        if let Some(proof) = cache.get_proof(registry, sequence) {
             return Ok(proof);
         }
         let guard = cache.fetchers.acquire_permit(client.0, 1).await.ok_or_else(|| {
             ApiError::new(ErrorCode::Overloaded, "this client waits for too many retirement proofs")
         })?;
-        if let Some(proof) = cache.get_proof(sequence) {
+        if let Some(proof) = cache.get_proof(registry, sequence) {
             return Ok(proof);
         }
         tokio::time::sleep(MIN_FETCH_INTERVAL).await;
@@ -148,8 +167,8 @@ impl Chain {
         let range = CachedRange::new(range.map_err(|error| report_failure(error.to_string()))?);
         let proof = range.build_proof(sequence);
         let proof = proof.ok_or_else(|| report_failure("the reply is another range".into()))?;
-        cache.insert_range(range);
-        cache.insert_proof(sequence, &proof);
+        cache.insert_range(registry, range);
+        cache.insert_proof(registry, sequence, &proof);
         Ok(proof)
     }
 

@@ -163,7 +163,7 @@ impl Verifier<'_> {
         let sequence = bundle.inclusion.get_checkpoint().sequence;
         // Either the key was retired while the job was queued, or the checkpoint's path is empty.
         if lacks_retirement_proof(&bundle.inclusion, registry) {
-            let proof = retirement_cache.get_proof(sequence);
+            let proof = retirement_cache.get_proof(registry, sequence);
             bundle.inclusion.retirement_proof = proof.ok_or_else(|| {
                 let message =
                     format!("the retirement proof of checkpoint {sequence} is not fetched yet");
@@ -173,7 +173,7 @@ impl Verifier<'_> {
         let verified = bundle.verify(registry, checkpoint_cache)?;
         if !verified.inclusion.retirement_proof.is_empty() {
             // The epoch's witness needs the same path.
-            retirement_cache.insert_proof(sequence, &verified.inclusion.retirement_proof);
+            retirement_cache.insert_proof(registry, sequence, &verified.inclusion.retirement_proof);
         }
         Ok(verified)
     }

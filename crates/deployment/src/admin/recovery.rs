@@ -56,8 +56,12 @@ impl RegistryAdmin {
             }
             admin.collect_registry_entries().await?;
             admin.check_next_key(KeyHolder::Aggregator, key, is_forced).await?;
-            admin.reapply_registry_entries().await?;
-            let update = admin.sign_change(RegistryChange::RotateAggregatorKey { key })?;
+            let change = admin.registry.plan_retirement(admin.find_cut_key_version(), key);
+            // The aggregator applies the lost entries together with a revert.
+            if matches!(change, RegistryChange::RotateAggregatorKey { .. }) {
+                admin.reapply_registry_entries().await?;
+            }
+            let update = admin.sign_change(change)?;
             admin.call_aggregator("the acceptance of the loss", AcceptLoss { update }).await?;
             admin.fetch_registry().await?;
             status = admin.fetch_recovery_status().await?;
@@ -210,16 +214,17 @@ impl RegistryAdmin {
         self.deployment.write_registry(&self.registry)
     }
 
+    /// Returns the version that installed the key of the aggregator's last checkpoint.
+    fn find_cut_key_version(&self) -> RegistryVersion {
+        let entries = self.registry.get_entries_after(RegistryVersion(0));
+        let mut entries = entries.iter().take(self.aggregator_version.0 as usize);
+        entries
+            .rfind(|entry| entry.retirement.is_some())
+            .map_or(RegistryVersion(0), |entry| entry.update.version)
+    }
+
     async fn reapply_registry_entries(&self) -> Result<(), DeploymentError> {
-        let (cut_version, (_, key_version)) =
-            (self.aggregator_version, self.registry.get_aggregator_key());
-        if cut_version < key_version {
-            return Err(refuse_change(format!(
-                "the aggregator is at registry version {cut_version}, before version {key_version} \
-                 rotated its key and pinned later checkpoints; restore a later backup"
-            )));
-        }
-        for entry in self.registry.get_entries_after(cut_version) {
+        for entry in self.registry.get_entries_after(self.aggregator_version) {
             let call = UpdateRegistry { update: entry.update.clone() };
             self.call_aggregator("the registry update", call).await?;
         }

@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use buttonwood_aggregator::Cut;
+use buttonwood_messages::aggregator::GetNetworkStatus;
+use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::{ChainId, GroupId, Hash, NodeId, Registry, list_replicas};
 use buttonwood_replication::{ReplicaStatus, Role};
 use buttonwood_runtime::LockedFile;
@@ -163,6 +165,7 @@ impl BackupRun {
     }
 
     async fn copy_aggregator(&self) -> Result<Hash, BackupError> {
+        let min_sequence = self.fetch_latest_sequence().await?;
         let may_end = || self.pending_chains.lock().is_empty();
         let source = try_replicas(async |attempt| {
             self.copy_group(GroupId::Aggregator, attempt, may_end).await
@@ -173,8 +176,24 @@ impl BackupRun {
             .files
             .verify_aggregator(self.deployment.get_genesis().clone(), None, source)
             .await?;
+        if cut.checkpoint.sequence < min_sequence {
+            return Err(BackupError::Local(DeploymentError::Timeout {
+                condition: format!("a copy of the aggregator with checkpoint {min_sequence}"),
+                last_error: format!("the reachable replicas end at {}", cut.checkpoint.sequence),
+            }));
+        }
         _ = self.cut.set(cut);
         Ok(hash)
+    }
+
+    /// A linearizable read. A replica that is cut off from its peers would give an old cut.
+    async fn fetch_latest_sequence(&self) -> Result<u64, DeploymentError> {
+        let aggregator = AggregatorClient::new(&self.endpoint);
+        let status =
+            retry_until(Instant::now() + self.timeout, "the aggregator's leader", || async {
+                aggregator.call(GetNetworkStatus).await.map_err(|error| error.to_string())
+            });
+        Ok(status.await?.checkpoint.checkpoint.sequence)
     }
 
     /// An attempt that starts after the cut is as good: a restored chain discards what follows it.

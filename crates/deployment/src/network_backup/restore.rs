@@ -13,6 +13,7 @@ use tempfile::TempDir;
 
 use super::NetworkBackup;
 use super::manifest::{MAX_CONCURRENT_RESTORES, get_group_path};
+use super::source_file::SourceFile;
 use crate::backup::{BackupError, has_files, run_isolated};
 use crate::error::IoContext;
 use crate::files::get_parent;
@@ -36,14 +37,7 @@ impl NetworkBackup {
         bundle: &Deployment,
         data_directory: &Path,
     ) -> Result<BTreeMap<NodeId, Result<RestoreOutcome, BackupError>>, BackupError> {
-        let (_, key_version) = bundle.read_registry()?.get_aggregator_key();
-        let cut_version = self.manifest.cut.registry_version;
-        if cut_version < key_version {
-            return Err(BackupError::Invalid(format!(
-                "its cut is at registry version {cut_version}, before version {key_version} rotated \
-                 the aggregator's key and pinned later checkpoints; use a later backup"
-            )));
-        }
+        self.find_cut_key(bundle)?;
         let nodes = list_node_directories(&bundle.get_root().join(layout::NODES_DIRECTORY))?;
         let replicas = nodes.into_iter().filter_map(|node| Some((node, node.get_group()?)));
         let restores = stream::iter(replicas).map(async |(node, group)| {
@@ -66,11 +60,24 @@ impl NetworkBackup {
         let (path, target) = (get_group_path(&self.directory, group), node.get_data_path()?);
         let hash = self.manifest.file_hashes.get(&group).copied();
         run_isolated(async move || {
+            let source = SourceFile::new(&target);
+            // The aggregator's data determines the cut.
+            let keep_data = || match group != GroupId::Aggregator
+                || hash.is_some_and(|hash| source.has_hash(&hash))
+            {
+                true => Ok(RestoreOutcome::Kept),
+                false => Err(BackupError::Exists(format!(
+                    "{} was not restored from this backup, so the network would return to another \
+                     cut; stop the host, and move away that directory and each one that is from \
+                     another backup",
+                    target.display()
+                ))),
+            };
             if has_files(&target) {
                 let directory =
                     match DataDirectory::open(&Host::real(), &target, node.get_identity()) {
                         // The replica runs.
-                        Err(StorageError::Locked { .. }) => return Ok(RestoreOutcome::Kept),
+                        Err(StorageError::Locked { .. }) => return keep_data(),
                         result => result.map_err(io::Error::other).with_path("open", &target)?,
                     };
                 if has_log_entries(&directory)
@@ -78,7 +85,7 @@ impl NetworkBackup {
                     .map_err(io::Error::other)
                     .with_path("read", &target)?
                 {
-                    return Ok(RestoreOutcome::Kept);
+                    return keep_data();
                 }
                 // The replica has only started on an empty disk. The rename removes it atomically.
                 let removed = TempDir::with_prefix_in(".restore-", get_parent(&target));
@@ -86,10 +93,11 @@ impl NetworkBackup {
                     .and_then(|removed| fs::rename(&target, &removed))
                     .with_path("remove", &target)?;
             }
-            if hash.is_none() {
-                return Ok(RestoreOutcome::Missing);
-            }
-            node.restore_backup(&path, hash).await.map(|_| RestoreOutcome::Restored)
+            let Some(hash) = hash else { return Ok(RestoreOutcome::Missing) };
+            source.write_pending(&hash)?;
+            node.restore_backup(&path, Some(hash)).await?;
+            source.commit_pending()?;
+            Ok(RestoreOutcome::Restored)
         })
         .await
     }

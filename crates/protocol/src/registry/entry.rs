@@ -53,6 +53,12 @@ pub enum RegistryChange {
         checker: CheckerId,
         key: PublicKey,
     },
+    /// Returns to a cut that precedes a rotation. It pins the aggregator key that `key_version`
+    /// installed again, voids the checkpoints of every later key, and installs `key`.
+    RevertCheckpoints {
+        key: PublicKey,
+        key_version: RegistryVersion,
+    },
 }
 
 /// A change, signed by the operator for exactly one version.
@@ -76,7 +82,8 @@ pub struct KeyRetirement {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RegistryEntry {
     pub update: RegistryUpdate,
-    /// Present exactly for [`RegistryChange::RotateAggregatorKey`].
+    /// Present exactly for [`RegistryChange::RotateAggregatorKey`] and
+    /// [`RegistryChange::RevertCheckpoints`].
     pub retirement: Option<KeyRetirement>,
 }
 

@@ -37,6 +37,10 @@ pub enum RegistryError {
     #[error("an aggregator key rotation, and no other update, needs a retirement by the new key")]
     InvalidRetirement,
     #[error(
+        "version {key_version} installed no retired aggregator key with {checkpoint_count} pinned checkpoints"
+    )]
+    InvalidRevert { key_version: RegistryVersion, checkpoint_count: u64 },
+    #[error(
         "the first header of chain {0} differs from that chain's empty header in more than \
          first_position, balance_root and ledger_hash"
     )]

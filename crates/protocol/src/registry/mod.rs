@@ -72,6 +72,7 @@ pub struct Registry {
     retired_keys: Vec<(KeyHolder, PublicKey)>,
     operator_key: PublicKey,
     key_periods: Vec<KeyPeriod>,
+    revert_version: RegistryVersion,
     attestation_threshold: u8,
     checkers: Vec<CheckerRecord>,
     chains: Vec<ChainRecord>,
@@ -132,8 +133,32 @@ impl Registry {
 
     /// Returns the current aggregator key and the version that installed it.
     pub fn get_aggregator_key(&self) -> (PublicKey, RegistryVersion) {
-        let period = self.get_key_period(u64::MAX);
+        self.get_checkpoint_key(u64::MAX)
+    }
+
+    /// Returns the aggregator key that signs checkpoint `sequence`, and the version that installed it.
+    pub fn get_checkpoint_key(&self, sequence: u64) -> (PublicKey, RegistryVersion) {
+        let period = self.get_key_period(sequence);
         (period.key, period.installed_version)
+    }
+
+    /// Returns the change that pins the aggregator key of `key_version`, and installs `key`.
+    pub fn plan_retirement(&self, key_version: RegistryVersion, key: PublicKey) -> RegistryChange {
+        match key_version == self.get_aggregator_key().1 {
+            true => RegistryChange::RotateAggregatorKey { key },
+            false => RegistryChange::RevertCheckpoints { key, key_version },
+        }
+    }
+
+    /// Yields the pins that are in force, oldest first.
+    pub fn iterate_retirements(&self) -> impl Iterator<Item = KeyRetirement> {
+        self.key_periods.iter().filter_map(|period| period.retirement)
+    }
+
+    /// Returns the version of the last [`RegistryChange::RevertCheckpoints`], or 0. A retirement
+    /// proof from before it may be invalid.
+    pub fn get_revert_version(&self) -> RegistryVersion {
+        self.revert_version
     }
 
     pub fn is_checkpoint_key_retired(&self, sequence: u64) -> bool {

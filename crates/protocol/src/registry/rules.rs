@@ -39,6 +39,7 @@ impl Registry {
             retired_keys: Vec::new(),
             operator_key: check_key(genesis.operator_key)?,
             key_periods: vec![period],
+            revert_version: RegistryVersion(0),
             attestation_threshold: threshold,
             checkers: Vec::new(),
             chains: Vec::with_capacity(genesis.chains.len()),
@@ -72,7 +73,13 @@ impl Registry {
             change.get_rotation().and_then(|(holder, _)| Some((holder, self.get_key(holder)?)));
         match (change, entry.retirement) {
             (&RegistryChange::RotateAggregatorKey { key }, Some(retirement)) => {
-                self.rotate_aggregator_key(key, retirement, *version)?;
+                self.rotate_aggregator_key(self.key_periods.len() - 1, key, retirement, *version)?;
+            }
+            (&RegistryChange::RevertCheckpoints { key, key_version }, Some(retirement)) => {
+                let period_index =
+                    self.find_pinned_period(key_version, retirement.checkpoint_count)?;
+                self.rotate_aggregator_key(period_index, key, retirement, *version)?;
+                self.revert_version = *version;
             }
             (_, Some(_)) => return Err(RegistryError::InvalidRetirement),
             (change, None) => self.apply_change(change, *version)?,
@@ -123,7 +130,8 @@ impl Registry {
             RegistryChange::SetAttestationThreshold { threshold } => {
                 self.attestation_threshold = check_threshold(threshold, checker_count)?;
             }
-            RegistryChange::RotateAggregatorKey { .. } => {
+            RegistryChange::RotateAggregatorKey { .. }
+            | RegistryChange::RevertCheckpoints { .. } => {
                 return Err(RegistryError::InvalidRetirement);
             }
             RegistryChange::RotateOperatorKey { key } => self.operator_key = check_key(key)?,
@@ -188,8 +196,23 @@ impl Registry {
         check_key(key)
     }
 
+    /// Returns the index of the period that `key_version` began, if it pins at least `checkpoint_count`.
+    fn find_pinned_period(
+        &self,
+        key_version: RegistryVersion,
+        checkpoint_count: u64,
+    ) -> Result<usize, RegistryError> {
+        let index = self.key_periods.iter().position(|period| {
+            period.installed_version == key_version
+                && period.retirement.is_some_and(|pin| pin.checkpoint_count >= checkpoint_count)
+        });
+        index.ok_or(RegistryError::InvalidRevert { key_version, checkpoint_count })
+    }
+
+    /// Ends the period at `period_index` with `retirement`, and replaces the later ones by that of `key`.
     fn rotate_aggregator_key(
         &mut self,
+        period_index: usize,
         key: PublicKey,
         retirement: KeyRetirement,
         version: RegistryVersion,
@@ -202,13 +225,14 @@ impl Registry {
             &checkpoints_root,
         );
         let is_signed = statement.to_check(check_key(key)?, signature).is_valid();
-        let retired = self.key_periods.last_mut().expect("the genesis has an aggregator key");
+        let retired = &mut self.key_periods[period_index];
         let first_sequence = retired.first_sequence.checked_add(checkpoint_count);
         let first_sequence =
             first_sequence.filter(|_| is_signed).ok_or(RegistryError::InvalidRetirement)?;
         retired.retirement = Some(retirement);
         let period =
             KeyPeriod { key, first_sequence, installed_version: version, retirement: None };
+        self.key_periods.truncate(period_index + 1);
         self.key_periods.push(period);
         Ok(())
     }

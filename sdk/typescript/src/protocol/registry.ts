@@ -36,6 +36,7 @@ const MAX_CACHED_SIGNATURES = 4096;
 interface KeyPeriod {
   key: Uint8Array;
   firstSequence: bigint;
+  installedVersion: number;
   retirement?: RegistryEntry["retirement"];
 }
 
@@ -73,7 +74,7 @@ export class Registry {
     this.encodedGenesis = Uint8Array.from(encodedGenesis);
     const genesis = decodeValue(genesisCoder, this.encodedGenesis);
     this.#operatorKey = genesis.operatorKey;
-    this.#currentPeriod = { key: genesis.aggregatorKey, firstSequence: 1n };
+    this.#currentPeriod = { key: genesis.aggregatorKey, firstSequence: 1n, installedVersion: 0 };
     this.#chainGenesisHashes = genesis.chains.map((chain) => chain.firstHeader.ledgerHash);
     this.#tokens = new Map(genesis.listedTokens.map((listing) => [listing.token, listing]));
     this.applyEntries(encodedEntries);
@@ -153,7 +154,7 @@ export class Registry {
       isSignatureValid(this.#operatorKey, statement, signature),
       `registry entry ${version} is not signed by the operator key`,
     );
-    if (change.kind === "rotateAggregatorKey") {
+    if (change.kind === "rotateAggregatorKey" || change.kind === "revertCheckpoints") {
       this.#rotateAggregatorKey(change.key, entry);
       return;
     }
@@ -173,7 +174,7 @@ export class Registry {
     if (change.kind === "listToken") this.#tokens.set(change.listing.token, change.listing);
   }
 
-  #rotateAggregatorKey(key: Uint8Array, { version, retirement }: RegistryEntry): void {
+  #rotateAggregatorKey(key: Uint8Array, { version, change, retirement }: RegistryEntry): void {
     checkProof(retirement !== undefined, `registry entry ${version} lacks its retirement`);
     const encoded = retirementStatementCoder.encode({ version, ...retirement });
     const statement = buildStatement(Domain.keyRetirement, this.#networkId, encoded);
@@ -181,9 +182,22 @@ export class Registry {
       isSignatureValid(key, statement, retirement.signature),
       `the retirement in registry entry ${version} is not signed by the new aggregator key`,
     );
-    this.#retiredPeriods.push({ ...this.#currentPeriod, retirement });
-    const firstSequence = this.#currentPeriod.firstSequence + retirement.checkpointCount;
-    this.#currentPeriod = { key, firstSequence };
+    let period = this.#currentPeriod;
+    if (change.kind === "revertCheckpoints") {
+      const pinned = this.#retiredPeriods.find(
+        ({ installedVersion }) => installedVersion === change.keyVersion,
+      );
+      checkProof(
+        pinned?.retirement !== undefined &&
+          pinned.retirement.checkpointCount >= retirement.checkpointCount,
+        `registry entry ${version} reverts to a checkpoint that is not pinned`,
+      );
+      this.#retiredPeriods.length = this.#retiredPeriods.indexOf(pinned);
+      period = pinned;
+    }
+    this.#retiredPeriods.push({ ...period, retirement });
+    const firstSequence = period.firstSequence + retirement.checkpointCount;
+    this.#currentPeriod = { key, firstSequence, installedVersion: version };
   }
 
   verifyCheckpoint(signed: SignedCheckpoint, retirementProof: Uint8Array[]): void {

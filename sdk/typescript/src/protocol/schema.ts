@@ -129,6 +129,7 @@ const updateFields = {
     rotateAggregatorKey: struct({ key: publicKeyCoder }),
     rotateOperatorKey: struct({ key: publicKeyCoder }),
     rotateCheckerKey: struct({ checker: U16LE, key: publicKeyCoder }),
+    revertCheckpoints: struct({ key: publicKeyCoder, keyVersion: U32LE }),
   }),
 };
 const retirementFields = { checkpointCount: U64LE, checkpointsRoot: hashCoder };

@@ -5,6 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use buttonwood_client::{ErrorCode, RetryPolicy, generate_transfer_id};
+use buttonwood_deployment::NodeConfig;
+use buttonwood_messages::chain::GetClaimProof;
 use buttonwood_protocol::{
     Action, Amount, ChainId, ClaimMode, GroupId, NodeId, OperationReceipt, list_replicas,
 };
@@ -18,6 +20,7 @@ const AGGREGATOR: GroupId = GroupId::Aggregator;
 const SOURCE: GroupId = GroupId::Chain(ChainId(0));
 const DESTINATION: GroupId = GroupId::Chain(ChainId(1));
 const BACK_UP: &str = "deploy backup --deployment . --output-directory";
+const VERIFY: &str = "deploy verify-backup --deployment .";
 const RESTORE: &str = "host restore --bundle . --data-directory nodes";
 
 impl Network {
@@ -204,6 +207,7 @@ async fn a_running_chain_returns_to_the_cut_and_supplies_the_lost_registry_entri
     }
     network.run_operator("set-quota 0 --exits-per-second 40000").expect_json();
     Payments::start(&network).stop().await;
+    network.run(&format!("{BACK_UP} voided")).expect_json();
     // Only chain 1 survives, and the operator's files go back as well.
     let mut nodes = network.cluster.get_deployment().list_nodes();
     nodes.retain(|node| node.get_group() != Some(DESTINATION));
@@ -247,11 +251,16 @@ async fn a_running_chain_returns_to_the_cut_and_supplies_the_lost_registry_entri
     network.check_supply();
 
     network.kill_all_nodes();
-    network.run(&format!("{RESTORE} backup")).expect_error(
-        6,
-        "BACKUP_INVALID",
-        "use a later backup",
-    );
+    for command in [RESTORE, VERIFY] {
+        network.run(&format!("{command} voided")).expect_error(
+            6,
+            "BACKUP_INVALID",
+            "voided its cut",
+        );
+    }
+    // A member restores its chain only when it is told of the loss.
+    network.lose_disks(list_replicas(SOURCE));
+    assert_eq!(network.run(&format!("{RESTORE} backup")).expect_json()["restored_count"], 3);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -399,4 +408,80 @@ async fn an_earlier_copy_of_the_deployment_refuses_the_key_of_a_later_recovery()
     let command = "add-key aggregator --key-file next.key --deployment .";
     network.run(command).expect_error(3, "CHANGE_REFUSED", "an earlier recovery");
     network.run(&format!("{command} --force")).expect_json();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_from_before_a_rotation_of_the_aggregators_key_recovers_the_network() {
+    let network = Network::start().await;
+    let kept = network.withdraw_manually(7).await;
+    network.run(&format!("{BACK_UP} backup")).expect_json();
+    let pinned = network.withdraw_manually(400_000).await;
+    let added = network.run("add-key aggregator --key-file lost.key --deployment .").expect_json();
+    let key = added["public_key"].as_str().unwrap();
+    network.run_operator(&format!("rotate-key aggregator --public-key {key}")).expect_json();
+    network.run_operator("set-quota 0 --exits-per-second 40000").expect_json();
+    let later = network.withdraw_manually(500_000).await;
+    // Chain 1 keeps running, with these paths to the first pin in its cache.
+    let mut bundles = Vec::new();
+    for receipt in [&kept, &pinned] {
+        let position = receipt.get_exits()[0].position;
+        let request = GetClaimProof { position, max_exit_count: 1, exit_root_height: None };
+        let bundle = network.client.get_claim_proof(ChainId(0), request).await.unwrap().bundle;
+        assert!(!bundle.inclusion.retirement_proof.is_empty());
+        network.client.claim(&bundle).await.unwrap();
+        bundles.push(bundle);
+    }
+    network.run(&format!("{VERIFY} backup")).expect_json();
+    let path =
+        network.cluster.get_deployment().get_config_path(list_replicas(AGGREGATOR).next().unwrap());
+    let config = fs::read_to_string(&path).unwrap();
+    let first_key_file = NodeConfig::read(&path).unwrap().signing_key_files.remove(0);
+    fs::write(&path, config.replace(&format!("{first_key_file:?},"), "")).unwrap();
+    network.run(&format!("{VERIFY} backup")).expect_error(6, "BACKUP_INVALID", "signs its cut");
+    fs::write(&path, config).unwrap();
+
+    let replicas = Vec::from_iter([AGGREGATOR, SOURCE].into_iter().flat_map(list_replicas));
+    network.lose_disks(replicas.clone());
+    network.run(&format!("{RESTORE} backup")).expect_json();
+    replicas.into_iter().for_each(|node| network.cluster.start_node(node).unwrap());
+    assert_eq!(network.accept_loss()["registry_version"], 3);
+    network.check_balances(7, 0).await;
+    for receipt in [&pinned, &later] {
+        network.check_claim_is_refused(receipt).await;
+    }
+    assert_eq!(
+        network.client.claim(&bundles[1]).await.unwrap_err().code,
+        ErrorCode::UncertifiedProof
+    );
+    network.client.claim(&bundles[0]).await.unwrap();
+    network.restore_groups(&[]);
+    let paid = 7 + Payments::start(&network).stop().await;
+    network.check_balances(paid, paid).await;
+    network.check_supply();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_refuses_to_keep_an_aggregator_that_is_not_from_its_backup() {
+    let network = Network::start().await;
+    network.run(&format!("{BACK_UP} earlier")).expect_json();
+    network.withdraw_manually(7).await;
+    network.run(&format!("{BACK_UP} later")).expect_json();
+    let restore = |name| network.run(&format!("{RESTORE} {name}"));
+    restore("later").expect_error(2, "DATA_EXISTS", "another cut");
+    network.lose_disks(list_replicas(AGGREGATOR));
+    for expected_count in [3, 0] {
+        assert_eq!(restore("earlier").expect_json()["restored_count"], expected_count);
+    }
+    restore("later").expect_error(2, "DATA_EXISTS", "another cut");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_fails_if_it_reaches_only_one_aggregator_replica() {
+    let network = Network::start().await;
+    network.withdraw_manually(1).await;
+    let replicas = Vec::from_iter(list_replicas(AGGREGATOR));
+    network.cluster.kill_nodes(&replicas[1..]).unwrap();
+    let outcome = network.run(&format!("{BACK_UP} backup --timeout-seconds 3"));
+    outcome.expect_error(4, "NOT_READY", "the aggregator's leader");
+    assert!(!network.directory.path().join("backup").exists());
 }

@@ -187,6 +187,27 @@ fn add_registry_cases(cases: &mut Cases, history: &History, random: &mut StdRng)
     }
 }
 
+/// Only the last revert is valid. It voids every checkpoint of the second key.
+fn add_revert_cases(cases: &mut Cases, history: &History) {
+    let (_, log) = history.signer.retired.as_ref().unwrap();
+    let (version, network) = (cases.get_next_version(), history.signer.network);
+    let (count, root, next_key) = (log.get_size(), log.get_root(), SecretKey::from_seed([10; 32]));
+    for (key_version, count) in [(1, count), (0, count + 1), (0, count)] {
+        let (key, key_version) = (next_key.get_public_key(), RegistryVersion(key_version));
+        let change = RegistryChange::RevertCheckpoints { key, key_version };
+        cases.add_entry(&encode(&RegistryEntry {
+            update: RegistryUpdate::sign(version, change, network, &history.operator_key),
+            retirement: Some(KeyRetirement::sign(version, count, root, network, &next_key)),
+        }));
+    }
+    assert_eq!(cases.count_refusals("InvalidRevert"), 2);
+    for epoch in &history.epochs {
+        let mut witness = epoch.record.witness.clone();
+        history.signer.sign_checkpoints(&mut witness);
+        cases.add_witness(&encode(&witness));
+    }
+}
+
 #[tokio::test]
 async fn the_python_checker_agrees_on_real_and_mutated_epochs() {
     let mut history = History::record().await;
@@ -204,6 +225,7 @@ async fn the_python_checker_agrees_on_real_and_mutated_epochs() {
     }
     cases.add_entry(&rotation);
     add_witness_cases(&mut cases, &history, &mut random);
+    add_revert_cases(&mut cases, &history);
 
     let python = run_python_checker("verify-witnesses", &path, cases.text.as_bytes());
     cases.compare_verdicts(&python);
