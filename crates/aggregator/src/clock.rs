@@ -79,6 +79,15 @@ impl CheckpointClock {
         }
     }
 
+    /// Before the first checkpoint, the time is that of the genesis, which another machine's clock has
+    /// set. This steps back to the median of three wall clocks, or to the latest of fewer.
+    pub fn limit_genesis_time(&mut self, mut wall_clocks: WallClocks) {
+        wall_clocks.sort_unstable();
+        if let [Some(_), Some(limit_ms), _] | [None, _, Some(limit_ms)] = wall_clocks {
+            self.time = self.time.min(Duration::from_millis(limit_ms));
+        }
+    }
+
     /// Whether no step is undecided, as of the last [`Self::advance_time`].
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up
@@ -150,6 +159,9 @@ impl CheckpointClock {
 
     /// Returns the latest that the true time may be. Until the clock has caught up, that is the latest
     /// wall clock, unless the two others agree. One clock alone gives no bound, so `u64::MAX`.
+    ///
+    /// It is never before the second latest wall clock, or the only known one: a suspension stops
+    /// checkpoint time, and looks like wall clocks that jump ahead.
     pub fn compute_max_time_ms(&self, mut wall_clocks: WallClocks) -> u64 {
         wall_clocks.sort_unstable();
         let latest_ms = match wall_clocks {
@@ -164,7 +176,8 @@ impl CheckpointClock {
             [None, None, _] => Some(u64::MAX),
             [.., last_ms] => last_ms,
         };
-        self.get_time_ms().max(latest_ms.unwrap_or(0))
+        let [.., second_latest_ms, last_ms] = wall_clocks;
+        self.get_time_ms().max(latest_ms.max(second_latest_ms.or(last_ms)).unwrap_or(0))
     }
 
     /// Returns how far the wall clocks are ahead: by [`Self::compute_max_time_ms`] if that delays

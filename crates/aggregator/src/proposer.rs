@@ -139,12 +139,15 @@ impl Proposer {
             aggregator.replica.transfer_leadership().await;
             return Err(NotLeader { leader: None });
         }
-        let pipeline = Pipeline::new(state);
+        let (pipeline, is_first) = (Pipeline::new(state), state.get_sequence() == 0);
         drop(replicated);
         let now = Instant::now();
         clock.advance_time(now, self.clocks.estimate_wall_clocks(now));
         if !clock.has_caught_up() {
             self.clocks.renew_samples().await;
+        }
+        if is_first {
+            clock.limit_genesis_time(self.clocks.estimate_wall_clocks(Instant::now()));
         }
         let mut term = Term { clock, pipeline, pending: Vec::new(), idle_deadline: now };
         let (mut rounds, mut is_update_in_flight) = (FuturesOrdered::new(), false);

@@ -186,7 +186,9 @@ impl AggregatorState {
         }
         let previous_hash = self.get_latest_checkpoint().map(|previous| previous.compute_hash());
         let previous_hash = previous_hash.unwrap_or(self.registry.get_network().0);
-        let time_ms = proposal.time_ms.max(self.get_time_ms());
+        let time_ms = proposal
+            .time_ms
+            .max(self.get_latest_checkpoint().map_or(0, |previous| previous.time_ms));
         for conflicting in proposal.equivocations {
             if let Some(entry) = self.get_chain_mut(conflicting.header.chain) {
                 entry.record_equivocation(conflicting);

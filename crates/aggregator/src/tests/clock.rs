@@ -128,7 +128,9 @@ fn max_time_follows_an_uncontradicted_clock_until_a_new_leader_has_caught_up() {
     for (comparisons, expected_ms) in [
         (&[[Some(-HOUR_MS), minute, None]][..], MINUTE_MS),
         (&[[hour, minute, None]], HOUR_MS),
-        (&[[hour, minute, right]], 0),
+        (&[[hour, minute, right]], MINUTE_MS),
+        (&[[right; 3], [minute; 3]], MINUTE_MS),
+        (&[[right; 3], [minute, None, None]], MINUTE_MS),
         (&[[hour, minute, minute]; 2], MINUTE_MS),
         (&[[hour, minute, minute], [hour, right, right], [hour, right, None]], 10_000),
         (&[[hour, right, right]], 0),

@@ -7,10 +7,12 @@ use buttonwood_messages::aggregator::{GetNetworkStatus, SetTime};
 use buttonwood_messages::chain::SubmitOperations;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Action, Amount, GroupId, OperationReceipt};
-use buttonwood_runtime::simulation::{Failure, MachineId, SimulationSettings};
+use buttonwood_replication::initialize_group;
+use buttonwood_runtime::simulation::{Failure, MachineId, SimulatedDisk, SimulationSettings};
 use buttonwood_simulation::{Cluster, Configuration, Task, get_token};
 use buttonwood_transport::testing::list_replicas;
 
+use crate::restores::swap_disks;
 use crate::rotation::create_bundle;
 use crate::support::*;
 
@@ -255,4 +257,42 @@ fn one_wrong_clock_of_three_delays_no_operation() {
         let valid = spawn_transfer(&cluster, 4 * SECOND, Duration::ZERO);
         assert_eq!(cluster.wait_for_task("transferring", valid).err(), None);
     }
+}
+
+#[test]
+fn an_operation_that_has_expired_by_most_clocks_waits_for_the_operator() {
+    // To a running leader, the first is a suspension. The second is an outage with no two clocks that agree.
+    let faults: [fn(&mut Cluster); 2] = [
+        |cluster| set_clock_offsets(cluster, [MINUTE_MS; 3]),
+        |cluster| {
+            restart_aggregator(cluster, [-2_000, 0, 2_000].map(|error_ms| MINUTE_MS + error_ms))
+        },
+    ];
+    for inject_fault in faults {
+        let mut cluster = start_cluster(11);
+        let expired = spawn_transfer(&cluster, 30 * SECOND, 6 * SECOND);
+        inject_fault(&mut cluster);
+        cluster.simulation.run_for(20 * SECOND);
+        assert!(!expired.is_finished());
+        let time_ms = get_true_time_ms(&cluster) + MINUTE_MS as u64;
+        cluster.run_as_operator("setting the time", move |client| async move {
+            client.call_aggregator(SetTime { time_ms }).await
+        });
+        assert_eq!(cluster.wait_for_task("expiring", expired).err(), Some(ErrorCode::Expired));
+    }
+}
+
+#[test]
+fn a_genesis_from_a_fast_clock_does_not_set_checkpoint_time() {
+    let (mut cluster, group) = (Cluster::start(Configuration::new(12)), GroupId::Aggregator);
+    // The aggregator starts anew, so no chain may show it an earlier checkpoint.
+    let mut replicas = cluster.list_servers();
+    replicas.retain(|node| node.get_chain().is_some());
+    cluster.simulation.partition_machines(&cluster.list_machines(&replicas));
+    set_clock_offsets(&mut cluster, [-HOUR_MS, -HOUR_MS, -5 * HOUR_MS]);
+    swap_disks(&mut cluster, group, &<[SimulatedDisk; 3]>::default());
+    cluster.run_as_operator("initializing", move |client| async move {
+        initialize_group(&client.endpoint, group, 0).await.unwrap();
+    });
+    check_time_offset(&mut cluster, -HOUR_MS);
 }
