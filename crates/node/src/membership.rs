@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    GroupId, NodeId, Registry, RegistryEntry, RegistryVersion, SignedNodeRecord,
+    GroupId, NodeId, Registry, RegistryEntry, RegistryVersion, Signature, SignedNodeRecord,
 };
 use buttonwood_transport::Directory;
 
@@ -21,6 +21,8 @@ pub struct MembershipUpdate {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MembershipDigest {
     pub registry_version: RegistryVersion,
+    /// As a bucket, for the registry's entries.
+    registry_checksum: u64,
     /// For each bucket of records, the XOR of the first 8 bytes of their signatures.
     buckets: [u64; BUCKET_COUNT],
 }
@@ -32,14 +34,29 @@ fn get_bucket(node: NodeId) -> usize {
     }
 }
 
+fn get_prefix(signature: &Signature) -> u64 {
+    u64::from_le_bytes(*signature.0.first_chunk().expect("a signature has 64 bytes"))
+}
+
+fn compute_registry_checksum(registry: &Registry, version: RegistryVersion) -> u64 {
+    let entries = registry.get_entries_after(RegistryVersion(0)).iter().take(version.0 as usize);
+    entries.fold(0, |checksum, entry| checksum ^ get_prefix(&entry.update.signature))
+}
+
 impl MembershipDigest {
     pub fn compute(registry: &Registry, directory: &Directory) -> Self {
         let mut buckets = [0; BUCKET_COUNT];
         directory.visit_records(|SignedNodeRecord { record, signature }| {
-            let prefix = signature.0.first_chunk().expect("a signature has 64 bytes");
-            buckets[get_bucket(record.node)] ^= u64::from_le_bytes(*prefix);
+            buckets[get_bucket(record.node)] ^= get_prefix(signature);
         });
-        Self { registry_version: registry.get_version(), buckets }
+        let registry_version = registry.get_version();
+        let registry_checksum = compute_registry_checksum(registry, registry_version);
+        Self { registry_version, registry_checksum, buckets }
+    }
+
+    /// Returns whether `registry` has every entry of the digested copy.
+    pub fn is_prefix_of(&self, registry: &Registry) -> bool {
+        self.registry_checksum == compute_registry_checksum(registry, self.registry_version)
     }
 
     pub fn has_same_records(&self, other: &Self) -> bool {
@@ -55,7 +72,9 @@ impl MembershipDigest {
                 node_records.push(signed.clone());
             }
         });
-        let registry_entries = registry.get_entries_after(self.registry_version).to_vec();
+        let shared_version =
+            if self.is_prefix_of(registry) { self.registry_version } else { RegistryVersion(0) };
+        let registry_entries = registry.get_entries_after(shared_version).to_vec();
         MembershipUpdate { registry_entries, node_records }
     }
 }

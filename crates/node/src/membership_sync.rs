@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -136,6 +137,8 @@ pub struct MembershipSync {
     saved: tokio::sync::Mutex<MembershipDigest>,
     /// An aggregator replica's refusal of this incarnation, until a pull succeeds.
     replacement_refusal: Mutex<Option<Refusal>>,
+    /// Whether a recovery has replaced registry entries that this process has used.
+    needs_restart: AtomicBool,
 }
 
 /// Serves and pulls on the current runtime. `save` runs on a blocking thread after each change, and
@@ -151,6 +154,7 @@ pub fn start_membership_sync(
         save: Arc::new(save),
         saved,
         replacement_refusal: Mutex::default(),
+        needs_restart: AtomicBool::new(false),
     });
     serve_pulls(context.clone());
     let server = sync.clone();
@@ -202,7 +206,18 @@ impl MembershipSync {
     }
 
     fn apply_update(&self, update: MembershipUpdate, source: Source) {
-        let NodeContext { registry, endpoint, .. } = &self.context;
+        let NodeContext { registry, endpoint, genesis, .. } = &self.context;
+        let known = registry.get();
+        if let Some(successor) = known.find_successor(genesis, &update.registry_entries) {
+            let mut dropped = known.get_entries_after(RegistryVersion(0)).to_vec();
+            dropped.retain(|entry| !update.registry_entries.contains(entry));
+            tracing::warn!(
+                ?dropped,
+                "restarting, because a recovery has replaced registry entries"
+            );
+            self.needs_restart.store(true, Ordering::Relaxed);
+            registry.adopt_successor(successor);
+        }
         if let Err(error) = registry.extend(&update.registry_entries) {
             tracing::warn!(%error, "received an invalid registry entry");
         }
@@ -360,6 +375,9 @@ impl MembershipSync {
         match self.context.get_host().run_blocking(move || save(update)).await {
             Ok(()) => *saved = digest.clone(),
             Err(error) => tracing::warn!(error, "cannot save the registry and the node records"),
+        }
+        if self.needs_restart.load(Ordering::Relaxed) && *saved == compute_digest(&self.context) {
+            self.context.get_host().request_restart();
         }
         *saved == digest
     }

@@ -70,6 +70,12 @@ impl RegistryCache {
         result
     }
 
+    /// Adopts the result of [`Registry::find_successor`]. Versions then have another meaning, so the
+    /// node must restart.
+    pub(crate) fn adopt_successor(&self, successor: Registry) {
+        self.0.registry.send_replace(Arc::new(successor));
+    }
+
     /// Returns a registry of at least `version`, or `None` if one fetch does not yield it.
     pub async fn fetch_version(&self, version: RegistryVersion) -> Option<Arc<Registry>> {
         self.fetch_matching(|registry| registry.get_version() >= version).await
@@ -117,7 +123,9 @@ impl RegistryCache {
     }
 
     async fn fetch_entries(&self) -> bool {
-        let entries = self.0.aggregator.call(GetRegistry { after: self.get().get_version() }).await;
+        // With the last known entry, so that a fork is not extended.
+        let after = RegistryVersion(self.get().get_version().0.saturating_sub(1));
+        let entries = self.0.aggregator.call(GetRegistry { after }).await;
         let entries =
             entries.inspect_err(|error| tracing::debug!(%error, "cannot fetch the registry"));
         entries.is_ok_and(|entries| {

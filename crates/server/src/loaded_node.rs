@@ -134,6 +134,7 @@ impl LoadedNode {
             })?;
         let state_directory = state_directory.unwrap_or_else(|| file.resolve_path(Path::new("")));
         let learned = read_learned(&state_directory.join(LEARNED_FILE), network);
+        registry = registry.find_successor(&genesis, &learned.registry_entries).unwrap_or(registry);
         // The node pulls whatever it cannot restore.
         _ = registry.apply_later_entries(&learned.registry_entries);
         adopt_current_signatures(&mut records, &learned.node_records, &registry);

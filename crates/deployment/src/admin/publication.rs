@@ -107,6 +107,12 @@ impl RegistryAdmin {
             version if version < self.registry.get_version() => {
                 Err(format!("it stays at registry version {version}"))
             }
+            version
+                if version == self.registry.get_version()
+                    && !report.digest.is_prefix_of(&self.registry) =>
+            {
+                Err("its registry differs from the operator's".to_owned())
+            }
             _ => Ok(report),
         }
     }

@@ -36,6 +36,8 @@ pub enum RegistryError {
     Full(&'static str),
     #[error("an aggregator key rotation, and no other update, needs a retirement by the new key")]
     InvalidRetirement,
+    #[error("the entry of registry version {0} differs from the known one")]
+    Fork(RegistryVersion),
     #[error(
         "version {key_version} installed no retired aggregator key with {checkpoint_count} pinned checkpoints"
     )]

@@ -2,6 +2,7 @@
 
 mod entry;
 mod error;
+mod fork;
 mod rules;
 
 use std::collections::BTreeSet;

@@ -89,8 +89,12 @@ impl Registry {
         Ok(())
     }
 
-    /// Applies those of `entries` that are above this version. An error keeps the ones before it.
+    /// Applies those of `entries` that are above this version, unless another differs from the known
+    /// one. An error keeps the ones before it.
     pub fn apply_later_entries(&mut self, entries: &[RegistryEntry]) -> Result<(), RegistryError> {
+        if let Some(version) = self.find_fork(entries) {
+            return Err(RegistryError::Fork(version));
+        }
         let version = self.get_version();
         let mut later = entries.iter().filter(|entry| entry.update.version > version);
         later.try_for_each(|entry| self.apply_entry(entry.clone()))

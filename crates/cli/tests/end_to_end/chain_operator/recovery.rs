@@ -485,3 +485,41 @@ async fn a_backup_fails_if_it_reaches_only_one_aggregator_replica() {
     outcome.expect_error(4, "NOT_READY", "the aggregator's leader");
     assert!(!network.directory.path().join("backup").exists());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version_again() {
+    let network = Network::start().await;
+    let (cluster, deployment) = (&network.cluster, network.cluster.get_deployment());
+    network.run_operator("set-quota 0 --exits-per-second 30000").expect_json();
+    network.run(&format!("{BACK_UP} backup")).expect_json();
+    network.copy_path("network/registry.bin", "saved-registry.bin");
+    let lost = network.withdraw_manually(900_000).await;
+    network.client.claim_output(&lost, 0).await.unwrap();
+    network.run_operator("set-quota 0 --exits-per-second 40000").expect_json();
+    let get_learned_path = |node| deployment.get_node_directory(node).join("learned.bin");
+    let (unreached, others): (Vec<_>, Vec<_>) =
+        deployment.list_nodes().into_iter().partition(|node| node.get_group() == Some(DESTINATION));
+    wait_until("every node has the change", || {
+        network.run_operator("publish").expect_json()["unreached_node_count"] == 0
+    });
+
+    unreached.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+    cluster.kill_nodes(&others).unwrap();
+    others.iter().for_each(|node| fs::remove_file(get_learned_path(*node)).unwrap());
+    network.lose_disks([AGGREGATOR, SOURCE].into_iter().flat_map(list_replicas));
+    network.copy_path("saved-registry.bin", "network/registry.bin");
+    network.run(&format!("{RESTORE} backup")).expect_json();
+    network.start_all_nodes();
+    let accept = format!("accept-loss --force {}", network.add_aggregator_key());
+    assert_eq!(network.run_operator(&accept).expect_json()["registry_version"], 2);
+
+    unreached.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+    wait_until("each replica of chain 1 exits for a restart", || {
+        network.run_operator("publish").expect_json();
+        cluster.collect_exited_nodes();
+        unreached.iter().all(|node| cluster.get_process_id(*node).is_none())
+    });
+    network.start_all_nodes();
+    network.check_balances(0, 0).await;
+    network.check_supply();
+}

@@ -200,7 +200,7 @@ fn add_revert_cases(cases: &mut Cases, history: &History) {
             retirement: Some(KeyRetirement::sign(version, count, root, network, &next_key)),
         }));
     }
-    assert_eq!(cases.count_refusals("InvalidRevert"), 2);
+    assert_eq!(cases.count_refusals("installed no retired aggregator key"), 2);
     for epoch in &history.epochs {
         let mut witness = epoch.record.witness.clone();
         history.signer.sign_checkpoints(&mut witness);
