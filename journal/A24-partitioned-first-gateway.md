@@ -11,3 +11,8 @@ exited 2, and `find-wallet` never asked the healthy gateway.
 **Cost.** Those commands exit 4 while the aggregator is down, a payout's dry run and `token list` included. Blocking a known source still works.
 
 **Tests.** Three in `sdk/typescript/test/command-line.test.ts`.
+
+## After a retest
+
+Another independent tester, a model, saw a search discard all results when its gateway could not confirm the registry, and so failed the last page.
+Printing the earlier pages fixes that too.

@@ -19,3 +19,9 @@ An accepting policy is still reused for 10 s, and can change between the check a
 `a_destination_that_is_down_or_closed_later_holds_only_its_own_rows`, the end of `example_chain_exchanges_tokens_and_never_equivocates`,
 and two in TypeScript's `client.test.ts`. `a_transfer_that_its_destination_would_refuse_debits_nothing` required the debit for a
 destination that is down, and now forbids it.
+
+## After a retest
+
+Another independent tester, a model, had a payout start although it had read a blocking policy. The failed fetch of the registry had replaced that refusal with a retriable
+error, which only deferred the row. A refusal that no registry lifts now needs no fetch, and a row with an unlisted token is never deferred.
+The test is `a_blocked_source_is_refused_without_the_aggregator`.

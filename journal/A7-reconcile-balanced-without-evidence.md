@@ -18,3 +18,17 @@ an earlier day's file, so `export --all-chains` creates every `.partial` file fi
 **Cost.** The audit state gains a key and a file. An older state of a network that has rotated the key is `incomplete` until its next export.
 
 **Tests.** `crates/audit/tests/saved/retired_keys.rs` and `a_day_without_one_chains_export_is_incomplete`.
+
+## After a retest
+
+Another independent tester, a model, broke the first fix in four ways.
+
+| Result | Fix |
+|---|---|
+| After a rotation, a closed chain without replicas kept the network `incomplete` | `export --all-chains --state` proves its last header with the aggregator's current checkpoint |
+| The state stood in for a closed chain at any height | It does so only after that proof |
+| The `.partial` file of a skipped chain made a complete set `incomplete` | A `.pending` file with the required height replaces it as the marker |
+| A rotation during an export gave a set that was `incomplete` | The run downloads the overtaken files again, up to three times |
+
+The rotations in a deployment's or devnet's registry now count too. An honest export from before one would then have failed `audit`, so that case exits 8.
+The tests are in `daily_audits.rs`, and "the files of an export that spans a key rotation reconcile".

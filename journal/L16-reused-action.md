@@ -17,3 +17,8 @@ rules exclude it.
 **Why the other checks missed it.** The simulation, the model check and the benchmark's checks do not use this SDK.
 
 **Test.** "a call uses what its arguments held when it was made", in `sdk/typescript/test/client.test.ts`.
+
+## After a retest
+
+Another independent tester, a model, found that the first fix paid twice. It copied the options with a spread, which drops a class's getters, so a given
+`transferId` was replaced by a generated one. Every copy now reads its fields by name. The test is "arguments may inherit their fields, as from a class's getters".

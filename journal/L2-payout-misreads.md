@@ -24,3 +24,8 @@ file. Every payment was valid on the chain.
 
 **Tests**, in `crates/input/src/tests.rs`: `an_unclosed_quote_never_shifts_cells_or_joins_rows`,
 `a_row_of_another_source_or_sender_is_refused` and `a_declared_decimal_comma_makes_any_unquoted_fraction_ambiguous`.
+
+## After a retest
+
+Another independent tester, a model, found headers that the first fix missed, such as `Chain (source)` and `source_id`: it needed an exact prefix and suffix.
+The words now count anywhere in a name. A header in another language is still an ordinary column.

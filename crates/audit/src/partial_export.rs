@@ -5,7 +5,7 @@ use std::io::{self, BufReader, BufWriter, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use buttonwood_client::Client;
-use buttonwood_protocol::{ChainId, Height};
+use buttonwood_protocol::{ChainId, Height, RegistryVersion};
 use buttonwood_runtime::{Host, LockedFile};
 
 use crate::download::Download;
@@ -20,6 +20,7 @@ pub struct PartialExport {
     partial_path: PathBuf,
     file: LockedFile,
     pub last_height: Height,
+    pub registry_version: RegistryVersion,
     /// How many epochs an earlier run had written.
     pub reused_epoch_count: u64,
 }
@@ -33,11 +34,6 @@ fn open_partial_file(path: &Path) -> io::Result<(PathBuf, File)> {
 }
 
 impl PartialExport {
-    /// Creates `PATH.partial`, which shows an unfinished export even if its chain never answers.
-    pub fn mark_started(path: &Path) -> io::Result<()> {
-        open_partial_file(path).map(drop)
-    }
-
     /// Writes the epochs after `base_height`, up to `last_height` or the latest. `observe_progress`
     /// gets the written height and the last one.
     pub async fn download(
@@ -66,9 +62,17 @@ impl PartialExport {
         writer.output.seek(SeekFrom::End(0))?;
         download.fetched_height.0 += reused_epoch_count;
         let last_height = header.last_height;
+        let registry_version = RegistryVersion(header.origin.registry_entries.len() as u32);
         drop(header);
         download.write_epochs(writer, |height| observe_progress(height, last_height)).await?;
-        Ok(Self { path: path.to_owned(), partial_path, file, last_height, reused_epoch_count })
+        Ok(Self {
+            path: path.to_owned(),
+            partial_path,
+            file,
+            last_height,
+            registry_version,
+            reused_epoch_count,
+        })
     }
 
     /// Syncs the file, and gives it its name.

@@ -8,9 +8,10 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use buttonwood_client::NetworkStatus;
 use buttonwood_protocol::{
-    CertifiedEpoch, ChainId, GroupId, Height, NetworkId, NodeId, Registry, RegistryEntry,
-    RegistryVersion,
+    CertifiedEpoch, ChainId, GroupId, Height, NetworkId, NodeId, Registry, RegistryChange,
+    RegistryEntry, RegistryVersion,
 };
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, StorageError, Store, StoreSettings};
@@ -107,7 +108,8 @@ impl SavedAudit {
         self.record_rotations(rotations.get_entries())
     }
 
-    fn record_rotations(&mut self, entries: &[RegistryEntry]) -> Result<(), AuditError> {
+    /// [`Self::add_rotations`] for a registry's `entries`, from version 1 on.
+    pub fn record_rotations(&mut self, entries: &[RegistryEntry]) -> Result<(), AuditError> {
         let genesis = &self.auditor.summary.genesis;
         match self.known_rotations.add_entries(genesis, entries)? {
             true => self.known_rotations.save(&self.state_directory, genesis),
@@ -125,6 +127,33 @@ impl SavedAudit {
             .into_iter()
             .find_map(|entries| find_rotation_after(entries, self.header_registry_version));
         rotation.filter(|_| self.get_summary().header.height > Height(0))
+    }
+
+    /// If the verified `status` has the last audited header, records that. Its checkpoint then
+    /// proves that header without any replica of the chain. The caller then calls [`Self::save`].
+    pub fn confirm_header(&mut self, status: &NetworkStatus) {
+        let (header, version) =
+            (&self.auditor.summary.header, status.checkpoint.checkpoint.registry_version);
+        if status.chains.iter().any(|chain| chain.header == *header) {
+            let store =
+                self.auditor.ledger.state.store.as_mut().expect("a saved audit has a store");
+            tables::put_latest_header_version(store, header.height, version);
+            self.header_registry_version = version.max(self.header_registry_version);
+            self.has_unsaved_changes = true;
+        }
+    }
+
+    /// Returns whether [`Self::confirm_header`] has confirmed the last header since `registry` closed
+    /// the chain.
+    pub fn has_final_header(&self, registry: &Registry) -> Result<bool, AuditError> {
+        let header = &self.get_summary().header;
+        let Some((height, version)) = tables::get_latest_header_version(self.get_store())? else {
+            return Ok(false);
+        };
+        let has_changed = registry.get_entries_after(version).iter().any(|entry| {
+            matches!(entry.update.change, RegistryChange::SetChainActive { chain, .. } if chain == header.chain)
+        });
+        Ok(height == header.height && registry.is_chain_closed(header.chain) && !has_changed)
     }
 
     /// Verifies the export's epochs above the audited height, and that the others are the audited

@@ -13,6 +13,7 @@ use crate::{AuditError, AuditSummary, Flow, Holdings};
 const BALANCES: u8 = b'b';
 const CREDITS: u8 = b'c';
 const EPOCHS: u8 = b'e';
+const LATEST_HEADER_VERSION: u8 = b'l';
 const HEADER_REGISTRY_VERSION: u8 = b'r';
 const SUMMARY: u8 = b's';
 const TRANSFER_IDS: u8 = b't';
@@ -152,4 +153,19 @@ pub(crate) fn put_header_registry_version(store: &mut Store, version: RegistryVe
 pub(crate) fn get_header_registry_version(store: &Store) -> Result<RegistryVersion, AuditError> {
     let value = store.try_get(&[HEADER_REGISTRY_VERSION])?;
     value.map_or(Ok(RegistryVersion(0)), |bytes| decode_value(&bytes))
+}
+
+/// A checkpoint with registry `version` had the header at `height` as the chain's latest.
+pub(crate) fn put_latest_header_version(
+    store: &mut Store,
+    height: Height,
+    version: RegistryVersion,
+) {
+    store.put(&[LATEST_HEADER_VERSION], &encode(&(height, version)));
+}
+
+pub(crate) fn get_latest_header_version(
+    store: &Store,
+) -> Result<Option<(Height, RegistryVersion)>, AuditError> {
+    store.try_get(&[LATEST_HEADER_VERSION])?.map(|bytes| decode_value(&bytes)).transpose()
 }

@@ -108,8 +108,18 @@ impl Client {
             if !record.has_replicas {
                 return Ok(Refusals::new());
             }
-            match self.read_policy(destination, MAX_POLICY_AGE).await.map(list_refusals) {
-                Ok(refusals) if refusals.is_empty() => return Ok(refusals),
+            match self.read_policy(destination, MAX_POLICY_AGE).await {
+                Ok(policy) if list_refusals(policy.clone()).is_empty() => {
+                    return Ok(Refusals::new());
+                }
+                // No change of the registry lifts this refusal.
+                Ok(policy)
+                    if policy.accepted_tokens.is_some()
+                        || policy.blocked_sources.contains(&source) =>
+                {
+                    let latest_policy = self.read_policy(destination, Duration::ZERO).await;
+                    return Ok(list_refusals(latest_policy.unwrap_or(policy)));
+                }
                 result => read_error = result.err(),
             }
         }

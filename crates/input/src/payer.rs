@@ -8,10 +8,17 @@ use crate::entry::{get_cell, parse_chain_cell};
 use crate::sheet::{contains_address, normalize_name};
 use crate::{Sheet, refuse_value};
 
-/// A column's name is one of these, one of the suffixes, or one followed by a suffix.
-const PAYER_PREFIXES: &[&str] = &["from", "origin", "payer", "sender", "source", "src"];
-const CHAIN_SUFFIXES: &[&str] = &["chain", "chainid", "network", "networkid"];
-const WALLET_SUFFIXES: &[&str] = &["account", "address", "wallet", "walletaddress"];
+/// A column whose name has one of these may name the payer.
+const PAYER_WORDS: &[&str] =
+    &["from", "origin", "payer", "paying", "sender", "sending", "source", "src"];
+/// These only contain one of [`PAYER_WORDS`].
+const UNRELATED_WORDS: &[&str] = &["original", "resource"];
+const CHAIN_WORDS: &[&str] = &["blockchain", "chain", "network"];
+/// These do not change what a column holds.
+const FILLER_WORDS: &[&str] = &[
+    "code", "funding", "index", "name", "number", "paid", "pay", "send", "sent", "transfer", "id",
+    "no", "nr", "of",
+];
 
 /// The cells of a column, other than addresses, that must be the source chain.
 #[derive(Clone, Copy)]
@@ -28,17 +35,23 @@ pub(crate) struct PayerColumns {
     columns: Vec<(usize, ChainCells)>,
 }
 
+fn remove_words(text: &str, words: &[&str]) -> String {
+    words.iter().fold(text.to_owned(), |text, word| text.replace(word, ""))
+}
+
 fn classify_column(name: &str, has_destination_column: bool) -> Option<ChainCells> {
-    match PAYER_PREFIXES.iter().find_map(|prefix| name.strip_prefix(prefix)) {
-        Some(suffix) if name == "source" || CHAIN_SUFFIXES.contains(&suffix) => {
-            Some(ChainCells::All)
-        }
-        Some("") => Some(ChainCells::Numbers),
-        Some(suffix) => WALLET_SUFFIXES.contains(&suffix).then_some(ChainCells::None),
-        None if has_destination_column && CHAIN_SUFFIXES.contains(&name) => {
-            Some(ChainCells::Numbers)
-        }
-        None => None,
+    let name = remove_words(name, UNRELATED_WORDS);
+    let [has_payer_word, has_chain_word] =
+        [PAYER_WORDS, CHAIN_WORDS].map(|words| words.iter().any(|word| name.contains(word)));
+    let has_other_words =
+        !remove_words(&name, &[PAYER_WORDS, CHAIN_WORDS, FILLER_WORDS].concat()).is_empty();
+    match (has_payer_word, has_chain_word, has_other_words) {
+        _ if name == "source" => Some(ChainCells::All),
+        (true, true, false) => Some(ChainCells::All),
+        (true, false, true) => Some(ChainCells::None),
+        (true, ..) => Some(ChainCells::Numbers),
+        (false, true, false) if has_destination_column => Some(ChainCells::Numbers),
+        (false, ..) => None,
     }
 }
 
@@ -68,7 +81,9 @@ impl PayerColumns {
             let sender = self.sender.filter(|sender| text.parse().ok() != Some(*sender))?;
             return Some(format!("wallet {sender}"));
         }
-        let is_other_chain = match (chain_cells, parse_chain_cell(text)) {
+        let number = remove_words(&text.to_lowercase(), CHAIN_WORDS);
+        let chain = parse_chain_cell(number.trim_start_matches([' ', '-', '_', '#']));
+        let is_other_chain = match (chain_cells, chain) {
             (ChainCells::None, _) | (ChainCells::Numbers, Err(_)) => false,
             (_, Ok(chain)) => chain != self.source,
             (ChainCells::All, Err(_)) => !text.is_empty(),

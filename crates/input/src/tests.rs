@@ -208,12 +208,29 @@ fn a_row_of_another_source_or_sender_is_refused() {
         "Source,to,amount\nchain 2,@,1",
         "From Chain ID,to,amount\n2.0,@,1",
         "from,to,amount\n2,@,1",
+        "from,to,amount\nChain-2,@,1",
+        "Chain (source),to,amount\n2,@,1",
+        "chain_from,to,amount\n2,@,1",
+        "source_id,to,amount\n2,@,1",
+        "Source chain no.,to,amount\n2,@,1",
+        "Sending chain (numeric),to,amount\n2,@,1",
         "chain;destination;to;amount\n2;1;@;1",
     ];
     check_refusals(&texts, "is not the paying chain 0");
-    check_refusals(&["from,to,amount\n@,@,1", "Sender Address,to,amount\n@,@,1"], "paying wallet");
+    check_refusals(
+        &[
+            "from,to,amount\n@,@,1",
+            "Sender wallet ID,to,amount\n@,@,1",
+            "Sender Address,to,amount\n@,@,1",
+        ],
+        "paying wallet",
+    );
     check_readings(&[
         ("source,to,amount\n0,@,1", "1 0:0 10000"),
+        (
+            "destination;original chain fee;sender ref;source;to;amount\n1;5;7;chain 0;@;1",
+            "1 0:0 10000",
+        ),
         ("source,to,amount\n,@,1", "1 0:0 10000"),
         (&format!("source,to,amount\n{SENDER},@,1"), "1 0:0 10000"),
         ("from;sender;resource;to;amount\n2027-01-01;Ann;7;@;1", "1 0:0 10000"),

@@ -67,9 +67,9 @@ export interface ClientOptions extends CallerOptions {
 
 export interface SignOptions extends CallOptions {
   /** 32 hexadecimal digits. One id of one sender executes at most once. Default: random. */
-  transferId?: string;
+  transferId?: string | undefined;
   /** How long the operation may execute, in checkpoint time. Default: 300,000. */
-  lifetimeMs?: number;
+  lifetimeMs?: number | undefined;
 }
 
 export interface ExitId {
@@ -101,17 +101,17 @@ export class Client {
 
   /** Throws `WRONG_NETWORK` if the server that answers is not in `options.networkId`. */
   static async connect(options: ClientOptions & CallOptions): Promise<Client> {
-    options = { ...options };
-    const caller = new Caller(options, hex.encode(parseHex("networkId", options.networkId, 32)));
+    const { networkId, fetch } = options;
+    const caller = new Caller(options, hex.encode(parseHex("networkId", networkId, 32)));
     return caller.call(async (service, signal) => {
       const info = await service.getNetworkInfo({}, { signal }).catch((error: unknown) => {
         // Connect wraps what `options.fetch` throws for another network's certificate.
         const cause = error instanceof Error ? error.cause : undefined;
         throw cause instanceof ButtonwoodError && cause.code === "WRONG_NETWORK" ? cause : error;
       });
-      const verifier = new Verifier(new Registry(options.networkId, info.encodedGenesis));
+      const verifier = new Verifier(new Registry(networkId, info.encodedGenesis));
       verifier.acceptNetworkInfo(info);
-      options.fetch?.followRegistry?.(verifier.registry);
+      fetch?.followRegistry?.(verifier.registry);
       return new Client(caller, verifier);
     }, options);
   }
@@ -155,7 +155,11 @@ export class Client {
   ): Promise<SignedOperation> {
     // The caller may reuse its objects before this call resumes.
     action = structuredClone(action);
-    options = { ...options };
+    options = {
+      transferId: options.transferId,
+      lifetimeMs: options.lifetimeMs,
+      signal: options.signal,
+    };
     const { transferId = generateTransferId(), lifetimeMs = DEFAULT_LIFETIME_MS } = options;
     if (!Number.isSafeInteger(lifetimeMs) || lifetimeMs < 1) {
       const reason = `lifetimeMs is ${lifetimeMs}; expected a positive integer`;
@@ -275,7 +279,13 @@ export class Client {
 
   async getTransferStatus(query: TransferQuery, options?: CallOptions): Promise<TransferStatus> {
     const sender = normalizeAddress(query.sender);
-    const request = { ...query, sender, transferId: query.transferId.trim().toLowerCase() };
+    const { source, validUntilMs } = query;
+    const request = {
+      source,
+      validUntilMs,
+      sender,
+      transferId: query.transferId.trim().toLowerCase(),
+    };
     return this.#callVerified(
       (service, signal) => service.getTransferStatus(request, { signal }),
       (registry, response) => verifyTransferStatus(registry, request, response),
@@ -393,7 +403,7 @@ export class Client {
     query: listings.BalanceQuery,
     options?: CallOptions,
   ): AsyncGenerator<listings.TokenBalance, void> {
-    const fetchPage = listings.createBalanceFetcher({ ...query });
+    const fetchPage = listings.createBalanceFetcher(query);
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
   }
 
@@ -402,7 +412,7 @@ export class Client {
     query: listings.HistoryQuery,
     options?: CallOptions,
   ): AsyncGenerator<listings.HistoryEntry, void> {
-    const fetchPage = listings.createHistoryFetcher({ ...query, kinds: [...(query.kinds ?? [])] });
+    const fetchPage = listings.createHistoryFetcher(query);
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
   }
 
@@ -411,7 +421,7 @@ export class Client {
     query: listings.UnclaimedQuery,
     options?: listings.SearchOptions,
   ): AsyncGenerator<listings.UnclaimedTransfer, void> {
-    const fetchPage = listings.createUnclaimedFetcher({ ...query });
+    const fetchPage = listings.createUnclaimedFetcher(query);
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
   }
 
@@ -420,7 +430,7 @@ export class Client {
     query: listings.TransferIdQuery,
     options?: listings.SearchOptions,
   ): AsyncGenerator<listings.TransferMatch, void> {
-    const fetchPage = listings.createMatchFetcher({ ...query });
+    const fetchPage = listings.createMatchFetcher(query);
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
   }
 
@@ -456,7 +466,7 @@ export class Client {
     kind: TransferKind,
     options: SubscribeOptions,
   ): AsyncGenerator<EpochTransfers, void> {
-    return this.#epochReader.readTransfers(kind, { ...options });
+    return this.#epochReader.readTransfers(kind, copySubscribeOptions(options));
   }
 
   /**
@@ -464,7 +474,7 @@ export class Client {
    * balance in it. Height 0 holds the genesis allocations.
    */
   subscribeDeposits(options: SubscribeOptions): AsyncGenerator<EpochDeposits, void> {
-    return this.#epochReader.readDeposits({ ...options });
+    return this.#epochReader.readDeposits(copySubscribeOptions(options));
   }
 }
 
@@ -494,4 +504,10 @@ function verifyCreditOf(
     `the claim receipt is not for position ${position} of chain ${source}`,
   );
   return receipt;
+}
+
+/** Reads each field by name, because a spread would drop a class's getters. */
+function copySubscribeOptions(options: SubscribeOptions): SubscribeOptions {
+  const { chain, fromHeight, previousHash, signal } = options;
+  return { chain, fromHeight, previousHash, signal };
 }

@@ -1,10 +1,10 @@
 // The paged listings as iterators: wallet history, unclaimed transfers and look-up by transfer id.
 
-import type { MessageInitShape } from "@bufbuild/protobuf";
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { readAmount } from "./amount.js";
 import type { Caller, CallOptions, Service } from "./caller.js";
 import { ButtonwoodError, checkProof, createUnavailableError } from "./error.js";
-import type * as proto from "./proto.js";
+import * as proto from "./proto.js";
 
 export type HistoryQuery = MessageInitShape<typeof proto.ListHistoryRequestSchema>;
 export type BalanceQuery = MessageInitShape<typeof proto.ListBalancesRequestSchema>;
@@ -83,8 +83,9 @@ export async function* iteratePages<Item>(
 }
 
 export function createBalanceFetcher(query: BalanceQuery): FetchPage<TokenBalance> {
+  const request = { ...create(proto.ListBalancesRequestSchema, query) };
   return async (service, pageToken, signal) => {
-    const response = await service.listBalances({ ...query, pageToken }, { signal });
+    const response = await service.listBalances({ ...request, pageToken }, { signal });
     const { balances, height, nextPageToken } = response;
     checkProof(height !== undefined, "expected the height of the balances");
     const items = balances.map(({ token, amount }) => ({
@@ -97,16 +98,19 @@ export function createBalanceFetcher(query: BalanceQuery): FetchPage<TokenBalanc
 }
 
 export function createHistoryFetcher(query: HistoryQuery): FetchPage<HistoryEntry> {
+  const request = { ...create(proto.ListHistoryRequestSchema, query) };
+  request.kinds = [...request.kinds];
   return async (service, pageToken, signal) => {
-    const response = await service.listHistory({ ...query, pageToken }, { signal });
+    const response = await service.listHistory({ ...request, pageToken }, { signal });
     const items = response.entries.map((entry) => ({ ...entry, amount: readAmount(entry.amount) }));
     return { ...response, items };
   };
 }
 
 export function createUnclaimedFetcher(query: UnclaimedQuery): FetchPage<UnclaimedTransfer> {
+  const request = { ...create(proto.ListUnclaimedTransfersRequestSchema, query) };
   return async (service, pageToken, signal) => {
-    const response = await service.listUnclaimedTransfers({ ...query, pageToken }, { signal });
+    const response = await service.listUnclaimedTransfers({ ...request, pageToken }, { signal });
     const items = response.transfers.map(({ exit, waitingFor }) => {
       checkProof(exit !== undefined, "an unclaimed transfer lacks its exit");
       const { source, position, destination, sender, recipient, token, transferId } = exit;
@@ -122,8 +126,9 @@ export function createUnclaimedFetcher(query: UnclaimedQuery): FetchPage<Unclaim
 }
 
 export function createMatchFetcher(query: TransferIdQuery): FetchPage<TransferMatch> {
+  const request = { ...create(proto.FindTransfersRequestSchema, query) };
   return async (service, pageToken, signal) => {
-    const response = await service.findTransfers({ ...query, pageToken }, { signal });
+    const response = await service.findTransfers({ ...request, pageToken }, { signal });
     const items = response.matches.map(({ source, sender }) => {
       checkProof(source !== undefined, "a match lacks its source");
       return { source, sender };

@@ -17,7 +17,7 @@ export interface TransferQuery {
   sender: string;
   transferId: string;
   /** The latest that the transfer was signed with. Without it the stage is never `EXPIRED`. */
-  validUntilMs?: bigint;
+  validUntilMs?: bigint | undefined;
 }
 
 export interface OutputStatus {

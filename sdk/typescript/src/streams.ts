@@ -198,7 +198,7 @@ export class EpochReader {
           registry.verifyChainGenesis(chain, encoded),
         );
       },
-      { ...options, isDownload: true },
+      { signal: options?.signal, isDownload: true },
     );
   }
 }

@@ -193,6 +193,32 @@ test("a call uses what its arguments held when it was made", async () => {
   assert.deepEqual(await collectItems(listing), []);
 });
 
+test("arguments may inherit their fields, as from a class's getters", async () => {
+  const inheritFields = <Fields extends object>(fields: Fields) => Object.create(fields) as Fields;
+  const [wallet, transferId] = [await generateAddress(), generateTransferId()];
+  const signed = await client.signAction(
+    alice,
+    0,
+    buildTransfer(wallet, 1n),
+    inheritFields({ transferId }),
+  );
+  assert.equal(signed.operation.transferId, transferId);
+  const connected = await Client.connect(inheritFields(devnet));
+  await connected.submit(signed);
+  const query = inheritFields({ source: 0, sender: alice.address, transferId });
+  assert.equal((await connected.getTransferStatus(query)).stage, Stage.SETTLED);
+  const filtered = inheritFields({ chain: 0, wallet, kinds: [EntryKind.MINT] });
+  assert.deepEqual(await collectItems(connected.listHistory(filtered)), []);
+  const options = inheritFields({ chain: 0, fromHeight: 1n, signal: AbortSignal.abort() });
+  for (const call of [
+    () => connected.subscribeDeposits(options).next(),
+    () => connected.subscribeTransfers("exits", options).next(),
+    () => connected.getChainGenesis(0, options),
+  ]) {
+    await assert.rejects(call, { name: "AbortError" });
+  }
+});
+
 test("a transfer id pays once, also when it is signed again", async () => {
   const recipient = await generateAddress();
   const options = { transferId: generateTransferId() };

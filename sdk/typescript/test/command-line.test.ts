@@ -2,12 +2,13 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { writeFile } from "node:fs/promises";
+import { stat, writeFile } from "node:fs/promises";
 import { createServer } from "node:http2";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { startDevnet } from "@buttonwood/test-support/devnet";
+import { waitUntil } from "@buttonwood/test-support/wait";
 import { hashExit } from "../src/protocol/hashes.js";
 import { operationReceiptBodyCoder, receiptCoder } from "../src/protocol/schema.js";
 import { createProxyHandler, generateAddress, type Overrides, refuseCall } from "./support.js";
@@ -126,4 +127,28 @@ test("each request names the pinned network", async (context) => {
     ...urls,
   );
   assert.deepEqual((report as { chains: number[] }).chains, [1]);
+});
+
+test("the files of an export that spans a key rotation reconcile", async (context) => {
+  const added = await devnet.runCommand("add-key", "aggregator", "--key-file", "next.key");
+  const partialPath = join(devnet.temporaryDirectory, "exports/chain-0-from-1.export.partial");
+  async function rotateKey(): Promise<void> {
+    const hasHeader = () =>
+      stat(partialPath).then(
+        ({ size }) => size > 0,
+        () => false,
+      );
+    await waitUntil("the download of chain 0", hasHeader);
+    const { public_key: publicKey } = added as { public_key: string };
+    await devnet.runCommand("operator", "rotate-key", "aggregator", "--public-key", publicKey);
+  }
+  let rotation: Promise<void> | undefined;
+  const urls = await startProxy(context, (upstream) => ({
+    async getCertificate(request) {
+      if (request.chain === 1) await (rotation ??= rotateKey());
+      return upstream.getCertificate(request);
+    },
+  }));
+  await devnet.runCommand("export", "--all-chains", "--output-directory", "exports", ...urls);
+  await devnet.runCommand("reconcile", "exports");
 });

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use buttonwood_audit::{AuditError, AuditSummary};
+use buttonwood_audit::AuditSummary;
 use buttonwood_client::ErrorCode;
 use buttonwood_protocol::Registry;
 use clap::Args;
@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use super::run::{AuditRun, AuditedChain};
 use super::tables::{format_total, write_csv};
 use crate::arguments::GlobalOptions;
-use crate::failure::Failure;
+use crate::failure::{Failure, FailureClass};
 use crate::views::{add_amount, add_token};
 
 const CREDIT_COLUMNS: [&str; 7] =
@@ -45,7 +45,11 @@ pub async fn run_audit(
     let AuditedChain { audit, previous_height } = run.audit_chains(files).await?.remove(0);
     let (summary, registry) = (audit.get_summary(), audit.build_registry()?);
     if let Some(version) = audit.find_unverified_rotation(&registry) {
-        return Err(AuditError::RetiredKey(version).into());
+        let message = format!(
+            "found no fault, but the last epoch has no proof since registry version {version} retired \
+             its aggregator key; export it again"
+        );
+        return Err(Failure::new(FailureClass::Incomplete, "AUDIT_INCOMPLETE", message));
     }
     if let Some(path) = &arguments.credits_csv {
         write_csv(path, &CREDIT_COLUMNS, list_credit_rows(summary, &registry))?;

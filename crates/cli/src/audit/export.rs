@@ -9,7 +9,7 @@ use std::time::Duration;
 use buttonwood_audit::{
     DownloadError, PartialExport, SavedAudit, fetch_certified_height, list_saved_chains,
 };
-use buttonwood_client::{Client, ErrorCode, RetryPolicy};
+use buttonwood_client::{Client, ErrorCode, NetworkStatus, RetryPolicy};
 use buttonwood_deployment::raise_open_file_limit;
 use buttonwood_protocol::{ChainId, Height};
 use clap::{ArgGroup, Args, value_parser};
@@ -29,6 +29,10 @@ use crate::signals::StopSignals;
 const MAX_CONCURRENT_CHAINS: usize = 48;
 /// A closed chain is exported only if it answers one request within this time.
 const CLOSED_CHAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a run repeats the downloads that a key rotation has overtaken.
+const MAX_REPEATED_DOWNLOADS: usize = 3;
+
+type Downloads<'a> = BTreeMap<ChainId, (&'a Job, Result<PartialExport, DownloadError>)>;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("scope").required(true).args(["chain", "all_chains"])))]
@@ -60,6 +64,17 @@ struct Job {
     base_height: Height,
     last_height: Option<Height>,
     path: PathBuf,
+    /// Tells `reconcile` the height that the chain needs, until its export is finished.
+    marker_path: Option<PathBuf>,
+}
+
+impl Job {
+    fn finish_export(&self, export: &PartialExport) -> std::io::Result<()> {
+        export.finish()?;
+        // The export covers the height of a marker that stays.
+        self.marker_path.iter().for_each(|path| drop(fs::remove_file(path)));
+        Ok(())
+    }
 }
 
 pub async fn run_export(
@@ -71,14 +86,14 @@ pub async fn run_export(
     let jobs = list_jobs(&client, &arguments).await?;
     jobs.iter().try_for_each(|job| check_overwrite(&job.path, Some(ProtectedKind::Export)))?;
     let download = StopSignals::install()?
-        .run_until_signal(async { Ok(download_all(&client, &jobs).await) })
+        .run_until_signal(async { Ok(download_under_one_key(&client, &jobs).await) })
         .await;
     let results = download.map_err(|failure| failure.with_note("run it again to continue"))?;
 
     // No file gets its name earlier, so that an interrupted run continues every chain.
     let (mut rows, mut failures) = (Vec::new(), Vec::new());
     for (job, result) in results.into_values() {
-        match result.and_then(|export| Ok(export.finish().map(|()| export)?)) {
+        match result.and_then(|export| Ok(job.finish_export(&export).map(|()| export)?)) {
             Ok(export) => rows.push(json!({
                 "chain": job.chain.0,
                 "first_height": job.base_height.next().0,
@@ -107,8 +122,15 @@ pub async fn run_export(
 }
 
 async fn list_jobs(client: &Client, arguments: &ExportArguments) -> Result<Vec<Job>, Failure> {
+    // A credit's exit was certified by an earlier checkpoint, so it lies within these heights.
+    let status = match arguments.all_chains {
+        true => Some(client.get_network_status().await?),
+        false => None,
+    };
     let audited_heights = match &arguments.state {
-        Some(directory) => read_audited_heights(client, directory, arguments.chain)?,
+        Some(directory) => {
+            read_audited_heights(client, directory, arguments.chain, status.as_ref())?
+        }
         None => BTreeMap::new(),
     };
     let get_base_height = |chain| {
@@ -120,12 +142,17 @@ async fn list_jobs(client: &Client, arguments: &ExportArguments) -> Result<Vec<J
         if let Some(last_height) = last_height {
             check_certified(client, chain, last_height).await?;
         }
-        return Ok(vec![Job { chain, base_height: get_base_height(chain), last_height, path }]);
+        return Ok(vec![Job {
+            chain,
+            base_height: get_base_height(chain),
+            last_height,
+            path,
+            marker_path: None,
+        }]);
     }
     let directory = arguments.output_directory.as_ref().expect("--all-chains requires it");
     fs::create_dir_all(directory).with_action(format_args!("create {}", directory.display()))?;
-    // A credit's exit was certified by an earlier checkpoint, so it lies within these heights.
-    let status = client.get_network_status().await?;
+    let status = status.expect("--chain or --all-chains is required");
     let registry = client.get_registry();
     let (skipped, served): (Vec<_>, Vec<_>) =
         status.chains.iter().partition(|status| registry.lacks_replicas(status.header.chain));
@@ -139,9 +166,16 @@ async fn list_jobs(client: &Client, arguments: &ExportArguments) -> Result<Vec<J
             continue;
         }
         let path = directory.join(format!("chain-{chain}-from-{}.export", base_height.next()));
-        PartialExport::mark_started(&path)
-            .with_action(format_args!("create {}", path.display()))?;
-        jobs.push(Job { chain, base_height, last_height: Some(header.height), path });
+        let marker_path = directory.join(format!("chain-{chain}-to-{}.pending", header.height));
+        fs::write(&marker_path, "")
+            .with_action(format_args!("create {}", marker_path.display()))?;
+        jobs.push(Job {
+            chain,
+            base_height,
+            last_height: Some(header.height),
+            path,
+            marker_path: Some(marker_path),
+        });
     }
     let answered = jobs
         .into_iter()
@@ -157,10 +191,11 @@ async fn is_closed_and_silent(client: &Client, chain: ChainId) -> bool {
     client.get_registry().is_chain_closed(chain) && client.get_claim_policy(chain).await.is_err()
 }
 
-/// Returns the chain of a file that `--all-chains` has started and not finished.
-pub fn parse_partial_name(path: &Path) -> Option<ChainId> {
-    let name = path.file_name()?.to_str()?.strip_suffix(".export.partial")?;
-    name.strip_prefix("chain-")?.split_once("-from-")?.0.parse().ok()
+/// Returns the chain and height of an export that `--all-chains` has not finished.
+pub fn parse_marker_name(path: &Path) -> Option<(ChainId, Height)> {
+    let name = path.file_name()?.to_str()?.strip_suffix(".pending")?;
+    let (chain, height) = name.strip_prefix("chain-")?.split_once("-to-")?;
+    Some((chain.parse().ok()?, Height(height.parse().ok()?)))
 }
 
 /// The download itself would retry an uncertified `height` until the timeout.
@@ -179,6 +214,7 @@ fn read_audited_heights(
     client: &Client,
     directory: &Path,
     only_chain: Option<ChainId>,
+    status: Option<&NetworkStatus>,
 ) -> Result<BTreeMap<ChainId, Height>, Failure> {
     let mut heights = BTreeMap::new();
     let chains = list_saved_chains(directory);
@@ -194,26 +230,43 @@ fn read_audited_heights(
     for chain in chains.into_iter().filter(|chain| only_chain.is_none_or(|only| only == *chain)) {
         let audit =
             SavedAudit::open(directory, (client.get_network_id(), chain), None, MIN_CACHE_BYTES)?;
-        heights.extend(audit.map(|audit| {
-            // The last epoch needs a proof under that rotation, and the chain may have no later one.
-            let rotation = audit.find_unverified_rotation(&client.get_registry());
-            (chain, Height(audit.get_summary().header.height.0 - u64::from(rotation.is_some())))
-        }));
+        let (Some(mut audit), registry) = (audit, client.get_registry()) else { continue };
+        if let Some(status) = status.filter(|_| registry.is_chain_closed(chain)) {
+            audit.confirm_header(status);
+            audit.save()?;
+        }
+        // The last epoch needs a proof under that rotation, and the chain may have no later one.
+        let repeated_count = u64::from(audit.find_unverified_rotation(&registry).is_some());
+        heights.insert(chain, Height(audit.get_summary().header.height.0 - repeated_count));
     }
     Ok(heights)
 }
 
-async fn download_all<'a>(
-    client: &Client,
-    jobs: &'a [Job],
-) -> BTreeMap<ChainId, (&'a Job, Result<PartialExport, DownloadError>)> {
+/// A file that lacks a rotation of the aggregator's key would make the reconciliation incomplete.
+async fn download_under_one_key<'a>(client: &Client, jobs: &'a [Job]) -> Downloads<'a> {
+    let mut downloads = download_all(client, jobs.iter().collect()).await;
+    for _ in 0..MAX_REPEATED_DOWNLOADS {
+        let (_, key_version) = client.get_registry().get_aggregator_key();
+        let stale = downloads.extract_if(.., |_, (_, result)| {
+            result.as_ref().is_ok_and(|export| export.registry_version < key_version)
+        });
+        let stale_jobs = Vec::from_iter(stale.map(|(_, (job, _))| job));
+        if stale_jobs.is_empty() {
+            break;
+        }
+        downloads.extend(download_all(client, stale_jobs).await);
+    }
+    downloads
+}
+
+async fn download_all<'a>(client: &Client, jobs: Vec<&'a Job>) -> Downloads<'a> {
     // By chain: how many epochs are written, and how many the range has.
     let counts = &RefCell::new(BTreeMap::from_iter(jobs.iter().map(|job| {
         let last_height = job.last_height.unwrap_or_default();
         (job.chain, (0, last_height.0.saturating_sub(job.base_height.0)))
     })));
     let downloads = stream::iter(jobs).map(|job| async move {
-        let Job { chain, base_height, last_height, ref path } = *job;
+        let Job { chain, base_height, last_height, ref path, .. } = *job;
         let observe = |height: Height, last_height: Height| {
             let count = (height.0 - base_height.0, last_height.0 - base_height.0);
             counts.borrow_mut().insert(chain, count);

@@ -3,15 +3,16 @@
 use std::path::PathBuf;
 
 use buttonwood_audit::{
-    Reconciliation, RouteReport, SavedAudit, Verdict, list_saved_chains, reconcile_chains,
+    AuditError, Reconciliation, RouteReport, SavedAudit, Verdict, list_saved_chains,
+    reconcile_chains,
 };
 use buttonwood_client::ErrorCode;
-use buttonwood_protocol::{ChainId, Registry, TokenId};
+use buttonwood_protocol::{ChainId, Height, Registry, TokenId};
 use clap::Args;
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 
-use super::export::parse_partial_name;
+use super::export::parse_marker_name;
 use super::run::{AuditRun, list_directory};
 use super::tables::{format_total, write_csv};
 use crate::arguments::GlobalOptions;
@@ -85,7 +86,7 @@ pub async fn run_reconciliation(
     let mut unfinished = Vec::new();
     for directory in arguments.export_files.iter().filter(|path| path.is_dir()) {
         unfinished
-            .extend(list_directory(directory)?.iter().filter_map(|path| parse_partial_name(path)));
+            .extend(list_directory(directory)?.iter().filter_map(|path| parse_marker_name(path)));
     }
     let chains = run.audit_chains(files).await?;
     let mut audits = Vec::from_iter(chains.into_iter().map(|chain| chain.audit));
@@ -94,14 +95,11 @@ pub async fn run_reconciliation(
         return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
     }
     let chain_rows = Vec::from_iter(audits.iter().map(describe_chain));
-    let matching = spawn_blocking(move || reconcile_chains(&mut audits));
+    let matching = spawn_blocking(move || reconcile_run(&mut audits, &unexported, &unfinished));
     let matching = show_progress(|| "matching credits with exits".to_owned(), async {
         Ok(matching.await.expect("a reconciliation does not panic")?)
     });
-    let mut result = StopSignals::install()?.run_until_signal(matching).await?;
-    // A closed chain has no export once the state has its last epoch.
-    unfinished.extend(unexported.iter().filter(|chain| !result.registry.is_chain_closed(**chain)));
-    unfinished.into_iter().for_each(|chain| result.add_missing_chain(chain));
+    let result = StopSignals::install()?.run_until_signal(matching).await?;
     if let Some(chain) =
         arguments.credits_of.iter().find(|it| result.registry.get_chain(**it).is_none())
     {
@@ -148,6 +146,27 @@ pub async fn run_reconciliation(
         Some(failure) => Err(failure.with_partial_report(report)),
         None => Ok(report),
     }
+}
+
+/// Also counts as missing a chain that has no file in this run, unless its last epoch is final, and
+/// one that is below the height of an `unfinished` export.
+fn reconcile_run(
+    audits: &mut [SavedAudit],
+    unexported: &[ChainId],
+    unfinished: &[(ChainId, Height)],
+) -> Result<Reconciliation, AuditError> {
+    let mut result = reconcile_chains(audits)?;
+    for audit in audits {
+        let header = &audit.get_summary().header;
+        if unfinished
+            .iter()
+            .any(|(chain, height)| *chain == header.chain && header.height < *height)
+            || (unexported.contains(&header.chain) && !audit.has_final_header(&result.registry)?)
+        {
+            result.add_missing_chain(header.chain);
+        }
+    }
+    Ok(result)
 }
 
 fn describe_verdict(verdict: Verdict) -> &'static str {
@@ -230,7 +249,7 @@ fn explain_verdict(result: &Reconciliation) -> Option<Failure> {
     let (external, served): (Vec<_>, Vec<_>) =
         result.missing_chains.iter().partition(|chain| result.registry.lacks_replicas(**chain));
     let missing = name_chains(served.into_iter())
-        .map(|it| format!("there is no export of {it}, or an unfinished one (*.partial)"));
+        .map(|it| format!("there is no export of {it}, or an unfinished one"));
     let external = name_chains(external.into_iter())
         .map(|it| format!("{it} cannot be exported (other software)"));
     let short = name_chains(result.required_heights.keys())

@@ -12,13 +12,14 @@ use std::sync::{Arc, OnceLock};
 use buttonwood_audit::{ExportError, ExportHeader, ExportReader, KnownRotations, SavedAudit};
 use buttonwood_client::ErrorCode;
 use buttonwood_deployment::raise_open_file_limit;
-use buttonwood_protocol::{ChainId, Height, NetworkId};
+use buttonwood_protocol::{ChainId, Height, NetworkId, RegistryEntry, RegistryVersion};
 use futures::{StreamExt, stream};
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 
 use crate::arguments::GlobalOptions;
-use crate::connection::find_trusted_network;
+use crate::connection::{find_trusted_network, open_deployment};
+use crate::devnet::Devnet;
 use crate::failure::{Failure, IoContext};
 use crate::output::{print_notice, show_progress};
 use crate::signals::StopSignals;
@@ -48,6 +49,7 @@ pub struct AuditRun {
     temporary_directory: Option<TempDir>,
     /// Those of all files, so that the verdict does not depend on their order.
     rotations: OnceLock<KnownRotations>,
+    deployment_entries: Vec<RegistryEntry>,
     read_epoch_count: AtomicU64,
     should_stop: AtomicBool,
 }
@@ -90,6 +92,20 @@ fn list_exports(path: &Path) -> Result<Vec<PathBuf>, Failure> {
     Ok(paths)
 }
 
+/// Returns the registry of the deployment that names the trusted `network`, if one does.
+fn read_deployment_entries(
+    options: &GlobalOptions,
+    network: NetworkId,
+) -> Result<Vec<RegistryEntry>, Failure> {
+    if options.network.is_none() || options.deployment.is_some() {
+        let deployment = open_deployment(options, Devnet::open)?;
+        if deployment.get_network_id() == network {
+            return Ok(deployment.read_registry()?.get_entries_after(RegistryVersion(0)).to_vec());
+        }
+    }
+    Ok(Vec::new())
+}
+
 impl AuditRun {
     pub fn new(options: &GlobalOptions, state: Option<&Path>) -> Result<Arc<Self>, Failure> {
         raise_open_file_limit();
@@ -107,6 +123,7 @@ impl AuditRun {
             state_directory,
             temporary_directory,
             rotations,
+            deployment_entries: read_deployment_entries(options, network)?,
             read_epoch_count,
             should_stop,
         }))
@@ -196,6 +213,7 @@ impl AuditRun {
             SavedAudit::open(&self.state_directory, (self.network, chain), origin, cache_bytes);
         let Some(mut audit) = audit? else { return Ok(None) };
         audit.add_rotations(self.rotations.get().expect("group_files precedes the audit"))?;
+        audit.record_rotations(&self.deployment_entries)?;
         let previous_height = audit.get_summary().header.height;
         let result =
             self.verify_exports(&mut audit, first_export.map(Ok).into_iter().chain(exports));

@@ -8,6 +8,8 @@ use serde_json::json;
 use crate::guards::kill_group;
 use crate::harness::{Network, Outcome, wait_until};
 
+const NEW_EPOCH: &str = "token create --key alice.key --chain 1 --index 0 --amount 777base";
+
 fn export_all(network: &Network, arguments: &str) -> Outcome {
     fs::create_dir_all(network.directory.path().join("saved")).unwrap();
     network.run(&format!("export --all-chains --state saved --output-directory {arguments}"))
@@ -28,6 +30,7 @@ async fn a_day_without_one_chains_export_is_incomplete() {
     assert_eq!(report["supply"][0]["result"], "incomplete");
 
     // The directory still holds the first day's file of that chain.
+    network.run(NEW_EPOCH).expect_json();
     kill_group(&network, GroupId::Chain(ChainId(1)));
     wait_until("an export has failed", || {
         export_all(&network, "exports --timeout-seconds 2").stdout.contains("failed_chains")
@@ -55,4 +58,31 @@ async fn a_paused_or_closed_chain_is_exported_and_reconciled() {
     kill_group(&network, GroupId::Chain(ChainId(1)));
     export_all(&network, "second").expect_json();
     assert_eq!(reconcile_exports(&network, "second").expect_json()["chains"][1]["height"], height);
+
+    network.run("export --all-chains --output-directory whole").expect_json();
+    network.run("reconcile whole b --deployment .").expect_json();
+
+    let key = network.run("add-key aggregator --key-file next.key --deployment .").expect_json();
+    let key = key["public_key"].as_str().unwrap();
+    network
+        .run(&format!("operator --deployment . rotate-key aggregator --public-key {key}"))
+        .expect_json();
+    network.run("audit b --deployment .").expect_error(8, "AUDIT_INCOMPLETE", "retired");
+    export_all(&network, "third").expect_json();
+    reconcile_exports(&network, "third").expect_json();
+    network.run("audit b --state saved --deployment .").expect_json();
+}
+
+#[tokio::test]
+async fn a_state_without_a_closed_chains_last_epoch_is_incomplete() {
+    let network = Network::start().await;
+    export_all(&network, "first").expect_json();
+    reconcile_exports(&network, "first").expect_json();
+    network.run(NEW_EPOCH).expect_json();
+    network.run("operator --deployment . close-chain 1").expect_json();
+    kill_group(&network, GroupId::Chain(ChainId(1)));
+    let report = export_all(&network, "second").expect_json();
+    for paths in [report["exports"][0]["file"].as_str().unwrap(), "first second"] {
+        reconcile_exports(&network, paths).expect_error(8, "RECONCILIATION_INCOMPLETE", "chain 1");
+    }
 }

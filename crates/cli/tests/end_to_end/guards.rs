@@ -41,8 +41,9 @@ async fn a_transfer_that_its_destination_would_refuse_debits_nothing() {
     // A destination that is down may have any policy.
     kill_group(&network, GroupId::Chain(ChainId(1)));
     network.run(&payment).expect_error(4, "UNAVAILABLE", "is unknown; this run sent nothing");
-    let report = network.run(&format!("{payment} --manual")).expect_json();
-    assert_eq!(report["stage"], "exit_certified");
+    for command in [format!("{payment} --manual"), format!("{repeatable} --no-wait")] {
+        assert_eq!(network.run(&command).expect_json()["stage"], "exit_certified");
+    }
 }
 
 #[tokio::test]

@@ -85,7 +85,7 @@ impl PayoutRun<'_> {
     /// Checks that the wallet covers the unpaid rows, and that their destinations accept them. This
     /// is a dry run. Each row that a destination would refuse gets its `error`.
     pub async fn check_payments(&self) -> Result<(), ApiError> {
-        self.check_rows(&self.payout.client, |_| true).await.map(drop)
+        self.check_rows(&self.payout.client, |_, _| true).await.map(drop)
     }
 
     /// Makes the checks with which paying starts, and returns the destinations whose rows must wait
@@ -93,9 +93,13 @@ impl PayoutRun<'_> {
     pub async fn check_start(&self) -> Result<BTreeSet<ChainId>, ApiError> {
         let client = &self.payout.client;
         let client = client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
-        let stops_payout = |error: &ApiError| match error.code {
-            ErrorCode::InvalidDestination => self.paid_row_count == 0,
-            _ => !error.is_retriable(),
+        let stops_payout = |(destination, token), error: &ApiError| {
+            let registry = client.get_registry();
+            match registry.get_chain(destination).is_none_or(|record| record.is_closed) {
+                true => self.paid_row_count == 0,
+                // A retriable error may stand for the refusal of a token that is not listed.
+                false => !error.is_retriable() || registry.get_token_listing(token).is_none(),
+            }
         };
         let deferred = list_destinations(&self.check_rows(&client, stops_payout).await?);
         let payments = self.list_unpaid_payments();
@@ -108,11 +112,12 @@ impl PayoutRun<'_> {
     async fn check_rows(
         &self,
         client: &Client,
-        stops_payout: impl Fn(&ApiError) -> bool,
+        stops_payout: impl Fn((ChainId, TokenId), &ApiError) -> bool,
     ) -> Result<Refusals, ApiError> {
         let refusals = self.record_refusals(client).await;
         let result = self.check_balances(&self.list_unpaid_payments());
-        match result.and(check_refusals(refusals.values().filter(|error| stops_payout(error)))) {
+        let errors = refusals.iter().filter(|(key, error)| stops_payout(**key, error));
+        match result.and(check_refusals(errors.map(|(_, error)| error))) {
             Ok(()) => Ok(refusals),
             // The operations of an earlier run may still execute.
             Err(error) if self.start_time_ms.is_some() => Err(mark_undecided(error)),

@@ -350,6 +350,22 @@ async fn a_page_of_epochs_may_take_longer_than_the_attempt_timeout() {
 }
 
 #[tokio::test]
+async fn a_blocked_source_is_refused_without_the_aggregator() {
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    server.lock_state().is_aggregator_down = true;
+    server.rewrite_replies(|_, _| {
+        let policy = ClaimPolicy { blocked_sources: [ChainId(0)].into(), ..Default::default() };
+        Ok(ChainReply::GetClaimPolicy(VersionedPolicy { version: 1, policy }))
+    });
+    let output = Output { claim_mode: ClaimMode::Automatic, ..build_output(1, 5) };
+    assert_eq!(
+        client.check_destinations(ChainId(0), [&output]).await.unwrap_err().code,
+        RefusedByPolicy
+    );
+}
+
+#[tokio::test]
 async fn stream_refuses_a_skipped_epoch() {
     let server = MockServer::start().await;
     let client = server.connect().await.with_retry_policy(RetryPolicy::none());
