@@ -35,7 +35,7 @@ move, the old process is refused for up to 20 s. The admin service has one more 
 
 **Why the checks missed it.** In the simulation of placement every host returned with its disk, and its disk faults ran without moves. The
 gate's model counts a start on an old copy as a disk fault, of which it allows one at a time. The benchmark lost no disk during a move.
-Each seed with placement now ends with a drain in which a peer loses its disk.
+Each seed with placement now ends with a drain in which a peer loses its disk. Seeds 6 to 95 pass, and with step 2 disabled a chain halted in them.
 
 **Tests.** `move_faults.rs` in the simulation. Its four `a_disk_that_is_lost_at_…` tests cover a copy, no copy, an object store and a process
 that cannot be stopped. With step 2 disabled, each lost 5 to 7 certified epochs. Their first version passed without it, because it erased the

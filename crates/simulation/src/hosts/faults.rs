@@ -1,8 +1,9 @@
-//! Draws changes of the placement from the seed, and faults during them. Every host returns.
+//! Draws changes of the placement from the seed, and faults during them. Every host returns, and one disk is lost.
 
 use std::time::Duration;
 
-use buttonwood_runtime::simulation::Failure;
+use buttonwood_protocol::list_replicas;
+use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
 use rand::{RngExt, SeedableRng};
 
 use super::{Command, GATEWAY_HOST, HOST_NAMES};
@@ -38,6 +39,7 @@ pub(crate) fn inject_host_faults(cluster: &mut Cluster) {
         }
     }
     injector.apply_topology(None);
+    injector.lose_disk_during_move();
     let HostFaultInjector { cluster, controller, .. } = injector;
     assert!(!controller.has_exited(cluster), "the controller has stopped");
     controller.kill(cluster);
@@ -86,6 +88,27 @@ impl HostFaultInjector<'_> {
         self.record_fault(if drained_host.is_some() { "drained host" } else { "rebalancing" });
         let apply = self.cluster.start_apply(drained_host);
         self.run_with_faults(Some(&apply), None);
+        self.cluster.wait_until("applying the topology", |cluster| apply.has_exited(cluster));
+    }
+
+    /// A peer loses its disk at or after the exit of a moved replica. Requires that every node is ready.
+    fn lose_disk_during_move(&mut self) {
+        let group = choose(&mut self.random, &self.cluster.list_groups());
+        let mut peers = Vec::from_iter(list_replicas(group));
+        let replica = peers.remove(self.random.random_range(0..peers.len()));
+        let has_replica = |name: &&str| self.cluster.list_current_nodes(name).contains(&replica);
+        let (name, old_machine) =
+            (HOST_NAMES.into_iter().find(has_replica), self.cluster.get_machine(replica));
+        let apply = self.cluster.start_apply(name);
+        self.cluster.wait_until("stopping a moved replica", |cluster| {
+            cluster.simulation.get_status(old_machine) != ProcessStatus::Running
+        });
+        let max_delay_ms = choose(&mut self.random, &[0, 1_500]);
+        self.run_up_to(max_delay_ms);
+        self.record_fault("lost disk during a move");
+        let machine = self.cluster.get_machine(choose(&mut self.random, &peers));
+        self.cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+        self.cluster.simulation.replace_disk(machine, &SimulatedDisk::default());
         self.cluster.wait_until("applying the topology", |cluster| apply.has_exited(cluster));
     }
 
