@@ -5,10 +5,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use buttonwood_messages::aggregator::GetChain;
-use buttonwood_node::{AggregatorClient, FIRST_INCARNATION};
+use buttonwood_node::{AggregatorClient, FIRST_INCARNATION, MembershipDigest, pull_membership};
 use buttonwood_protocol::{
-    ChainId, GroupId, Height, KeyHolder, NetworkId, NodeId, NodeRecord, Registry,
+    ChainId, GroupId, Height, KeyHolder, NetworkId, NodeId, NodeRecord, Registry, list_replicas,
 };
+use buttonwood_transport::Endpoint;
+use futures::future::join_all;
 use tokio::time::Instant;
 
 use super::{Admission, Member};
@@ -219,19 +221,40 @@ impl Member {
             .initialize_group(GroupId::Chain(chain), get_preferred_leader(chain), deadline)
             .await?;
         replace_file(&self.root.join(layout::INITIALIZED_CHAIN_MARKER), &[], PUBLIC_MODE)?;
-        let aggregator = &AggregatorClient::new(admin.get_endpoint());
-        retry_until(deadline, format!("a certified epoch of chain {chain}"), || async move {
-            match aggregator
-                .call(GetChain { chain })
-                .await
-                .map_err(|error| error.to_string())?
-                .header
-                .height
-            {
-                Height(0) => Err("the aggregator holds only its first header".to_owned()),
-                height => Ok((chain, height)),
+        let aggregator = AggregatorClient::new(admin.get_endpoint());
+        let registry = deployment.read_registry()?;
+        retry_until(deadline, format!("a certified epoch of chain {chain}"), || async {
+            match aggregator.call(GetChain { chain }).await.map(|view| view.header.height) {
+                Ok(Height(0)) => Err("the aggregator holds only its first header".to_owned()),
+                Ok(height) => Ok((chain, height)),
+                Err(error) => {
+                    pull_aggregator_records(&admin.endpoint, registry.clone(), chain).await;
+                    Err(error.to_string())
+                }
             }
         })
         .await
+    }
+}
+
+/// The aggregator's replicas may have moved since the admission. The replicas of `chain` know where to.
+async fn pull_aggregator_records(endpoint: &Endpoint, mut registry: Registry, chain: ChainId) {
+    let digest = MembershipDigest::compute(&registry, endpoint.get_directory());
+    let pulls =
+        list_replicas(GroupId::Chain(chain)).map(|node| pull_membership(endpoint, node, &digest));
+    let updates = Vec::from_iter(join_all(pulls).await.into_iter().flatten());
+    let first_key_index = registry.get_operator_key_index();
+    for update in &updates {
+        _ = registry.apply_later_entries(&update.registry_entries);
+    }
+    if registry.get_operator_key_index() > first_key_index {
+        endpoint.set_operator_key(registry.get_operator_key(), registry.get_operator_key_index());
+    }
+    for signed in updates.into_iter().flat_map(|update| update.node_records) {
+        if signed.record.node.get_group() == Some(GroupId::Aggregator)
+            && signed.is_signed_by_current_key(&registry)
+        {
+            endpoint.get_directory().insert_record(signed);
+        }
     }
 }

@@ -86,3 +86,22 @@ fn an_earlier_request_gives_no_record_to_a_replaced_credential() {
         replace_replica(directory).expect_error(3, "CHANGE_REFUSED", "has been replaced");
     }
 }
+
+#[test]
+fn member_init_finds_an_aggregator_whose_replicas_have_all_moved_since_the_admission() {
+    let mut hosts = Hosts::start();
+    hosts.admit_member_at(MEMBER_HOSTS);
+    MEMBER_HOSTS.into_iter().for_each(|host| hosts.start_member_host(host));
+    hosts.run("member init").expect_json();
+    for (old_host, new_host, index) in [("a1", "a3", 9), ("b1", "b3", 10), ("c1", "c3", 11)] {
+        hosts.run("deploy wait").expect_json();
+        hosts.stop_host(old_host);
+        hosts
+            .run(&format!(
+                "deploy replace-host {old_host} --name {new_host} --address 127.0.0.{index}"
+            ))
+            .expect_json();
+        hosts.start_new_host(new_host);
+    }
+    hosts.run("member init").expect_json();
+}
