@@ -96,7 +96,8 @@ enum OperatorCommand {
         /// What `add-key` printed; the operator's next key is generated instead
         #[arg(long)]
         public_key: Option<PublicKey>,
-        /// Rotate although some of the holder's nodes do not confirm that they hold the key
+        /// Rotate although some of the holder's nodes do not confirm that they hold the key, or for the
+        /// operator, although nodes have records that this directory lacks
         #[arg(long)]
         force: bool,
     },
@@ -249,7 +250,12 @@ async fn rotate_key(
 ) -> Result<Value, Failure> {
     let refuse = |cause| Err(Failure::from_code(ErrorCode::InvalidArgument, cause));
     let result = match (holder, key) {
-        (KeyHolder::Operator, None) => admin.rotate_operator_key().await,
+        (KeyHolder::Operator, None) => {
+            if !is_forced {
+                admin.check_records_before_rotation().await.map_err(Failure::from_admin_error)?;
+            }
+            admin.rotate_operator_key().await
+        }
         (KeyHolder::Operator, Some(_)) => {
             return refuse("the operator's next key is generated; omit --public-key");
         }

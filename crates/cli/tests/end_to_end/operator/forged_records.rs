@@ -55,7 +55,10 @@ async fn rotation_removes_forged_records_and_a_replacement_supersedes_them() {
     let nodes = publish()["unreached_nodes"].to_string();
     assert!(nodes.contains(&SERVER.to_string()) && nodes.contains("records differ"), "{nodes}");
 
-    network.run("operator --deployment . rotate-key operator").expect_json();
+    // An older copy of the directory lacks genuine records in the same way.
+    let rotation = "operator --deployment . rotate-key operator";
+    network.run(rotation).expect_error(3, "CHANGE_REFUSED", "older or a second copy");
+    network.run(&format!("{rotation} --force")).expect_json();
     wait_until("every node has the operator's records", || publish()["unreached_node_count"] == 0);
     for forgery in forgeries.into_iter().chain([(9, 1)]) {
         assert_refused(forgery).await;
