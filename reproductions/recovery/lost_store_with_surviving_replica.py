@@ -61,7 +61,13 @@ def test_recovery(network, is_control):
     network.other_processes[0].kill()
     network.other_processes[0].wait()
     start_store(network)
-    public_key = network.restore_network("backup", HOSTS if is_control else HOSTS[:2])
+    try:
+        public_key = network.restore_network("backup", HOSTS if is_control else HOSTS[:2])
+    except HarnessError as error:
+        if is_control or "an object that the store lacks" not in str(error):
+            raise
+        log("the operator moves the survivor away, as told:", error)
+        public_key = network.restore_network("backup", HOSTS[2:])
     options = ("--deployment", network.deployment, "--timeout-seconds", 25)
     log("accept-loss:", network.run_command("operator", "accept-loss", "--public-key", public_key, *options))
     send_slowly(network, 5)

@@ -17,7 +17,12 @@ def run_documented_steps(network, key_file):
     shutil.rmtree(network.directory / "machines")
     shutil.rmtree(network.deployment)
     shutil.copytree(network.directory / "deployment-copy", network.deployment)
-    result = network.run_checked("add-key", "aggregator", "--key-file", key_file, "--deployment", network.deployment)
+    command = ("add-key", "aggregator", "--deployment", network.deployment, "--key-file")
+    exit_code, result = network.run_command(*command, key_file)
+    if exit_code != 0 and "name a new file" in str(result):
+        log("the operator names a new key file, as told:", result)
+        key_file = "new.key"
+    result = network.run_checked(*command, key_file)
     for name in HOSTS:
         network.copy_bundle(name)
         log(name, "host restore exits with", network.restore_host(name, "backup")[0])

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 pub use self::import::{ImportedBackup, RESTORE_MARKER_FILE, import_backup};
 pub use self::objects::ObjectClient;
 pub(crate) use self::objects::serve_objects;
-pub use self::replay::{has_log_entries, replay_log};
+pub use self::replay::{has_log_entries, list_cold_segments, replay_log};
 pub(crate) use self::server::serve_backups;
 use crate::MAX_COMMAND_BYTES;
 use crate::history::History;

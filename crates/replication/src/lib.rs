@@ -53,7 +53,7 @@ pub use admin::{
 };
 pub use backup::{
     BackupChunk, BackupStream, ImportedBackup, MAX_BACKUP_CHUNK_BYTES, ObjectClient,
-    RESTORE_MARKER_FILE, has_log_entries, import_backup, replay_log,
+    RESTORE_MARKER_FILE, has_log_entries, import_backup, list_cold_segments, replay_log,
 };
 pub use context::LOG_DIRECTORY;
 pub use error::{AdminError, NotLeader, ReplicationError};

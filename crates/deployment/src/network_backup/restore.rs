@@ -5,7 +5,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use buttonwood_protocol::{GroupId, NodeId};
-use buttonwood_replication::has_log_entries;
+use buttonwood_replication::{has_log_entries, list_cold_segments};
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, StorageError};
 use futures::{StreamExt, stream};
@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use super::NetworkBackup;
 use super::manifest::{MAX_CONCURRENT_RESTORES, get_group_path};
 use super::source_file::SourceFile;
-use crate::backup::{BackupError, has_files, run_isolated};
+use crate::backup::{BackupError, ObjectDirectory, has_files, run_isolated};
 use crate::error::IoContext;
 use crate::files::get_parent;
 use crate::layout::list_node_directories;
@@ -27,6 +27,29 @@ pub enum RestoreOutcome {
     Kept,
     /// The replica has no data, and the backup has none for it.
     Missing,
+}
+
+/// Uploads from `objects` what the kept `directory` needs and the store lacks. Its later manifest
+/// replaces the restored replicas' local history, so a missing object would be lost for the group.
+async fn restore_kept_objects(
+    node: &LoadedNode,
+    directory: &DataDirectory,
+    objects: ObjectDirectory,
+) -> Result<(), BackupError> {
+    let (host, path) = (node.attach_object_store(Host::real()), directory.get_path());
+    if host.get_object_store().is_none() {
+        return Ok(());
+    }
+    let segments =
+        list_cold_segments(directory).await.map_err(io::Error::other).with_path("read", path)?;
+    objects.restore_objects(&segments, host).await.map_err(|error| match error {
+        BackupError::Invalid(cause) => BackupError::Exists(format!(
+            "{} needs an object that the store lacks, and {cause}; put the store's contents back, \
+             or move that directory away, and repeat the command",
+            path.display()
+        )),
+        error => error,
+    })
 }
 
 impl NetworkBackup {
@@ -85,7 +108,10 @@ impl NetworkBackup {
                     .map_err(io::Error::other)
                     .with_path("read", &target)?
                 {
-                    return keep_data();
+                    let outcome = keep_data()?;
+                    restore_kept_objects(&node, &directory, ObjectDirectory::new(&path, group))
+                        .await?;
+                    return Ok(outcome);
                 }
                 // The replica has only started on an empty disk. The rename removes it atomically.
                 let removed = TempDir::with_prefix_in(".restore-", get_parent(&target));

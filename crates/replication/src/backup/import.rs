@@ -22,6 +22,14 @@ pub struct ImportedBackup {
     pub cold_segments: Vec<ColdSegment>,
 }
 
+/// Returns the segment that `entry` adds to the manifest.
+pub(super) fn find_cold_segment(entry: &Entry) -> Option<ColdSegment> {
+    match &entry.payload {
+        Payload::Command(command) => decode_command(command),
+        _ => None,
+    }
+}
+
 /// Fills the empty `directory` with the chunks of `read_chunk`, checking their order and the
 /// store's checksums. It blocks its runtime.
 pub async fn import_backup(
@@ -53,10 +61,7 @@ pub async fn import_backup(
             {
                 next_index += entries.len() as u64;
                 unsynced_bytes += entries.iter().map(Entry::get_size_bytes).sum::<usize>();
-                logged_segments.extend(entries.iter().filter_map(|entry| match &entry.payload {
-                    Payload::Command(command) => decode_command(command),
-                    _ => None,
-                }));
+                logged_segments.extend(entries.iter().filter_map(find_cold_segment));
                 log.append_entries(entries, || {});
                 if unsynced_bytes >= MAX_UNSYNCED_BYTES {
                     unsynced_bytes = 0;

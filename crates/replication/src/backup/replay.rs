@@ -1,8 +1,9 @@
 //! Reads the data directory of a replica that is not running. Each function blocks its runtime.
 
-use buttonwood_storage::{DataDirectory, Store};
+use buttonwood_storage::{ColdSegment, DataDirectory, Store};
 
 use super::CHUNK_BYTES;
+use super::import::find_cold_segment;
 use crate::applier::FlushedState;
 use crate::context::LOG_DIRECTORY;
 use crate::log::{Log, inspect_log};
@@ -16,17 +17,47 @@ const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 async fn open_for_reading(
     directory: &DataDirectory,
 ) -> Result<(Store, Log, u64), ReplicationError> {
-    let (store, path) = (Store::open(directory)?, directory.create_subdirectory(LOG_DIRECTORY)?);
+    let store = Store::open(directory)?;
+    let (log, next_index) = open_log(directory, &store).await?;
+    Ok((store, log, next_index))
+}
+
+/// Returns the log, and the index of the first entry that `store` lacks.
+async fn open_log(
+    directory: &DataDirectory,
+    store: &Store,
+) -> Result<(Log, u64), ReplicationError> {
+    let path = directory.create_subdirectory(LOG_DIRECTORY)?;
     let flushed_id = FlushedState::new(store.get_flushed_snapshot()).id;
     let opened = Log::open(directory.get_host().clone(), path.clone(), flushed_id).await;
     let (log, _writer) = opened.map_err(|cause| ReplicationError::Log { path, cause })?;
-    Ok((store, log, get_next_index(flushed_id)))
+    Ok((log, get_next_index(flushed_id)))
 }
 
 /// Returns false for a replica that has never received anything from an initialized group.
 pub async fn has_log_entries(directory: &DataDirectory) -> Result<bool, ReplicationError> {
     // The log comes first: opening a store that has lost its tables removes its archive.
     Ok(inspect_log(directory)?.may_have_entries || open_for_reading(directory).await?.2 > 0)
+}
+
+/// Returns the segments of the state's manifest, and those that the log may add to it. Returns none
+/// for a damaged state, which the replica replaces by a peer's.
+pub async fn list_cold_segments(
+    directory: &DataDirectory,
+) -> Result<Vec<ColdSegment>, ReplicationError> {
+    let requires_flush = || Ok(inspect_log(directory)?.has_detached_entries);
+    let (store, None) = Store::open_or_substitute(directory, requires_flush)? else {
+        return Ok(Vec::new());
+    };
+    let mut segments = store.get_flushed_snapshot().list_cold_segments()?;
+    let (log, mut index) = open_log(directory, &store).await?;
+    let end_index = get_next_index(log.get_last_id());
+    while index < end_index {
+        let entries = log.read_entries(index..end_index, CHUNK_BYTES).await;
+        index += entries.len() as u64;
+        segments.extend(entries.iter().filter_map(find_cold_segment));
+    }
+    Ok(segments)
 }
 
 /// Returns the state after the last entry of an imported backup. The caller must discard `directory`

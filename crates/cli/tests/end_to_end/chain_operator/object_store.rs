@@ -114,6 +114,21 @@ async fn objects_are_create_only_and_a_credential_covers_one_prefix() {
     }
 }
 
+async fn start_network(server: &SeaweedFs) -> Network {
+    let network = Network::start_with_spec(|spec| {
+        spec.object_store =
+            Some(ObjectStoreSpec::read(&server.get_path("object-store.toml"), 2).unwrap());
+        spec.settings.chain.seal_delay_ms = 1;
+        for settings in
+            [&mut spec.settings.chain.replication, &mut spec.settings.aggregator.replication]
+        {
+            (settings.offload_delay_ms, settings.min_segment_bytes) = (500, 16 << 10);
+            (settings.flush_interval_bytes, settings.min_flush_interval_ms) = (64 << 10, 0);
+        }
+    });
+    network.await
+}
+
 impl Network {
     /// Returns the bytes in the manifest of `group`, as its first replica knows them.
     async fn read_cold_bytes(&self, group: GroupId) -> u64 {
@@ -158,18 +173,7 @@ impl Network {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cold_history_survives_an_outage_an_altered_object_and_the_loss_of_everything() {
     let mut server = SeaweedFs::start();
-    let network = Network::start_with_spec(|spec| {
-        spec.object_store =
-            Some(ObjectStoreSpec::read(&server.get_path("object-store.toml"), 2).unwrap());
-        spec.settings.chain.seal_delay_ms = 1;
-        for settings in
-            [&mut spec.settings.chain.replication, &mut spec.settings.aggregator.replication]
-        {
-            (settings.offload_delay_ms, settings.min_segment_bytes) = (500, 16 << 10);
-            (settings.flush_interval_bytes, settings.min_flush_interval_ms) = (64 << 10, 0);
-        }
-    });
-    let (network, chain) = (network.await, GroupId::Chain(ChainId(0)));
+    let (network, chain) = (start_network(&server).await, GroupId::Chain(ChainId(0)));
     let receipt = network.withdraw_manually(7).await;
     let payments = Payments::start(&network);
     let get_height =
@@ -255,4 +259,38 @@ async fn cold_history_survives_an_outage_an_altered_object_and_the_loss_of_every
     network.client.claim(&proof.bundle).await.unwrap();
     network.check_balances(paid + 7, paid + 7).await;
     network.check_supply();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_refuses_a_surviving_replica_whose_objects_are_lost() {
+    let mut server = SeaweedFs::start();
+    let (network, chain) = (start_network(&server).await, GroupId::Chain(ChainId(0)));
+    let receipt = network.withdraw_manually(7).await;
+    network.run("deploy backup --deployment . --output-directory backup").expect_json();
+    let (payments, started_at) = (Payments::start(&network), std::time::Instant::now());
+    // More than the backup's history, so one object at least is from after it.
+    while network.read_cold_bytes(chain).await < 64 << 10 {
+        assert!(started_at.elapsed() < 5 * TIMEOUT, "no segment has moved");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    payments.stop().await;
+
+    let (nodes, survivor) = (network.cluster.get_deployment().list_nodes(), get_replica(0, 0));
+    network.cluster.kill_nodes(&nodes).unwrap();
+    network.lose_disks(
+        nodes.iter().copied().filter(|node| node.get_group().is_some() && *node != survivor),
+    );
+    let restore = "host restore --bundle . --data-directory nodes backup";
+    assert_eq!(network.run(restore).expect_json()["restored_count"], 8);
+    server.kill_process();
+    fs::remove_dir_all(server.get_path("data")).unwrap();
+    server.start_process();
+    network.run(restore).expect_error(2, "DATA_EXISTS", "an object that the store lacks");
+
+    network.lose_disks([survivor]);
+    assert_eq!(network.run(restore).expect_json()["restored_count"], 1);
+    nodes.into_iter().for_each(|node| network.cluster.start_node(node).unwrap());
+    network.accept_loss();
+    network.client.claim_output(&receipt, 0).await.unwrap();
+    network.check_balances(7, 7).await;
 }
