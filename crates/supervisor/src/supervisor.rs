@@ -351,8 +351,11 @@ impl Supervisor {
         let mut child = state.child.take().expect("a log task belongs to a process");
         let status = child.wait().expect("nothing else reaps the child");
         if state.kill_time.is_some() {
+            // A layout may start the node again, after a move that a dead peer has prevented.
+            if state.stop_waiter.is_none() {
+                self.spawner.discard_memory(node);
+            }
             self.nodes.remove(&node);
-            self.spawner.discard_memory(node);
             return SupervisorEvent::Stopped(node);
         }
         state.record_failure(node, DeploymentError::NodeExited { node, status, log_tail })

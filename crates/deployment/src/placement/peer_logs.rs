@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use buttonwood_protocol::NodeId;
 use buttonwood_replication::{ReplicaStatus, Role, sync_log_behind_fence};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use crate::Operator;
@@ -63,6 +63,15 @@ impl Operator {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Replaces the fence of `node` by one below every incarnation. That of an unreached peer expires.
+    pub(super) async fn remove_temporary_fence(&self, node: NodeId) {
+        let NodeId::Replica { index, .. } = node else { return };
+        join_all(
+            list_peers(node).map(|peer| sync_log_behind_fence(&self.endpoint, peer, index, 0)),
+        )
+        .await;
     }
 
     /// As [`Self::sync_peer_logs`], for the earlier incarnations of the withheld replica `node`. A peer

@@ -5,19 +5,20 @@ use std::time::Duration;
 
 use buttonwood_protocol::NodeId;
 use futures::future::{join_all, try_join_all};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::NodeMove;
 use super::apply::Application;
 use crate::DeploymentError;
 use crate::network_health::list_peers;
-use crate::retry::retry_until;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Bounds the time for which a switch that cannot finish leaves its groups without a replica.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Application<'_> {
     /// The old processes hand over and exit, and their peers sync all that they helped to commit. If
-    /// that fails, they start again, and no node is switched.
+    /// that fails, they start again at once, because a restarted peer's gate waits for them.
     pub async fn switch_running_nodes(
         &mut self,
         moves: &[NodeMove],
@@ -27,19 +28,14 @@ impl Application<'_> {
             .iter()
             .filter(|step| step.changes_host())
             .partition(|step| step.source.as_ref().is_some_and(|host| self.is_awaited_host(host)));
-        let stopped_nodes = Vec::from_iter(stopped_moves.iter().map(|step| step.node));
-        let sources =
-            BTreeSet::from_iter(stopped_moves.iter().filter_map(|step| step.source.as_deref()));
-        self.editor.publish_bundles(&stopped_nodes)?;
-        let preparation = async {
-            self.wait_for_sources(&sources).await?;
-            self.wait_for_peer_logs(moves).await
-        };
-        if let Err(error) = preparation.await {
-            self.editor.publish_bundles(&[])?;
-            // The bundles are served only until the return. The first error names the cause.
-            _ = self.wait_for_sources(&sources).await;
-            return Err(error);
+        let deadline = Instant::now() + self.timeout;
+        while let Some(last_error) = self.stop_old_processes(moves, &stopped_moves).await? {
+            if Instant::now() >= deadline {
+                let condition = "both peers of each moving replica to hold its log".to_owned();
+                return Err(DeploymentError::Timeout { condition, last_error });
+            }
+            let peers = moves.iter().flat_map(|step| list_peers(step.node));
+            self.wait_until_replicating(peers.collect()).await?;
         }
         let unstopped_nodes = unstopped_moves.iter().map(|step| step.node);
         let fenced_replicas =
@@ -74,8 +70,13 @@ impl Application<'_> {
         try_join_all(waits).await.map(drop)
     }
 
-    /// All groups pass in one attempt, so that no fence has expired at the return.
-    async fn wait_for_peer_logs(&self, moves: &[NodeMove]) -> Result<(), DeploymentError> {
+    /// Makes one attempt for all groups, so that no fence has expired at its end. After a failure, it
+    /// restores the old processes and returns the cause.
+    async fn stop_old_processes(
+        &mut self,
+        moves: &[NodeMove],
+        stopped_moves: &[&NodeMove],
+    ) -> Result<Option<String>, DeploymentError> {
         let (operator, mut replicas) = (self.create_operator()?, Vec::new());
         for step in moves.iter().filter(|step| step.changes_host()) {
             if step.node.get_group().is_some() {
@@ -83,12 +84,24 @@ impl Application<'_> {
                 replicas.push((step.node, incarnation + 1));
             }
         }
-        let condition = "both peers of each moving replica to hold its log";
-        retry_until(Instant::now() + self.timeout, condition, || {
-            try_join_all(replicas.iter().map(|&(node, next)| operator.sync_peer_logs(node, next)))
-        })
-        .await
-        .map(drop)
+        let sources =
+            BTreeSet::from_iter(stopped_moves.iter().filter_map(|step| step.source.as_deref()));
+        self.editor.publish_bundles(&Vec::from_iter(stopped_moves.iter().map(|step| step.node)))?;
+        let attempt = async {
+            self.wait_for_sources(&sources).await.map_err(|error| error.to_string())?;
+            let syncs = replicas.iter().map(|&(node, next)| operator.sync_peer_logs(node, next));
+            try_join_all(syncs).await
+        };
+        let cause = match timeout(self.timeout.min(ATTEMPT_TIMEOUT), attempt).await {
+            Ok(Ok(_)) => return Ok(None),
+            Ok(Err(cause)) => cause,
+            Err(_) => "a host has not stopped its nodes, or a peer lacks entries".to_owned(),
+        };
+        (self.report_progress)(&format!("restarting the old processes: {cause}"));
+        self.editor.publish_bundles(&[])?;
+        join_all(replicas.iter().map(|&(node, _)| operator.remove_temporary_fence(node))).await;
+        // The bundles are served only while the command runs.
+        self.wait_for_sources(&sources).await.map(|()| Some(cause))
     }
 
     /// Starts the replacements that a controller or an interrupted command has withheld. One whose peer

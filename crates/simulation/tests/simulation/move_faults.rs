@@ -228,3 +228,20 @@ fn the_controller_rebuilds_a_dead_host_after_an_apply_has_timed_out() {
         finish_run(cluster, workload);
     }
 }
+
+#[test]
+fn a_peer_that_reboots_at_the_stop_of_a_moved_replica_does_not_wait_for_the_timeout() {
+    let (mut cluster, workload) = start_cluster(1);
+    let replica = find_moved_replica(&cluster, GroupId::Chain(SOURCE));
+    let [machine, peer_machine] =
+        [replica, list_peers(replica)[0]].map(|node| cluster.get_machine(node));
+    let apply = cluster.start_apply(Some(SOURCE_HOST));
+    cluster.wait_until("stopping", |cluster| {
+        cluster.simulation.get_status(machine) != ProcessStatus::Running
+    });
+    cluster.simulation.fail_machine(peer_machine, Failure::PowerLoss);
+    cluster.wait_until("draining", |cluster| apply.has_exited(cluster));
+    assert_eq!(apply.count_lines_with("timed out"), 0);
+    assert!(apply.count_lines_with("restarting the old processes") > 0);
+    finish_run(cluster, workload);
+}

@@ -1,9 +1,12 @@
 //! With one host dead, each operator command is killed again and again, and then completes.
 
+use std::fs;
 use std::time::SystemTime;
 
 use serde_json::Value;
 
+use super::placement::CONTROLLER;
+use crate::harness::wait_until;
 use crate::hosts::{HOSTS, Hosts, Load, get_wallet};
 use crate::kills::{kill_repeatedly, run_with_kills};
 
@@ -94,4 +97,23 @@ async fn killed_commands_complete_when_they_are_repeated_beside_a_dead_host() {
         hosts.run(&format!("deploy wait --host {host}")).expect_json();
     }
     load.stop_and_check_balances(&client).await;
+}
+
+/// A failed switch restarts the old replica in the same way.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_a_layout_restarts_rejoins_beside_a_dead_peer() {
+    let mut hosts = Hosts::start_with(Hosts::add_controller_address);
+    let _controller = hosts.run_until(CONTROLLER, "serving the bundles");
+    hosts.run("deploy wait").expect_json();
+    hosts.kill_host("c1");
+    let (deployment, replica) = (hosts.open_deployment(), "aggregator-replica-1");
+    let get_process_id = || hosts.get_processes("b1").get(replica)?["pid"].as_u64();
+    let first_process_id = get_process_id().unwrap();
+    let directory = deployment.get_node_directory(replica.parse().unwrap());
+    fs::write(directory.join(buttonwood_deployment::layout::GENERATION_FILE), "1\n").unwrap();
+    wait_until("the replica restarts", || {
+        get_process_id().is_some_and(|id| id != first_process_id)
+    });
+    let client = hosts.connect_client().await;
+    Load::start(&client).stop_and_check_balances(&client).await;
 }
