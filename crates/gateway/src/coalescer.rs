@@ -96,6 +96,17 @@ impl Submitter {
     }
 }
 
+impl SubmissionResults {
+    /// Returns the first error if every result is a retriable one.
+    fn find_call_failure(&self) -> Option<proto::Error> {
+        let mut errors = self.response.results.iter().map(|result| result.error.as_option());
+        let first_error = errors.clone().next()??;
+        errors
+            .all(|error| error.is_some_and(|error| error.retriable == Some(true)))
+            .then(|| first_error.clone())
+    }
+}
+
 impl Batch {
     fn can_append(&self, other: &Self) -> bool {
         is_within_batch_limits(
@@ -220,6 +231,32 @@ impl Drop for CallGuard {
 }
 
 impl Gateway {
+    /// Sends each of one request's `calls` to a chain after the results of the previous one. If a whole
+    /// call stays undecided, the later ones get its error.
+    pub fn submit_in_order(self: &Arc<Self>, mut calls: Vec<(Submitter, Vec<SignedOperation>)>) {
+        let Some((last_submitter, last_operations)) = calls.pop() else { return };
+        if calls.is_empty() {
+            return self.submit_operations(last_submitter, last_operations);
+        }
+        calls.push((last_submitter, last_operations));
+        let gateway = self.clone();
+        tokio::spawn(async move {
+            let mut failure = None::<proto::Error>;
+            for (mut submitter, operations) in calls {
+                if let Some(error) = &failure {
+                    submitter.send_results(repeat(Err(error.clone())));
+                    continue;
+                }
+                let (sender, mut receiver) = mpsc::unbounded_channel();
+                let request_sender = std::mem::replace(&mut submitter.sender, sender);
+                gateway.submit_operations(submitter, operations);
+                let Some(results) = receiver.recv().await else { return };
+                failure = results.find_call_failure();
+                request_sender.send(results).ok();
+            }
+        });
+    }
+
     /// Sends `operations`, which fit in one call, and later one result for each to `submitter`. Each
     /// call is a task of its own, so that a slow reader never suspends it midway.
     pub fn submit_operations(

@@ -84,18 +84,25 @@ impl Gateway {
             }
         }
         for (chain, groups) in groups {
-            for Group { ids, operations, item_count } in groups {
+            let (mut calls, mut groups) = (Vec::new(), groups.into_iter());
+            while let Some(Group { ids, operations, item_count }) = groups.next() {
                 match self.admission.try_acquire(client, chain, item_count) {
                     Ok(permit) => {
-                        let submitter = Submitter { ids, format, sender: sender.clone(), permit };
-                        self.submit_operations(submitter, operations);
+                        calls.push((
+                            Submitter { ids, format, sender: sender.clone(), permit },
+                            operations,
+                        ));
                     }
                     Err(error) => {
+                        // The later groups must not overtake this one.
+                        let ids =
+                            ids.into_iter().chain(groups.by_ref().flat_map(|group| group.ids));
                         let error = proto::Error::from(error);
-                        refusals.extend(ids.into_iter().map(|id| build_failure(id, error.clone())));
+                        refusals.extend(ids.map(|id| build_failure(id, error.clone())));
                     }
                 }
             }
+            self.submit_in_order(calls);
         }
         Ok(proto::SubmitBatchResponse { results: refusals, ..Default::default() })
     }

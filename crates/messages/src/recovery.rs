@@ -1,7 +1,12 @@
 //! The calls by which a network halts after a loss of data, and resumes at a cut.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainId, Height, RegistryUpdate, RegistryVersion, SignedCheckpoint};
+
+/// A sequencer answers reads for this long after it last found its registry to be current.
+pub const HISTORY_LEASE_DURATION: Duration = Duration::from_secs(2);
 
 /// Why the aggregator signs no further checkpoint with its current key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

@@ -134,6 +134,7 @@ async fn submit_headers(
         requested_at,
         received_at,
     });
+    sequencer.history_lease.record_version(reply.quota.registry_version, requested_at);
     Ok(reply)
 }
 

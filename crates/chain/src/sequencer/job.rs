@@ -4,7 +4,7 @@ use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, DeliveryPath}
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    ClaimBundle, Height, OperationHashes, SignedOperation, TransferId, VerifiedClaims,
+    Action, ClaimBundle, Height, OperationHashes, SignedOperation, TransferId, VerifiedClaims,
 };
 use buttonwood_storage::{IdMatch, UnflushedId};
 use tokio::sync::oneshot;
@@ -52,8 +52,9 @@ pub struct OperationDecisions {
     pub executed_count: usize,
     /// The caller has confirmed that no epoch up to this height has any of the job's transfer ids.
     pub searched_height: Height,
-    /// The operations that the id index may have above that height, and the later ones that would be
-    /// refused without them. Each has the index of its retriable error in `results`.
+    /// The operations that the id index may have above that height, and the later ones that affect
+    /// their senders or would be refused without them.
+    /// Each has the index of its retriable error in `results`.
     pub deferred_operations: Vec<(usize, VerifiedOperation)>,
 }
 
@@ -93,6 +94,16 @@ impl VerifiedOperation {
 }
 
 impl OperationDecisions {
+    /// Returns whether `verified` would change the balance from which a deferred operation pays.
+    pub fn affects_deferred_sender(&self, verified: &VerifiedOperation) -> bool {
+        let recipient = match verified.signed.operation.action {
+            Action::Transfer { recipient, .. } | Action::Issue { recipient, .. } => Some(recipient),
+            Action::Withdraw { .. } => None,
+        };
+        let mut senders = self.deferred_operations.iter().map(|(_, it)| it.hashes.sender);
+        senders.any(|sender| sender == verified.hashes.sender || Some(sender) == recipient)
+    }
+
     /// Returns the provisional result of `verified`, which the caller adds to `results` next.
     pub fn defer_operation(&mut self, verified: VerifiedOperation) -> ApiError {
         self.deferred_operations.push((self.results.len(), verified));

@@ -4,31 +4,33 @@ use std::time::Duration;
 
 use buttonwood_messages::aggregator::ChainView;
 use buttonwood_messages::recovery::{AcceptedLoss, GetRecoveryStatus, ReportCheckpoint};
-use buttonwood_protocol::{Height, RegistryVersion};
+use buttonwood_protocol::Height;
 use buttonwood_storage::StorageError;
 use futures::FutureExt;
 
-use super::{Chain, Interruption};
+use super::{Chain, Interruption, Sequencer};
 use crate::state::tables::ADMISSION_TIMES;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns once the operator has accepted a loss after `start_version`. Until its next submission,
 /// which a paused chain never makes, a sequencer would otherwise go on serving the lost history.
-pub async fn wait_for_loss(chain: &Chain, start_version: RegistryVersion) -> Interruption {
-    let (mut registry, mut checked_version) = (chain.context.registry.watch(), start_version);
+pub async fn wait_for_loss(sequencer: &Sequencer) -> Interruption {
+    let Sequencer { chain, start_version, history_lease, .. } = sequencer;
+    let (mut registry, checked_version) =
+        (chain.context.registry.watch(), &history_lease.checked_version);
     loop {
         // Accepting a loss rotates the aggregator's key.
         let key_version = registry.borrow_and_update().get_aggregator_key().1;
-        if key_version <= checked_version {
+        if key_version <= *checked_version.borrow() {
             registry.changed().await.expect("the chain holds the registry");
             continue;
         }
         match chain.context.aggregator.call(GetRecoveryStatus).await.map(|it| it.last_loss) {
-            Ok(Some(loss)) if loss.registry_version > start_version => {
+            Ok(Some(loss)) if loss.registry_version > *start_version => {
                 return Interruption::Conflict("the operator has accepted a loss".to_owned());
             }
-            Ok(_) => checked_version = key_version,
+            Ok(_) => _ = checked_version.send_replace(key_version),
             Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
         }
     }

@@ -15,6 +15,7 @@ mod confirmed_time;
 mod core;
 mod delivery_ports;
 mod execution;
+mod history_lease;
 mod invalid_request_limiter;
 mod job;
 mod lost_history;
@@ -46,6 +47,7 @@ use tokio::sync::{broadcast, watch};
 use self::call_gate::CallGate;
 use self::confirmed_time::ConfirmedTime;
 use self::core::{Event, MAX_UNCERTIFIED_EPOCHS};
+use self::history_lease::HistoryLease;
 use self::invalid_request_limiter::InvalidRequestLimiter;
 pub use self::invalid_request_limiter::Prepayment;
 use self::shell::Shell;
@@ -79,6 +81,7 @@ pub struct Sequencer {
     pub certification: watch::Sender<Certification>,
     pub epochs: Arc<EpochStore>,
     pub call_gate: CallGate,
+    pub history_lease: HistoryLease,
     pub invalid_request_limiter: Mutex<InvalidRequestLimiter>,
     policy: watch::Receiver<Arc<VersionedPolicy>>,
     /// Why the hub refuses the next epoch, until the registry changes.
@@ -114,6 +117,11 @@ impl Sequencer {
                 tokio::time::Instant::now(),
             )),
             call_gate: CallGate::new(),
+            history_lease: HistoryLease::new(
+                chain.context.clone(),
+                time.requested_at,
+                start_version,
+            ),
             refusal,
             time: Mutex::new(time),
             time_renewal: Default::default(),
@@ -127,7 +135,7 @@ impl Sequencer {
         let mut parts = FuturesUnordered::from_iter([
             certifier::run_certifier(self, certified_sender).boxed(),
             shell::run_shell(self).boxed(),
-            lost_history::wait_for_loss(&self.chain, self.start_version).map(Err).boxed(),
+            lost_history::wait_for_loss(self).map(Err).boxed(),
             self.chain
                 .publisher
                 .serve(self.epochs.clone(), certified)

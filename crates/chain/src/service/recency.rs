@@ -36,6 +36,11 @@ impl Call<'_> {
 
     /// After this, the applied state has every entry that was committed before the call.
     pub(super) async fn confirm_leadership(&self) -> Result<(), ApiError> {
+        self.confirm_quorum().await?;
+        self.sequencer.history_lease.confirm_history().await
+    }
+
+    async fn confirm_quorum(&self) -> Result<(), ApiError> {
         let chain = &self.sequencer.chain;
         // Boxed, because the calls' nested futures would otherwise exceed the compiler's depth limit.
         let confirmed = Box::pin(chain.replica.confirm_leadership()).await;
@@ -54,9 +59,10 @@ impl Call<'_> {
         };
         tokio::select! {
             biased;
-            result = self.confirm_leadership() => result,
-            Some(_) = fetch => Ok(()),
+            result = self.confirm_quorum() => result?,
+            Some(_) = fetch => {}
         }
+        self.sequencer.history_lease.confirm_history().await
     }
 
     /// Returns a certified height that is at least the aggregator's at the start of the call. It

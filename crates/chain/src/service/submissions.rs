@@ -10,7 +10,7 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
-    Certificate, ClaimReceipt, Exit, Height, OperationReceipt, SignedOperation,
+    Certificate, ClaimReceipt, Exit, Height, OperationReceipt, Output, SignedOperation,
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -87,19 +87,29 @@ impl Call<'_> {
         receipts.map(ChainReply::SubmitOperations)
     }
 
-    /// Makes the cached registry recent enough to call a destination of `operations` unknown.
+    /// Makes the cached registry recent enough to refuse one of `operations`: for an unknown or closed
+    /// destination, or for more outputs than the quota's burst.
     async fn fetch_destinations(&self, operations: &[SignedOperation]) -> Result<(), ApiError> {
-        let cache = &self.sequencer.chain.context.registry;
+        let (cache, chain) = (&self.sequencer.chain.context.registry, self.sequencer.chain.id);
         let registry = cache.get();
-        let mut outputs = operations.iter().flat_map(|signed| signed.operation.get_outputs());
-        let Some(output) = outputs.find(|output| registry.get_chain(output.destination).is_none())
-        else {
-            return Ok(());
+        let burst_exits =
+            registry.get_chain(chain).map_or(0, |record| record.quota.get_burst_exits());
+        let find_question = |signed: &SignedOperation| {
+            let outputs = signed.operation.get_outputs();
+            if outputs.len() as u64 > burst_exits {
+                return Some(format!("for the quota of chain {chain}"));
+            }
+            outputs.iter().find_map(|&Output { destination, .. }| {
+                match registry.get_chain(destination) {
+                    None => Some(format!("whether chain {destination} exists")),
+                    Some(_) => registry
+                        .is_chain_closed(destination)
+                        .then(|| format!("whether chain {destination} is closed")),
+                }
+            })
         };
-        cache
-            .fetch_latest_for(format!("whether chain {} exists", output.destination))
-            .await
-            .map(drop)
+        let Some(question) = operations.iter().find_map(find_question) else { return Ok(()) };
+        cache.fetch_latest_for(question).await.map(drop)
     }
 
     pub(super) async fn submit_claim(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use buttonwood_api::proto;
-use buttonwood_client::messages::chain::{ChainRequest, MAX_BATCH_OUTPUTS};
+use buttonwood_client::messages::chain::{ChainRequest, MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS};
 use buttonwood_client::protocol::*;
 use buttonwood_client::*;
 use buttonwood_gateway::GatewaySettings;
@@ -114,4 +114,22 @@ async fn gateway_refuses_the_excess_itself_once_a_chain_is_overloaded() {
     }
     assert_eq!(list_call_sizes(&server).len(), STALLED_CALL_COUNT + 1);
     client.submit(sign_withdrawal(&client, 1, &[build_output(2, 5)]).await).await.unwrap();
+}
+
+#[tokio::test]
+async fn later_calls_of_a_large_batch_never_overtake_an_undecided_one() {
+    let server = MockServer::start().await;
+    let (client, mut request) = (server.connect().await, proto::SubmitBatchRequest::default());
+    for _ in 0..=MAX_BATCH_OPERATIONS {
+        let signed = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
+        request.operations.push(proto::Operation::from(&signed));
+    }
+    let config = ClientConfig::new(format!("http://{}", server.address).parse().unwrap());
+    let stub = proto::ButtonwoodClient::new(HttpClient::plaintext_http2_only(), config);
+    server.rewrite_next_reply(|_| refuse_call(ErrorCode::Unavailable));
+    let results = stub.submit_batch(request.clone()).await.unwrap().into_owned().results;
+    assert_eq!(results[MAX_BATCH_OPERATIONS].error.retriable, Some(true));
+    let results = stub.submit_batch(request).await.unwrap().into_owned().results;
+    assert!(results[MAX_BATCH_OPERATIONS].receipt.is_set());
+    assert_eq!(list_call_sizes(&server), [MAX_BATCH_OPERATIONS, MAX_BATCH_OPERATIONS, 1]);
 }

@@ -184,3 +184,23 @@ fn a_deposed_sequencer_does_not_refuse_a_claim_that_its_successor_has_credited()
     cluster.simulation.heal_network();
     assert_eq!(count_credits(&settle_transfers(&mut cluster), DESTINATION), 1);
 }
+
+#[test]
+fn a_withdrawal_is_accepted_as_soon_as_the_aggregator_has_raised_the_quota() {
+    let cluster = &mut Cluster::start(Configuration::new(5));
+    for (version, exits_per_second, expected) in
+        [(1, 10, Some(ErrorCode::RequestTooLarge)), (2, 1_000, None)]
+    {
+        let withdrawal = cluster.run_as_operator("setting the quota", move |client| async move {
+            let quota = Quota { exits_per_second, burst_seconds: 1 };
+            let change = RegistryChange::SetChainQuota { chain: SOURCE, quota };
+            client.update_registry(RegistryVersion(version), change).await;
+            sign_withdrawal(&client, 20, ClaimMode::Automatic)
+        });
+        if expected.is_some() {
+            // The chain learns of the lower quota with its next certificate.
+            cluster.simulation.run_for(5 * SECOND);
+        }
+        assert_eq!(submit_operation(cluster, &withdrawal), expected);
+    }
+}

@@ -13,6 +13,7 @@ use buttonwood_protocol::{
 use buttonwood_runtime::simulation::ObjectStoreFault;
 use buttonwood_simulation::{Client, Cluster, Configuration, Target, get_token};
 
+use crate::final_errors::{sign_token_operations, submit_operation};
 use crate::object_store::settle_until_cold;
 use crate::support::*;
 
@@ -156,6 +157,24 @@ fn an_operation_is_not_refused_because_the_one_that_funds_it_has_a_false_candida
         assert_eq!(Vec::from_iter(codes), [None, None, None, Some(ErrorCode::InsufficientBalance)]);
     });
     settle_and_check(&mut cluster);
+}
+
+#[test]
+fn a_later_operation_does_not_spend_the_balance_of_one_with_a_false_candidate() {
+    let mut cluster = start_cluster_with_even_ids();
+    let [payment, _, creation] = sign_token_operations(&mut cluster, 600_000);
+    assert_eq!(submit_operation(&mut cluster, &creation), None);
+    cluster.run_as_operator("paying", |client| async move {
+        // The balance covers two payments. Only the first id is in the flushed range.
+        let operations = [1, 253, 255].map(|id| {
+            Operation { transfer_id: TransferId([id; _]), ..payment.operation.clone() }
+                .sign(client.endpoint.get_network_id(), &derive_key("wallet", 0))
+        });
+        let call = SubmitOperations { operations: operations.to_vec() };
+        let results = client.call_chain(SOURCE, Target::Leader, call).await.unwrap();
+        let codes = Vec::from_iter(results.into_iter().map(|result| Some(result.err()?.code)));
+        assert_eq!(codes, [None, None, Some(ErrorCode::InsufficientBalance)]);
+    });
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{GetOperation, OperationStatus, SubmitOperations};
-use buttonwood_protocol::{ClaimMode, GroupId, SignedOperation};
+use buttonwood_protocol::{ClaimMode, GroupId, NodeId, SignedOperation};
 use buttonwood_runtime::simulation::SimulatedDisk;
 use buttonwood_simulation::{Cluster, Configuration, Target};
 use buttonwood_transport::testing::list_replicas;
@@ -10,9 +10,9 @@ use buttonwood_transport::testing::list_replicas;
 use crate::final_errors::{sign_again, sign_token_operations, submit_operation};
 use crate::restores::{copy_disks, read_halt, swap_disks, write_restore_marker};
 use crate::support::*;
-use crate::time::set_clock_offsets;
+use crate::time::{list_aggregator_machines, set_clock_offsets};
 
-fn recover_aggregator(cluster: &mut Cluster, backups: &[SimulatedDisk]) {
+fn restore_aggregator_and_accept_loss(cluster: &mut Cluster, backups: &[SimulatedDisk]) {
     backups.iter().for_each(write_restore_marker);
     swap_disks(cluster, GroupId::Aggregator, backups);
     assert!(read_halt(cluster).is_some());
@@ -20,6 +20,10 @@ fn recover_aggregator(cluster: &mut Cluster, backups: &[SimulatedDisk]) {
     cluster.run_as_operator("accepting the loss", |client| async move {
         accept_loss(&client).await;
     });
+}
+
+fn recover_aggregator(cluster: &mut Cluster, backups: &[SimulatedDisk]) {
+    restore_aggregator_and_accept_loss(cluster, backups);
     // The source learns of the rotation with its next pull of the membership.
     cluster.simulation.run_for(90 * SECOND);
 }
@@ -86,4 +90,45 @@ fn a_refusal_holds_although_the_clocks_of_a_lost_history_passed_its_expiry() {
     assert_eq!(submit_operation(cluster, payment), Some(ErrorCode::InsufficientBalance));
     let payment = sign_again(cluster, payment, 1);
     assert_eq!(submit_operation(cluster, &payment), None);
+}
+
+#[test]
+fn a_chain_that_is_cut_off_during_a_recovery_serves_no_lost_receipt() {
+    let cluster = &mut Cluster::start(Configuration::new(3));
+    measure_withdrawal_ms(cluster, 1);
+    let backups = copy_disks(cluster, GroupId::Aggregator);
+    cluster.simulation.run_for(SECOND);
+    let signed = cluster.run_as_operator("signing", |client| async move {
+        sign_withdrawal(&client, 1, ClaimMode::Manual)
+    });
+    assert_eq!(submit_operation(cluster, &signed), None);
+    let replicas = cluster.list_machines(&list_replicas(GroupId::Chain(SOURCE)));
+    let mut hub_nodes = cluster.list_servers();
+    hub_nodes.retain(|node| node.get_chain().is_none());
+    // The simulated clients have the records of gateways.
+    hub_nodes.extend([0, 1].map(NodeId::Gateway));
+    cluster.simulation.block_links(&replicas, &cluster.list_machines(&hub_nodes));
+    restore_aggregator_and_accept_loss(cluster, &backups);
+
+    let (sender, transfer_id) = (signed.compute_sender(), signed.operation.transfer_id);
+    let result = cluster.run_as_operator("reading an operation", move |client| async move {
+        client.call_chain(SOURCE, Target::Leader, GetOperation { sender, transfer_id }).await
+    });
+    assert!(result.unwrap_err().is_retriable());
+    cluster.simulation.heal_network();
+    let status = read_operation_status(cluster, &signed);
+    assert!(matches!(status, OperationStatus::Unknown { .. }), "{status:?}");
+}
+
+#[test]
+fn a_chain_that_reaches_a_gateway_serves_receipts_without_the_aggregator() {
+    let cluster = &mut Cluster::start(Configuration::new(4));
+    let [_, _, creation] = &sign_token_operations(cluster, 600_000);
+    assert_eq!(submit_operation(cluster, creation), None);
+    for machine in list_aggregator_machines(cluster) {
+        cluster.simulation.set_paused(machine, true);
+    }
+    cluster.simulation.run_for(30 * SECOND);
+    let status = read_operation_status(cluster, creation);
+    assert!(matches!(status, OperationStatus::Certified(_)), "{status:?}");
 }

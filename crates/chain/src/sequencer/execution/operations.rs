@@ -50,6 +50,9 @@ impl Execution<'_> {
                     {
                         Err(job.decisions.defer_operation(verified))
                     }
+                    (None, _) if job.decisions.affects_deferred_sender(&verified) => {
+                        Err(job.decisions.defer_operation(verified))
+                    }
                     (None, _) => self.add_operation(job.client, verified, &mut job.decisions),
                 };
                 let height = match &result {
