@@ -12,7 +12,8 @@ use buttonwood_messages::chain::{
     ReplicaStatus,
 };
 use buttonwood_messages::recovery::{
-    AcceptLoss, AcceptedLoss, DeclareLoss, GetRecoveryStatus, GetStartVersion, Halt, RecoveryStatus,
+    AcceptLoss, AcceptedLoss, DeclareLoss, GetRecoveryStatus, GetStartVersion,
+    HISTORY_LEASE_DURATION, Halt, RecoveryStatus,
 };
 use buttonwood_node::{AggregatorCallError, AggregatorClient, pull_registry_entries};
 use buttonwood_protocol::{
@@ -72,6 +73,10 @@ impl RegistryAdmin {
             refuse_change("the aggregator is not halted, so there is no loss to accept")
         })?;
         let publication = admin.publish().await;
+        if publication.unreached_nodes.keys().any(|node| node.get_chain().is_some()) {
+            // A sequencer that has missed the push answers from the lost history until then.
+            sleep(HISTORY_LEASE_DURATION).await;
+        }
         admin.wait_until_chains_discard(&loss, is_forced).await?;
         Ok((loss, publication))
     }
