@@ -11,11 +11,12 @@ use rayon::prelude::*;
 use crate::addresses::{join_port, parse_port, remove_port};
 use crate::error::{IoContext, refuse_change, refuse_spec};
 use crate::files::{
-    PUBLIC_MODE, create_directory, generate_key, get_parent, remove_path, replace_file,
-    replace_key_file, sync_parent_directory,
+    FORMER_ADDRESSES, PUBLIC_MODE, create_directory, generate_key, get_parent, remove_path,
+    replace_file, replace_key_file, sync_parent_directory,
 };
 use crate::layout;
 use crate::placement::{Placement, PlacementEditor};
+use crate::predecessors::read_former_addresses;
 use crate::topology::check_name;
 use crate::{Deployment, DeploymentError, HostAddresses, NodeAddresses, NodeConfig};
 
@@ -164,6 +165,7 @@ impl Deployment {
         replacements: Vec<(NodeId, Option<NodeAddresses>)>,
     ) -> Result<(), DeploymentError> {
         let (operator_key, key_index) = self.read_current_operator_key()?;
+        self.save_former_addresses(&replacements)?;
         let standby_incarnations = Placement::read(self)?.unwrap_or_default().last_incarnations;
         let new_records = replacements.into_par_iter().map(|(node, addresses)| {
             let mut previous = self.get_record(node)?.record;
@@ -173,6 +175,25 @@ impl Deployment {
             Ok(record.sign(self.get_network_id(), &operator_key))
         });
         self.insert_records(new_records.collect::<Result<_, DeploymentError>>()?)
+    }
+
+    /// Adds each address that `replacements` give up to the file from which they fence the old processes.
+    fn save_former_addresses(
+        &self,
+        replacements: &[(NodeId, Option<NodeAddresses>)],
+    ) -> Result<(), DeploymentError> {
+        let (name, network) = (layout::FORMER_ADDRESSES_FILE, self.get_network_id());
+        let mut former_addresses = read_former_addresses(&self.get_root().join(name), network)?;
+        for (node, addresses) in replacements {
+            let address = self.get_record(*node)?.record.address;
+            if !address.is_empty() && addresses.as_ref().is_some_and(|new| new.address != address) {
+                former_addresses.insert((*node, address));
+            }
+        }
+        if former_addresses.is_empty() {
+            return Ok(());
+        }
+        self.write_network_file(name, &FORMER_ADDRESSES.encode(network, &former_addresses))
     }
 
     /// Writes the files of the node that replaces `previous`, and returns its record.

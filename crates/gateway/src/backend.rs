@@ -25,6 +25,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// Fails retriably if a later incarnation has replaced this server's node.
+    fn check_own_incarnation(&self) -> Result<(), ApiError> {
+        Ok(())
+    }
+
     fn get_genesis(&self) -> &Genesis;
 
     fn get_registry(&self) -> Arc<Registry>;

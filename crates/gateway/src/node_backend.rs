@@ -101,6 +101,11 @@ impl Backend for NodeBackend {
         self.local.is_none().then_some(&self.context)
     }
 
+    fn check_own_incarnation(&self) -> Result<(), ApiError> {
+        let result = self.context.endpoint.check_own_incarnation();
+        result.map_err(|refusal| ApiError::new(ErrorCode::Unavailable, refusal))
+    }
+
     fn get_genesis(&self) -> &Genesis {
         &self.context.genesis
     }

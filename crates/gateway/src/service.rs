@@ -32,10 +32,13 @@ pub(crate) fn build_rpc_service(gateway: Arc<Gateway>) -> RpcService {
         .with_max_message_size(MAX_REQUEST_BYTES);
     // The interceptors see the errors of decoding a request, in every protocol.
     let add_code = |error: ConnectError| to_connect_error(convert_connect_error(&error));
-    ConnectRpcService::new(ButtonwoodServer::new(ApiService(gateway)))
+    let streaming_gateway = gateway.clone();
+    ConnectRpcService::new(ButtonwoodServer::new(ApiService(gateway.clone())))
         .with_limits(limits)
         .with_interceptor(connectrpc::unary_interceptor(move |request, next| {
+            let incarnation_check = gateway.backend.check_own_incarnation();
             Box::pin(async move {
+                incarnation_check.map_err(|error| to_connect_error(error.into()))?;
                 check_json_containers(&request.payload)?;
                 next.run(request).await.map_err(add_code)
             })
@@ -44,7 +47,11 @@ pub(crate) fn build_rpc_service(gateway: Arc<Gateway>) -> RpcService {
             let inbound = inbound.map(|payload| {
                 payload.and_then(|payload| check_json_containers(&payload).map(|()| payload))
             });
-            Box::pin(async move { next.run(request, inbound.boxed()).await.map_err(add_code) })
+            let incarnation_check = streaming_gateway.backend.check_own_incarnation();
+            Box::pin(async move {
+                incarnation_check.map_err(|error| to_connect_error(error.into()))?;
+                next.run(request, inbound.boxed()).await.map_err(add_code)
+            })
         }))
 }
 

@@ -135,8 +135,6 @@ pub struct MembershipSync {
     save: Saver,
     /// What the node would know after a restart. Locked during a save.
     saved: tokio::sync::Mutex<MembershipDigest>,
-    /// An aggregator replica's refusal of this incarnation, until a pull succeeds.
-    replacement_refusal: Mutex<Option<Refusal>>,
     /// Whether a recovery has replaced registry entries that this process has used.
     needs_restart: AtomicBool,
 }
@@ -153,7 +151,6 @@ pub fn start_membership_sync(
         context: context.clone(),
         save: Arc::new(save),
         saved,
-        replacement_refusal: Mutex::default(),
         needs_restart: AtomicBool::new(false),
     });
     serve_pulls(context.clone());
@@ -200,9 +197,9 @@ enum Source {
 }
 
 impl MembershipSync {
-    /// Fails once a pull has shown that a later incarnation has replaced this node.
+    /// Fails once this node knows that a later incarnation has replaced it.
     pub fn check_own_incarnation(&self) -> Result<(), Refusal> {
-        self.replacement_refusal.lock().clone().map_or(Ok(()), Err)
+        self.context.endpoint.check_own_incarnation()
     }
 
     fn apply_update(&self, update: MembershipUpdate, source: Source) {
@@ -293,21 +290,7 @@ impl MembershipSync {
     /// Dropping the client closes its connection, so a quiet node holds none.
     async fn pull_update(&self, node: NodeId) -> Option<MembershipUpdate> {
         let client = RpcClient::<PullService>::new(&self.context.endpoint, node);
-        let reply = client.call(&compute_digest(&self.context), PULL_TIMEOUT).await;
-        // Any other source may be a member's replica, which must not be able to make a node unready.
-        if node.get_group() == Some(GroupId::Aggregator) {
-            match &reply {
-                Ok(_) => *self.replacement_refusal.lock() = None,
-                Err(TransportError::Refused {
-                    refusal: refusal @ Refusal::OldIncarnation { .. },
-                    ..
-                }) => {
-                    *self.replacement_refusal.lock() = Some(refusal.clone());
-                }
-                Err(_) => {}
-            }
-        }
-        reply.ok()?
+        client.call(&compute_digest(&self.context), PULL_TIMEOUT).await.ok()?
     }
 
     /// Takes only the aggregator's records from other nodes, and the registry that verifies them.

@@ -20,6 +20,7 @@ pub const HOSTS_DIRECTORY: &str = "hosts";
 pub const GENESIS_FILE: &str = "network/genesis.bin";
 pub const NODE_RECORDS_FILE: &str = "network/node-records.bin";
 pub const REGISTRY_FILE: &str = "network/registry.bin";
+pub const FORMER_ADDRESSES_FILE: &str = "network/former-addresses.bin";
 pub const PROMETHEUS_TARGETS_FILE: &str = "operator/prometheus-targets.json";
 pub const OPERATOR_KEY_FILE: &str = "operator/operator.key";
 pub const OPERATOR_CREDENTIAL_FILE: &str = "operator/credential.key";

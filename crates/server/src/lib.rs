@@ -18,6 +18,7 @@ pub mod membership_files;
 mod memory_release;
 mod monitoring;
 pub mod object_store;
+pub mod predecessors;
 mod preferred_leader;
 mod run;
 

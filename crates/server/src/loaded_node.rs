@@ -20,12 +20,13 @@ use crate::ConfigErrorCode::{
     ForeignData, InvalidValue, KeyMismatch, Malformed, ResourceUnavailable,
 };
 use crate::files::{CHAIN_GENESIS, GENESIS, NODE_RECORDS};
-use crate::layout::get_added_key_file;
+use crate::layout::{FORMER_ADDRESSES_FILE, get_added_key_file};
 use crate::membership_files::{
-    LEARNED_FILE, adopt_current_signatures, get_registry_path, read_learned, read_registry,
-    write_learned,
+    LEARNED_FILE, adopt_current_signatures, get_network_file_path, get_registry_path, read_learned,
+    read_registry, write_learned,
 };
 use crate::object_store::{S3Store, read_credential_file};
+use crate::predecessors::{FormerAddresses, read_former_addresses, start_fencing};
 use crate::{ConfigError, ConfigErrorCode, NodeConfig, read_key_file};
 
 #[derive(Clone)]
@@ -36,6 +37,7 @@ pub struct LoadedNode {
     pub credential: SecretKey,
     pub signing_keys: Vec<SecretKey>,
     object_store: Option<Arc<S3Store>>,
+    former_addresses: FormerAddresses,
     registry: Registry,
     own_record: SignedNodeRecord,
     file: ConfigFile,
@@ -138,8 +140,12 @@ impl LoadedNode {
         // The node pulls whatever it cannot restore.
         _ = registry.apply_later_entries(&learned.registry_entries);
         adopt_current_signatures(&mut records, &learned.node_records, &registry);
-        records
-            .extend(learned.node_records.into_iter().filter(|signed| signed.record.node != node));
+        // A later record of this node fences the process. Its own record is the first in the list.
+        records.extend(learned.node_records);
+        let former_addresses =
+            file.read_named_file("node_records_file", &config.node_records_file, |path| {
+                read_former_addresses(&get_network_file_path(path, FORMER_ADDRESSES_FILE), network)
+            })?;
         let find_record = |key: &str, node| {
             records.iter().find(|signed| signed.record.node == node).ok_or_else(|| {
                 file.build_error(
@@ -183,6 +189,7 @@ impl LoadedNode {
             credential,
             signing_keys,
             own_record,
+            former_addresses,
             file,
             state_directory,
         };
@@ -313,6 +320,7 @@ impl LoadedNode {
         let listening = endpoint.listen(&self.config.listen_address).await;
         listening
             .map_err(|error| self.file.build_error(ResourceUnavailable, "listen_address", error))?;
+        start_fencing(&context, &self.former_addresses);
         Ok(context)
     }
 

@@ -18,7 +18,12 @@ use crate::layout::REGISTRY_FILE;
 pub const LEARNED_FILE: &str = "learned.bin";
 
 pub fn get_registry_path(node_records_path: &Path) -> PathBuf {
-    node_records_path.with_file_name(Path::new(REGISTRY_FILE).file_name().expect("it names a file"))
+    get_network_file_path(node_records_path, REGISTRY_FILE)
+}
+
+/// Returns the path of the layout's file `name`, which lies beside the file of node records.
+pub(crate) fn get_network_file_path(node_records_path: &Path, name: &str) -> PathBuf {
+    node_records_path.with_file_name(Path::new(name).file_name().expect("it names a file"))
 }
 
 /// The file does not exist until the first update.

@@ -23,15 +23,20 @@ struct Entry {
     queue: Weak<SendQueue>,
 }
 
-#[derive(Default)]
 struct State {
+    own_node: NodeId,
+    own_incarnation: u64,
     /// Oldest first.
     entries: BTreeMap<NodeId, Vec<Entry>>,
     is_closed: bool,
 }
 
-#[derive(Default)]
 pub(crate) struct ConnectionTable(Mutex<State>);
+
+/// Returns whether a replaced incarnation of `own_node` may stay connected to `peer`.
+pub(crate) fn is_exempt_from_fence(own_node: NodeId, peer: NodeId) -> bool {
+    own_node == NodeId::Operator || peer == NodeId::Operator
+}
 
 impl Entry {
     fn close(&self, error: TransportError) {
@@ -42,6 +47,16 @@ impl Entry {
 }
 
 impl ConnectionTable {
+    pub fn new(own_record: &NodeRecord) -> Self {
+        let (own_node, own_incarnation) = (own_record.node, own_record.incarnation);
+        Self(Mutex::new(State {
+            own_node,
+            own_incarnation,
+            entries: BTreeMap::new(),
+            is_closed: false,
+        }))
+    }
+
     pub fn insert(&self, peer: &NodeRecord, direction: Direction, queue: &Arc<SendQueue>) {
         let mut state = self.0.lock();
         if state.is_closed {
@@ -60,12 +75,19 @@ impl ConnectionTable {
         }
     }
 
-    /// Closes the connections with incarnations of `node` below `incarnation`.
+    /// Closes the connections that have an incarnation of `node` below `incarnation` at either end.
     pub fn close_replaced(&self, node: NodeId, incarnation: u64) {
         let state = self.0.lock();
         let entries = state.entries.get(&node).into_iter().flatten();
         for entry in entries.filter(|entry| entry.incarnation < incarnation) {
             entry.close(TransportError::Replaced { node, incarnation });
+        }
+        if node == state.own_node && state.own_incarnation < incarnation {
+            let fenced =
+                state.entries.iter().filter(|(peer, _)| !is_exempt_from_fence(node, **peer));
+            for entry in fenced.flat_map(|(_, entries)| entries) {
+                entry.close(TransportError::Replaced { node, incarnation });
+            }
         }
     }
 

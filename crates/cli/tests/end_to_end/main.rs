@@ -32,6 +32,8 @@ mod processes;
 mod public_port;
 mod read_floods;
 #[cfg(target_os = "linux")]
+mod replaced_hosts;
+#[cfg(target_os = "linux")]
 mod self_signed_tls;
 #[cfg(target_os = "linux")]
 mod shared_resources;

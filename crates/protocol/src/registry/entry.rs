@@ -106,6 +106,11 @@ impl RegistryUpdate {
         let signature = operator_key.sign(Self::build_statement(network, version, &change));
         Self { version, change, signature }
     }
+
+    pub fn is_signed_by(&self, network: NetworkId, operator_key: PublicKey) -> bool {
+        let statement = Self::build_statement(network, self.version, &self.change);
+        statement.to_check(operator_key, self.signature).is_valid()
+    }
 }
 
 impl KeyRetirement {

@@ -60,13 +60,12 @@ impl Registry {
 
     /// Verifies and applies the entry for the next version. An error changes nothing.
     pub fn apply_entry(&mut self, entry: RegistryEntry) -> Result<(), RegistryError> {
-        let RegistryUpdate { version, change, signature } = &entry.update;
+        let RegistryUpdate { version, change, .. } = &entry.update;
         let expected = RegistryVersion(self.get_version().0.saturating_add(1));
         if *version != expected {
             return Err(RegistryError::WrongVersion { expected, found: *version });
         }
-        let statement = RegistryUpdate::build_statement(self.network, *version, change);
-        if !statement.to_check(self.operator_key, *signature).is_valid() {
+        if !entry.update.is_signed_by(self.network, self.operator_key) {
             return Err(RegistryError::InvalidSignature);
         }
         let replaced_key =

@@ -30,6 +30,8 @@ pub const CHAIN_GENESIS: FileKind =
     FileKind { magic: *b"BWCHAING", description: "chain genesis", has_checksum: false };
 pub const REGISTRY: FileKind =
     FileKind { magic: *b"BWREGIST", description: "registry", has_checksum: true };
+pub const FORMER_ADDRESSES: FileKind =
+    FileKind { magic: *b"BWFORMER", description: "former addresses", has_checksum: true };
 pub const LEARNED: FileKind =
     FileKind { magic: *b"BWLEARNT", description: "learned membership", has_checksum: true };
 pub const ADMISSION: FileKind =

@@ -91,7 +91,8 @@ impl Endpoint {
 
     async fn answer_handshake(&self, socket: Socket) -> io::Result<()> {
         let (mut stream, tls_key) = self.0.tls.accept(socket).await?;
-        let hello = read_hello(&mut stream).await?;
+        let hello = read_hello::<ClientHello>(&mut stream).await?;
+        let client = hello.as_ref().ok().map(|hello| hello.identity.record.clone());
         // Before the admission, so that no rotation falls between the two.
         let operator_key = self.0.operator_key.subscribe();
         match hello.and_then(|hello| self.admit_client(hello, tls_key)) {
@@ -103,6 +104,7 @@ impl Endpoint {
             }
             Err(refusal) => {
                 write_hello(&mut stream, &ServerHello::Err(refusal.clone())).await?;
+                Box::pin(self.complete_refusal(&mut stream, &refusal, client)).await?;
                 Err(io::Error::other(refusal))
             }
         }

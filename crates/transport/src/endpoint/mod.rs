@@ -1,5 +1,6 @@
 //! A node's identity on the network, and the authentication of its peers in either direction.
 
+mod fencing;
 mod inbound;
 mod outbound;
 mod pending_handshakes;
@@ -17,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use self::inbound::Registration;
-use crate::connection_table::{ConnectionTable, Direction};
+use crate::connection_table::{ConnectionTable, Direction, is_exempt_from_fence};
 use crate::handshake::Identity;
 use crate::send_queue::SendQueue;
 use crate::tls::Tls;
@@ -53,7 +54,7 @@ impl Endpoint {
         credential: SecretKey,
         directory: Directory,
     ) -> Self {
-        let connections = Arc::default();
+        let connections = Arc::new(ConnectionTable::new(&record.record));
         directory.attach_connection_table(&connections);
         directory.insert_record(record.clone());
         Self(Arc::new(Shared {
@@ -122,7 +123,12 @@ impl Endpoint {
         identity.verify(self.0.network, operator_key, known.as_ref(), tls_key)?;
         self.0.directory.check_incarnation(&identity.record.record)?;
         self.0.directory.insert_record(identity.record.clone());
+        self.check_fence(identity.record.record.node)?;
         Ok(identity.record.record)
+    }
+
+    fn check_fence(&self, peer: NodeId) -> Result<(), Refusal> {
+        if is_exempt_from_fence(self.0.node, peer) { Ok(()) } else { self.check_own_incarnation() }
     }
 
     fn track_connection(
@@ -133,7 +139,8 @@ impl Endpoint {
     ) -> Result<(), Refusal> {
         self.0.connections.insert(peer, direction, queue);
         // A replacement that another thread stored before the insert has not closed this one.
-        self.0.directory.check_incarnation(peer)
+        self.0.directory.check_incarnation(peer)?;
+        self.check_fence(peer.node)
     }
 
     fn get_identity(&self) -> Identity {

@@ -1,14 +1,16 @@
 //! Dials a node, and checks that it is the one that answers.
 
+use std::io;
 use std::sync::Arc;
 
-use buttonwood_protocol::NodeId;
+use buttonwood_protocol::{NodeId, PublicKey};
 
 use super::{Endpoint, limit_handshake_time};
 use crate::connection::Connection;
 use crate::connection_table::Direction;
 use crate::handshake::{ClientHello, ServerHello, read_hello, write_hello};
 use crate::send_queue::SendQueue;
+use crate::tls::TlsStream;
 use crate::{Refusal, TransportError};
 
 impl Endpoint {
@@ -25,6 +27,24 @@ impl Endpoint {
         get_host(node).is_some_and(|host| Some(host) == get_host(self.get_node_id()))
     }
 
+    /// Also returns the server's TLS key.
+    pub(super) async fn exchange_hellos(
+        &self,
+        address: &str,
+        server: NodeId,
+        service_id: u8,
+    ) -> io::Result<(Result<ServerHello, Refusal>, TlsStream, PublicKey)> {
+        let socket = self.0.host.connect(address).await?;
+        let (mut stream, tls_key) = self.0.tls.connect(socket).await?;
+        let hello = ClientHello { identity: self.get_identity(), server, service_id };
+        write_hello(&mut stream, &hello).await?;
+        let hello = read_hello(&mut stream).await?;
+        if let Ok(Err(Refusal::OldIncarnation { .. })) = hello {
+            self.receive_later_record(&mut stream).await;
+        }
+        Ok((hello, stream, tls_key))
+    }
+
     /// Opens a connection to the peer of `queue`.
     pub(crate) async fn connect(
         &self,
@@ -35,20 +55,18 @@ impl Endpoint {
         let address =
             self.0.directory.get_address(node).ok_or(TransportError::UnknownNode { node })?;
         // Boxed, so that the handshake's state does not stay in the connection's task.
-        let exchange = Box::pin(async {
-            let socket = self.0.host.connect(&address).await?;
-            let (mut stream, tls_key) = self.0.tls.connect(socket).await?;
-            let hello = ClientHello { identity: self.get_identity(), server: node, service_id };
-            write_hello(&mut stream, &hello).await?;
-            Ok((read_hello::<ServerHello>(&mut stream).await?, stream, tls_key))
-        });
+        let exchange = Box::pin(self.exchange_hellos(&address, node, service_id));
         let (hello, stream, tls_key) = limit_handshake_time(exchange)
             .await
             .map_err(|error| TransportError::Connect { node, address, cause: error.to_string() })?;
 
         let reject = |refusal| TransportError::Unauthenticated { node, refusal };
-        let identity =
-            hello.map_err(reject)?.map_err(|refusal| TransportError::Refused { node, refusal })?;
+        let identity = hello.map_err(reject)?.map_err(|refusal| match refusal {
+            Refusal::OldIncarnation { node: replaced, highest, .. } if replaced == node => {
+                TransportError::Replaced { node, incarnation: highest }
+            }
+            _ => TransportError::Refused { node, refusal },
+        })?;
         let peer = self.authenticate_peer(identity, tls_key).map_err(reject)?;
         if peer.node != node {
             return Err(reject(Refusal::WrongNode { expected: node, actual: peer.node }));

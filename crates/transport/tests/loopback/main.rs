@@ -2,6 +2,7 @@
 
 mod channel;
 mod credentials;
+mod fencing;
 mod group;
 mod rpc;
 mod series;
