@@ -23,6 +23,8 @@ use crate::types::{Entry, LogId, Payload, get_next_index};
 
 /// Holds the id of the last entry that a flushed state contains.
 pub(crate) const APPLIED_ID_KEY: &[u8] = b"\0replication/applied";
+/// An entry can take a whole block of the log, so this bounds the log between two flushes.
+const MIN_COUNTED_ENTRY_BYTES: usize = 1 << 10;
 /// One job, which holds the lock on the state, ends after the command that reaches this.
 const MAX_APPLY_BATCH_BYTES: usize = 128 << 10;
 
@@ -189,7 +191,7 @@ impl Applier {
             let (mut log_bytes, mut replies) = (0, Vec::new());
             for (entry, responder) in entries {
                 let entry = Entry::from(entry);
-                log_bytes += entry.get_size_bytes() as u64;
+                log_bytes += entry.get_size_bytes().max(MIN_COUNTED_ENTRY_BYTES) as u64;
                 let output = match entry.payload {
                     Payload::Command(command) => Some(state.apply_command(&command)),
                     Payload::Blank | Payload::Membership => None,

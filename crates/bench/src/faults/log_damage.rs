@@ -11,8 +11,9 @@ use crate::trace::LogDamage;
 
 const HEADER_BYTES: usize = 8;
 
-/// Returns the payload of each valid record of segment `sequence`.
+/// Returns the payload of each valid record of segment `sequence`, without the padding records.
 fn list_payloads(sequence: u64, bytes: &[u8]) -> Vec<Range<usize>> {
+    const PADDING_TAG: u8 = 3;
     let find_payload = |offset: usize| {
         let (length, rest) = bytes[offset..].split_first_chunk()?;
         let (checksum, rest) = rest.split_first_chunk()?;
@@ -21,7 +22,9 @@ fn list_payloads(sequence: u64, bytes: &[u8]) -> Vec<Range<usize>> {
         let start = offset + HEADER_BYTES;
         (actual == u32::from_le_bytes(*checksum)).then_some(start..start + payload.len())
     };
-    std::iter::successors(find_payload(0), |previous| find_payload(previous.end)).collect()
+    std::iter::successors(find_payload(0), |previous| find_payload(previous.end))
+        .filter(|payload| bytes.get(payload.start) != Some(&PADDING_TAG))
+        .collect()
 }
 
 /// Damages the newest segment that has records, and returns a description.

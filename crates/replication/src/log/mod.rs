@@ -7,6 +7,7 @@
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod index;
+mod reader;
 mod record;
 mod recovery;
 mod scan;
@@ -111,7 +112,10 @@ impl Log {
         flushed_id: Option<LogId>,
     ) -> io::Result<(Self, impl Future<Output = ()> + Send + 'static)> {
         let (file_system, path) = (host.get_file_system().clone(), directory.clone());
-        let recover = move || recovery::recover_log(&*file_system, &path, flushed_id);
+        let recover = move || {
+            recovery::rewrite_cached_segment(&*file_system, &path)?;
+            recovery::recover_log(&*file_system, &path, flushed_id)
+        };
         let recovered = host.run_blocking(recover).await?;
 
         // Writing continues in a new segment, so the remains of a torn write are never extended.
@@ -119,10 +123,13 @@ impl Log {
         let mut pool = SegmentPool { host: host.clone(), directory, sealed: recovered.segments };
         let hard_state_sequence = recovered.hard_state_sequence;
         let is_empty = move |segment: &SealedSegment| {
-            segment.end_index == 0 && Some(segment.sequence) != hard_state_sequence
+            segment.end_index == 0
+                && !segment.has_unreadable_blocks
+                && Some(segment.sequence) != hard_state_sequence
         };
         let segment = pool.plan_allocation(sequence, 0, segment::Filling::Zeros, is_empty).await?;
 
+        let salt = recovered.salt.unwrap_or_else(|| host.get_random_u64());
         let state = Mutex::new(State {
             index: recovered.index,
             alternative_index: recovered.detached_index,
@@ -143,7 +150,7 @@ impl Log {
             sync_stalled: Notify::new(),
         }));
         let guard = WriterGuard(log.clone());
-        Ok((log, async move { run_writer(&guard.0, pool, segment).await }))
+        Ok((log, async move { run_writer(&guard.0, pool, segment, salt).await }))
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -360,7 +367,7 @@ fn read_locations(locations: &[Location]) -> io::Result<Vec<Entry>> {
             run[0].segment.read_records(run[0].range.start..run[run.len() - 1].range.end)?;
         entries.extend(records.into_iter().filter_map(|record| match record {
             Record::Entry { entry, .. } => Some(entry),
-            Record::HardState(_) | Record::History(_) => None,
+            Record::HardState(_) | Record::History(_) | Record::Padding { .. } => None,
         }));
     }
     Ok(entries)

@@ -1,9 +1,11 @@
 //! The format of a segment file: records of `length: u32, checksum: u32, Record`, little-endian.
 //!
 //! The checksum covers the segment's sequence number, so the records that a recycled file still
-//! holds from its earlier use are invalid. The first invalid record ends a segment.
+//! holds from its earlier use are invalid. Each write is a *batch* of whole blocks that ends with
+//! a [`Record::Padding`], so that it shares no block with a synced record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_runtime::DIRECT_IO_ALIGNMENT_BYTES;
 
 use crate::history::StoredHistory;
 use crate::types::{Entry, HardState, LogId};
@@ -19,6 +21,16 @@ pub(super) enum Record {
     Entry { previous_id: Option<LogId>, entry: Entry },
     /// Replaces the history. Once the log has one, every later segment starts with one.
     History(Box<StoredHistory>),
+    /// Fills the last block of a batch. Segments of format version 1 have none.
+    Padding { zeros: Vec<u8>, trailer: BatchTrailer },
+}
+
+/// The last bytes of a batch, by which a reader finds the batches after a damaged one.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct BatchTrailer {
+    pub start_offset: u64,
+    /// Random, and the same in a whole log. It keeps a client from forging a batch inside a command.
+    pub salt: u64,
 }
 
 impl Record {
@@ -49,6 +61,15 @@ pub(super) fn encode_record(sequence: u64, record: &Record, buffer: &mut Vec<u8>
     header[CHECKSUM_OFFSET..].copy_from_slice(&compute_checksum(sequence, payload).to_le_bytes());
 }
 
+/// Appends the record that ends the batch in `buffer` at a block boundary.
+pub(super) fn encode_padding(sequence: u64, trailer: BatchTrailer, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    encode_record(sequence, &Record::Padding { zeros: Vec::new(), trailer }, buffer);
+    let zeros = vec![0; buffer.len().next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES) - buffer.len()];
+    buffer.truncate(start);
+    encode_record(sequence, &Record::Padding { zeros, trailer }, buffer);
+}
+
 /// Returns the checksum and the payload that the header at the start of `bytes` declares.
 fn split_record(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let (length, rest) = bytes.split_first_chunk()?;
@@ -64,13 +85,6 @@ pub(super) fn decode_record(sequence: u64, bytes: &[u8]) -> Option<(Record, usiz
     }
     let record = borsh::from_slice(payload).ok().filter(Record::is_well_formed)?;
     Some((record, HEADER_BYTES + payload.len()))
-}
-
-/// Returns whether a valid record follows the invalid one at the start of `bytes`.
-pub(super) fn is_followed_by_valid_record(sequence: u64, bytes: &[u8]) -> bool {
-    split_record(bytes)
-        .and_then(|(_, payload)| decode_record(sequence, &bytes[HEADER_BYTES + payload.len()..]))
-        .is_some()
 }
 
 #[cfg(test)]

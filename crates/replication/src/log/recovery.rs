@@ -10,11 +10,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use buttonwood_runtime::FileSystem;
-use buttonwood_storage::{DataDirectory, StorageError, indicates_damage};
+use buttonwood_storage::{DataDirectory, StorageError};
 
 use super::index::Index;
-use super::record::{Record, decode_record, is_followed_by_valid_record};
-use super::segment::{Location, Segment, parse_segment_name};
+use super::reader::SegmentContents;
+use super::record::Record;
+use super::segment::{Location, Segment, get_segment_path, parse_segment_name};
 use super::writer::SealedSegment;
 use crate::context::LOG_DIRECTORY;
 use crate::history::StoredHistory;
@@ -31,6 +32,34 @@ pub(super) struct RecoveredLog {
     pub hard_state_sequence: Option<u64>,
     /// In ascending order of sequence number.
     pub segments: Vec<SealedSegment>,
+    pub salt: Option<u64>,
+}
+
+fn list_sequences(file_system: &dyn FileSystem, directory: &Path) -> io::Result<Vec<u64>> {
+    Ok(file_system.list(directory)?.iter().filter_map(|name| parse_segment_name(name)).collect())
+}
+
+/// Without direct IO, replaces the last segment that has records with a synced copy. After a failed
+/// sync, the page cache holds records that the disk lacks, and no later sync writes them.
+pub(super) fn rewrite_cached_segment(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> io::Result<()> {
+    for sequence in list_sequences(file_system, directory)?.into_iter().rev() {
+        let path = get_segment_path(directory, sequence);
+        if file_system.open_direct(&path)?.is_direct() {
+            break;
+        }
+        let contents = SegmentContents::read(&Segment::open(file_system, directory, sequence)?)?;
+        if contents.iterate_records(0).next().is_some() {
+            if contents.has_unreadable_blocks {
+                // The copy lacks those blocks, so the original stays for the operator.
+                _ = file_system.link(&path, &path.with_extension("unreadable"));
+            }
+            return file_system.write_file_atomically(&path, &contents.bytes);
+        }
+    }
+    Ok(())
 }
 
 /// Reads all segments in `directory`. `flushed_id` is the last entry in the flushed state.
@@ -40,8 +69,7 @@ pub(super) fn recover_log(
     flushed_id: Option<LogId>,
 ) -> io::Result<RecoveredLog> {
     let mut log = RecoveredLog::default();
-    for sequence in file_system.list(directory)?.iter().filter_map(|name| parse_segment_name(name))
-    {
+    for sequence in list_sequences(file_system, directory)? {
         log.replay_segment(Arc::new(Segment::open(file_system, directory, sequence)?), flushed_id)?;
     }
     log.index.restart_unless_containing(flushed_id);
@@ -65,7 +93,10 @@ pub(crate) fn inspect_log(directory: &DataDirectory) -> Result<LogSummary, Stora
     let log = recover_log(&**directory.get_host().get_file_system(), &path, None);
     let log = log.map_err(|cause| StorageError::Io { operation: "read", path, cause })?;
     Ok(LogSummary {
-        may_have_entries: log.segments.iter().any(|segment| segment.end_index > 0),
+        may_have_entries: log
+            .segments
+            .iter()
+            .any(|segment| segment.end_index > 0 || segment.has_unreadable_blocks),
         has_detached_entries: log.detached_index.is_some(),
     })
 }
@@ -100,35 +131,25 @@ impl RecoveredLog {
         flushed_id: Option<LogId>,
     ) -> io::Result<()> {
         let Segment { sequence, capacity_bytes, .. } = *segment;
-        let bytes = match segment.read_range(0..capacity_bytes) {
-            Err(error) if indicates_damage(&error) => {
-                tracing::warn!(sequence, %error, "ignored an unreadable log segment");
-                Vec::new()
+        let contents = SegmentContents::read(&segment)?;
+        let has_unreadable_blocks = contents.has_unreadable_blocks;
+        let mut sealed =
+            SealedSegment { sequence, capacity_bytes, end_index: 0, has_unreadable_blocks };
+        let mut salt = self.salt;
+        contents.visit_records(&mut salt, |record, range| match record {
+            Record::History(history) => self.history = Some(*history),
+            Record::HardState(hard_state) => {
+                self.hard_state = *hard_state;
+                self.hard_state_sequence = Some(sequence);
             }
-            result => result?,
-        };
-        let mut sealed = SealedSegment { sequence, capacity_bytes, end_index: 0 };
-        let mut offset = 0;
-        while let Some((record, length)) = decode_record(sequence, &bytes[offset..]) {
-            let range = offset as u64..(offset + length) as u64;
-            offset += length;
-            match record {
-                Record::History(history) => self.history = Some(*history),
-                Record::HardState(hard_state) => {
-                    self.hard_state = *hard_state;
-                    self.hard_state_sequence = Some(sequence);
-                }
-                Record::Entry { previous_id, entry } => {
-                    sealed.end_index = sealed.end_index.max(entry.id.index + 1);
-                    let location = Location { segment: segment.clone(), range };
-                    self.select_index(previous_id, &entry, flushed_id)
-                        .push_recovered(&entry, location);
-                }
+            Record::Entry { previous_id, entry } => {
+                sealed.end_index = sealed.end_index.max(entry.id.index + 1);
+                let location = Location { segment: segment.clone(), range };
+                self.select_index(previous_id, &entry, flushed_id).push_recovered(&entry, location);
             }
-        }
-        if is_followed_by_valid_record(sequence, &bytes[offset..]) {
-            tracing::warn!(sequence, offset, "ignored a log segment from a corrupt record on");
-        }
+            Record::Padding { .. } => {}
+        });
+        self.salt = salt;
         self.segments.push(sealed);
         Ok(())
     }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use buttonwood_runtime::{DIRECT_IO_ALIGNMENT_BYTES, File, FileStatus, FileSystem, WriteRing};
 
-use super::record::{CHECKSUM_OFFSET, Record, decode_record, encode_record};
+use super::record::{
+    BatchTrailer, CHECKSUM_OFFSET, Record, decode_record, encode_padding, encode_record,
+};
 
 const BLOCK_BYTES: u64 = DIRECT_IO_ALIGNMENT_BYTES as u64;
 const ZERO_FILL_BYTES: u64 = 256 << 10;
@@ -30,7 +32,7 @@ pub(super) enum Filling {
     Sparse,
 }
 
-/// Where a record is stored.
+/// Where a record is stored, with the padding that follows it.
 #[derive(Clone)]
 pub(super) struct Location {
     pub segment: Arc<Segment>,
@@ -141,22 +143,15 @@ pub(super) struct Appender {
     pub segment: Arc<Segment>,
     pub length: u64,
     last_record_offset: u64,
-    /// The contents of the last, partly filled block, which the next append writes again.
-    partial_block: Vec<u8>,
+    salt: u64,
     /// As of the last append.
     status: FileStatus,
 }
 
 impl Appender {
-    pub fn new(segment: Segment) -> Self {
+    pub fn new(segment: Segment, salt: u64) -> Self {
         let status = segment.status;
-        Self {
-            segment: Arc::new(segment),
-            length: 0,
-            last_record_offset: 0,
-            partial_block: Vec::new(),
-            status,
-        }
+        Self { segment: Arc::new(segment), length: 0, last_record_offset: 0, salt, status }
     }
 
     /// Appends `records` with one write and one sync, and returns their locations. Fails if the
@@ -174,15 +169,14 @@ impl Appender {
             // scan repairs damage to earlier ones.
             self.segment.read_records(self.last_record_offset..self.length)?;
         }
-        let checksum_index = self.partial_block.len() + CHECKSUM_OFFSET;
         let (offset, mut buffer, locations) = self.encode_records(records);
         if is_atomic {
-            // The first invalid record ends a segment, and a write that changes one byte cannot tear.
-            buffer[checksum_index] ^= 1;
+            // An invalid record ends its batch, and a write that changes one byte cannot tear.
+            buffer[CHECKSUM_OFFSET] ^= 1;
             self.segment.file.write_at(offset, &buffer)?;
             self.segment.file.sync()?;
-            buffer[checksum_index] ^= 1;
-            buffer.truncate((checksum_index + 1).next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES));
+            buffer[CHECKSUM_OFFSET] ^= 1;
+            buffer.truncate(DIRECT_IO_ALIGNMENT_BYTES);
         }
         self.segment.file.write_at(offset, &buffer)?;
         self.segment.file.sync()?;
@@ -216,17 +210,18 @@ impl Appender {
 
     /// Advances past `records`. Returns the offset and the whole blocks to write, and the locations.
     fn encode_records(&mut self, records: &[Record]) -> (u64, Vec<u8>, Vec<Location>) {
-        let mut buffer = std::mem::take(&mut self.partial_block);
-        let buffer_offset = self.length - buffer.len() as u64;
+        let (mut buffer, start_offset) = (Vec::new(), self.length);
         let mut locations = Vec::with_capacity(records.len());
         for record in records {
             encode_record(self.segment.sequence, record, &mut buffer);
-            let end = buffer_offset + buffer.len() as u64;
+            if locations.len() + 1 == records.len() {
+                let trailer = BatchTrailer { start_offset, salt: self.salt };
+                encode_padding(self.segment.sequence, trailer, &mut buffer);
+            }
+            let end = start_offset + buffer.len() as u64;
             locations.push(Location { segment: self.segment.clone(), range: self.length..end });
             (self.last_record_offset, self.length) = (self.length, end);
         }
-        self.partial_block = buffer[buffer.len() - (self.length % BLOCK_BYTES) as usize..].to_vec();
-        buffer.resize(buffer.len().next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES), 0);
-        (buffer_offset, buffer, locations)
+        (start_offset, buffer, locations)
     }
 }

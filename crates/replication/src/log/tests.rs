@@ -11,6 +11,7 @@ use super::*;
 use crate::types::{Payload, Vote};
 
 const DIRECTORY: &str = "log";
+const BLOCK_BYTES: u64 = buttonwood_runtime::DIRECT_IO_ALIGNMENT_BYTES as u64;
 
 struct OpenLog {
     log: Log,
@@ -77,7 +78,7 @@ fn an_append_fails_after_an_old_copy_has_overwritten_the_segment_but_not_after_a
     let (directory, host) = (tempfile::tempdir().unwrap(), Host::real());
     let (file_system, filling) = (&**host.get_file_system(), segment::Filling::Zeros);
     let allocated = segment::Segment::allocate(file_system, directory.path(), 0, 1, filling, None);
-    let mut appender = segment::Appender::new(allocated.unwrap());
+    let mut appender = segment::Appender::new(allocated.unwrap(), 1);
     let mut append =
         || appender.append_records(file_system, &[Record::HardState(Box::default())], false);
     let path = segment::get_segment_path(directory.path(), 0);
@@ -167,7 +168,8 @@ async fn a_torn_tail_is_dropped_and_never_returns() {
 async fn a_corrupt_record_leaves_the_valid_prefix_and_a_usable_log() {
     let open = OpenLog::create_filled(100, 10_000).await;
     let mut expected = open.read_all().await;
-    let open = OpenLog::open(open.copy_corrupted(55_000), None).await;
+    // Each entry takes three blocks.
+    let open = OpenLog::open(open.copy_corrupted(15 * BLOCK_BYTES + 5000), None).await;
     expected.truncate(5);
     assert_eq!(open.read_all().await, expected);
 
@@ -183,6 +185,82 @@ async fn a_corrupt_record_behind_the_flushed_state_loses_nothing_after_it() {
     let recovered = OpenLog::open(open.copy_corrupted(55_000), flushed_id).await;
     assert!(open.read_all().await.ends_with(&recovered.read_all().await));
     assert_eq!(recovered.log.get_last_id(), open.log.get_last_id());
+}
+
+fn get_first_segment_path() -> PathBuf {
+    segment::get_segment_path(DIRECTORY.as_ref(), 0)
+}
+
+#[tokio::test]
+async fn a_write_that_garbles_its_blocks_loses_no_synced_entry() {
+    let open = OpenLog::create_filled(3, 300).await;
+    let (expected, path) = (open.read_all().await, get_first_segment_path());
+    let before = open.disk.read_file(&path).unwrap().unwrap();
+    open.append_synced(vec![build_entry(1, 3, 300)]).await;
+    let after = open.disk.read_file(&path).unwrap().unwrap();
+    let offset = before.iter().zip(after).position(|(old, new)| *old != new).unwrap() as u64;
+    let (disk, block) = (open.disk.copy(), [0xff; BLOCK_BYTES as usize]);
+    disk.open(&path).unwrap().write_at(offset - offset % BLOCK_BYTES, &block).unwrap();
+    assert!(OpenLog::open(disk, None).await.read_all().await == expected);
+}
+
+#[tokio::test]
+async fn an_unreadable_unused_block_or_a_transient_read_error_loses_no_entry() {
+    let open = OpenLog::create_filled(3, 300).await;
+    for (offset, failure_count) in [(200_000, u64::MAX), (0, 3)] {
+        let disk = open.disk.copy();
+        disk.fail_reads(&get_first_segment_path(), offset, failure_count).unwrap();
+        assert!(OpenLog::open(disk, None).await.read_all().await == open.read_all().await);
+    }
+}
+
+#[tokio::test]
+async fn a_start_does_not_recycle_a_segment_that_it_cannot_read() {
+    let open = OpenLog::create_filled(1, 300).await;
+    let disk = open.disk.copy();
+    disk.fail_reads(&get_first_segment_path(), 0, u64::MAX).unwrap();
+    let disk = OpenLog::open(disk, None).await.disk.copy();
+    disk.fail_reads(&get_first_segment_path(), 0, 0).unwrap();
+    assert!(OpenLog::open(disk, None).await.read_all().await == open.read_all().await);
+}
+
+#[tokio::test]
+async fn the_batches_after_a_corrupt_one_are_recovered() {
+    let open = OpenLog::create_filled(10, 300).await;
+    let entries = open.read_all().await;
+    for index in [0, 4] {
+        let (offset, id) = (index as u64 * BLOCK_BYTES + 100, Some(entries[index].id));
+        let flushed = OpenLog::open(open.copy_corrupted(offset), id).await;
+        assert!(flushed.read_all().await == entries[index + 1..]);
+        let unflushed = OpenLog::open(open.copy_corrupted(offset), None).await;
+        assert_eq!(unflushed.log.adopt_detached_entries(), id);
+        assert!(unflushed.read_all().await == entries[index + 1..]);
+    }
+}
+
+#[tokio::test]
+async fn a_batch_without_the_logs_salt_is_ignored() {
+    let open = OpenLog::create_filled(1, 300).await;
+    let (mut forged, start_offset) = (Vec::new(), 5 * BLOCK_BYTES);
+    let entry =
+        Record::Entry { previous_id: open.log.get_last_id(), entry: build_entry(1, 1, 300) };
+    record::encode_record(0, &entry, &mut forged);
+    record::encode_padding(0, record::BatchTrailer { start_offset, salt: 0 }, &mut forged);
+    let disk = open.disk.copy();
+    disk.open(&get_first_segment_path()).unwrap().write_at(start_offset, &forged).unwrap();
+    assert!(OpenLog::open(disk, None).await.read_all().await == open.read_all().await);
+}
+
+#[tokio::test]
+async fn without_direct_io_a_start_does_not_rely_on_the_cached_pages_of_the_last_segment() {
+    let disk = OpenLog::create_filled(3, 300).await.disk.copy();
+    disk.disable_direct_io();
+    let cached_file = disk.open(&get_first_segment_path()).unwrap();
+    let open = OpenLog::open(disk, None).await;
+    open.append_synced(vec![build_entry(1, 3, 300)]).await;
+    // The kernel evicts a page whose write has failed.
+    cached_file.write_at(2 * BLOCK_BYTES, &[0; BLOCK_BYTES as usize]).unwrap();
+    assert_eq!(OpenLog::open(open.disk.copy(), None).await.read_all().await.len(), 4);
 }
 
 #[tokio::test]

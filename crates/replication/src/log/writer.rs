@@ -34,6 +34,8 @@ pub(super) struct SealedSegment {
     pub capacity_bytes: u64,
     /// One past the highest index of any entry in it.
     pub end_index: u64,
+    /// Its file is then never recycled, and may hold entries beyond `end_index`.
+    pub has_unreadable_blocks: bool,
 }
 
 /// The segment files other than the active one.
@@ -54,12 +56,14 @@ impl SegmentPool {
         filling: Filling,
         is_obsolete: F,
     ) -> impl Future<Output = io::Result<Segment>> + use<F> {
-        let recycled = self.sealed.iter().position(&is_obsolete).map(|at| self.sealed.remove(at));
+        let is_reusable =
+            |segment: &SealedSegment| is_obsolete(segment) && !segment.has_unreadable_blocks;
+        let recycled = self.sealed.iter().position(is_reusable).map(|at| self.sealed.remove(at));
         let (mut spare_bytes, mut deleted) = (0, Vec::new());
         for offset in (0..self.sealed.len()).rev() {
             if is_obsolete(&self.sealed[offset]) {
                 spare_bytes += self.sealed[offset].capacity_bytes;
-                if spare_bytes > MAX_SPARE_BYTES {
+                if spare_bytes > MAX_SPARE_BYTES || self.sealed[offset].has_unreadable_blocks {
                     deleted.push(self.sealed.remove(offset).sequence);
                 }
             }
@@ -86,8 +90,8 @@ impl SegmentPool {
 }
 
 /// Writes `log`'s queued records, starting in the empty `segment`. A failed write or sync panics.
-pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segment) {
-    let mut appender = Appender::new(segment);
+pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segment, salt: u64) {
+    let mut appender = Appender::new(segment, salt);
     let (mut end_index, mut batch_count) = (0, 0);
     let mut activated_at = Instant::now();
     // At most one task, which allocates the next segment.
@@ -112,8 +116,14 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
                 let next = next.unwrap_or_else(|error| report_failure(&pool, error));
                 let Segment { sequence, capacity_bytes, .. } = *appender.segment;
                 let capacity_bytes = capacity_bytes.max(appender.length);
-                pool.sealed.push(SealedSegment { sequence, capacity_bytes, end_index });
-                (appender, end_index, activated_at) = (Appender::new(next), 0, Instant::now());
+                pool.sealed.push(SealedSegment {
+                    sequence,
+                    capacity_bytes,
+                    end_index,
+                    has_unreadable_blocks: false,
+                });
+                (appender, end_index, activated_at) =
+                    (Appender::new(next, salt), 0, Instant::now());
                 batch_count = 0;
             }
             batch_count += 1;

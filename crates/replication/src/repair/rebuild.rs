@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_runtime::Backoff;
-use buttonwood_storage::{ArchivePrefix, StoreSnapshot};
+use buttonwood_storage::{ArchivePrefix, StorageError, StoreSnapshot};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -25,7 +25,9 @@ const MAX_COPY_INTERVAL: Duration = Duration::from_secs(16);
 /// Installs a peer's state that connects to this replica's log. Raft has not started.
 pub(crate) async fn rebuild_state_at_start(context: &ReplicaContext) {
     let log = &context.peers.log;
-    let base = select_base(&context.get_flushed_snapshot());
+    let snapshot = context.get_flushed_snapshot();
+    let find_base = move || snapshot.salvage_archive().unwrap_or_else(|| select_base(&snapshot));
+    let base = context.run_blocking(find_base).await;
     let StateCopy { imported, missing_entries, history_guard: _guard } =
         copy_from_any_peer(context, log.get_purged_id(), base).await;
     if !missing_entries.is_empty() {
@@ -82,10 +84,16 @@ async fn copy_from_any_peer(
             };
             tracing::warn!(peer, %error, "cannot copy a peer's state");
             is_entry_lost &= matches!(error, PeerError::Refused(Refusal::LacksEntry));
-            // The base may lack a segment.
-            if matches!(error, PeerError::Storage(_)) {
-                base = base.truncate(0);
+            match error {
+                PeerError::Storage(StorageError::Io { cause, .. })
+                    if cause.kind() == io::ErrorKind::StorageFull => {}
+                // The base may lack a segment.
+                PeerError::Storage(_) => base = base.truncate(0),
+                _ => {}
             }
+            let snapshot = context.get_flushed_snapshot();
+            // The next import reports a failure.
+            _ = context.run_blocking(move || snapshot.remove_failed_imports()).await;
         }
         // Neither peer has the entries after `purged_id` either, so they are not committed. They would
         // keep the peers' gates from electing a leader.
