@@ -63,7 +63,7 @@ impl DataDirectory {
         };
         let identity_path = path.join(IDENTITY_FILE);
         let contents = read_damaged_file(&**file_system, &identity_path)?;
-        check_identity(path, &String::from_utf8_lossy(&contents), identity)?;
+        check_identity(path, &contents, identity)?;
         let expected = format_fields(&identity.list_fields(FORMAT_VERSION));
         restore_file(&**file_system, &identity_path, expected.as_bytes())?;
         Ok(Self { host: host.clone(), path: path.to_owned(), identity, _lock: Arc::new(lock) })
@@ -141,7 +141,9 @@ fn format_fields(fields: &Fields) -> String {
 }
 
 /// Succeeds if `contents` are those of `identity` in a readable format version, intact or damaged.
-fn check_identity(path: &Path, contents: &str, identity: DirectoryIdentity) -> Result<()> {
+fn check_identity(path: &Path, bytes: &[u8], identity: DirectoryIdentity) -> Result<()> {
+    // One character for each byte, so that damage changes no length or offset.
+    let contents = &String::from_iter(bytes.iter().copied().map(char::from));
     let named_version = find_field(contents, VERSION_FIELD).and_then(|text| text.parse().ok());
     let version = named_version.filter(|version| READABLE_FORMAT_VERSIONS.contains(version));
     let is_damaged = |version| {
