@@ -181,8 +181,10 @@ impl<'a> AttestationCollector<'a> {
         0
     }
 
-    fn compute_hedge_delay(&self, request: &CheckWitness) -> Duration {
-        let delay = self.chain.context.get_host().stretch_interval(MIN_HEDGE_DELAY)
+    fn compute_hedge_delay(&self, request: &CheckWitness, hedge_count: usize) -> Duration {
+        // Once one checker is silent, another whose connection is still open is likely to be too.
+        let min_delay = if hedge_count == 0 { MIN_HEDGE_DELAY } else { STAGGER_INTERVAL };
+        let delay = self.chain.context.get_host().stretch_interval(min_delay)
             + 2 * *self.last_check_duration.lock()
             + HEDGE_DELAY_PER_BYTE * request.witness.len() as u32;
         delay.min(MAX_HEDGE_DELAY)
@@ -209,7 +211,7 @@ impl<'a> AttestationCollector<'a> {
                 let interval = self.chain.context.get_host().stretch_interval(STAGGER_INTERVAL);
                 race_staggered(attempts.collect(), interval).await
             };
-            let hedge_delay = self.compute_hedge_delay(request);
+            let hedge_delay = self.compute_hedge_delay(request, hedge_count);
             tokio::select! {
                 biased;
                 Some((index, result)) = calls.next() => {
