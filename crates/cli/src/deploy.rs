@@ -176,11 +176,12 @@ async fn replace_host(
     let nodes = deployment.list_host_nodes(old_host).unwrap_or_default();
     let operator = Operator::new(&deployment)?;
     let probes = join_all(nodes.iter().map(|node| operator.probe_node(*node)));
-    let (probes, record_check) = tokio::join!(probes, operator.check_records_are_current(&nodes));
-    record_check.map_err(Failure::from_admin_error)?;
+    let (probes, floors) = tokio::join!(probes, operator.find_incarnation_floors(&nodes));
+    let floors = floors.map_err(Failure::from_admin_error)?;
     let is_old_host_running = probes.iter().any(Result::is_ok);
     let deployment = deployment
         .replace_host(old_host, new_host, addresses)
+        .and_then(|deployment| deployment.raise_incarnations(&floors))
         .map_err(Failure::from_admin_error)?;
     let nodes = deployment.list_host_nodes(new_host)?;
     let stranded =

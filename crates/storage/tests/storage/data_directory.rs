@@ -39,9 +39,12 @@ fn a_start_rewrites_an_identity_that_is_overwritten_or_has_an_earlier_or_flipped
     let (_, other_fields) = expected.split_once('\n').unwrap();
     let first_release =
         format!("format_version=1\n{}", other_fields.split_once("checksum").unwrap().0);
-    for contents in
-        ["\0".repeat(expected.len()), "\u{e9}".to_owned() + &"x".repeat(expected.len() - 2), format!("format_version=0\n{other_fields}"), first_release]
-    {
+    for contents in [
+        "\0".repeat(expected.len()),
+        "\u{e9}".to_owned() + &"x".repeat(expected.len() - 2),
+        format!("format_version=0\n{other_fields}"),
+        first_release,
+    ] {
         std::fs::write(&path, contents).unwrap();
         DataDirectory::open(&Host::real(), root.path(), IDENTITY).unwrap();
         assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);

@@ -84,6 +84,30 @@ fn an_older_copy_of_the_deployment_cannot_replace_a_host_again() {
 }
 
 #[test]
+fn an_older_copy_of_the_deployment_supersedes_a_replacement_that_is_dead() {
+    for stopped_hosts in [&[][..], &["a1", "c1", "a2"]] {
+        let mut hosts = Hosts::start();
+        hosts.copy_files("deployment", "older-copy");
+        hosts.kill_host("b1");
+        hosts.run(REPLACE_B1).expect_json();
+        hosts.start_new_host("b2");
+        hosts.run("deploy wait").expect_json();
+        hosts.kill_host("b2");
+        stopped_hosts.iter().for_each(|host| hosts.stop_host(host));
+        fs::remove_dir_all(hosts.get_path("deployment")).unwrap();
+        fs::rename(hosts.get_path("older-copy"), hosts.get_path("deployment")).unwrap();
+        hosts
+            .run(
+                "deploy replace-host b1 --name b3 --address 127.0.0.10 --listen-address 127.0.0.10",
+            )
+            .expect_json();
+        stopped_hosts.iter().for_each(|host| hosts.start_host(host));
+        hosts.start_new_host("b3");
+        hosts.run("deploy wait").expect_json();
+    }
+}
+
+#[test]
 fn a_members_replica_outside_the_bundle_is_reported_until_it_is_replaced_too() {
     let mut hosts = Hosts::start();
     hosts.admit_member_at(MEMBER_ADDRESSES);

@@ -1,0 +1,25 @@
+"""REP-6 (a variant of H11): a replica whose `identity` is overwritten with arbitrary bytes of the same length never starts.
+
+With --control it is overwritten with zeros.
+"""
+
+import random
+
+from harness import IS_CONTROL, Cluster, poll_until, run_test
+
+
+def test_garbled_identity():
+    with Cluster() as cluster:
+        cluster.start()
+        node = cluster.wait_for_leader("chain-0")[2]
+        node.stop()
+        path = node.data_directory / "identity"
+        length = path.stat().st_size
+        path.write_bytes(bytes(length) if IS_CONTROL else random.Random(1).randbytes(length))
+        node.start()
+        is_ready = bool(poll_until(node.is_ready, 10))
+        outcome = "a ready replica" if is_ready else node.read_log().splitlines()[-1]
+        return is_ready, f"expected the replica to rewrite its identity and start; got {outcome}"
+
+
+run_test(test_garbled_identity)
