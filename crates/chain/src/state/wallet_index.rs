@@ -144,15 +144,14 @@ impl WalletIndex {
         view: &StoreView,
         destinations: &[ChainId],
         recipient: Address,
-    ) -> Result<Vec<Position>, StorageError> {
+    ) -> Result<Vec<(ChainId, Position)>, StorageError> {
         let keys =
             Vec::from_iter(destinations.iter().map(|chain| build_recipient_key(*chain, recipient)));
-        Ok(self
-            .recipients
-            .find_latest_items(view, &keys)?
-            .into_iter()
-            .flatten()
-            .map(Position)
+        let items = self.recipients.find_latest_items(view, &keys)?;
+        Ok(destinations
+            .iter()
+            .zip(items)
+            .filter_map(|(chain, item)| Some((*chain, Position(item?))))
             .collect())
     }
 

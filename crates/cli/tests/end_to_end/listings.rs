@@ -359,3 +359,46 @@ fn check_json(network: &Network) {
         assert_eq!((status, &response["entries"]), (200, &json!(null)));
     }
 }
+
+#[tokio::test]
+async fn incoming_transfer_is_found_behind_colliding_and_uncertified_exits() {
+    let network = Network::start().await;
+    let Network { client, alice, .. } = &network;
+    // With destination 1, these addresses have the same 32-bit tag in the index of recipients.
+    let (wallet, mut colliding_wallet) = (Address([0x11; 20]), Address([0x11; 20]));
+    colliding_wallet.0[..8].copy_from_slice(&0xff76_472e_0000_0000_u64.to_be_bytes());
+    let send_payments = |recipient, count| {
+        let output = Output { recipient, ..network.build_output(1, ClaimMode::Manual) };
+        withdraw_unchecked(client, alice, ChainId(0), vec![output; count])
+    };
+    let find_incoming_chains = async || loop {
+        let (url, request) =
+            (network.get_url(), json!({"wallet": wallet.to_string(), "includeIncoming": true}));
+        let call = tokio::task::spawn_blocking(move || post_json(&url, "FindWallet", &request));
+        let (status, page) = call.await.unwrap();
+        if status == 200 && page["unansweredChains"].is_null() {
+            return page["incomingChains"].clone();
+        }
+    };
+    let check_searches = async {
+        send_payments(colliding_wallet, 3).await;
+        assert!(find_incoming_chains().await.is_null());
+        send_payments(wallet, 1).await;
+        send_payments(colliding_wallet, 1_000).await;
+        assert_eq!(find_incoming_chains().await, json!([1]));
+        let is_sending = AtomicBool::new(true);
+        let send_more = async {
+            for _ in 0..50 {
+                send_payments(wallet, 1).await;
+            }
+            is_sending.store(false, Ordering::Relaxed);
+        };
+        let search = async {
+            while is_sending.load(Ordering::Relaxed) {
+                assert_eq!(find_incoming_chains().await, json!([1]));
+            }
+        };
+        tokio::join!(send_more, search);
+    };
+    tokio::time::timeout(TIMEOUT, check_searches).await.unwrap();
+}
