@@ -256,7 +256,9 @@ impl Proposer {
             match request {
                 Request::Submission(verified, reply) => match decide_submission(&view, &verified) {
                     Decision::Reply(result) => {
-                        if let Err(error) = &result {
+                        if let Err(error) = &result
+                            && !is_out_of_order(&verified, error)
+                        {
                             let chain = verified.submission.chain;
                             aggregator.lock_refusals().insert(chain, error.clone());
                         }
@@ -291,4 +293,10 @@ impl Proposer {
         }
         Ok(())
     }
+}
+
+/// Returns whether `error` only means that a submission has overtaken the one with its parent header.
+fn is_out_of_order(verified: &VerifiedSubmission, error: &AggregatorError) -> bool {
+    let height = verified.submission.headers[0].signed.header.height;
+    matches!(error, AggregatorError::NotNextHeader { certified_height } if height > certified_height.next())
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use buttonwood_messages::aggregator::{
     AggregatorError, ChainStatus, ChainView, NetworkStatus, QuotaLevel,
 };
+use buttonwood_messages::health::MAX_HEALTHY_LAG_MS;
 use buttonwood_protocol::{ChainId, SignedCheckpoint};
 use buttonwood_storage::Store;
 
@@ -60,9 +61,15 @@ impl<'a> StateView<'a> {
             let chain = entry.header.chain;
             let record =
                 self.state.registry.get_chain(chain).expect("the registry lists the chain");
-            // Resuming a chain ends this refusal, although the chain has yet to submit again.
-            let refusal = refusals.get(&chain).filter(|refusal| {
-                !(record.is_active && matches!(refusal, AggregatorError::InactiveChain(_)))
+            let refusal = refusals.get(&chain).filter(|refusal| match refusal {
+                // Resuming a chain ends this refusal, although the chain has yet to submit again.
+                AggregatorError::InactiveChain(_) => !record.is_active,
+                // A delayed or deposed sequencer's call gets this one while its chain is healthy.
+                AggregatorError::AlreadyStored { .. } => {
+                    self.state.get_time_ms().saturating_sub(entry.certified_at_ms)
+                        > MAX_HEALTHY_LAG_MS
+                }
+                _ => true,
             });
             ChainStatus {
                 header: entry.header.clone(),

@@ -161,6 +161,22 @@ fn certificate_whose_reply_was_lost_survives_the_leaders_death() {
 }
 
 #[test]
+fn status_has_the_refusal_of_a_fork_but_not_of_a_header_that_overtook_its_parent() {
+    let cluster = Cluster::start(AggregatorSettings::default());
+    let mut headers = build_headers(0, 2);
+    headers[0].previous_hash = [1; 32];
+    cluster.run_client(async {
+        let expected = AggregatorError::NotNextHeader { certified_height: Height(0) };
+        for (headers, is_reported) in [(&headers[1..], false), (&headers[..1], true)] {
+            let reply = cluster.call_leader(get_chain_replica(0, 0), build_call(headers)).await;
+            assert_eq!(reply.unwrap_err(), expected);
+            let status = cluster.call_leader(NodeId::Operator, GetNetworkStatus).await.unwrap();
+            assert_eq!(status.chains[0].refusal, is_reported.then(|| expected.to_string()));
+        }
+    });
+}
+
+#[test]
 fn both_sequencers_get_the_certificate_beside_a_chain_with_invalid_signatures() {
     let cluster = Cluster::start(AggregatorSettings::default());
     let (valid, mut invalid) = (build_call(&build_headers(0, 5)), build_call(&build_headers(1, 1)));

@@ -51,6 +51,18 @@ fn paused_chain_gets_its_old_certificates_but_no_new_one() {
 }
 
 #[test]
+fn status_has_the_refusal_of_an_old_header_only_once_the_chain_is_late() {
+    let mut leader = Leader::new();
+    let refusals = BTreeMap::from([(ChainId(0), AlreadyStored { stored_height: Height(0) })]);
+    for (elapsed_ms, is_reported) in [(12_000, false), (1, true)] {
+        leader.time_ms += elapsed_ms;
+        leader.commit_proposal(Proposal::default());
+        let status = leader.build_view().build_network_status(&refusals);
+        assert_eq!(status.chains[0].refusal.is_some(), is_reported);
+    }
+}
+
+#[test]
 fn status_of_a_resumed_chain_omits_the_refusal_for_its_pause() {
     let mut leader = Leader::new();
     let refusals = BTreeMap::from([(ChainId(0), InactiveChain(ChainId(0)))]);

@@ -68,6 +68,25 @@ async fn stopped_relayers_show_everywhere_but_exits_that_are_meant_to_wait_do_no
 }
 
 #[tokio::test]
+async fn held_exits_do_not_hide_a_later_undelivered_one() {
+    let network = Network::start().await;
+    let Network { cluster, client, alice, .. } = &network;
+    let policy = format!("policy set --chain 1 --key alice.key --minimum {TOKEN}=5base");
+    network.run(&policy).expect_json();
+    cluster.kill_nodes(&RELAYERS).unwrap();
+    let withdraw = |amount| {
+        let outputs = vec![network.build_output(amount, ClaimMode::Automatic)];
+        withdraw_unchecked(client, alice, ChainId(0), outputs)
+    };
+    // Surveys are a second apart, so one epoch in each would take longer than `TIMEOUT`.
+    for _ in 0..2 * TIMEOUT.as_secs() {
+        withdraw(1).await;
+    }
+    let cause = format!("exit {} of chain 0 has waited", withdraw(5).await.get_exits()[0].position);
+    wait_until("the status names the exit", || network.run_text("status").stdout.contains(&cause));
+}
+
+#[tokio::test]
 async fn settlement_time_includes_the_wait_at_the_source() {
     let network = Network::start_with_spec(|spec| {
         spec.settings.chain.min_epoch_interval_ms = 1_000;

@@ -26,6 +26,8 @@ const INTERVAL_PER_CHAIN: Duration = Duration::from_millis(20);
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 /// Covers a failover.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A probe starts no further bundle after this time, and the next survey continues it.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) async fn run_surveys(gateway: Arc<Gateway>) {
@@ -102,8 +104,23 @@ impl Gateway {
         survey
     }
 
-    /// Examines one bundle. Returns `None` if a chain gives no valid answer.
-    async fn run_probe(
+    /// Examines bundles until one has a waiting exit, because a source may have many epochs of held
+    /// exits in each survey. Returns `None` if not even the first was examined.
+    async fn run_probe(&self, mut probe: Probe, cache: &CheckpointCache) -> Option<Finding> {
+        let deadline = Instant::now() + PROBE_TIMEOUT;
+        let mut finding = self.examine_bundle(probe, cache).await?;
+        while finding.certified_at_ms.is_none()
+            && finding.position > probe.from
+            && Instant::now() < deadline
+        {
+            probe.from = finding.position;
+            finding = self.examine_bundle(probe, cache).await.unwrap_or(finding);
+        }
+        Some(finding)
+    }
+
+    /// Returns `None` if a chain gives no valid answer.
+    async fn examine_bundle(
         &self,
         Probe { source, destination, from }: Probe,
         cache: &CheckpointCache,
