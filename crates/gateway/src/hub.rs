@@ -10,12 +10,12 @@ use std::time::Duration;
 use buttonwood_api::field::{check_length, decode_field, encode_field, refuse_field};
 use buttonwood_api::proto::{HubRequest, HubResponse};
 use buttonwood_messages::aggregator::{
-    AggregatorError, AggregatorService, AttestedHeader, ForwardHeaders, GetChain,
-    GetRetirementProof,
+    AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService, AttestedHeader,
+    ForwardHeaders, GetChain, GetRetirementProof,
 };
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::checker::{CheckError, CheckWitness, ForwardedCheckerService};
-use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_node::{AggregatorCallError, NodeContext};
 use buttonwood_protocol::{
     Attestation, ChainId, HubAuthorization, HubMethod, NodeId, Registry, Witness,
@@ -23,10 +23,9 @@ use buttonwood_protocol::{
 use buttonwood_transport::{RpcClient, Service};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
 
 use crate::gateway::{CallResult, Gateway};
-use crate::hub_admission::HubAdmission;
+use crate::hub_admission::{HubAdmission, HubPermit};
 
 /// The transport notices a dead checker sooner.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,10 +44,36 @@ struct HubCall<'a> {
     authorization: HubAuthorization,
     /// The version under which the call was authenticated.
     registry: Arc<Registry>,
-    _permit: OwnedSemaphorePermit,
+    permit: Arc<HubPermit>,
 }
 
 impl HubCall<'_> {
+    /// The hub runs a forwarded request to its end, so the permit outlives a cancelled call.
+    async fn forward_request<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let permit = self.permit.clone();
+        let task = tokio::spawn(async move {
+            let _permit = permit;
+            request.await
+        });
+        match task.await {
+            Ok(output) => output,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and drops the caller too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    async fn call_aggregator<C>(&self, call: C) -> Result<C::Output, AggregatorCallError>
+    where
+        C: Call<AggregatorRequest, AggregatorReply, Output: Send> + Send + 'static,
+    {
+        let aggregator = self.context.aggregator.clone();
+        self.forward_request(async move { aggregator.call(call).await }).await
+    }
+
     fn check_subject(&self, subject: ChainId) -> Result<(), ApiError> {
         if subject == self.chain {
             return Ok(());
@@ -132,7 +157,7 @@ impl Gateway {
             let message = "authorization: request_hash is not that of this method and payload";
             return Err(ApiError::new(ErrorCode::InvalidSignature, message));
         }
-        Ok(HubCall { context, chain, authorization, registry, _permit: permit })
+        Ok(HubCall { context, chain, authorization, registry, permit: Arc::new(permit) })
     }
 
     pub async fn get_chain_view(
@@ -141,7 +166,7 @@ impl Gateway {
         request: HubRequest,
     ) -> CallResult<HubResponse> {
         let call = self.authenticate_chain(HubMethod::GetChainView, &request).await?;
-        let view = call.context.aggregator.call(GetChain { chain: call.chain }).await;
+        let view = call.call_aggregator(GetChain { chain: call.chain }).await;
         Ok(HubResponse { encoded: encode_field(&view.map_err(convert_aggregator_error)?) })
     }
 
@@ -152,7 +177,7 @@ impl Gateway {
     ) -> CallResult<HubResponse> {
         let call = self.authenticate_chain(HubMethod::GetRetirementProof, &request).await?;
         let sequence = decode_field("payload", &request.payload)?;
-        let proof = call.context.aggregator.call(GetRetirementProof { sequence }).await;
+        let proof = call.call_aggregator(GetRetirementProof { sequence }).await;
         Ok(HubResponse { encoded: encode_field(&proof.map_err(convert_aggregator_error)?) })
     }
 
@@ -170,9 +195,7 @@ impl Gateway {
         }
         headers.iter().try_for_each(|attested| call.check_subject(attested.signed.header.chain))?;
         let result = call
-            .context
-            .aggregator
-            .call(ForwardHeaders { authorization: call.authorization, headers })
+            .call_aggregator(ForwardHeaders { authorization: call.authorization, headers })
             .await;
         if let Err(AggregatorCallError::Refused(AggregatorError::PermissionDenied(_))) = result {
             // The retry is then authenticated under the chain's current key.
@@ -201,13 +224,15 @@ impl Gateway {
         let first_index = call.context.get_host().get_random_u64() as usize % ids.len();
         ids.rotate_left(first_index);
         let request = CheckWitness { minimum_registry_version: registry.get_version(), witness };
-        let request = (call.authorization, request);
+        let request = Arc::new((call.authorization, request));
         let mut attestations = Vec::new();
         let mut failure = ApiError::new(ErrorCode::Unavailable, "too few checkers are active");
         for id in ids {
             let connect = || RpcClient::new(&call.context.endpoint, NodeId::Checker(id));
             let checker = self.hub.checkers.lock().entry(id).or_insert_with(connect).clone();
-            match checker.call(&request, CHECK_TIMEOUT).await {
+            let request = request.clone();
+            let check = async move { checker.call(&request, CHECK_TIMEOUT).await };
+            match call.forward_request(check).await {
                 Ok(Ok(attestation)) => attestations.push(attestation),
                 Ok(Err(error @ CheckError::InvalidWitness { .. })) => {
                     return Err(call.convert_witness_refusal(error).await);

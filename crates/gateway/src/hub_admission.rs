@@ -1,5 +1,6 @@
 //! Limits each chain's authenticated hub calls, and admits each signed call once, so that a copy of
-//! one cannot use up the chain's allowance.
+//! one cannot use up the chain's allowance. Copies of calls that another gateway has answered are
+//! older than the chain's own calls, and old calls get only half of the allowance.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,6 +16,8 @@ const CALLS_PER_SECOND: u64 = 100;
 const MAX_CONCURRENT_CALLS: usize = 4;
 /// The highest nonces that are kept. A lower one is refused.
 const MAX_NONCES: usize = 512;
+/// A call is old if its nonce's time is more than this below the highest of its chain.
+const MAX_NONCE_LAG_MS: u64 = 1_000;
 
 /// Holds an entry only for chains of the registry.
 #[derive(Default)]
@@ -23,9 +26,30 @@ pub(crate) struct HubAdmission(Mutex<BTreeMap<ChainId, ChainUsage>>);
 struct ChainUsage {
     key: PublicKey,
     nonces: BTreeSet<HubNonce>,
+    all_calls: Allowance,
+    old_calls: Allowance,
+}
+
+struct Allowance {
     limiter: RateLimiter,
     permits: Arc<Semaphore>,
 }
+
+impl Allowance {
+    fn new(calls_per_second: u64, max_concurrent_calls: usize, now: Instant) -> Self {
+        Self {
+            limiter: RateLimiter::new(calls_per_second, calls_per_second, now),
+            permits: Arc::new(Semaphore::new(max_concurrent_calls)),
+        }
+    }
+
+    fn try_acquire(&mut self, now: Instant) -> Option<OwnedSemaphorePermit> {
+        self.permits.clone().try_acquire_owned().ok().filter(|_| self.limiter.try_take(1, now))
+    }
+}
+
+/// For the chain's allowance and, if the call is old, for that of old calls.
+pub(crate) type HubPermit = (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>);
 
 impl HubAdmission {
     /// `key` is the registry's key of `chain`, and has signed `nonce`.
@@ -34,13 +58,13 @@ impl HubAdmission {
         chain: ChainId,
         key: PublicKey,
         nonce: HubNonce,
-    ) -> Result<OwnedSemaphorePermit, ApiError> {
+    ) -> Result<HubPermit, ApiError> {
         let (mut chains, now) = (self.0.lock(), Instant::now());
         let usage = chains.entry(chain).or_insert_with(|| ChainUsage {
             key,
             nonces: BTreeSet::new(),
-            limiter: RateLimiter::new(CALLS_PER_SECOND, CALLS_PER_SECOND, now),
-            permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)),
+            all_calls: Allowance::new(CALLS_PER_SECOND, MAX_CONCURRENT_CALLS, now),
+            old_calls: Allowance::new(CALLS_PER_SECOND / 2, MAX_CONCURRENT_CALLS / 2, now),
         });
         // The holder of a stolen key may have signed the highest possible nonces.
         if std::mem::replace(&mut usage.key, key) != key {
@@ -54,14 +78,21 @@ impl HubAdmission {
             );
             return Err(ApiError::new(ErrorCode::PermissionDenied, message));
         }
-        let permit = usage.permits.clone().try_acquire_owned().ok();
-        permit.filter(|_| usage.limiter.try_take(1, now)).ok_or_else(|| {
+        let refuse_call = || {
             let message = format!(
                 "chain {chain} exceeds {CALLS_PER_SECOND} hub calls a second or \
-                 {MAX_CONCURRENT_CALLS} at once"
+                 {MAX_CONCURRENT_CALLS} at once, or half of that with nonces over \
+                 {MAX_NONCE_LAG_MS} ms below its highest"
             );
             ApiError::new(ErrorCode::Overloaded, message)
-        })
+        };
+        let is_old = usage
+            .nonces
+            .last()
+            .is_some_and(|highest| highest.time_ms - nonce.time_ms > MAX_NONCE_LAG_MS);
+        let old_permit =
+            is_old.then(|| usage.old_calls.try_acquire(now).ok_or_else(refuse_call)).transpose()?;
+        Ok((usage.all_calls.try_acquire(now).ok_or_else(refuse_call)?, old_permit))
     }
 }
 
@@ -90,6 +121,22 @@ mod tests {
         assert_eq!(admitted.count() as u64, CALLS_PER_SECOND - 1);
         assert_eq!(admit_call(&admission, 0, 0), Some(ErrorCode::PermissionDenied));
         assert_eq!(admit_call(&admission, 1, 0), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn copies_from_another_gateway_leave_half_of_the_allowance() {
+        let admission = HubAdmission::default();
+        let start_call = |time_ms| {
+            admission.admit_call(ChainId(0), PublicKey([1; 32]), HubNonce { time_ms, random: 0 })
+        };
+        assert_eq!(admit_call(&admission, 0, 60_000), None);
+        let open_copies = Vec::from_iter((0..4).flat_map(start_call));
+        assert_eq!(admit_call(&admission, 0, 60_001), None);
+        drop(open_copies);
+        (4..1_000).for_each(|time_ms| drop(start_call(time_ms)));
+        for time_ms in 60_002..60_050 {
+            assert_eq!(admit_call(&admission, 0, time_ms), None);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,10 @@
 //! A gateway admits each signed hub call once, and only for the method that was signed. It
 //! gives a final error only if the latest registry confirms it.
 
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use buttonwood_client::HubClient;
 use buttonwood_protocol::{
@@ -10,7 +14,7 @@ use buttonwood_protocol::{
 use serde_json::{Value, json};
 
 use crate::api::{expect_refusal, expect_success, post_json};
-use crate::harness::{Network, check_error, withdraw_unchecked};
+use crate::harness::{Network, check_error, wait_until, withdraw_unchecked};
 
 /// The documented number of nonces that a gateway keeps for each chain.
 const NONCE_COUNT: u64 = 512;
@@ -95,4 +99,29 @@ async fn refusals_that_a_key_rotation_can_explain_are_retriable() {
     check_error(&check_witness(unknown_key, 3), "INVALID_SIGNATURE", "the signer", false);
     network.cluster.kill_nodes(&Vec::from_iter(list_replicas(GroupId::Aggregator))).unwrap();
     check_error(&check_witness(unknown_key, 4), "UNAVAILABLE", "the key of chain 1", true);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cancelled_call_counts_towards_its_chains_limit_until_the_hub_answers() {
+    let network = Network::start().await;
+    let (url, key, mut times_ms) = (network.get_url(), load_chain_key(&network, 0), 1..);
+    let mut sign_next =
+        |method| sign_call(&network, (0, &key), times_ms.next().unwrap(), method, &[]);
+    // The gateway now spends 5 s on each forwarded call.
+    network.cluster.kill_nodes(&Vec::from_iter(list_replicas(GroupId::Aggregator))).unwrap();
+    wait_until("the cancelled calls reach the limit", || {
+        let body = sign_next(HubMethod::GetChainView).to_string();
+        let request = format!(
+            "POST /buttonwood.v1.Buttonwood/GetChainView HTTP/1.1\r\nHost: gateway\r\n\
+             Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        stream.write_all(request.as_bytes()).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+        drop(stream);
+        // Its empty payload is refused after the admission, and nothing is forwarded.
+        let (_, body) = post_json(&url, "CheckWitness", &sign_next(HubMethod::CheckWitness));
+        body["details"][0]["debug"]["code"] == "OVERLOADED"
+    });
 }
