@@ -5,12 +5,14 @@
 //! ```
 
 mod admission;
+mod hosting;
 mod installation;
 
 use std::path::{Path, PathBuf};
 
 pub use admission::{Admission, AdmissionRequest, RequestedReplica};
 use buttonwood_protocol::{Address, Hash, PublicKey, SecretKey};
+pub(crate) use hosting::{read_member_file, read_member_replica};
 pub use installation::MonitoringOptions;
 
 use crate::error::refuse_change;

@@ -2,7 +2,6 @@
 //! peers have caught up, so its group keeps three full copies and a majority that runs.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::Path;
 
 use buttonwood_messages::aggregator::GetChain;
@@ -14,8 +13,9 @@ use super::apply::Application;
 use super::assignment::renew_generation;
 use super::publication::is_node_state;
 use super::{NodeMove, PlacementEditor};
-use crate::error::{IoContext, refuse_spec};
+use crate::error::refuse_spec;
 use crate::files::{PUBLIC_MODE, generate_key, remove_path, replace_file, replace_key_file};
+use crate::member::{read_member_file, read_member_replica};
 use crate::network_health::{find_unready_peer, list_peers};
 use crate::retry::retry_until;
 use crate::topology::get_preferred_leader;
@@ -111,13 +111,10 @@ impl Application<'_> {
         if let Some(chain) = node.get_chain() {
             let (member, name) =
                 (&self.plan.members[&chain], layout::get_chain_genesis_file(chain));
-            let path = member.get_root().join(&name);
-            replace_file(
-                &deployment.get_root().join(&name),
-                &fs::read(&path).with_path("read", &path)?,
-                PUBLIC_MODE,
-            )?;
-            write_files(&directory, &read_files(&member.get_node_directory(node), is_node_state)?)?;
+            let files = read_member_replica(member, chain, node, self.admin.get_registry())?;
+            let genesis = read_member_file(member, &member.get_root().join(&name))?;
+            replace_file(&deployment.get_root().join(&name), &genesis, PUBLIC_MODE)?;
+            write_files(&directory, &files)?;
             return deployment.edit_config(node, |config| {
                 config.chain.get_or_insert_default().replication.preferred_leader =
                     Some(get_preferred_leader(chain));

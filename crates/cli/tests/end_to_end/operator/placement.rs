@@ -1,5 +1,7 @@
 //! `deploy apply` and `deploy controller`, on hosts that carry transfers.
 
+mod hosted_members;
+
 use std::fs::{self, File};
 use std::process::Child;
 use std::time::Instant;
