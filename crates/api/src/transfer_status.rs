@@ -248,6 +248,7 @@ impl From<TransferQuery> for proto::GetTransferStatusRequest {
             sender: query.sender.to_string(),
             transfer_id: query.transfer_id.to_string(),
             valid_until_ms: query.valid_until_ms,
+            allow_partial: false,
         }
     }
 }

@@ -19,7 +19,9 @@ use tokio::time::{Instant, timeout};
 use crate::gateway::{CallResult, Gateway};
 use crate::search_budget::SearchBudget;
 
-const CHAIN_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const CHAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// Below `CHAIN_TIMEOUT`, so that a closed chain without replicas is reported as closed.
+const CLOSED_CHAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A page covers at most this many chains, and takes no further chain after this time.
 pub(crate) const MAX_PAGE_CHAINS: u32 = 1_024;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -101,19 +103,24 @@ impl Gateway {
         let query_chain = |chain| {
             let (query, confirmation) = (read_page(chain), confirmation.clone());
             self.query_chain(search.client, chain, async move {
-                if self.backend.get_registry().is_chain_closed(chain) {
-                    // The operator may have reopened it.
-                    confirmation.await?;
-                }
                 let registry = self.backend.get_registry();
-                if registry.is_chain_closed(chain) {
-                    let message = format!("the operator has closed chain {chain}");
-                    return Err(ApiError::new(ErrorCode::NotFound, message).into());
+                if registry.lacks_replicas(chain) {
+                    return Ok(CursorPage { items: Vec::new(), next: None });
                 }
-                match registry.lacks_replicas(chain) {
-                    true => Ok(CursorPage { items: Vec::new(), next: None }),
-                    false => query.await,
+                if !registry.is_chain_closed(chain) {
+                    return query.await;
                 }
+                // Its replicas may still run, and its exits stay claimable.
+                if let Ok(Ok(answer)) = timeout(CLOSED_CHAIN_TIMEOUT, query).await {
+                    return Ok(answer);
+                }
+                // The operator may have reopened it.
+                confirmation.await?;
+                let (code, cause) = match self.backend.get_registry().is_chain_closed(chain) {
+                    true => (ErrorCode::NotFound, "is closed and cannot be read"),
+                    false => (ErrorCode::Unavailable, "did not answer"),
+                };
+                Err(ApiError::new(code, format!("chain {chain} {cause}")).into())
             })
         };
         let (next_chain, confirmed) =

@@ -12,6 +12,7 @@ use buttonwood_messages::listing::{
 };
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{Action, Address, ChainId, ClaimMode, Height, Output, TokenId};
+use parking_lot::Mutex;
 
 use crate::chain_search::{MAX_PAGE_CHAINS, Search};
 use crate::gateway::{CallResult, Gateway, refuse_reply};
@@ -102,8 +103,9 @@ impl Gateway {
             concurrency: MAX_PAGE_CHAINS,
         };
         let includes_incoming = request.include_incoming;
+        // These count even if their source is paused, so that its balances cannot be read.
+        let incoming_chains = &Mutex::new(BTreeSet::new());
         let check_chain = |chain: ChainId, _| async move {
-            let found_chain = self.has_wallet(client, chain, wallet).await?.then_some(chain.0);
             let destinations = match includes_incoming {
                 true => {
                     self.call_chain(client, chain, 1, ListExitDestinations { recipient: wallet })
@@ -119,17 +121,17 @@ impl Gateway {
                 return Err(error.into());
             }
             let chain_count = self.backend.get_registry().get_chain_count();
-            let destinations = BTreeSet::from_iter(
+            incoming_chains.lock().extend(
                 destinations.into_iter().map(|chain| chain.0).filter(|id| *id < chain_count),
             );
-            Ok(CursorPage { items: vec![((), (found_chain, destinations))], next: None })
+            let item = self.has_wallet(client, chain, wallet).await?.then_some(((), chain.0));
+            Ok(CursorPage { items: Vec::from_iter(item), next: None })
         };
         let page = self.search_chains(search, check_chain).await?;
-        let incoming_chains =
-            BTreeSet::from_iter(page.items.iter().flat_map(|item| &item.1).copied());
+        let incoming_chains = incoming_chains.lock().iter().copied().collect();
         Ok(proto::FindWalletResponse {
-            chains: page.items.iter().filter_map(|item| item.0).collect(),
-            incoming_chains: incoming_chains.into_iter().collect(),
+            chains: page.items,
+            incoming_chains,
             next_page_token: format_page_token(page.next),
             unanswered_chains: page.unanswered,
         })
@@ -144,7 +146,9 @@ impl Gateway {
     ) -> CallResult<bool> {
         // The genesis gives a wallet a balance without a history.
         let call = ListBalances { wallet, after: None, max_count: 1 };
-        if !self.call_chain(client, chain, 1, call).await?.balances.items.is_empty() {
+        let balances =
+            self.call_chain(client, chain, 1, call).await.map(|page| page.balances.items);
+        if balances.as_ref().is_ok_and(|balances| !balances.is_empty()) {
             return Ok(true);
         }
         let mut after = None;
@@ -152,8 +156,11 @@ impl Gateway {
             let (kinds, order) = (EntryKind::ALL.to_vec(), Order::NewestFirst);
             let call = ListHistory { wallet, kinds, order, after, max_count: 1 };
             let entries = self.call_chain(client, chain, 1, call).await?.entries;
-            if !entries.items.is_empty() || entries.next.is_none() {
-                return Ok(!entries.items.is_empty());
+            if !entries.items.is_empty() {
+                return Ok(true);
+            }
+            if entries.next.is_none() {
+                return balances.map(|_| false);
             }
             after = entries.next;
         }

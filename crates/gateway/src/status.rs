@@ -1,11 +1,15 @@
 //! Composes a transfer's status from its source and its destinations.
 //!
-//! Each read is linearizable, and a failed one fails the call, so a status never moves back.
+//! Each read is linearizable, and a failed one fails the call, so a status never moves back. With
+//! `allow_partial`, an output whose read has failed is marked as unanswered instead.
 
 use buttonwood_api::{ClaimWait, OutputStatus, TransferQuery, TransferStatus, proto};
 use buttonwood_messages::chain::{ClientId, GetExitStatus, GetOperation, OperationStatus};
-use buttonwood_protocol::OperationReceipt;
+use buttonwood_protocol::{Exit, OperationReceipt};
+use futures::future::{join_all, try_join_all};
+use tokio::time::timeout;
 
+use crate::chain_search::CHAIN_TIMEOUT;
 use crate::gateway::{CallResult, Gateway};
 
 impl Gateway {
@@ -14,6 +18,7 @@ impl Gateway {
         client: ClientId,
         request: proto::GetTransferStatusRequest,
     ) -> CallResult<proto::GetTransferStatusResponse> {
+        let allows_partial = request.allow_partial;
         let TransferQuery { source, sender, transfer_id, valid_until_ms } = request.try_into()?;
         let call = GetOperation { sender, transfer_id };
         let status = match self.call_chain(client, source, 1, call).await? {
@@ -22,28 +27,57 @@ impl Gateway {
                 _ => TransferStatus::Unknown,
             },
             OperationStatus::Committed { height } => TransferStatus::Committed { height },
+            OperationStatus::Certified(receipt) if allows_partial => {
+                return Ok(self.get_partial_status(client, receipt).await);
+            }
             OperationStatus::Certified(receipt) => {
-                let outputs = self.get_output_statuses(client, &receipt).await?;
+                let exits = receipt.get_exits().iter();
+                let outputs =
+                    try_join_all(exits.map(|exit| self.get_output_status(client, &receipt, *exit)))
+                        .await?;
                 TransferStatus::Certified { receipt, outputs }
             }
         };
         Ok((&status).into())
     }
 
-    async fn get_output_statuses(
+    async fn get_partial_status(
+        &self,
+        client: ClientId,
+        receipt: OperationReceipt,
+    ) -> proto::GetTransferStatusResponse {
+        let reads = receipt
+            .get_exits()
+            .iter()
+            .map(|exit| timeout(CHAIN_TIMEOUT, self.get_output_status(client, &receipt, *exit)));
+        let answers =
+            Vec::from_iter(join_all(reads).await.into_iter().map(|answer| answer.ok()?.ok()));
+        // The receipt proves this stage. What the output waits for is replaced below.
+        let placeholder = OutputStatus::ExitCertified(ClaimWait::AutomaticDelivery);
+        let outputs =
+            answers.iter().map(|answer| answer.as_ref().unwrap_or(&placeholder)).cloned().collect();
+        let mut response =
+            proto::GetTransferStatusResponse::from(&TransferStatus::Certified { receipt, outputs });
+        for (output, answer) in response.outputs.iter_mut().zip(answers) {
+            if answer.is_none() {
+                output.waiting_for = proto::WaitingFor::WAITING_FOR_UNANSWERED_DESTINATION.into();
+                response.waiting_for = output.waiting_for;
+            }
+        }
+        response
+    }
+
+    async fn get_output_status(
         &self,
         client: ClientId,
         receipt: &OperationReceipt,
-    ) -> CallResult<Vec<OutputStatus>> {
-        let is_over_quota = receipt.certificate.inclusion.is_over_quota;
-        let statuses = receipt.get_exits().iter().map(|&exit| async move {
-            self.check_chain(exit.destination).await?;
-            if self.backend.get_registry().lacks_replicas(exit.destination) {
-                return Ok(OutputStatus::ExitCertified(ClaimWait::ExternalDestination));
-            }
-            let status = self.call_chain(client, exit.destination, 1, GetExitStatus { exit }).await;
-            status.map(|status| OutputStatus::new(&exit, is_over_quota, status))
-        });
-        futures::future::try_join_all(statuses).await
+        exit: Exit,
+    ) -> CallResult<OutputStatus> {
+        self.check_chain(exit.destination).await?;
+        if self.backend.get_registry().lacks_replicas(exit.destination) {
+            return Ok(OutputStatus::ExitCertified(ClaimWait::ExternalDestination));
+        }
+        let status = self.call_chain(client, exit.destination, 1, GetExitStatus { exit }).await?;
+        Ok(OutputStatus::new(&exit, receipt.certificate.inclusion.is_over_quota, status))
     }
 }

@@ -113,9 +113,12 @@ impl Listing<'_> {
     ) -> Vec<proto::UnansweredChain> {
         let blocked_chains = self.blocked_chains.lock();
         for entry in &mut unanswered {
-            if entry.chain.is_some_and(|chain| blocked_chains.contains(&chain)) {
+            if let Some(chain) = entry.chain.filter(|chain| blocked_chains.contains(chain)) {
                 entry.chain = Some(self.chain.0);
-                if ApiError::from((*entry.error).clone()).code == ErrorCode::Unavailable {
+                // A search has replaced the error of a closed chain's query.
+                if ApiError::from((*entry.error).clone()).code == ErrorCode::Unavailable
+                    || self.gateway.backend.get_registry().is_chain_closed(ChainId(chain))
+                {
                     let message = format!("chain {} did not answer", self.chain);
                     entry.error =
                         proto::Error::from(ApiError::new(ErrorCode::Unavailable, message)).into();

@@ -7,6 +7,7 @@ use buttonwood_api::listing::format_page_token;
 use buttonwood_api::{proto, read_connect_error};
 use buttonwood_client::messages::chain::{ChainReply, ChainRequest};
 use buttonwood_client::protocol::{Address, ChainId, RegistryChange, RegistryEntry};
+use buttonwood_client::{ApiError, ErrorCode};
 use connectrpc::Protocol;
 use connectrpc::client::{ClientConfig, HttpClient};
 use futures::StreamExt;
@@ -254,10 +255,18 @@ async fn a_search_calls_a_chain_closed_only_after_the_registry_is_confirmed() {
         let entry = RegistryEntry { update: network.sign_update(change), retirement: None };
         network.registry.apply_entry(entry).unwrap();
     }
-    for (is_aggregator_down, expected) in [(true, json!("UNAVAILABLE")), (false, Value::Null)] {
+    let request = json!({"transferId": TRANSFER_ID});
+    let stale_registry = server.lock_state().stale_registry.clone();
+    assert_eq!(post_json(&server, "FindTransfers", &request).await, (200, json!({})));
+    server.lock_state().stale_registry = stale_registry;
+    server.rewrite_replies(|chain, reply| match chain {
+        ChainId(1) => Err(ApiError::new(ErrorCode::Unavailable, "the chain is down")),
+        _ => reply,
+    });
+    for is_aggregator_down in [true, false] {
         server.lock_state().is_aggregator_down = is_aggregator_down;
-        let page = post_json(&server, "FindTransfers", json!({"transferId": TRANSFER_ID})).await;
-        assert_eq!((page.0, &page.1["unansweredChains"][0]["error"]["code"]), (200, &expected));
+        let (_, page) = post_json(&server, "FindTransfers", &request).await;
+        assert_eq!(page["unansweredChains"][0]["error"]["code"], "UNAVAILABLE", "{page}");
     }
 }
 

@@ -1,7 +1,7 @@
 // The three ways to show data, each with its loading and error states: once, in pages, and live.
 
 /** @import { Content } from "./dom.js" */
-/** @import { Page } from "./types.js" */
+/** @import { ChainError, Page } from "./types.js" */
 import { FinalError } from "./api.js";
 import { createAlert, createElement, createNote, createWarning, patchChildren } from "./dom.js";
 import { formatError, formatTime } from "./format.js";
@@ -62,47 +62,64 @@ function describeChains(chains, [singular, plural]) {
   return [chains.length === 1 ? `chain ${names} ${singular}` : `chains ${names}${rest} ${plural}`];
 }
 
-/** @param {Map<number, string>} errorCodes By chain. */
-function createIncompleteWarning(errorCodes) {
-  /** @param {boolean} isStopped */
-  const listChains = (isStopped) =>
-    [...errorCodes.keys()].filter(
-      (chain) => (errorCodes.get(chain) === "CHAIN_STOPPED") === isStopped,
-    );
+/**
+ * `NOT_FOUND` is the final error of a chain that is closed or runs other software.
+ * @param {Map<number, ChainError>} errors By chain.
+ */
+function hasRetriableError(errors) {
+  return [...errors.values()].some(({ code }) => code !== "NOT_FOUND");
+}
+
+/** @param {Map<number, ChainError>} errors By chain. */
+function createIncompleteWarning(errors) {
+  /** @param {(code: string) => boolean} isSelected */
+  const listChains = (isSelected) =>
+    [...errors].filter(([, { code }]) => isSelected(code)).map(([chain]) => chain);
+  const stoppedChains = listChains((code) => code === "CHAIN_STOPPED");
+  const silentChains = listChains((code) => code !== "CHAIN_STOPPED" && code !== "NOT_FOUND");
   const causes = [
-    ...describeChains(listChains(true), ["is paused or stopped", "are paused or stopped"]),
-    ...describeChains(listChains(false), ["did not answer", "did not answer"]),
+    ...[...errors.values()]
+      .filter(({ code }) => code === "NOT_FOUND")
+      .map(({ message }) => message),
+    ...describeChains(stoppedChains, ["is paused or stopped", "are paused or stopped"]),
+    ...describeChains(silentChains, ["did not answer", "did not answer"]),
   ];
-  return createWarning(`The search is incomplete: ${causes.join(", and ")}. Trying again…`);
+  const advice = hasRetriableError(errors) ? " Trying again…" : "";
+  return createWarning(`The search is incomplete: ${causes.join(", and ")}.${advice}`);
 }
 
 /**
  * Shows the first items of a listing, and further ones on request. It searches again for as long as
- * a chain's items are missing.
+ * a chain's items are missing, because even a closed chain may answer later.
  * @template Item
  * @param {AbortSignal} signal
  * @param {object} listing
  * @param {(pageToken: string) => Promise<Page & { items: Item[] }>} listing.fetchPage
  * @param {(items: Item[]) => Node[]} listing.render Gets the items of all pages so far.
  * @param {string} listing.emptyText
+ * @param {string} [listing.emptyAdvice] Shown while there is no item, even in an incomplete search.
  * @param {number} listing.pageSize One load reads pages until it has this many more items.
  * @param {boolean} [listing.waitsForItems] Whether it also searches again while it has none.
  */
-export function createPagedView(signal, { fetchPage, render, emptyText, pageSize, waitsForItems }) {
-  /** @typedef {{ items: Item[], errorCodes: Map<number, string>, pageToken: string }} Search */
+export function createPagedView(
+  signal,
+  { fetchPage, render, emptyText, emptyAdvice, pageSize, waitsForItems },
+) {
+  /** @typedef {{ items: Item[], errors: Map<number, ChainError>, pageToken: string }} Search */
   /** @type {() => Search} */
-  const startSearch = () => ({ items: [], errorCodes: new Map(), pageToken: "" });
+  const startSearch = () => ({ items: [], errors: new Map(), pageToken: "" });
   let shown = startSearch();
   const content = createElement("div");
   const footer = createElement("div", { tabindex: "-1" });
 
   function showItems() {
-    const { items, errorCodes, pageToken } = shown;
-    const isComplete = pageToken === "" && errorCodes.size === 0;
+    const { items, errors, pageToken } = shown;
+    const isComplete = pageToken === "" && errors.size === 0;
     const emptyNote = createNote(isComplete ? emptyText : "Nothing found so far.");
+    if (emptyAdvice) emptyNote.append(` ${emptyAdvice}`);
     patchChildren(content, [
       ...(items.length > 0 ? render(items) : [emptyNote]),
-      ...(errorCodes.size > 0 ? [createIncompleteWarning(errorCodes)] : []),
+      ...(errors.size > 0 ? [createIncompleteWarning(errors)] : []),
     ]);
   }
   /** @type {(search: Search, itemCount: number) => Promise<void>} */
@@ -110,8 +127,7 @@ export function createPagedView(signal, { fetchPage, render, emptyText, pageSize
     for (let pageCount = 0; pageCount < MAX_PAGES_PER_LOAD; pageCount++) {
       const page = await fetchPage(search.pageToken);
       search.items.push(...page.items);
-      for (const { chain, error } of page.unansweredChains ?? [])
-        search.errorCodes.set(chain, error.code);
+      for (const { chain, error } of page.unansweredChains ?? []) search.errors.set(chain, error);
       search.pageToken = page.nextPageToken ?? "";
       if (search === shown) showItems();
       if (search.items.length >= itemCount || search.pageToken === "") return;
@@ -138,7 +154,7 @@ export function createPagedView(signal, { fetchPage, render, emptyText, pageSize
         showItems();
         return shown.pageToken ? [button] : [];
       });
-      if (shown.errorCodes.size === 0 && !(waitsForItems && shown.items.length === 0)) return;
+      if (shown.errors.size === 0 && !(waitsForItems && shown.items.length === 0)) return;
       search = startSearch();
       intervalMs = Math.min(intervalMs * SEARCH_INTERVAL_FACTOR, MAX_SEARCH_INTERVAL_MS);
     } while (await waitForRetry(loadSignal, intervalMs));

@@ -35,6 +35,22 @@ function findSearchRoute(query) {
   return buildRoute(["search"], { query });
 }
 
+/** @param {string} message */
+function createNotFoundPage(message) {
+  return [createElement("h1", {}, "Not found"), createAlert(message)];
+}
+
+/** Returns what is wrong with the first malformed number. @param {URLSearchParams} parameters */
+function findParameterError(parameters) {
+  for (const [name, value] of parameters) {
+    if (name === "height" && !/^0*[1-9]\d{0,17}$/.test(value))
+      return `“${value}” is not a height: heights are whole numbers from 1.`;
+    if (["chain", "source"].includes(name) && parseChain(value) === undefined)
+      return `“${value}” is not a chain number.`;
+  }
+  return undefined;
+}
+
 /**
  * @param {string} fragment
  * @param {AbortSignal} signal
@@ -44,6 +60,8 @@ function createPage(fragment, signal) {
   const parameters = new URLSearchParams(query);
   const identifier = name.toLowerCase();
   const chain = parseChain(name);
+  const parameterError = findParameterError(parameters);
+  if (parameterError !== undefined) return createNotFoundPage(parameterError);
   if (kind === "") return createOverviewPage(signal);
   if (kind === "chain" && chain !== undefined) {
     return createChainPage(chain, parameters.get("height") ?? undefined, signal);
@@ -53,7 +71,11 @@ function createPage(fragment, signal) {
   }
   if (kind === "transfer") {
     const [source, sender] = [parseChain(parameters.get("source")), parameters.get("sender")];
-    const transferId = parseTransferId(identifier) ?? identifier;
+    const transferId = parseTransferId(identifier);
+    if (transferId === undefined)
+      return createNotFoundPage(
+        `“${name}” is not a transfer id (32 hexadecimal digits or a UUID). The link may be truncated.`,
+      );
     if (source === undefined || sender === null)
       return createTransferSearchPage(transferId, signal);
     return createTransferPage({ transferId, source, sender }, signal);
@@ -62,7 +84,7 @@ function createPage(fragment, signal) {
     kind === "search"
       ? `“${parameters.get("query") ?? ""}” is not a transfer id (32 hexadecimal digits or a UUID), an address (bw1…) or a chain number.`
       : "The explorer has no such page.";
-  return [createElement("h1", {}, "Not found"), createAlert(message)];
+  return createNotFoundPage(message);
 }
 
 function showPage() {

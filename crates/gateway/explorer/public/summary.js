@@ -2,7 +2,7 @@
 
 /** @import { Summary } from "./types.js" */
 import { fetchSummary } from "./api.js";
-import { createBadge } from "./dom.js";
+import { createBadge, createChainLink, createWarning } from "./dom.js";
 import { createLiveView } from "./loading.js";
 import { recordThroughput } from "./throughput.js";
 
@@ -11,7 +11,15 @@ const POLL_INTERVAL_MS = 2_000;
 const MAX_CHECKPOINT_AGE_MS = 15_000;
 /** The most severe first. */
 const ERROR_KINDS = ["equivocated", "refused", "behind", "disk_full", "no_relayer"];
-const PROBLEM_KINDS = [...ERROR_KINDS, "over_quota", "degraded", "at_quota", "paused"];
+const PROBLEM_KINDS = [
+  ...ERROR_KINDS,
+  "over_quota",
+  "store_fails",
+  "degraded",
+  "at_quota",
+  "paused",
+  "closed",
+];
 
 /** @typedef {ReturnType<typeof readChain>} Chain */
 
@@ -54,4 +62,21 @@ export function createSummaryView(signal, render) {
     }
     return { nodes: render(summary.chains.map(readChain), summary), intervalMs: POLL_INTERVAL_MS };
   });
+}
+
+/**
+ * Shows a warning for each selected chain while it is not healthy.
+ * @param {AbortSignal} signal
+ * @param {(chain: number) => boolean} isSelected
+ */
+export function createProblemView(signal, isSelected) {
+  const view = createSummaryView(signal, (chains) =>
+    chains
+      .filter(({ id, severity }) => isSelected(id) && severity !== "good")
+      .map(({ id, state, cause }) =>
+        createWarning(createChainLink(id), ` is not healthy (${state}): ${cause}.`),
+      ),
+  );
+  view.className = "supplement";
+  return view;
 }

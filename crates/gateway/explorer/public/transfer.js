@@ -4,8 +4,6 @@
 import { callApi } from "./api.js";
 import {
   createBadge,
-  createChainLink,
-  createWarning,
   createElement,
   createEpochLink,
   createNote,
@@ -17,7 +15,7 @@ import {
 } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createLiveView, createPagedView } from "./loading.js";
-import { createSummaryView } from "./summary.js";
+import { createProblemView } from "./summary.js";
 import { createAmount, loadListings } from "./tokens.js";
 import { createValidatedView } from "./validation.js";
 
@@ -30,6 +28,9 @@ const POLL_INTERVAL_PER_OUTPUT_MS = 30;
 
 const NOT_FOUND_ADVICE =
   "The id may be mistyped, or the transfer may still arrive, so do not pay again under another id. Check the sender's history. This page updates by itself.";
+
+export const SELF_TRANSFER_NOTE =
+  "A transfer from a wallet to itself on one chain changes no balance. A payout starts with a few of them, as markers that prevent paying it twice.";
 
 /** In their order. A local operation has only the first two. */
 const STAGES = new Map([
@@ -45,6 +46,10 @@ const WAITS = new Map([
   ["WAITING_FOR_AUTOMATIC_DELIVERY", "a relayer to deliver it, and the destination to accept it"],
   ["WAITING_FOR_EXTERNAL_DESTINATION", "its destination, which does not report credits here"],
   ["WAITING_FOR_CLOSED_DESTINATION", "its destination, which is closed and may have credited it"],
+  [
+    "WAITING_FOR_UNANSWERED_DESTINATION",
+    "an answer from its destination, which may have credited it",
+  ],
   ["WAITING_FOR_MANUAL_CLAIM", "a manual claim"],
   ["WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA", "a manual claim, because its source was over its quota"],
   ["WAITING_FOR_POLICY_BLOCKED_SOURCE", "the destination to unblock its source"],
@@ -122,10 +127,11 @@ function renderStatus({ stage, waitingFor = "", sourceHeight, receipt }, source,
 
 /**
  * @param {Responses["GetPayments"]} operation
- * @param {TransferStatus | undefined} status Absent while a destination does not answer.
+ * @param {TransferStatus | undefined} status Absent until it has been read.
  * @param {boolean} isLocal
+ * @param {string} sender
  */
-function renderPayments({ payments = [], mint }, status, isLocal) {
+function renderPayments({ payments = [], mint }, status, isLocal, sender) {
   if (payments.length === 0) return [];
   const rows = payments.map((payment, index) => {
     const cells = [createAmount(payment), createWalletLink(payment.recipient, payment.destination)];
@@ -138,10 +144,15 @@ function renderPayments({ payments = [], mint }, status, isLocal) {
       status?.sourceHeight ? `${describeWait(status.waitingFor ?? "")}.` : "Not known yet.",
     ];
   });
-  if (isLocal)
-    return [
-      createSection("Payment", createTable({ Amount: "number", To: "text", Kind: "prose" }, rows)),
-    ];
+  if (isLocal) {
+    const section = createSection(
+      "Payment",
+      createTable({ Amount: "number", To: "text", Kind: "prose" }, rows),
+    );
+    if (!mint && payments[0]?.recipient === sender.trim().toLowerCase())
+      section.append(createNote(SELF_TRANSFER_NOTE));
+    return [section];
+  }
   const table = createTable(
     { Amount: "number", To: "text", Position: "number", Status: "prose" },
     rows,
@@ -162,14 +173,9 @@ function createStatusView(transfer, signal) {
   let backoffMs = MIN_POLL_INTERVAL_MS;
   let awaitedChains = new Set([transfer.source]);
   const settlement = new AbortController();
-  const problems = createSummaryView(AbortSignal.any([signal, settlement.signal]), (chains) =>
-    chains
-      .filter(({ id, severity }) => awaitedChains.has(id) && severity !== "good")
-      .map(({ id, state, cause }) =>
-        createWarning(createChainLink(id), ` is not healthy (${state}): ${cause}.`),
-      ),
+  const problems = createProblemView(AbortSignal.any([signal, settlement.signal]), (chain) =>
+    awaitedChains.has(chain),
   );
-  problems.className = "supplement";
   const paymentView = createElement("div");
   /** @type {Responses["GetPayments"]} */
   let operation = {};
@@ -181,14 +187,14 @@ function createStatusView(transfer, signal) {
     await loadListings(found.payments ?? [], signal);
     operation = found;
     for (const { destination } of found.payments ?? []) awaitedChains.add(destination);
-    patchChildren(paymentView, renderPayments(operation, undefined, isLocal()));
+    patchChildren(paymentView, renderPayments(operation, undefined, isLocal(), transfer.sender));
   }
   const view = createLiveView(signal, async () => {
     await loadPayments();
-    const status = await callApi("GetTransferStatus", transfer, signal);
+    const status = await callApi("GetTransferStatus", { ...transfer, allowPartial: true }, signal);
     // It may have executed between the two calls.
     if (status.sourceHeight) await loadPayments();
-    patchChildren(paymentView, renderPayments(operation, status, isLocal()));
+    patchChildren(paymentView, renderPayments(operation, status, isLocal(), transfer.sender));
     const exits = status.receipt?.exits ?? [];
     const intervalMs = Math.max(backoffMs, exits.length * POLL_INTERVAL_PER_OUTPUT_MS);
     backoffMs = Math.min(backoffMs * POLL_INTERVAL_FACTOR, MAX_POLL_INTERVAL_MS);
@@ -261,7 +267,8 @@ export function createTransferSearchPage(transferId, signal) {
         ),
       ];
     },
-    emptyText: `No chain has a transfer with this id. ${NOT_FOUND_ADVICE}`,
+    emptyText: "No chain has a transfer with this id.",
+    emptyAdvice: NOT_FOUND_ADVICE,
   });
   return [createHeading(transferId), matches, onlyMatchStatus];
 }

@@ -49,9 +49,14 @@ export interface Certificate {
   overQuota: boolean;
 }
 
+export interface ChainError {
+  code: string;
+  message: string;
+}
+
 export interface Page {
   nextPageToken?: string;
-  unansweredChains?: { chain: number; error: { code: string } }[];
+  unansweredChains?: { chain: number; error: ChainError }[];
 }
 
 export interface OutputStatus {

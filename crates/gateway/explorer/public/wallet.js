@@ -1,5 +1,6 @@
 // A wallet's page: its chains and, on one of them, its balances, unclaimed transfers and history.
 
+/** @import { Responses } from "./types.js" */
 import { callApi } from "./api.js";
 import {
   buildRoute,
@@ -10,14 +11,26 @@ import {
   createTable,
   createTransferLink,
   createWalletLink,
+  patchChildren,
 } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { createPagedView } from "./loading.js";
+import { createProblemView } from "./summary.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
-import { describeWait } from "./transfer.js";
+import { describeWait, SELF_TRANSFER_NOTE } from "./transfer.js";
 import { createValidatedView } from "./validation.js";
 
 const PAGE_SIZE = 25;
+
+/** The listing has every transfer to such a destination, credited or not. */
+const UNKNOWN_OUTCOME_WAITS = [
+  "WAITING_FOR_CLOSED_DESTINATION",
+  "WAITING_FOR_EXTERNAL_DESTINATION",
+];
+const UNKNOWN_OUTCOME_NOTE =
+  "These may have settled. Ask the recipient or the destination's operator before you pay again.";
+const HISTORY_NOTE =
+  "The history has only certified transfers. A payment that the chain has committed, even while paused, is missing here until it is certified, so do not pay again. Search for its id instead.";
 
 /** @typedef {{ wallet: string, chain: number }} Account */
 
@@ -46,13 +59,41 @@ function createBalanceView(account, signal) {
 }
 
 /**
+ * @param {NonNullable<Responses["ListUnclaimedTransfers"]["transfers"]>} transfers
+ * @param {boolean} isSender
+ */
+function createTransferTable(transfers, isSender) {
+  const rows = transfers.map(({ exit, waitingFor, timestampMs }) => [
+    createTransferLink(exit),
+    createAmount(exit),
+    isSender
+      ? createWalletLink(exit.recipient, exit.destination)
+      : createWalletLink(exit.sender, exit.source),
+    formatTime(timestampMs),
+    describeWait(waitingFor),
+  ]);
+  return createTable(
+    {
+      Transfer: "text",
+      Amount: "number",
+      [isSender ? "To" : "From"]: "text",
+      Sent: "text",
+      Status: "prose",
+    },
+    rows,
+  );
+}
+
+/**
+ * Returns the section of unclaimed transfers, and one for those whose outcome is unknown.
  * @param {Account} account
  * @param {"WALLET_ROLE_SENDER" | "WALLET_ROLE_RECIPIENT"} role
  * @param {AbortSignal} signal
  */
-function createUnclaimedView(account, role, signal) {
+function createUnclaimedSections(account, role, signal) {
   const isSender = role === "WALLET_ROLE_SENDER";
-  return createPagedView(signal, {
+  const unknownOutcomes = createElement("div");
+  const view = createPagedView(signal, {
     pageSize: PAGE_SIZE,
     async fetchPage(pageToken) {
       const request = { ...account, role, pageToken, pageSize: PAGE_SIZE };
@@ -65,30 +106,33 @@ function createUnclaimedView(account, role, signal) {
       return { ...page, items };
     },
     render(transfers) {
-      const rows = transfers.map(({ exit, waitingFor, timestampMs }) => [
-        createTransferLink(exit),
-        createAmount(exit),
-        isSender
-          ? createWalletLink(exit.recipient, exit.destination)
-          : createWalletLink(exit.sender, exit.source),
-        formatTime(timestampMs),
-        describeWait(waitingFor),
-      ]);
+      const unknown = transfers.filter(({ waitingFor }) =>
+        UNKNOWN_OUTCOME_WAITS.includes(waitingFor),
+      );
+      const unclaimed = transfers.filter((transfer) => !unknown.includes(transfer));
+      const section = createSection(
+        "Transfers of unknown outcome",
+        createNote(UNKNOWN_OUTCOME_NOTE),
+        createTransferTable(unknown, isSender),
+      );
+      patchChildren(unknownOutcomes, unknown.length > 0 ? [section] : []);
       return [
-        createTable(
-          {
-            Transfer: "text",
-            Amount: "number",
-            [isSender ? "To" : "From"]: "text",
-            Sent: "text",
-            Status: "prose",
-          },
-          rows,
-        ),
+        unclaimed.length > 0
+          ? createTransferTable(unclaimed, isSender)
+          : createNote(
+              "Only transfers of unknown outcome were found so far. They are listed below.",
+            ),
       ];
     },
     emptyText: "None.",
   });
+  const title = `Unclaimed transfers ${isSender ? "from" : "to"} this wallet on chain ${account.chain}`;
+  return [createSection(title, view), unknownOutcomes];
+}
+
+/** @param {{ kind: string, sender: string, recipient: string }} entry */
+function isSelfTransfer({ kind, sender, recipient }) {
+  return kind === "ENTRY_KIND_LOCAL" && sender === recipient;
 }
 
 /**
@@ -108,7 +152,7 @@ function createHistoryView(account, signal) {
     render(entries) {
       const rows = entries.map((entry) => [
         createTransferLink(entry),
-        entry.kind.replace("ENTRY_KIND_", "").toLowerCase(),
+        isSelfTransfer(entry) ? "to itself" : entry.kind.replace("ENTRY_KIND_", "").toLowerCase(),
         createAmount(entry),
         createWalletLink(entry.sender, entry.source),
         createWalletLink(entry.recipient, entry.destination),
@@ -126,6 +170,7 @@ function createHistoryView(account, signal) {
           },
           rows,
         ),
+        ...(entries.some(isSelfTransfer) ? [createNote(SELF_TRANSFER_NOTE)] : []),
       ];
     },
     emptyText: "No transfers.",
@@ -139,17 +184,16 @@ function createHistoryView(account, signal) {
 function createAccountSections(account, signal) {
   const onChain = `on chain ${account.chain}`;
   return [
+    createProblemView(signal, (chain) => chain === account.chain),
     createNote(`The tables were requested at ${formatTime(Date.now())} and do not update.`),
     createSection(`Balances ${onChain}`, createBalanceView(account, signal)),
+    ...createUnclaimedSections(account, "WALLET_ROLE_RECIPIENT", signal),
+    ...createUnclaimedSections(account, "WALLET_ROLE_SENDER", signal),
     createSection(
-      `Unclaimed transfers to this wallet ${onChain}`,
-      createUnclaimedView(account, "WALLET_ROLE_RECIPIENT", signal),
+      `History ${onChain}`,
+      createNote(HISTORY_NOTE),
+      createHistoryView(account, signal),
     ),
-    createSection(
-      `Unclaimed transfers from this wallet ${onChain}`,
-      createUnclaimedView(account, "WALLET_ROLE_SENDER", signal),
-    ),
-    createSection(`History ${onChain}`, createHistoryView(account, signal)),
   ];
 }
 

@@ -1,48 +1,28 @@
 // The explorer in Chromium, against a devnet with transfers flowing from chain 0 to chain 1.
 
 import assert from "node:assert/strict";
-import { after, test, type TestContext } from "node:test";
+import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type Action, type ClaimMode, generateTransferId } from "@buttonwood/sdk";
 import { launchBrowser } from "@buttonwood/test-support/browser";
 import { startDevnet } from "@buttonwood/test-support/devnet";
 import { waitUntil } from "@buttonwood/test-support/wait";
-import type { Locator, Page } from "playwright-core";
 import { formatAmount } from "../public/format.js";
+import { createPageOpener, findSection, readColumn, submitSearch, waitForText } from "./pages.js";
 import { connectAlice, generateAddress, startTraffic } from "./traffic.js";
 
-const TIMEOUT_MS = 120_000;
 const MAX_AMOUNT = 2n ** 128n - 1n;
 const CHAIN_2_REPLICAS = [0, 1, 2].map((index) => `chain-2-replica-${index}`);
 
 const devnet = await startDevnet(3);
 const browser = await launchBrowser();
+const openPage = createPageOpener(browser, devnet);
 const { client, alice } = await connectAlice(devnet);
 const stopTraffic = await startTraffic(client, alice);
 after(async () => {
   await browser.close();
   await stopTraffic().finally(devnet.stop);
 });
-
-/** Fails the test after a script error, a policy violation or a request to another origin. */
-async function openPage(context: TestContext, fragment = "", width = 1280): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width, height: 800 } });
-  const errors: string[] = [];
-  page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => errors.push(error.message));
-  page.on("console", (message) => {
-    if (/Content.Security.Policy|Trusted/i.test(message.text())) errors.push(message.text());
-  });
-  page.on("request", (request) => {
-    if (new URL(request.url()).origin !== devnet.urls[0]) errors.push(request.url());
-  });
-  context.after(async () => {
-    await page.close();
-    assert.deepEqual(errors, []);
-  });
-  await page.goto(devnet.explorerUrl + fragment);
-  return page;
-}
 
 async function submitAction(chain: number, action: Action, transferId = generateTransferId()) {
   const receipt = await client.submit(
@@ -65,25 +45,6 @@ function buildWithdrawal(
     claimMode,
   }));
   return { kind: "withdraw", outputs };
-}
-
-async function submitSearch(page: Page, query: string): Promise<void> {
-  await page.getByRole("searchbox").fill(query);
-  await page.keyboard.press("Enter");
-}
-
-function findSection(page: Page, name: string): Locator {
-  return page.getByRole("region", { name });
-}
-
-function waitForText(scope: Page | Locator, text: string | RegExp): Promise<void> {
-  return scope.getByText(text).first().waitFor();
-}
-
-async function readColumn(section: Locator, columnNumber: number): Promise<string[]> {
-  const cells = section.locator(`td:nth-child(${columnNumber})`);
-  await cells.first().waitFor();
-  return cells.allTextContents();
 }
 
 /** Suspends `nodes` while `check` runs. */
@@ -306,7 +267,7 @@ test("a stuck transfer shows its payments, and names the chain that holds it up"
     const page = await openPage(context, `#/transfer/${transferId}`);
     await waitForText(findSection(page, "Payment"), "6 DEV2");
     await waitForText(page, "Chain 2 is not healthy (paused)");
-    const wallet = await openPage(context, `#/wallet/${alice.address}`);
+    const wallet = await openPage(context, `#/wallet/${recipient}`);
     await waitForText(wallet, "chain 2 is paused or stopped");
   } finally {
     await devnet.runCommand("operator", "resume-chain", "2");

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use buttonwood_api::proto::ReplicaScope;
-use buttonwood_api::{ChainProblem, NetworkHealth};
+use buttonwood_api::{ChainProblem, NetworkHealth, ProblemKind};
 use buttonwood_messages::aggregator::ChainStatus;
+use buttonwood_protocol::Registry;
 use bytes::Bytes;
 use hyper::StatusCode;
 use serde_json::{Value, json};
@@ -54,7 +55,9 @@ async fn fetch_summary(gateway: &Gateway) -> Result<Value, String> {
     let health = health.map_err(|error| error.message)?;
     let checkpoint = &health.status.checkpoint.checkpoint;
     let [exits_per_second, claims_per_second] = health.status.sum_recent_counts().compute_rates();
-    let chains = health.status.chains.iter().map(|chain| summarize_chain(&health, chain));
+    let registry = gateway.backend.get_registry();
+    let chains =
+        health.status.chains.iter().map(|chain| summarize_chain(&health, &registry, chain));
     let problems = health.list_network_problems().into_iter();
     Ok(json!({
         "sequence": checkpoint.sequence,
@@ -67,9 +70,14 @@ async fn fetch_summary(gateway: &Gateway) -> Result<Value, String> {
 }
 
 /// An array, because field names would make the response four times as large.
-fn summarize_chain(health: &NetworkHealth, chain: &ChainStatus) -> Value {
+fn summarize_chain(health: &NetworkHealth, registry: &Registry, chain: &ChainStatus) -> Value {
     let problems = health.list_problems(chain).into_iter();
-    let problems = problems.map(|ChainProblem { kind, cause }| json!([kind.get_name(), cause]));
+    let problems = problems.map(|ChainProblem { kind, cause }| match kind {
+        ProblemKind::Paused if registry.is_chain_closed(chain.header.chain) => {
+            json!(["closed", "the operator has closed it"])
+        }
+        _ => json!([kind.get_name(), cause]),
+    });
     let [exits_per_second, claims_per_second] = chain.recent.compute_rates();
     json!([
         chain.header.height.0,
