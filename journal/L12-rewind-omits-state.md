@@ -14,8 +14,10 @@ Three independent testers, all models, found one part each on 71e131e. In each, 
 header again, under the loss's registry version. An epoch that stores a lost certificate is never kept, which bounds them to 64.
 
 The first design compared the epoch's timestamp with the cut. That timestamp is up to 5 s old, so an idle chain's first payment after a
-backup would often survive, although the docs say that it has not happened. The sequencer now logs an *admission time* if the timestamp lags
+backup would often survive, although the docs say that it has not happened. The sequencer now logs the epoch's *seal time* if the timestamp lags
 by over 100 ms. My first version did so only for operations, and an existing test then found a manual claim that survived.
+It also logged the time of the epoch's first operation. A later tester, a model, showed with `recovery/operation_after_cut_survives.py` that at the
+fixed cadence a payment from 1 s after the cut then survived in the same epoch.
 
 **Cursors.** Each reverted automatic credit lowers its source's cursor. Manual exits do not, because a year-old one would repeat a year of
 deliveries. A forged delivery can skip a backlog without crediting any of it, so an abandonment returns that source to its first gap.
@@ -33,7 +35,7 @@ the whole chain, because clocks that were a year ahead would stop ordinary payme
 
 ## Tests
 
-`simulation::lost_history`, and the two cursor tests in `chain/src/state/machine/rewind.rs`. All four failed before the fix.
+`simulation::lost_history`, and the two cursor tests in `chain/src/state/machine/rewind.rs`. The five tests of this bug each failed before their fix.
 
 The simulation's random faults never accept a loss. The test that compares every row after a rewind used epochs without cursors or
 refusals, and the test of an expired refusal had no clock that was ahead.

@@ -9,7 +9,7 @@ use buttonwood_storage::StorageError;
 use futures::FutureExt;
 
 use super::{Chain, Interruption, Sequencer};
-use crate::state::tables::ADMISSION_TIMES;
+use crate::state::tables::SEAL_TIMES;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -60,12 +60,12 @@ async fn find_retained_height(
     loop {
         let state = chain.replica.lock_state().await;
         let next = state.machine.fetch_header(&state.store, height.next());
-        let admitted_at_ms = ADMISSION_TIMES.get(&state.store, &height.next());
+        let sealed_at_ms = SEAL_TIMES.get(&state.store, &height.next());
         drop(state);
         let precedes_cut = Box::pin(next).await?.is_some_and(|next| {
             next.stored_height <= cut_height
                 && next.registry_version < loss.registry_version
-                && admitted_at_ms.unwrap_or(next.timestamp_ms) <= loss.cut_time_ms
+                && sealed_at_ms.unwrap_or(next.timestamp_ms) <= loss.cut_time_ms
         });
         if !precedes_cut {
             return Ok(height);

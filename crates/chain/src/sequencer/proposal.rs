@@ -25,7 +25,7 @@ impl Proposal {
     }
 
     pub fn prepare_epoch(self) -> PreparedEpoch {
-        let SealedDraft { content, ledger_writes, refusals } = self.draft;
+        let SealedDraft { content, ledger_writes, refusals, sealed_at_ms } = self.draft;
         let entry = EpochEntry {
             parent_hash: self.run.base_hash,
             timestamp_ms: content.timestamp_ms,
@@ -46,7 +46,7 @@ impl Proposal {
                 refusals,
                 skips_block: self.skips_block,
             },
-            content.admitted_at_ms,
+            sealed_at_ms,
             &content.operation_hashes,
         )
     }

@@ -27,8 +27,8 @@ pub enum Command {
     Migrate(MigrationStep),
     Recall(Recall),
     Part(CommandPart),
-    /// An epoch whose timestamp lags the admission of its first operation or manual claim, and
-    /// that time in milliseconds. A recovery compares it with the cut.
+    /// An epoch with an operation or a manual claim whose timestamp lags its seal, and the Unix time of
+    /// that seal in milliseconds. A recovery compares it with the cut.
     TimedEpoch(SealedEpoch, u64),
     Replay(Replay),
 }

@@ -342,9 +342,9 @@ impl StateMachine for ChainMachine {
             Command::Epoch(entry) => (entry.parent_hash == self.header_hash)
                 .then(|| self.apply_entry(store, entry, None, HistoryForm::Whole)),
             Command::SealedEpoch(sealed) => self.apply_sealed_epoch(store, sealed, derived),
-            Command::TimedEpoch(sealed, admitted_at_ms) => {
+            Command::TimedEpoch(sealed, sealed_at_ms) => {
                 let epoch = self.apply_sealed_epoch(store, sealed, derived)?;
-                tables::ADMISSION_TIMES.put(store, &epoch.get_header().height, &admitted_at_ms);
+                tables::SEAL_TIMES.put(store, &epoch.get_header().height, &sealed_at_ms);
                 Some(epoch)
             }
             Command::Replay(replay) => {

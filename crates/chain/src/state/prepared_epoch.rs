@@ -13,7 +13,7 @@ use super::{Command, SealedEpoch};
 
 /// About 100 operations, which take under a millisecond to apply.
 const MAX_SMALL_COMMAND_BYTES: usize = 16 << 10;
-/// Up to this lag, an epoch's timestamp serves as its admission time, which saves a table row.
+/// Up to this lag, an epoch's timestamp serves as its seal time, which saves a table row.
 const MAX_TIMESTAMP_LAG_MS: u64 = 100;
 
 /// What applying derives from an entry's operations alone.
@@ -32,12 +32,8 @@ pub struct PreparedEpochs(Mutex<VecDeque<PreparedEpoch>>);
 
 impl PreparedEpoch {
     /// `hashes` are those of the entry's operations.
-    pub fn new(
-        sealed: SealedEpoch,
-        admitted_at_ms: Option<u64>,
-        hashes: &[OperationHashes],
-    ) -> Self {
-        let command = match admitted_at_ms {
+    pub fn new(sealed: SealedEpoch, sealed_at_ms: Option<u64>, hashes: &[OperationHashes]) -> Self {
+        let command = match sealed_at_ms {
             Some(time_ms)
                 if time_ms > sealed.entry.timestamp_ms.saturating_add(MAX_TIMESTAMP_LAG_MS) =>
             {

@@ -59,8 +59,8 @@ pub const POLICY: Table<(), VersionedPolicy> = Table::new(20);
 pub const REFUSALS: Table<OperationKey, Refusal> = Table::new(21);
 /// For each bucket of keys, the deleted record with the latest `valid_until_ms`.
 pub const EXPIRED_REFUSALS: Table<u32, Refusal> = Table::new(22);
-/// The admission time of each [`super::Command::TimedEpoch`].
-pub const ADMISSION_TIMES: Table<Height, u64> = Table::new(23);
+/// The seal time of each [`super::Command::TimedEpoch`].
+pub const SEAL_TIMES: Table<Height, u64> = Table::new(23);
 /// The run of the last sealed epoch, and its header hash.
 pub const LAST_RUN: Table<(), (RunId, Hash)> = Table::new(19);
 

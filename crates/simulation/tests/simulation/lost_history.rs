@@ -1,5 +1,6 @@
 //! Only the aggregator is restored from a backup, and the chains return to its cut.
 
+use buttonwood_chain::EpochCadence;
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{GetOperation, OperationStatus, SubmitOperations};
 use buttonwood_protocol::{ClaimMode, GroupId, NodeId, SignedOperation};
@@ -72,6 +73,25 @@ fn a_recovery_keeps_only_the_uncertified_operations_from_before_the_cut() {
         assert!(matches!(status, OperationStatus::Unknown { .. }), "{status:?}");
         assert_eq!(submit_operation(cluster, &later), None);
     }
+}
+
+#[test]
+fn a_recovery_discards_an_epoch_that_was_opened_before_the_cut_and_sealed_after_it() {
+    let mut configuration = Configuration::new(5);
+    configuration.chains[SOURCE.0 as usize].epoch_cadence = EpochCadence::Fixed;
+    let cluster = &mut Cluster::start(configuration);
+    // The second receipt marks the start of a slot.
+    (0..2).for_each(|_| _ = measure_withdrawal_ms(cluster, 1));
+    let [payment, _, creation] = sign_token_operations(cluster, 600_000);
+    cluster.run_as_operator("opening an epoch", |client| async move {
+        let call = SubmitOperations { operations: vec![creation] };
+        _ = tokio::time::timeout(2 * SECOND, client.call_chain(SOURCE, Target::Leader, call)).await;
+    });
+    let backups = copy_disks(cluster, GroupId::Aggregator);
+    assert_eq!(submit_operation(cluster, &payment), None);
+    recover_aggregator(cluster, &backups);
+    let status = read_operation_status(cluster, &payment);
+    assert!(matches!(status, OperationStatus::Unknown { .. }), "{status:?}");
 }
 
 #[test]

@@ -291,7 +291,7 @@ impl Core {
         }
         self.is_seal_due = false;
         self.schedule.record_seal(now);
-        let draft = executor.seal_draft(self.pipeline.get_certified_timestamp_ms());
+        let draft = executor.seal_draft(self.pipeline.get_certified_timestamp_ms(), now);
         let skips_block = self.schedule.overload.is_overloaded()
             && draft.content.byte_count >= MIN_UNCOMPACTED_EPOCH_BYTES;
         Some(Box::new(self.pipeline.add_epoch(draft, skips_block, now)))

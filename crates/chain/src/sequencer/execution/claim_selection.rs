@@ -77,11 +77,7 @@ impl Execution<'_> {
             drop(ledger);
             self.executor.draft.push_bundle(bundle);
             if let ClaimOrigin::Client(_) = origin {
-                self.executor
-                    .draft
-                    .content
-                    .admitted_at_ms
-                    .get_or_insert(self.rules.time.current_ms);
+                self.record_execution_time();
             }
         }
         let (draft_height, mut required_height) = (self.executor.draft.content.height, Height(0));

@@ -68,8 +68,8 @@ pub struct EpochContent {
     pub byte_count: usize,
     /// When the sequencer received the first of `operations`.
     pub first_received_at: Option<Instant>,
-    /// The Unix time at which it executed the first operation or manual claim.
-    pub admitted_at_ms: Option<u64>,
+    /// When it executed the first operation or manual claim, also in Unix milliseconds.
+    pub first_executed_at: Option<(Instant, u64)>,
 }
 
 pub struct Draft {

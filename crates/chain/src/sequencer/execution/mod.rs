@@ -92,6 +92,8 @@ pub struct SealedDraft {
     pub content: EpochContent,
     pub ledger_writes: Arc<LedgerWrites>,
     pub refusals: RefusalChanges,
+    /// The Unix time of the seal, if the epoch has an operation or a manual claim.
+    pub sealed_at_ms: Option<u64>,
 }
 
 /// A task while it runs.
@@ -149,12 +151,16 @@ impl Executor {
     }
 
     /// Ends the draft and starts the next one. It copies no item.
-    pub fn seal_draft(&mut self, certified_timestamp_ms: u64) -> SealedDraft {
+    pub fn seal_draft(&mut self, certified_timestamp_ms: u64, now: Instant) -> SealedDraft {
         let next = Draft::new(&self.draft.content, self.draft.max_bytes);
         let Draft { content, overlay, .. } = std::mem::replace(&mut self.draft, next);
         self.overlays.push_back(overlay);
         let ledger_writes = self.ledger.seal_writes(content.height);
+        let add_elapsed_time = |(instant, time_ms): (Instant, u64)| {
+            time_ms.saturating_add((now - instant).as_millis() as u64)
+        };
         SealedDraft {
+            sealed_at_ms: content.first_executed_at.map(add_elapsed_time),
             content,
             ledger_writes,
             refusals: self.refusals.take_changes(certified_timestamp_ms),
@@ -265,6 +271,11 @@ impl Execution<'_> {
             ApiError::new(ErrorCode::Unavailable, message)
         })?;
         Ok(())
+    }
+
+    fn record_execution_time(&mut self) {
+        let time = (self.now, self.rules.time.current_ms);
+        self.executor.draft.content.first_executed_at.get_or_insert(time);
     }
 
     fn add_reply(&mut self, height: Height, reply: PendingReply) {

@@ -103,7 +103,7 @@ impl Execution<'_> {
         self.executor.refusals.check_revived_records(&key, operation.valid_until_ms)?;
         match self.execute_operation(&verified) {
             Ok(()) => {
-                self.executor.draft.content.admitted_at_ms.get_or_insert(time.current_ms);
+                self.record_execution_time();
                 Ok(self.executor.draft.push_operation(verified))
             }
             Err(error) if error.is_retriable() => Err(error),

@@ -8,7 +8,7 @@ use buttonwood_storage::{DataDirectory, StorageError, Store};
 
 use super::ChainMachine;
 use crate::state::history::{HistoryForm, RecallPlan};
-use crate::state::tables::ADMISSION_TIMES;
+use crate::state::tables::SEAL_TIMES;
 use crate::state::{Command, EpochSource};
 
 /// Bounds the time and memory of one [`Rewind`], unless a single epoch is larger.
@@ -121,7 +121,7 @@ impl ChainMachine {
     pub(super) fn apply_rewind(&mut self, store: &mut Store, rewind: &Rewind) {
         if self.can_apply_rewind(store, rewind) {
             for height in rewind.height.0 + 1..=self.get_header().height.0 {
-                ADMISSION_TIMES.delete(store, &Height(height));
+                SEAL_TIMES.delete(store, &Height(height));
             }
             self.rewind_to(store, rewind.height, drop);
         }
