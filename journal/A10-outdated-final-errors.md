@@ -10,3 +10,5 @@ chain (`chain/reopened_destination_refused.py`, `history/reopened_chain_refused.
 **Cost.** Such a call waits for one fetch, and gets `UNAVAILABLE` while the aggregator is unreachable.
 
 **Test.** `simulation::final_errors::a_withdrawal_is_accepted_as_soon_as_the_aggregator_has_raised_the_quota` failed before the fix.
+
+**Open.** `leads/refused_id_cannot_be_paid_again.py` has another cause, and no fix was attempted: a client ignores the time up to which a refusal is recorded.
