@@ -18,7 +18,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 
-use crate::layout_check::check_layout_is_current;
+use crate::layout_check::{check_layout_follows_bundle, check_layout_is_current};
 use crate::{
     BundleContents, BundleReply, BundleRequest, BundleService, CpuSample, Enrollment,
     GENESIS_CHUNK_BYTES, HostReport, NodeRunner, OldData, create_bundle_endpoint, write_files,
@@ -165,6 +165,9 @@ impl<'a, R: NodeRunner> Session<'a, R> {
             let contents = Arc::new(contents);
             let BundleSync { bundle, runner } = self.sync;
             check_layout_is_current(runner, bundle, self.network, &contents).await?;
+            if own_version.number == 0 {
+                check_layout_follows_bundle(bundle, self.network, &contents)?;
+            }
             self.forget_changed_copies(&contents);
             self.install_contents(contents.clone()).await?;
             // A removed replica may have passed its restart gate before it stopped.

@@ -3,6 +3,7 @@
 //! An ingestion syncs its table files, then commits them by renaming the synced version pointer.
 
 use std::ops::Range;
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -85,7 +86,8 @@ fn move_foreign_entries(path: &Path) -> std::io::Result<()> {
     for entry in std::fs::read_dir(path.join("tables")).into_iter().flatten().flatten() {
         let name = entry.file_name().to_string_lossy().into_owned();
         if name.parse::<u64>().is_err() || entry.path().is_dir() {
-            std::fs::rename(entry.path(), path.join(format!("foreign-{name}")))?;
+            // No earlier entry in `path` has the same inode.
+            std::fs::rename(entry.path(), path.join(format!("foreign-{}", entry.ino())))?;
         }
     }
     Ok(())

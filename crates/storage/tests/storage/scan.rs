@@ -141,7 +141,9 @@ fn foreign_entries_among_the_table_files_are_ignored() {
     let root = tempfile::tempdir().unwrap();
     drop(build_store(root.path()));
     let directory = root.path().join("state/generation-1/tables/tables");
-    fs::write(directory.join(".keep"), []).unwrap();
-    fs::create_dir(directory.join("lost+found")).unwrap();
-    assert_eq!(open_native_store(root.path()).get(b"key").as_deref(), Some(&b"new"[..]));
+    for _ in 0..2 {
+        fs::write(directory.join(".keep"), []).unwrap();
+        fs::create_dir_all(directory.join("lost+found/entry")).unwrap();
+        assert_eq!(open_native_store(root.path()).get(b"key").as_deref(), Some(&b"new"[..]));
+    }
 }
