@@ -14,6 +14,14 @@ another process as the third, so two quorums did not have to intersect.
 2. `replace-host` and `replace-replica` first ask the reachable nodes for their records. They refuse if one that the current operator key signed
    fences their own. They still work when no node answers, as a recovery needs.
 
+**What failed.** A second tester, a model, found two regressions in that version. A recovery from an older copy reused an incarnation while all hosts
+were stopped, and the new fence then kept whole groups behind their gates (`recovery/recovery_reuses_incarnation.py`). With only an older copy left, a dead
+host could never be replaced (`placement/only_copy_cannot_replace_host.py`). So `replace-host` now refuses only while the later record's process answers.
+Otherwise, and if no node answers, it skips 1,000 incarnations. `an_older_copy_of_the_deployment_supersedes_a_replacement_that_is_dead` tests both.
+
+**Still open.** Two copies that both skip from one incarnation still collide, as does a command that is killed just before it skips. The fence then stops
+the group until the host is replaced again. `replace-replica` in an older copy only refuses. One operator key allows about 1,000 skips of a node.
+
 **Rejected.** A check in the handshake compares with the bundle's record, which is the outdated one. A check of requests alone lets a leader count the
 wrong process's replies.
 

@@ -20,7 +20,11 @@ delete data named no incarnation.
 **Cost.** One more synced file for each host and layout, and for each replica and incarnation. Data that only an earlier release has run on stays as
 `NODE.retained-*` until the operator deletes it. So does that of a replica with another `data_directory` than `data`.
 
-**Still open.** With a bundle that 0.2.0 wrote, an outdated layout can still stop nodes without data, until a current controller runs.
+**What failed.** With a bundle that 0.2.0 wrote, an outdated layout still stopped nodes without data (`placement/stale_controller_after_upgrade.py`, from a
+second tester, a model). A supervisor at version 0 now also refuses a layout that lacks a record of its bundle, which
+`a_layout_with_an_earlier_record_than_the_bundles_is_refused` tests.
+
+**Still open.** Such a bundle does not keep an outdated layout from undoing a change of settings alone.
 
 **Why the checks missed it.** No check copied a bundle again and then started an older controller. The simulated supervisors now run the new
 comparison, but that sequence is only in the end-to-end test.
