@@ -221,6 +221,12 @@ impl Round<'_> {
             .all(|host| live_hosts.contains_key(host))
     }
 
+    fn has_polling_host(&self, node: NodeId) -> bool {
+        let host = self.deployment.get_host_name(node);
+        host.and_then(|host| self.placement.supervisors.get(host))
+            .is_some_and(|supervisor| self.server.is_polling(*supervisor))
+    }
+
     /// Requires that `released_replicas` are published.
     fn list_installed_replicas(
         &self,
@@ -263,6 +269,8 @@ impl Round<'_> {
                 released_replicas.contains(node) || self.has_live_peer_hosts(*node, &live_hosts)
             });
         }
+        // The check fences the old process, which the group needs while no replacement can start.
+        candidates.retain(|node| self.has_polling_host(*node));
         let sync_logs = async |node| {
             self.operator.sync_peer_logs_of_withheld(node).await.is_ok().then_some(node)
         };
@@ -281,6 +289,9 @@ impl Round<'_> {
             let mut editor = PlacementEditor::try_open(self.deployment)?;
             editor.released_replicas = replicas.clone();
             editor.publish_bundles(&[])?;
+            let withdrawn_replicas = released_replicas.difference(&replicas);
+            join_all(withdrawn_replicas.map(|node| self.operator.remove_temporary_fence(*node)))
+                .await;
             *released_replicas = replicas;
         }
         self.server.set_expiry((!released_replicas.is_empty()).then_some(expiry));
@@ -325,7 +336,7 @@ impl Round<'_> {
     }
 
     async fn decide_rebuilds(&self, timeout: Duration) -> Result<Decisions, DeploymentError> {
-        let Self { deployment, placement, server, operator } = self;
+        let Self { deployment, placement, operator, .. } = self;
         let mut decisions = Decisions::default();
         let mut dead_nodes = self.find_dead_nodes(timeout, &mut decisions.problems).await;
         // Every chain depends on the hub's nodes.
@@ -354,11 +365,8 @@ impl Round<'_> {
                 live_hosts.contains_key(&standby.host)
                     && placement.is_usable(deployment, &registry, standby)
             });
-            let has_returned = deployment.get_host_name(node).is_some_and(|host| {
-                placement.supervisors.get(host).is_some_and(|id| server.is_polling(*id))
-            });
             let cause = match (find_rebuild_obstacle(node, &dead_nodes, &health), standby) {
-                _ if has_returned => continue,
+                _ if self.has_polling_host(node) => continue,
                 (None, _) if node.get_group().is_none() && !reaches_majority => {
                     "the controller does not reach a majority of the aggregator"
                 }

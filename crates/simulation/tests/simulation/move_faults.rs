@@ -245,3 +245,19 @@ fn a_peer_that_reboots_at_the_stop_of_a_moved_replica_does_not_wait_for_the_time
     assert!(apply.count_lines_with("restarting the old processes") > 0);
     finish_run(cluster, workload);
 }
+
+#[test]
+fn a_returned_replica_is_not_fenced_for_a_replacement_whose_host_is_dead() {
+    let (mut cluster, workload) = start_cluster(9);
+    workload.stop();
+    let controller = cluster.start_controller();
+    cluster.isolate_hosts(&[SOURCE_HOST]);
+    cluster.wait_until("deciding", |_| controller.count_lines_with("rebuilding aggregator") > 0);
+    ["a2", "b2"].into_iter().for_each(|host| cluster.set_host_power(host, false));
+    cluster.isolate_hosts(&[]);
+    cluster.run_for(40 * SECOND);
+    let peer = list_peers(find_moved_replica(&cluster, GroupId::Aggregator))[0];
+    let end_time = cluster.simulation.get_elapsed() + 10 * SECOND;
+    isolate_node_until(&mut cluster, peer, |cluster| cluster.simulation.get_elapsed() >= end_time);
+    assert!(cluster.find_leader(GroupId::Aggregator).is_some());
+}
