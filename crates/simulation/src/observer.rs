@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 use std::sync::Arc;
 
+use buttonwood_messages::recovery::Halt;
 use buttonwood_runtime::simulation::{MachineId, get_running_process};
 use parking_lot::Mutex;
 use tracing::field::Field;
@@ -44,8 +45,8 @@ pub(crate) struct Observations {
     pub elections: Vec<(MachineId, u64)>,
     /// The message of each chain replica that halted.
     pub halts: Vec<String>,
-    /// The causes of the halts that forged checkpoints require, which `halts` omits.
-    pub expected_halts: Vec<String>,
+    /// The aggregator's halt for a forged checkpoint, until its key is rotated. `halts` omits it.
+    pub expected_halt: Option<Halt>,
 }
 
 pub(crate) struct Observer {
@@ -116,7 +117,9 @@ impl Subscriber for Observer {
         }
         let mut observations = self.observations.lock();
         if let Some(problem) = fields.get("problem").filter(|text| text.contains("halted"))
-            && !observations.expected_halts.iter().any(|cause| problem.contains(cause))
+            && observations
+                .expected_halt
+                .is_none_or(|halt| *problem != format!("halted to prevent a fork: {halt}"))
         {
             observations.halts.push(format!("{} {problem}", process.name));
         }

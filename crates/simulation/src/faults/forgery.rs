@@ -53,7 +53,7 @@ impl FaultInjector<'_> {
         let key = self.operator.aggregator_key.clone().unwrap_or(derive_key("aggregator", 0));
         forge_checkpoint(&mut bundle, self.cluster.network.id, &key);
         let halt = Halt::UnknownCheckpoint { sequence: bundle.inclusion.get_checkpoint().sequence };
-        self.cluster.observations.lock().expected_halts.push(halt.to_string());
+        self.cluster.observations.lock().expected_halt = Some(halt);
 
         let [replicas, aggregator] = groups.map(|group| {
             let machines = self.cluster.programs.keys().copied();
@@ -80,6 +80,7 @@ impl FaultInjector<'_> {
             has_rotated,
             "liveness: the stolen key was not rotated in {ROTATION_TIMEOUT_SECONDS} s"
         );
+        self.cluster.observations.lock().expected_halt = None;
         self.unblock_links(partition);
     }
 }
