@@ -39,3 +39,6 @@ the whole chain, because clocks that were a year ahead would stop ordinary payme
 
 The simulation's random faults never accept a loss. The test that compares every row after a rewind used epochs without cursors or
 refusals, and the test of an expired refusal had no clock that was ahead.
+
+The recovery drill required the bug: it expected only its own new exit on each chain after the cut, and failed with 14 exits on 6 chains once
+committed ones were kept. It now subtracts the exits of epochs whose timestamp is at most the cut's, and still requires exactly one a chain.

@@ -10,9 +10,10 @@ use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use buttonwood_client::messages::aggregator::NetworkStatus;
 use buttonwood_client::{Client, ClientSettings};
 use buttonwood_deployment::Deployment;
-use buttonwood_protocol::ClaimMode;
+use buttonwood_protocol::{ClaimMode, Height};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -123,6 +124,7 @@ impl Drill<'_> {
         self.site.start_hosts(&self.output_directory.join("logs-after"))?;
         let client = self.connect_client().await?;
         let cut_exit_count = timings.time_step("start halted", count_exits(&client)).await?;
+        let cut = client.get_network_status().await?;
         self.site.run_expecting("status --check", 6).await?;
         self.site.run_expecting("deploy status", 4).await?;
         ensure!(
@@ -140,7 +142,8 @@ impl Drill<'_> {
         check_claim_is_refused(&client, &lost).await?;
         self.probe.check_balances(&client).await?;
         timings.time_step("wait until caught up", self.site.run_command("deploy wait")).await?;
-        let new_exit_count = count_exits(&client).await? - cut_exit_count;
+        let kept_exit_count = cut_exit_count + count_replayed_exits(&client, &cut).await?;
+        let new_exit_count = count_exits(&client).await? - kept_exit_count;
         ensure!(
             backup["verified_chain_count"] == new_exit_count,
             "{new_exit_count} exits follow the cut; expected one a chain"
@@ -156,8 +159,8 @@ impl Drill<'_> {
             "steps": timings.0,
             "load_passed": load_status.success(),
             "backup_bytes": sizes.sum::<std::io::Result<u64>>()?,
-            "kept_exit_count": cut_exit_count,
-            "lost_exit_count": last_exit_count - cut_exit_count,
+            "kept_exit_count": kept_exit_count,
+            "lost_exit_count": last_exit_count - kept_exit_count,
             "lost_from": loss["lost_from"],
             "lost_until": loss["lost_until"],
         }))
@@ -218,4 +221,20 @@ impl Drill<'_> {
 
 async fn count_exits(client: &Client) -> anyhow::Result<u64> {
     Ok(client.get_network_status().await?.chains.iter().map(|chain| chain.total.exits).sum())
+}
+
+/// Counts the exits of the epochs that were committed but not certified at `cut`. They keep their
+/// timestamps, and every epoch that is sealed after the recovery has a later one than the cut.
+async fn count_replayed_exits(client: &Client, cut: &NetworkStatus) -> anyhow::Result<u64> {
+    let mut exit_count = 0;
+    for cut_header in cut.chains.iter().map(|chain| &chain.header) {
+        for height in (cut_header.height.next().0..).map(Height) {
+            let header = &client.get_certificate(cut_header.chain, Some(height)).await?.header;
+            if header.timestamp_ms > cut.checkpoint.checkpoint.time_ms {
+                break;
+            }
+            exit_count += u64::from(header.exit_count);
+        }
+    }
+    Ok(exit_count)
 }
