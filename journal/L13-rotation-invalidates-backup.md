@@ -11,6 +11,10 @@ a cut. The aggregator commits it together with the lost entries, because its log
 checker know the change. A chain discards its cached retirement proofs, and replaces a client's path to the former pin. `verify-backup --deployment`
 fails if the cut is void, or if an aggregator replica lacks the key that signs it.
 
+**What failed.** The first check took the cut's key from the deployment's registry. A later tester passed it with a deployment from before that key, and with a backup of a forked registry
+(`leads/backup_newer_than_deployment.py`, `leads/void_backup_passes_verification.py`). `verify-backup` now uses the backup's own registry, as
+`verification_refuses_a_deployment_with_a_forked_registry_or_without_the_cuts_key` tests. `host restore` checks only the manifest's cut, so it still accepts both, and `accept-loss` then fails.
+
 **Rejected.** Only relaxing the check of `host restore`: the old pin keeps the lost receipts valid for every verifier.
 
 **Cost.** A new registry change and a new stored command. Clients of releases 0.1.0 and 0.2.0 cannot decode the registry after such a recovery, which was impossible

@@ -17,7 +17,7 @@ registry would drop the recovery's rotation. So a member returns without an `ope
 **Cost.** A changed message between nodes, and one restart of such a node.
 
 **Not covered.** The entries that only the unreached node held are lost. Its chain stays stopped if they rotate the operator's or the aggregator's key, or if its first epoch after the cut
-has a dropped version that is not below the loss's.
+has a dropped version that is not below the loss's. A later tester showed the second case (`leads/forked_member_never_rewinds.py`), and it is still open: a chain tells a lost epoch only by its version.
 
 **Test.** `an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version_again`.
 

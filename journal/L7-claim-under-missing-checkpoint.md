@@ -23,7 +23,11 @@ Each checker makes up to one call a checkpoint. The aggregator's tables grow by 
 under the current key can halt the network until the key is rotated.
 
 **Not covered.** An attestation names no checkpoint, and its format is public. So one that was issued before an unmarked rollback of the aggregator
-can still be submitted after it, if the header's predecessor survived. Checkpoints that release 0.2.0 archived have no hash row, and need the object store once they are cold.
+can still be submitted after it, if the header's predecessor survived.
+
+**A regression.** Checkpoints that earlier releases archived had no hash row. A later tester showed that one claim under such a checkpoint stalled its whole chain while the object store
+was down (`leads/old_claim_stalls_chain_without_store.py`). The leader now backfills those rows with a new stored command, 2,048 checkpoints at a time. The stall remains possible until
+that has finished, which needs the store. Its test is `the_backfill_stores_the_hash_prefixes_of_an_earlier_release`.
 
 **Why the checks missed it.** The simulation restored one group at a time, so a surviving chain always reported the loss. Its forged claims were cut off
 from the aggregator until the rotation, and a certified one was an accepted limit.

@@ -101,6 +101,9 @@ pub async fn start(
     let aggregator = Arc::new(aggregator);
     let clocks = ReplicaClocks::start(endpoint, index);
     tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());
+    if endpoint.get_host().get_object_store().is_some() {
+        tokio::spawn(aggregator.clone().backfill_prefixes());
+    }
     aggregator.clone().start_serving(endpoint);
     tokio::spawn(replica.clone().use_leader_check(Arc::new(CallerCheck::new(endpoint))));
     tokio::spawn(async move { replica.serve_admin(false, || async { Ok(()) }).await });

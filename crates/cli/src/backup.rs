@@ -101,14 +101,14 @@ pub async fn verify_network_backup(
     scratch_directory: Option<PathBuf>,
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
-    let backup = NetworkBackup::open(directory, options.network).map_err(convert_backup_error)?;
-    if options.deployment.is_some() || options.devnet.is_some() {
-        let deployment = open_deployment(options, Devnet::open)?;
-        NetworkBackup::open(directory, Some(deployment.get_network_id()))
-            .and_then(|backup| backup.check_deployment(&deployment))
-            .map_err(convert_backup_error)?;
-    }
-    let report = backup.verify(&scratch_directory.unwrap_or_else(std::env::temp_dir)).await;
+    let has_deployment = options.deployment.is_some() || options.devnet.is_some();
+    let deployment = has_deployment.then(|| open_deployment(options, Devnet::open)).transpose()?;
+    let open_backup =
+        |network| NetworkBackup::open(directory, network).map_err(convert_backup_error);
+    open_backup(options.network)?;
+    let backup = open_backup(deployment.as_ref().map(Deployment::get_network_id))?;
+    let scratch_directory = scratch_directory.unwrap_or_else(std::env::temp_dir);
+    let report = backup.verify(deployment.as_ref(), &scratch_directory).await;
     describe_backup(directory, report.map_err(convert_backup_error)?)
 }
 

@@ -1,6 +1,6 @@
 //! The cut that a backup of the aggregator fixes.
 
-use buttonwood_protocol::{ChainId, Checkpoint, EpochHeader, Genesis};
+use buttonwood_protocol::{ChainId, Checkpoint, EpochHeader, Genesis, Registry};
 use buttonwood_replication::replay_log;
 use buttonwood_storage::DataDirectory;
 
@@ -9,6 +9,7 @@ use crate::state::AggregatorState;
 /// Each claim up to one of these headers is of an exit up to another.
 pub struct Cut {
     pub checkpoint: Checkpoint,
+    pub registry: Registry,
     /// By chain id.
     pub chains: Vec<ChainCut>,
 }
@@ -29,5 +30,9 @@ pub async fn read_cut(directory: &DataDirectory, genesis: &Genesis) -> Result<Cu
         let first_header = state.get_registry().get_chain(chain)?.first_header.clone();
         Some(ChainCut { first_header, header: state.get_chain(chain).ok()?.header.clone() })
     });
-    Ok(Cut { checkpoint, chains: chains.collect() })
+    Ok(Cut {
+        checkpoint,
+        registry: state.get_registry().as_ref().clone(),
+        chains: chains.collect(),
+    })
 }

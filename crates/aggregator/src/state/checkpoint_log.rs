@@ -10,13 +10,13 @@ use buttonwood_storage::{RecordLocation, StorageError, Store, StoreView, pack_ro
 use super::tables::Key;
 
 /// A block ends with a sequence that is a multiple of this.
-const BLOCK_CHECKPOINTS: u64 = 64;
+pub const BLOCK_CHECKPOINTS: u64 = 64;
 const IS_STORED: &str = "a checksummed record has the format in which it was stored";
 
 /// Identifies a checkpoint among those of its sequence that an aggregator key has signed.
-type HashPrefix = [u8; 8];
+pub type HashPrefix = [u8; 8];
 
-fn compute_hash_prefix(checkpoint: &Checkpoint) -> HashPrefix {
+pub fn compute_hash_prefix(checkpoint: &Checkpoint) -> HashPrefix {
     *checkpoint.compute_hash().first_chunk().expect("a hash has 32 bytes")
 }
 

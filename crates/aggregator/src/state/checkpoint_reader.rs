@@ -38,7 +38,7 @@ impl<T, F> StoredRead<T> for F where
 {
 }
 
-fn report_read_failure(error: StorageError) -> AggregatorError {
+pub(super) fn report_read_failure(error: StorageError) -> AggregatorError {
     if !matches!(error, StorageError::NotFetched) {
         tracing::warn!(%error, "cannot read a stored checkpoint or key log");
     }

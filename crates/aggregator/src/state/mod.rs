@@ -5,6 +5,7 @@ mod chain_entry;
 mod checkpoint_log;
 mod checkpoint_reader;
 mod key_log;
+mod prefix_backfill;
 mod proposal;
 mod quota;
 mod recovery;
@@ -25,6 +26,8 @@ use buttonwood_protocol::{
 use buttonwood_storage::Store;
 
 pub use self::chain_entry::{CertifiedHeader, ChainEntry};
+#[cfg(test)]
+pub use self::checkpoint_log::matches_hash_prefix;
 pub use self::checkpoint_reader::{CheckpointReader, StoredRead};
 use self::key_log::KeyLogs;
 pub use self::proposal::Proposal;

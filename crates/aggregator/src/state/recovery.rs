@@ -5,6 +5,7 @@ use buttonwood_messages::recovery::{AcceptedLoss, Halt, RecoveryStatus};
 use buttonwood_protocol::{PublicKey, RegistryEntry, RegistryVersion, Signature, decode, encode};
 use buttonwood_storage::Store;
 
+use super::prefix_backfill::PrefixBatch;
 use super::tables::Key;
 use super::{AggregatorState, Proposal};
 
@@ -37,6 +38,8 @@ pub enum RecoveryCommand {
         revert: RegistryEntry,
         loss_accepted_at_ms: u64,
     },
+    /// It concerns no halt and no registry entry, so its output is `false`.
+    StorePrefixes(PrefixBatch),
 }
 
 impl RecoveryCommand {
@@ -79,6 +82,10 @@ impl AggregatorState {
                     return false;
                 }
                 self.recovery.halt = Some(halt);
+            }
+            RecoveryCommand::StorePrefixes(batch) => {
+                batch.write_to(store);
+                return false;
             }
             RecoveryCommand::ApplyEntry(entry) => {
                 if current_halt.is_some() && entry.retirement.is_none() {

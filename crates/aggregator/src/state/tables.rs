@@ -27,8 +27,10 @@ pub enum Key {
     CheckpointBlock { last_sequence: u64 },
     /// The `Vec<Hash>` of the peaks of the current key's log. Absent in the data of release 0.1.0.
     LogPeaks,
-    /// The `Vec<HashPrefix>` of a `CheckpointBlock`. Absent for the blocks of release 0.2.0.
+    /// The `Vec<HashPrefix>` of a `CheckpointBlock`. Those of earlier releases are backfilled.
     BlockHashPrefixes { last_sequence: u64 },
+    /// The last sequence whose hash prefix is backfilled, or `u64::MAX` once all are.
+    BackfillCursor,
 }
 
 impl Key {
@@ -47,6 +49,7 @@ impl Key {
             Self::StagedCheckpoint { sequence } => encode(&(20u8, sequence.to_be_bytes())),
             Self::CheckpointBlock { last_sequence } => encode(&(21u8, last_sequence.to_be_bytes())),
             Self::LogPeaks => vec![22],
+            Self::BackfillCursor => vec![24],
             Self::BlockHashPrefixes { last_sequence } => {
                 encode(&(23u8, last_sequence.to_be_bytes()))
             }

@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 
 use crate::backup::{BackupError, ObjectDirectory, run_isolated, unpack_backup};
 use crate::files::{BACKUP_MANIFEST, CHAIN_GENESIS, PUBLIC_MODE, replace_file};
-use crate::{ConfigErrorCode, DeploymentError};
+use crate::{ConfigErrorCode, Deployment, DeploymentError};
 
 const MANIFEST_FILE: &str = "manifest.bin";
 const GENESIS_SUFFIX: &str = "-genesis.bin";
@@ -216,9 +216,10 @@ impl NetworkBackup {
     }
 
     /// Restores every group under `scratch_directory`, replays its log, and checks that each chain
-    /// holds its header in the cut.
+    /// holds its header in the cut, and that `deployment` can return to that cut.
     pub async fn verify(
         &self,
+        deployment: Option<&Deployment>,
         scratch_directory: &Path,
     ) -> Result<NetworkBackupReport, BackupError> {
         let BackupManifest { genesis, file_hashes, .. } = &self.manifest;
@@ -229,6 +230,9 @@ impl NetworkBackup {
         if cut.checkpoint != self.manifest.cut {
             let cause = "the aggregator's file does not end at the manifest's cut";
             return Err(BackupError::Invalid(cause.to_owned()));
+        }
+        if let Some(deployment) = deployment {
+            self.check_deployment(deployment, &cut.registry)?;
         }
         let checks = cut.chains.into_iter().map(|chain_cut| async move {
             let chain = chain_cut.header.chain;

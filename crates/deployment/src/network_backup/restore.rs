@@ -60,7 +60,7 @@ impl NetworkBackup {
         bundle: &Deployment,
         data_directory: &Path,
     ) -> Result<BTreeMap<NodeId, Result<RestoreOutcome, BackupError>>, BackupError> {
-        self.find_cut_key(bundle)?;
+        self.check_cut_sequence(bundle)?;
         let nodes = list_node_directories(&bundle.get_root().join(layout::NODES_DIRECTORY))?;
         let replicas = nodes.into_iter().filter_map(|node| Some((node, node.get_group()?)));
         let restores = stream::iter(replicas).map(async |(node, group)| {
@@ -91,7 +91,7 @@ impl NetworkBackup {
                 true => Ok(RestoreOutcome::Kept),
                 false => Err(BackupError::Exists(format!(
                     "{} was not restored from this backup, so the network would return to another \
-                     cut; stop the host, and move away that directory and each one that is from \
+                     cut; stop every host, then move away that directory and each one that is from \
                      another backup",
                     target.display()
                 ))),

@@ -523,3 +523,34 @@ async fn an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version
     network.check_balances(0, 0).await;
     network.check_supply();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verification_refuses_a_deployment_with_a_forked_registry_or_without_the_cuts_key() {
+    let network = Network::start().await;
+    let deployment = network.cluster.get_deployment();
+    network.run_operator("set-quota 0 --exits-per-second 30000").expect_json();
+    let config_path = deployment.get_config_path(list_replicas(AGGREGATOR).next().unwrap());
+    let config = fs::read(&config_path).unwrap();
+    network.copy_path("network/registry.bin", "saved-registry.bin");
+    network.run(&format!("{BACK_UP} first")).expect_json();
+    network.run_operator("set-quota 0 --exits-per-second 40000").expect_json();
+    network.run(&format!("{BACK_UP} voided")).expect_json();
+
+    network.kill_all_nodes();
+    network.lose_disks([AGGREGATOR, SOURCE, DESTINATION].into_iter().flat_map(list_replicas));
+    for node in deployment.list_nodes() {
+        _ = fs::remove_file(deployment.get_node_directory(node).join("learned.bin"));
+    }
+    network.copy_path("saved-registry.bin", "network/registry.bin");
+    network.run(&format!("{RESTORE} first")).expect_json();
+    network.start_all_nodes();
+    assert_eq!(network.accept_loss()["registry_version"], 2);
+    let verify = |name| network.run(&format!("{VERIFY} {name}"));
+    verify("voided").expect_error(6, "BACKUP_INVALID", "differs from the deployment's");
+
+    network.run(&format!("{BACK_UP} later")).expect_json();
+    network.copy_path("saved-registry.bin", "network/registry.bin");
+    verify("later").expect_json();
+    fs::write(&config_path, config).unwrap();
+    verify("later").expect_error(6, "BACKUP_INVALID", "signs its cut");
+}
