@@ -1,6 +1,6 @@
 """REP-4, OPS-21: a gateway never moves away from a silent checker, so an external chain's epochs wait for it.
 
-The example chain makes 12 withdrawals, one epoch each, while checker-0 of two is paused with SIGSTOP.
+The example chain makes up to 40 withdrawals, one epoch each, while checker-0 of two is paused with SIGSTOP.
 The threshold is 1. With --control, no checker is paused.
 """
 
@@ -48,7 +48,7 @@ def test_silent_checker(network):
     if not IS_CONTROL:
         network.signal_node("checker-0", signal.SIGSTOP)
     external_seconds, replicated_seconds = [], []
-    for index in range(12):
+    for index in range(40):
         external_seconds.append(
             measure_seconds(
                 run_example,
@@ -68,11 +68,13 @@ def test_silent_checker(network):
             )
         )
         replicated_seconds.append(measure_seconds(network.withdraw, 0, [(1, recipient, "0:0", 1)]))
+        slow_count = sum(seconds > MAX_EPOCH_SECONDS for seconds in external_seconds)
+        if slow_count > 1:
+            break
     log("epochs of the external chain, in seconds:", external_seconds)
     log("epochs of chain 0, in seconds:", replicated_seconds)
-    slow_count = sum(seconds > MAX_EPOCH_SECONDS for seconds in external_seconds)
     return slow_count > 1, (
-        f"expected at most 1 of 12 epochs of the external chain above {MAX_EPOCH_SECONDS} s; got {slow_count}, "
+        f"expected at most 1 of 40 epochs of the external chain above {MAX_EPOCH_SECONDS} s; got {slow_count}, "
         f"the longest {max(external_seconds)} s (chain 0: {max(replicated_seconds)} s)"
     )
 
