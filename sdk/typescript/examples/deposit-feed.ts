@@ -1,12 +1,15 @@
 // An exchange's deposit feed. It appends the verified deposits of some wallets to a journal, and
 // resumes after a crash without a gap or repeat.
 //
-// One line of the journal holds one epoch: its deposits and a cursor, its height and hash. They
+// One line of the journal holds one epoch: its deposits and its height, which is the cursor. They
 // become durable together, so a crash leaves either both or an incomplete line, which the next start
 // overwrites. A line and its offset follow from the chain and the wallets alone, so a second feed that
 // overlaps with this one writes the same bytes to the same offsets, and repeats nothing.
 //
-// With a database, credit the deposits and store the cursor in one transaction.
+// The file `<journal>.hashes` has the height and header hash of each line, at that line's offset.
+// With them a start detects that a recovery has discarded the journal's last epoch.
+//
+// With a database, credit the deposits and store the height and hash in one transaction.
 
 import { constants } from "node:fs";
 import { type FileHandle, open, readFile } from "node:fs/promises";
@@ -19,18 +22,24 @@ const USAGE =
 /** Every such epoch gets a line even without deposits, which bounds the replay after a restart. */
 const CURSOR_INTERVAL_EPOCHS = 1000n;
 const NEWLINE = 0x0a;
+/** A height, a space, a hash and a newline. Every journal line is longer, so records never overlap. */
+const MAX_HASH_RECORD_BYTES = 20 + 1 + 64 + 1;
 
-/** Amounts, positions and heights are decimal strings in the file. */
+/**
+ * Amounts, positions and heights are decimal strings in the file. Feeds of different releases may
+ * overlap, so the bytes of a line must never change.
+ */
 interface JournalLine {
   network: string;
   chain: number;
   height: bigint;
-  /** Absent at height 0, and in the lines of release 0.2.0 or earlier. */
-  headerHash?: string | undefined;
   deposits: Deposit[];
 }
 
-type StoredLine = Pick<JournalLine, "headerHash"> & { height: string; deposits: object[] };
+interface StoredLine {
+  height: string;
+  deposits: object[];
+}
 
 function readOptions() {
   const { values } = parseArgs({
@@ -78,7 +87,7 @@ async function findLineStart(journal: FileHandle, end: number): Promise<number> 
   return 0;
 }
 
-/** Returns the offset after the last complete line, and that line. */
+/** Returns the offset after the last complete line, and that line with its offset. */
 async function recoverJournal(journal: FileHandle, prefix: string) {
   const { size } = await journal.stat();
   const head = Buffer.alloc(Math.min(size, prefix.length));
@@ -90,7 +99,16 @@ async function recoverJournal(journal: FileHandle, prefix: string) {
   if (end === 0) return { offset: 0 };
   const start = await findLineStart(journal, end - 1);
   const { buffer } = await journal.read(Buffer.alloc(end - start), 0, end - start, start);
-  return { offset: end, lastLine: JSON.parse(buffer.toString()) as StoredLine };
+  const line = JSON.parse(buffer.toString()) as StoredLine;
+  return { offset: end, lastLine: { ...line, offset: start } };
+}
+
+/** There is no hash for height 0, or for a line that only release 0.2.0 or earlier has written. */
+async function readLineHash(hashes: FileHandle, offset: number, height: string) {
+  const buffer = Buffer.alloc(MAX_HASH_RECORD_BYTES);
+  await hashes.read(buffer, 0, buffer.length, offset);
+  const [, storedHeight, headerHash] = /^(\d+) ([0-9a-f]{64})\n/.exec(buffer.toString()) ?? [];
+  return storedHeight === height ? headerHash : undefined;
 }
 
 /** For a line without a hash: returns that of its epoch, if that still has the line's deposits. */
@@ -106,11 +124,12 @@ async function fetchLineHash(client: Client, chain: number, line: StoredLine) {
 }
 
 /** Durably writes `line` at `offset`, and returns the offset after it. */
-async function writeLine(journal: FileHandle, offset: number, line: JournalLine): Promise<number> {
-  const bytes = Buffer.from(`${formatJson(line)}\n`);
-  const { bytesWritten } = await journal.write(bytes, 0, bytes.length, offset);
-  if (bytesWritten < bytes.length) throw new Error("--journal-file accepted only part of a line");
-  await journal.datasync();
+async function writeLine(file: FileHandle, offset: number, line: string): Promise<number> {
+  const bytes = Buffer.from(`${line}\n`);
+  const { bytesWritten } = await file.write(bytes, 0, bytes.length, offset);
+  if (bytesWritten < bytes.length)
+    throw new Error("--journal-file or its .hashes file accepted only part of a line");
+  await file.datasync();
   return offset + bytes.length;
 }
 
@@ -130,7 +149,8 @@ async function runFeed(): Promise<never> {
   const { offset: endOffset, lastLine } = await recoverJournal(journal, linePrefix);
   let offset = endOffset;
   let fromHeight = lastLine ? BigInt(lastLine.height) + 1n : 0n;
-  let previousHash = lastLine?.headerHash;
+  const hashes = await openJournal(`${journalFile}.hashes`);
+  let previousHash = lastLine && (await readLineHash(hashes, lastLine.offset, lastLine.height));
   for (;;) {
     console.error(`following chain ${chain} from height ${fromHeight}`);
     try {
@@ -139,13 +159,10 @@ async function runFeed(): Promise<never> {
         const { height, headerHash } = epoch;
         const deposits = epoch.deposits.filter(({ recipient }) => wallets.has(recipient));
         if (deposits.length > 0 || height % CURSOR_INTERVAL_EPOCHS === 0n) {
-          offset = await writeLine(journal, offset, {
-            network,
-            chain,
-            height,
-            headerHash,
-            deposits,
-          });
+          // The hash is durable first, so a crash leaves no line without one.
+          if (headerHash) await writeLine(hashes, offset, `${height} ${headerHash}`);
+          const line: JournalLine = { network, chain, height, deposits };
+          offset = await writeLine(journal, offset, formatJson(line));
         }
         fromHeight = height + 1n;
         previousHash = headerHash;

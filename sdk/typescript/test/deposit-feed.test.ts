@@ -167,6 +167,28 @@ test("the feed records every kind of deposit exactly once across SIGKILLs", asyn
   }
 });
 
+test("a line has the fields of release 0.2.0, and its hash is in another file", async () => {
+  const recipient = await generateAddress();
+  await writeFile(walletsFile, recipient);
+  await writeFile(journalFile, "");
+  const action = { kind: "transfer", recipient, token: "1:0", amount: 1n } as const;
+  await client.submit(await client.signAction(alice, 1, action));
+  await client.submit(await client.signAction(alice, 1, action));
+  await runFeedUntil("both deposits", async () => (await readDeposits()).length === 2);
+  const hashes = await readFile(`${journalFile}.hashes`, "utf8");
+  let offset = 0;
+  for (const line of await readCompleteLines()) {
+    const { height, deposits } = JSON.parse(line) as { height: string; deposits: unknown };
+    assert.equal(line, JSON.stringify({ network: devnet.networkId, chain: 1, height, deposits }));
+    for await (const epoch of client.subscribeDeposits({ chain: 1, fromHeight: BigInt(height) })) {
+      if (height !== "0")
+        assert.ok(hashes.startsWith(`${height} ${String(epoch.headerHash)}\n`, offset));
+      break;
+    }
+    offset += line.length + 1;
+  }
+});
+
 test("the feed refuses another chain's journal, and leaves it unchanged", async () => {
   const contents = `{"network":"${devnet.networkId}","chain":10,"height":"0","deposits":[]}\n{"net`;
   await writeFile(journalFile, contents);
@@ -176,9 +198,14 @@ test("the feed refuses another chain's journal, and leaves it unchanged", async 
 });
 
 test("the feed stops on a journal of a discarded history", async () => {
-  const line = { network: devnet.networkId, chain: 1, height: "1", deposits: [] };
-  for (const discarded of [{ headerHash: "00".repeat(32) }, { deposits: [{ id: "1:1:0" }] }]) {
-    const contents = `${JSON.stringify({ ...line, ...discarded })}\n`;
+  const line = { network: devnet.networkId, chain: 1, height: "1" };
+  const cases = [
+    { hashes: `1 ${"00".repeat(32)}\n`, deposits: [] },
+    { hashes: "", deposits: [{ id: "1:1:0" }] },
+  ];
+  for (const { hashes, deposits } of cases) {
+    const contents = `${JSON.stringify({ ...line, deposits })}\n`;
+    await writeFile(`${journalFile}.hashes`, hashes);
     await writeFile(journalFile, contents);
     await writeFile(walletsFile, alice.address);
     const feed = runProgram(process.execPath, listFeedArguments(1), { timeout: 60_000 });
