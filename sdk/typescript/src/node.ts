@@ -2,6 +2,7 @@
 
 import { X509Certificate } from "node:crypto";
 import { Agent, type Dispatcher, fetch as fetchWithUndici, type RequestInit } from "undici";
+import { BurstLimiter } from "./burst-limiter.js";
 import { createService, type NetworkFetch } from "./caller.js";
 import { checkProof, createUnavailableError, describeError } from "./error.js";
 import type { GetTlsCertificateResponse } from "./proto.js";
@@ -9,8 +10,6 @@ import { Registry } from "./protocol/registry.js";
 import { verifyTlsCertificate } from "./protocol/tls-certificate.js";
 
 const CERTIFICATE_TIMEOUT_MS = 10_000;
-/** For each server. Further calls wait. A gateway admits 1,000 for each client by default. */
-const MAX_CONNECTIONS = 512;
 
 /** A dispatcher that trusts only one certificate, and the operator's key that has vouched for it. */
 interface Pin {
@@ -49,10 +48,11 @@ async function fetchUnverifiedCertificate(url: URL): Promise<GetTlsCertificateRe
 
 /** Pass the result to `Client.connect` as `fetch`. */
 export function createNetworkFetch(networkId: string): NetworkFetch {
-  const defaultDispatcher = new Agent({ connections: MAX_CONNECTIONS });
+  const defaultDispatcher = new Agent();
   /** Concurrent calls share one fetch of a certificate. */
   const pendingPins = new Map<string, Promise<Pin>>();
   const pinsByOrigin = new Map<string, Pin>();
+  const limitersByOrigin = new Map<string, BurstLimiter>();
   let knownRegistry: Registry | undefined;
 
   async function createPin(url: URL): Promise<Pin> {
@@ -62,7 +62,6 @@ export function createNetworkFetch(networkId: string): NetworkFetch {
     registry.applyEntries(network.encodedRegistryEntries);
     const certificate = verifyTlsCertificate(registry, url, encodedCertificate);
     const dispatcher = new Agent({
-      connections: MAX_CONNECTIONS,
       connect: { ca: new X509Certificate(certificate).toString() },
     });
     return { dispatcher, operatorKeyIndex: registry.operatorKeyIndex };
@@ -98,9 +97,16 @@ export function createNetworkFetch(networkId: string): NetworkFetch {
     return bindDispatcher(pin.dispatcher)(input, options);
   };
 
+  const fetchWithLimiter: typeof fetch = async (input, options) => {
+    const { origin } = new URL(input as string);
+    const limiter = limitersByOrigin.get(origin) ?? new BurstLimiter();
+    limitersByOrigin.set(origin, limiter);
+    return limiter.runRequest(() => fetchFromNetwork(input, options));
+  };
+
   function followRegistry(registry: Registry): void {
     if (registry.version >= (knownRegistry?.version ?? 0)) knownRegistry = registry;
   }
 
-  return Object.assign(fetchFromNetwork, { followRegistry });
+  return Object.assign(fetchWithLimiter, { followRegistry });
 }

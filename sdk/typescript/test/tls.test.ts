@@ -10,6 +10,7 @@ import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { after, test } from "node:test";
 import { startDevnet } from "@buttonwood/test-support/devnet";
+import { waitUntil } from "@buttonwood/test-support/wait";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { hex } from "@scure/base";
@@ -24,6 +25,7 @@ import {
   createProxyHandler,
   generateAddress,
   readAliceSecretKey,
+  startServer,
 } from "./support.js";
 
 const devnet = await startDevnet(2);
@@ -58,6 +60,8 @@ test("concurrent calls share one certificate and stay within the connection limi
     networkId,
     fetch: createNetworkFetch(networkId),
   });
+  // Otherwise the limiter's permits would expire if the gateway is slow.
+  context.mock.timers.enable({ apis: ["setInterval"] });
   let connectionCount = 0;
   const countConnection = () => connectionCount++;
   subscribe("undici:client:beforeConnect", countConnection);
@@ -66,6 +70,25 @@ test("concurrent calls share one certificate and stay within the connection limi
   await Promise.all(Array.from({ length: 1200 }, () => client.getBalance(0, wallet, "0:0")));
   assert.ok(connectionCount < 1000, `${connectionCount} connections`);
 });
+
+for (const kind of ["open streams", "unanswered calls"]) {
+  test(`${kind} do not block another call`, async (context) => {
+    const pendingCount = 600;
+    const responses: { end: () => unknown }[] = [];
+    const serverUrl = await startServer(context, (request, response) => {
+      if (request.url === "/other") return void response.end("answer");
+      responses.push(response);
+      if (kind === "open streams") response.flushHeaders();
+    });
+    const fetch = createNetworkFetch(networkId);
+    const fetchText = async (path: string) => (await fetch(`${serverUrl}/${path}`)).text();
+    const pending = Promise.all(Array.from({ length: pendingCount }, () => fetchText("pending")));
+    await waitUntil("all requests", () => Promise.resolve(responses.length === pendingCount));
+    assert.equal(await fetchText("other"), "answer");
+    for (const response of responses) response.end();
+    await pending;
+  });
+}
 
 test("connecting to another network fails for good", async () => {
   const otherId = "07".repeat(32);
