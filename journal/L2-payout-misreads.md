@@ -29,3 +29,9 @@ file. Every payment was valid on the chain.
 
 Another independent tester, a model, found headers that the first fix missed, such as `Chain (source)` and `source_id`: it needed an exact prefix and suffix.
 The words now count anywhere in a name. A header in another language is still an ordinary column.
+
+A third tester, a model, found that this refused customer numbers under `Sender ID`, while `Debit chain` and `Source ledger` were still ignored.
+Under an ambiguous header, only the number of a registered chain now counts. Any header that names a chain, network or ledger is compared, unless it names the destination or a fee.
+A customer number that equals another registered chain is still refused, because it has both readings.
+
+**Tests.** `a_customer_number_that_is_no_registered_chain_is_ignored` and `an_unknown_chain_column_is_compared_with_the_source`.

@@ -123,8 +123,14 @@ impl<'a> EntryParser<'a> {
     }
 
     /// For payments from `source`: also refuses a row that names another source or sender.
-    pub fn with_source(self, source: ChainId) -> Self {
-        let payer_columns = Some(PayerColumns::new(self.sheet, source, self.options.sender));
+    /// `chains` are those of the registry.
+    pub fn with_source(self, source: ChainId, chains: impl IntoIterator<Item = ChainId>) -> Self {
+        let payer_columns = Some(PayerColumns::new(
+            self.sheet,
+            source,
+            chains.into_iter().collect(),
+            self.options.sender,
+        ));
         Self { payer_columns, ..self }
     }
 

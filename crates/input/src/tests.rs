@@ -29,8 +29,8 @@ fn read_first_row(
         EntryOptions { default_chain, default_token, decimal_separator, sender: Some(SENDER) };
     let text = text.replace('@', &Address([1; 20]).to_string());
     let sheet = Sheet::parse(text.as_bytes(), NAMES)?;
-    let parser =
-        EntryParser::new(&sheet, &tokens, AmountUnit::Tokens, options)?.with_source(ChainId(0));
+    let parser = EntryParser::new(&sheet, &tokens, AmountUnit::Tokens, options)?
+        .with_source(ChainId(0), [0, 1, 2].map(ChainId));
     let entry = parser.parse_row(&sheet.iterate_rows().next().unwrap());
     let entry = entry.map_err(|errors| errors[0].message.clone())?;
     Ok(format!("{} {} {}", entry.chain, entry.token, entry.amount))
@@ -199,6 +199,33 @@ fn a_declared_decimal_comma_makes_any_unquoted_fraction_ambiguous() {
     }
     assert_eq!(read_row("to,amount,invoice\n@,\"80,1042\",7").unwrap(), "1 0:0 801042");
     assert_eq!(read_row("to,amount,invoice\n@,\"80\",1042").unwrap(), "1 0:0 800000");
+}
+
+#[test]
+fn a_customer_number_that_is_no_registered_chain_is_ignored() {
+    for name in ["Sender ID", "payer_id", "Payer number", "Source code", "Ledger account"] {
+        check_readings(&[(&format!("{name};destination;to;amount\n48213;1;@;1"), "1 0:0 10000")]);
+    }
+}
+
+#[test]
+fn an_unknown_chain_column_is_compared_with_the_source() {
+    for name in ["Debit chain", "Withdrawal chain", "Source ledger", "Ledger", "Home network"] {
+        let format_file = |cell: &str| format!("{name};destination;to;amount\n{cell};1;@;1");
+        for cell in ["1", "2", "Ledger 2"] {
+            check_refusals(&[&format_file(cell)], "is not the paying chain 0");
+        }
+        check_refusals(&[&format!("{name};to;amount\n1;@;1")], "is not the paying chain 0");
+        check_readings(&[(&format_file("0"), "1 0:0 10000")]);
+    }
+    check_readings(&[
+        ("network;to;amount\n1;@;1", "1 0:0 10000"),
+        (
+            "Recipient network;To chain;Network fee;destination;to;amount\n1;1;2;1;@;1",
+            "1 0:0 10000",
+        ),
+        ("Blockchain address;Source ledger;destination;to;amount\n@;Payroll;1;@;1", "1 0:0 10000"),
+    ]);
 }
 
 #[test]

@@ -66,7 +66,9 @@ impl<'a> PayoutFile<'a> {
     ) -> Result<Vec<PayoutRow<'_>>, PayoutError> {
         let parser =
             EntryParser::new(&self.sheet, registry.get_token_list(), AmountUnit::Tokens, options);
-        let parser = parser.map_err(PayoutError::MissingColumn)?.with_source(source);
+        let parser = parser
+            .map_err(PayoutError::MissingColumn)?
+            .with_source(source, (0..registry.get_chain_count()).map(ChainId));
         let (mut rows, mut errors) = (Vec::with_capacity(self.rows.len()), Vec::new());
         for row in &self.rows {
             let to_payment =

@@ -1,0 +1,27 @@
+"""UPG-2, CLI-16: a payout file whose `Sender ID` or `Payer number` column holds a customer number is refused.
+
+Release 0.2.0 pays these files. The control names the column `Customer ID`.
+"""
+
+from devnet import ALICE_KEY, Devnet, run_main
+
+HEADERS = ["Sender ID", "payer_id", "Payer number", "Source code", "Funding source ID"]
+
+
+def run_test(is_control):
+    with Devnet(chain_count=2) as devnet:
+        refused = {}
+        for index, header in enumerate(["Customer ID"] if is_control else HEADERS):
+            recipient = devnet.create_wallet(f"recipient-{index}.key")
+            text = f"{header},destination,recipient,token,amount\n48213,1,{recipient},DEV0,10\n"
+            (devnet.directory / f"{index}.csv").write_text(text)
+            result = devnet.run_command(
+                "transfer", "--key", ALICE_KEY, "--chain", 0, "--file", f"{index}.csv", "--name", index
+            )
+            if result.exit_code != 0:
+                print(result.report)
+                refused[header] = result.exit_code
+        return not refused, f"expected each file to be paid, got the exit codes {refused}"
+
+
+run_main(run_test, __doc__)
