@@ -1,0 +1,111 @@
+"""API-2, REC-12: a chain that reaches only a gateway that missed a recovery serves a credit from after the cut.
+
+A member's hosts and one gateway keep running, partitioned from the operator's other nodes, which lose every disk and
+recover. All reads follow `accept-loss`, while the partition lasts. With --control both sides reach the gateway.
+"""
+
+import signal
+import subprocess
+
+from network import HOSTS, MEMBER_GROUP_ID, HarnessError, encode_operation, log, run_test, wait_until
+
+AMOUNT, READ_SECONDS = 900_000, 20
+
+
+def restart_gateway_in_member_group(network, gateway):
+    network.signal_nodes([gateway], signal.SIGKILL)
+    state_directory = network.directory / gateway
+    state_directory.mkdir()
+    config_file = network.locate_node(gateway)[1]
+    arguments = [network.binary, "node", "--config", config_file, "--state-directory", state_directory]
+    with (network.directory / f"{gateway}.log").open("a") as log_file:
+        network.node_processes[gateway] = subprocess.Popen(
+            arguments, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, group=MEMBER_GROUP_ID
+        )
+
+
+def admit_member_with_stable_leader(network):
+    """Prevents elections on a loaded machine, because a new sequencer serves no read until it reaches the aggregator."""
+    start_host = network.start_host
+
+    def configure_and_start_host(name):
+        for path in network.get_host_path(name, "bundle").glob("nodes/*/node.toml"):
+            path.write_text(f"{path.read_text()}\n[chain.replication]\nelection_timeout_ms = 60_000\n")
+        start_host(name)
+
+    network.start_host = configure_and_start_host
+    return network.admit_member()[0]
+
+
+def partition_member_group(network, gateway, is_control):
+    """Drops the packets between MEMBER_GROUP_ID and the other nodes. That group still reaches `gateway`."""
+
+    def format_set(addresses):
+        return "ip daddr . tcp dport { " + ", ".join(address.replace(":", " . ") for address in addresses) + " }"
+
+    operator_addresses = [
+        network.read_config(node)["listen_address"] for node in network.node_processes if node != gateway
+    ]
+    member_addresses = [f"{network.address_prefix}{suffix}:7000" for suffix in (11, 12, 13)]
+    if not is_control:
+        member_addresses += [network.read_config(gateway)[key] for key in ("listen_address", "public_listen_address")]
+    rules = f"""table inet faults {{
+        chain output {{ type filter hook output priority 0;
+            meta skgid {MEMBER_GROUP_ID} {format_set(operator_addresses)} meta mark set 7
+            meta skgid != {MEMBER_GROUP_ID} {format_set(member_addresses)} meta mark set 7
+        }}
+        chain input {{ type filter hook input priority 0; meta mark 7 drop; }}
+    }}\n"""
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def recover_nodes(network, nodes):
+    public_key = network.add_key("aggregator")
+    for name in HOSTS:
+        network.delete_data(name)
+        network.copy_bundle(name)
+        exit_code, result = network.restore_host(name, "backup")
+        if exit_code != 0:
+            raise HarnessError(f"`host restore` on {name} exited with {exit_code}: {result}")
+    for node in nodes:
+        network.start_node(node)
+    log("accept-loss:", network.run_operator("accept-loss", "--public-key", public_key))
+
+
+def test_recovery(network, is_control):
+    network.create(is_supervised=False)
+    gateway = network.list_nodes("gateway")[-1]
+    if not is_control:
+        restart_gateway_in_member_group(network, gateway)
+        network.run_checked("deploy", "wait")
+    chain = admit_member_with_stable_leader(network)
+    network.send_transfers(0, chain, 1)
+    network.run_checked("deploy", "backup", "--output-directory", "backup")
+    # One follower alone cannot confirm that a slow leader is silent.
+    follower = network.wait_for_leader(f"chain-{chain}")[1]
+    network.stop_hosts([network.locate_node(follower)[0]])
+    network.call_checked("Submit", encode_operation(network.sign_withdrawal(0, chain, AMOUNT)))
+    if not wait_until(lambda: network.get_balance(chain, 1) == AMOUNT + 1, 30):
+        raise HarnessError("the transfer after the cut was not credited within 30 s")
+
+    lost_nodes = [node for node in network.node_processes if node != gateway]
+    log(network.describe_replicas(chain))
+    network.signal_nodes(lost_nodes, signal.SIGKILL)
+    partition_member_group(network, gateway, is_control)
+    recover_nodes(network, lost_nodes)
+
+    def is_lost_credit_served():
+        request = {"destination": chain, "source": 0, "position": 1}
+        for suffix in (11, 12, 13):
+            response = network.call("IsClaimed", request, f"{network.address_prefix}{suffix}:10000", 5)
+            log(response.get("error") or response.get("claimed"))
+            if response.get("claimed"):
+                return True
+        return False
+
+    is_served = wait_until(is_lost_credit_served, READ_SECONDS, 1)
+    outcome = "IsClaimed with the lost credit" if is_served else "none"
+    return not is_served, f"expected no response from the lost history after accept-loss; got {outcome}"
+
+
+run_test(test_recovery)
