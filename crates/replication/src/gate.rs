@@ -226,6 +226,15 @@ mod tests {
     }
 
     #[test]
+    fn a_running_replica_catches_up_again_with_the_base_of_its_new_history() {
+        let mut gate = build_open_gate();
+        assert!(gate.observe_log(build_id(4, 10)));
+        gate.enter_history(build_id(4, 20));
+        assert!(!gate.observe_log(build_id(4, 10)) && !gate.may_grant_vote(6, build_id(4, 19)));
+        assert!(gate.may_grant_vote(6, build_id(4, 20)));
+    }
+
+    #[test]
     fn only_a_complete_round_lowers_the_log_floor() {
         let mut gate = build_open_gate();
         gate.start_round();

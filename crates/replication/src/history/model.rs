@@ -79,11 +79,9 @@ impl Process {
     }
 
     /// Mirrors `change_history`.
-    fn change_history(&mut self, change: HistoryChange, weakening: Option<Weakening>) {
+    fn change_history(&mut self, change: HistoryChange) {
         if self.state.apply_change(change, self.log.get_last_id()) {
-            if weakening != Some(Weakening::NoFloorForRunningFounder) {
-                self.gate.enter_history(self.state.stored.history.get_base_log_id());
-            }
+            self.gate.enter_history(self.state.stored.history.get_base_log_id());
             self.start_round();
         }
     }
@@ -127,7 +125,6 @@ enum Weakening {
     NoFence,
     /// A disk counts towards a quorum as soon as it has passed the gate.
     QuorumBeforeCatchUp,
-    NoFloorForRunningFounder,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -159,7 +156,7 @@ impl Group {
         let may_create = self.creation_count < bounds.max_creation_count;
         let [own, peer] = self.get_pair(index, peer_index);
         if let Some(change) = peer.state.find_proposal(peer_index, &own.state) {
-            peer.change_history(change, bounds.weakening);
+            peer.change_history(change);
         }
         let (term, last_log_id) = (peer.term.into(), peer.log.get_last_id());
         own.reports[usize::from(peer_index)] = peer.get_report();
@@ -183,7 +180,7 @@ impl Group {
             _ if own.has_passed_gate() => {}
             Decision::Create(_) if !may_create => return None,
             Decision::Join(change) | Decision::Create(change) => {
-                own.change_history(change, bounds.weakening);
+                own.change_history(change);
             }
             Decision::Stop { .. } => {}
         }

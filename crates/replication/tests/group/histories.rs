@@ -215,6 +215,7 @@ fn entries_that_two_restores_in_turn_have_lost_stay_on_an_original_disk() {
         cluster.simulation.heal_network();
         let mut lost = cluster.acknowledged.lock().unwrap().split_off(&4);
         cluster.assert_converged(&[0, 1, 2]);
+        assert!(!cluster.read_history(0).contains(&lost[&4]));
 
         cluster.install_disk(0, &originals[0]);
         cluster.run_for_ms(5000);

@@ -69,11 +69,57 @@ fn run_schedule(seed: u64, is_supervised: bool) -> u64 {
     cluster.simulation.get_trace_hash()
 }
 
+/// Loses two disks at once, and interrupts the creation of the next history.
+fn interrupt_new_histories(seed: u64, is_supervised: bool) {
+    let mut cluster = Cluster::start_with_supervision(seed, build_small_settings(), is_supervised);
+    cluster.commit_commands(0, 3);
+    let backups = [0, 1, 2].map(|index| cluster.restore_backup(0, index));
+    for survivor in 0..3 {
+        cluster.assert_converged(&[0, 1, 2]);
+        // The survivor syncs what it has applied.
+        cluster.run_for_ms(1000);
+        for index in (0..3).filter(|index| *index != survivor) {
+            let disks = [&backups[index], &SimulatedDisk::default()];
+            let disk = disks[cluster.simulation.draw_random(0..=1) as usize];
+            cluster.simulation.replace_disk(cluster.machines[index], disk);
+            cluster.simulation.restart_process(cluster.machines[index]);
+        }
+        for _ in 0..30 {
+            let index = cluster.simulation.draw_random(0..=2) as usize;
+            let (machine, other) = (cluster.machines[index], cluster.machines[(index + 1) % 3]);
+            match cluster.simulation.draw_random(0..=15) {
+                0 => cluster.simulation.restart_process(machine),
+                1 => cluster.simulation.fail_machine(machine, Failure::PowerLoss),
+                2 => cluster.simulation.block_links(&[machine], &[other]),
+                3 => cluster.simulation.set_paused(machine, true),
+                4..=10 if cluster.is_leader(survivor) => drop(cluster.spawn_proposal(survivor, 8)),
+                _ => repair_faults(&mut cluster),
+            }
+            let interval_ms = cluster.simulation.draw_random(1..=40);
+            cluster.run_for_ms(interval_ms);
+        }
+        repair_faults(&mut cluster);
+    }
+    cluster.assert_converged(&[0, 1, 2]);
+}
+
+fn get_seed_count() -> u64 {
+    std::env::var("SEED_COUNT")
+        .map_or(DEFAULT_SEED_COUNT, |text| text.parse().expect("SEED_COUNT is a number"))
+}
+
+#[test]
+fn a_group_continues_from_its_last_disk_despite_faults_during_its_gate() {
+    for seed in 0..get_seed_count() {
+        println!("seed {seed}");
+        interrupt_new_histories(seed, false);
+        interrupt_new_histories(seed, true);
+    }
+}
+
 #[test]
 fn no_schedule_of_faults_loses_an_acknowledged_command() {
-    let seed_count = std::env::var("SEED_COUNT")
-        .map_or(DEFAULT_SEED_COUNT, |text| text.parse().expect("SEED_COUNT is a number"));
-    for seed in 0..seed_count {
+    for seed in 0..get_seed_count() {
         println!("seed {seed}");
         run_schedule(seed, false);
         run_schedule(seed, true);
