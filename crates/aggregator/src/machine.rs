@@ -136,6 +136,14 @@ impl StateMachine for Machine {
         is_applied
     }
 
+    /// Every command that makes a checkpoint.
+    fn is_irrevocable(command: &[u8]) -> bool {
+        !matches!(
+            RecoveryCommand::from_bytes(command),
+            Some(RecoveryCommand::Halt { .. } | RecoveryCommand::ApplyEntry(_))
+        )
+    }
+
     fn prepare_flush(&mut self, store: &mut Store) {
         self.state.save_state(store);
     }

@@ -1,5 +1,6 @@
 //! [`GateRounds`]: probes the peers for the restart gate, and acts on each complete round.
 
+use buttonwood_protocol::REPLICA_COUNT;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -146,7 +147,9 @@ impl<'a> GateRounds<'a> {
         reports: PerReplica<HistoryReport>,
     ) -> Result<(), Restarting> {
         let context = self.context;
+        let is_discarded = |index: &u8| reports[usize::from(*index)].is_discarded(&reports);
         let role = Role::Diverged {
+            discarded_replicas: (0..REPLICA_COUNT).filter(is_discarded).collect(),
             history_ids: reports.map(|report| report.state.get_id()).into(),
             directory: context.directory.get_path().display().to_string(),
         };

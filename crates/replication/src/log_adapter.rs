@@ -10,9 +10,10 @@ use crate::log::Log;
 use crate::messages::MAX_APPEND_BATCH_BYTES;
 use crate::peers::Peers;
 use crate::raft_types::{RaftEntry, RaftLogId, RaftVote, Types};
-use crate::types::Vote;
+use crate::state::SharedState;
+use crate::types::{Entry, Payload, Vote};
 
-pub(crate) struct LogStorage(pub Arc<Peers>);
+pub(crate) struct LogStorage(pub Arc<Peers>, pub Arc<dyn SharedState>);
 
 /// Reports a failure if the log drops it because the replica is stopping. A request that waited
 /// for the sync would otherwise keep Raft, and the lock on the data directory, alive.
@@ -102,9 +103,13 @@ impl RaftLogStorage<Types> for LogStorage {
         I: IntoIterator<Item = RaftEntry> + Send,
     {
         let completion = Completion(Some(callback));
-        self.0
-            .log
-            .append_entries(entries.into_iter().map(Into::into), || completion.report_success());
+        let entries = Vec::from_iter(entries.into_iter().map(Entry::from));
+        for Entry { id, payload } in &entries {
+            if matches!(payload, Payload::Command(command) if self.1.is_irrevocable(command)) {
+                self.0.history.mark_irrevocable(*id);
+            }
+        }
+        self.0.log.append_entries(entries, || completion.report_success());
         Ok(())
     }
 

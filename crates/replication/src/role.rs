@@ -39,6 +39,8 @@ pub enum Role {
     Diverged {
         /// By replica index.
         history_ids: Vec<u64>,
+        /// The replicas whose history an accepted recovery has discarded.
+        discarded_replicas: Vec<u8>,
         directory: String,
     },
 }
@@ -71,7 +73,12 @@ impl fmt::Display for Role {
             }
             Self::Follower { leader: None } => write!(formatter, "follower: waiting for a leader"),
             Self::Rebuilding => write!(formatter, "rebuilding its damaged state from a peer"),
-            Self::Diverged { history_ids, directory } => write!(
+            Self::Diverged { discarded_replicas, .. } if !discarded_replicas.is_empty() => write!(
+                formatter,
+                "diverged: an accepted recovery has discarded the data of replicas \
+                 {discarded_replicas:?}; stop their hosts and move all data from before it away"
+            ),
+            Self::Diverged { history_ids, directory, .. } => write!(
                 formatter,
                 "diverged: the logs of replicas 0 to 2 are of the histories {history_ids:016x?}; \
                  stop each replica of an unwanted history and move its data away, which for this \

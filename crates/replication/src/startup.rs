@@ -135,7 +135,7 @@ async fn start_raft(context: &ReplicaContext, term_floor: u64) -> Raft {
     let host = endpoint.get_host();
     let config = Arc::new(context.settings.build_raft_config());
     let network = Network(context.peers.clone());
-    let storage = LogStorage(context.peers.clone());
+    let storage = LogStorage(context.peers.clone(), context.state.clone());
     let starting = Raft::new(*own_index, config, network, storage, context.applier.clone());
     let result = Runtime::scope(host.get_random_u64(), starting).await;
     result.unwrap_or_else(|error| panic!("cannot start Raft from the recovered log: {error}"))

@@ -22,6 +22,12 @@ pub trait StateMachine: Send + Sized + 'static {
         false
     }
 
+    /// Returns whether a recovery can no longer be undone once its log holds `command`. One replica
+    /// that has it then keeps two disks from before that recovery from running.
+    fn is_irrevocable(_command: &[u8]) -> bool {
+        false
+    }
+
     /// Writes to `store` the state that the machine has kept only in memory.
     fn prepare_flush(&mut self, store: &mut Store);
 
@@ -58,6 +64,7 @@ pub(crate) trait SharedState: Send + Sync {
     fn lock_state(&self) -> BoxFuture<'_, Box<dyn LockedState>>;
     /// Returns a separate state of the same type, loaded from `store`. Blocks.
     fn load_separate_state(&self, store: Store) -> Arc<dyn SharedState>;
+    fn is_irrevocable(&self, command: &[u8]) -> bool;
 }
 
 pub(crate) trait LockedState: Send {
@@ -91,6 +98,10 @@ impl<M: StateMachine> SharedState for TypedState<M> {
     fn load_separate_state(&self, mut store: Store) -> Arc<dyn SharedState> {
         let state = ReplicatedState { machine: (self.load)(&mut store), store };
         Arc::new(Self { state: Arc::new(Mutex::new(state)), load: self.load.clone() })
+    }
+
+    fn is_irrevocable(&self, command: &[u8]) -> bool {
+        decode_command(command).is_none() && M::is_irrevocable(command)
     }
 }
 

@@ -89,6 +89,13 @@ impl HistoryReport {
         self.get_history().agrees_until(history, self.last_log_id)
     }
 
+    /// Returns whether one of `reports` shows that the end of this log is discarded for good.
+    pub fn is_discarded(&self, reports: &PerReplica<Self>) -> bool {
+        let mut histories = reports.iter().map(Self::get_history);
+        histories
+            .any(|other| other.has_discarded(self.get_history()) && !self.is_contained_in(other))
+    }
+
     /// An uninitialized replica has caught up with nothing.
     fn is_quorum_member(&self, history: &History) -> bool {
         self.state.stored.has_caught_up
@@ -101,9 +108,11 @@ impl HistoryReport {
 pub(crate) fn decide_history(index: u8, reports: &PerReplica<HistoryReport>) -> Decision {
     let own = &reports[usize::from(index)];
     let latest = reports.iter().max_by_key(|report| report.last_log_id).unwrap_or(own);
-    let can_merge = reports.iter().all(|report| report.is_contained_in(latest.get_history()));
+    let can_merge = !latest.is_discarded(reports)
+        && reports.iter().all(|report| report.is_contained_in(latest.get_history()));
     let has_quorum = |history: &&History| {
-        reports.iter().filter(|report| report.is_quorum_member(history)).count() > reports.len() / 2
+        let members = reports.iter().filter(|report| report.is_quorum_member(history));
+        members.filter(|report| !report.is_discarded(reports)).count() > reports.len() / 2
     };
     // Two disks from before a branch give way to a third that has continued their logs.
     let is_current = |history: &&History| !can_merge || latest.is_contained_in(history);

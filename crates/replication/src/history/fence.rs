@@ -8,6 +8,7 @@ use tokio::sync::Notify;
 use super::{HistoryChange, HistoryReport, HistoryState};
 use crate::log::Log;
 use crate::messages::{PeerRequest, Refusal};
+use crate::types::LogId;
 
 /// The replica's history does not change while one exists.
 pub(crate) struct HistoryGuard {
@@ -67,6 +68,13 @@ impl HistoryFence {
             self.log.set_history(&state.stored);
         }
         is_changed
+    }
+
+    /// Called before the entry `id` is appended, so that the log stores the mark first.
+    pub fn mark_irrevocable(&self, id: LogId) {
+        let mut state = self.state.lock();
+        state.stored.history.mark_irrevocable(id);
+        self.log.set_history(&state.stored);
     }
 
     /// Has no effect, and returns false, if the history has changed since the state had `version`.

@@ -40,7 +40,7 @@ impl HistoryFile {
         let directory = self.0.lock();
         // The file of a directory that has replaced this replica's must not be overwritten.
         log.check_directory()?;
-        let history = log.get_history().unwrap_or_default().history;
+        let history = log.get_history().unwrap_or_default().history.without_irrevocable_entry();
         save_value(&**directory.get_host().get_file_system(), &get_file_path(&directory), &history)
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct History {
     /// In ascending order of their bases, which are below that of `current`.
     ancestors: Vec<Branch>,
     current: Branch,
+    /// The first irrevocable entry of the last branch that has one.
+    irrevocable_log_id: Option<LogId>,
 }
 
 impl History {
@@ -42,7 +44,28 @@ impl History {
     pub fn create_branch(&self, id: u64, base_log_id: Option<LogId>) -> Self {
         let mut ancestors = Vec::from_iter(self.iterate_branches(base_log_id));
         ancestors.drain(..ancestors.len().saturating_sub(MAX_BRANCH_COUNT - 1));
-        Self { ancestors, current: Branch { id, base_log_id } }
+        let irrevocable_log_id = self.irrevocable_log_id.min(base_log_id);
+        Self { ancestors, current: Branch { id, base_log_id }, irrevocable_log_id }
+    }
+
+    /// Records that the entry `id` must not be undone by a return to an earlier history.
+    pub fn mark_irrevocable(&mut self, id: LogId) {
+        if self.irrevocable_log_id <= self.current.base_log_id
+            && self.current.base_log_id < Some(id)
+        {
+            self.irrevocable_log_id = Some(id);
+        }
+    }
+
+    /// Returns the part that changes only with the id.
+    pub fn without_irrevocable_entry(self) -> Self {
+        Self { irrevocable_log_id: None, ..self }
+    }
+
+    /// Returns whether this history has branched from `other`, and has an irrevocable entry since.
+    pub fn has_discarded(&self, other: &Self) -> bool {
+        self.ancestors.contains(&other.current)
+            && !self.agrees_until(other, self.irrevocable_log_id)
     }
 
     /// Returns whether each log id up to `last_log_id` names the same entry in both histories.

@@ -13,6 +13,7 @@ const NEVER_MERGED: &str = "a follower never takes another entry for its leader'
 const NEVER_OVERWRITTEN: &str = "no disk's committed entry is overwritten";
 const RECOVERY: &str = "a new history commits";
 const ORIGINAL_DISKS_RUN: &str = "two original disks commit beside a later history";
+const NEVER_RESUMED: &str = "a history that is discarded for good commits nothing";
 /// Exceeds the changes of one process, so that no two starts share a version.
 const VERSIONS_PER_START: u64 = 16;
 
@@ -98,6 +99,8 @@ struct Group {
     has_merged: bool,
     has_overwritten: bool,
     has_resumed_original: bool,
+    /// Whether that happened although a replica held a committed entry of a later history.
+    has_ignored_later_entry: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,6 +128,7 @@ enum Weakening {
     NoFence,
     /// A disk counts towards a quorum as soon as it has passed the gate.
     QuorumBeforeCatchUp,
+    NoIrrevocableMark,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -135,6 +139,10 @@ struct Bounds {
     max_creation_count: u8,
     /// In order, each at any time.
     faults: &'static [Fault],
+    /// Whether every second fault immediately follows the previous one.
+    has_paired_faults: bool,
+    /// Whether every entry is irrevocable.
+    is_irrevocable: bool,
     weakening: Option<Weakening>,
 }
 
@@ -211,6 +219,11 @@ impl Group {
         (leader.term >= follower.term).then_some(())?;
         (follower.term, follower.is_leader) = (leader.term, false);
         let old_log = std::mem::replace(&mut follower.log, leader.log.clone());
+        if bounds.is_irrevocable && bounds.weakening != Some(Weakening::NoIrrevocableMark) {
+            for process in [&mut *leader, follower] {
+                process.state.stored.history.mark_irrevocable(process.log.get_last_id()?);
+            }
+        }
         let stored = StoredHistory { has_caught_up: false, ..leader.state.stored.clone() };
         let backup = Disk { stored, term: 0, log: leader.log.clone() };
         let mut pairs = old_log.0.iter().zip(&backup.log.0);
@@ -221,6 +234,12 @@ impl Group {
         if !self.backups.contains(&backup) {
             self.has_resumed_original |=
                 backup.stored.history.get_id() == 0 && self.has_recovered();
+            let is_held = |later: &Disk| {
+                let mut logs = self.processes.iter().map(|process| &process.log);
+                later.stored.history.get_id() != 0 && logs.any(|log| log.starts_with(&later.log))
+            };
+            self.has_ignored_later_entry |=
+                backup.stored.history.get_id() == 0 && self.backups.iter().any(is_held);
             self.backups.push(backup);
         }
         Some(())
@@ -272,11 +291,19 @@ impl Model for Bounds {
             has_merged: false,
             has_overwritten: false,
             has_resumed_original: false,
+            has_ignored_later_entry: false,
         };
         [0, 2].map(build_group).into()
     }
 
     fn actions(&self, group: &Group, actions: &mut Vec<Action>) {
+        if let Some(&fault) = self.faults.get(usize::from(group.fault_count)) {
+            let count = if let Fault::Restore(_) = fault { group.backups.len() } else { 1 };
+            actions.extend((0..count).map(|backup_index| Action::Fail { fault, backup_index }));
+        }
+        if self.has_paired_faults && group.fault_count % 2 == 1 {
+            return;
+        }
         let may_append = group.entry_count < self.max_entry_count;
         for (index, process) in (0..).zip(&group.processes) {
             if !process.gate.clone().observe_log(process.log.get_last_id()) {
@@ -292,10 +319,6 @@ impl Model for Bounds {
             if may_append {
                 actions.extend(peers.map(|voter| Action::Elect { candidate: index, voter }));
             }
-        }
-        if let Some(&fault) = self.faults.get(usize::from(group.fault_count)) {
-            let count = if let Fault::Restore(_) = fault { group.backups.len() } else { 1 };
-            actions.extend((0..count).map(|backup_index| Action::Fail { fault, backup_index }));
         }
     }
 
@@ -328,7 +351,11 @@ impl Model for Bounds {
             Property::always(NEVER_OVERWRITTEN, |_, group: &Group| !group.has_overwritten),
             Property::sometimes(RECOVERY, |_, group: &Group| group.has_recovered()),
         ];
-        if self.faults.iter().filter(|fault| matches!(fault, Fault::PutBack(_))).count() > 1 {
+        if self.is_irrevocable {
+            let condition = |_: &Self, group: &Group| !group.has_ignored_later_entry;
+            properties.push(Property::always(NEVER_RESUMED, condition));
+        } else if self.faults.iter().filter(|fault| matches!(fault, Fault::PutBack(_))).count() > 1
+        {
             let condition = |_: &Self, group: &Group| group.has_resumed_original;
             properties.push(Property::sometimes(ORIGINAL_DISKS_RUN, condition));
         }
@@ -347,7 +374,7 @@ fn assert_safe_only_without(bounds: Bounds, weakenings: &[Weakening]) {
     explore_states(bounds).assert_properties();
     for &weakening in weakenings {
         let checker = explore_states(Bounds { weakening: Some(weakening), ..bounds });
-        let (property, path) = [NEVER_MERGED, NEVER_OVERWRITTEN]
+        let (property, path) = [NEVER_MERGED, NEVER_OVERWRITTEN, NEVER_RESUMED]
             .into_iter()
             .find_map(|property| Some((property, checker.discovery(property)?)))
             .unwrap_or_else(|| panic!("no counterexample for {weakening:?}"));
@@ -355,8 +382,14 @@ fn assert_safe_only_without(bounds: Bounds, weakenings: &[Weakening]) {
     }
 }
 
-const BOUNDS: Bounds =
-    Bounds { max_entry_count: 2, max_creation_count: 1, faults: &[], weakening: None };
+const BOUNDS: Bounds = Bounds {
+    max_entry_count: 2,
+    max_creation_count: 1,
+    faults: &[],
+    has_paired_faults: false,
+    is_irrevocable: false,
+    weakening: None,
+};
 
 #[test]
 fn a_backup_of_a_discarded_history_is_safe_only_with_histories() {
@@ -377,4 +410,17 @@ fn original_disks_that_return_are_safe_only_with_the_fence_and_a_quorum_that_has
 fn concurrent_creations_and_a_reboot_are_safe() {
     let faults = &[Fault::Restore(0), Fault::Restore(1), Fault::Reboot(2)];
     assert_safe_only_without(Bounds { faults, max_creation_count: 2, ..BOUNDS }, &[]);
+}
+
+#[test]
+fn a_discarded_history_stays_stopped_only_with_the_irrevocable_mark() {
+    let faults = &[Fault::Restore(0), Fault::Restore(1), Fault::PutBack(1), Fault::PutBack(0)];
+    let bounds = Bounds {
+        faults,
+        max_entry_count: 3,
+        has_paired_faults: true,
+        is_irrevocable: true,
+        ..BOUNDS
+    };
+    assert_safe_only_without(bounds, &[Weakening::NoIrrevocableMark]);
 }

@@ -7,6 +7,7 @@ use buttonwood_runtime::FileSystem;
 use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
 
 use crate::cluster::{Cluster, build_small_settings};
+use crate::history::IRREVOCABLE_COMMAND_BYTES;
 
 /// Runs `test` with and without flushes and supervisors. It gets a group and a backup of its three commands.
 fn run_variants(test: impl Fn(Cluster, [SimulatedDisk; 3])) {
@@ -136,6 +137,29 @@ fn one_original_disk_keeps_its_data_and_two_continue_their_history() {
         cluster.restart_after_exit(2);
         cluster.wait_until(|cluster| cluster.has_diverged(2));
         cluster.install_disk(2, &SimulatedDisk::default());
+        cluster.assert_converged(&[0, 1, 2]);
+    });
+}
+
+#[test]
+fn two_original_disks_stop_beside_an_irrevocable_command_of_a_later_history() {
+    run_variants(|mut cluster, backups| {
+        cluster.advance_history();
+        let originals = cluster.copy_disks();
+        cluster.recover_group(&backups);
+        let leader = cluster.wait_for_leader(&[0, 1, 2]);
+        let proposal = cluster.spawn_proposal(leader, IRREVOCABLE_COMMAND_BYTES);
+        cluster.wait_for_task(proposal).unwrap();
+        cluster.assert_converged(&[0, 1, 2]);
+        cluster.run_for_ms(1000);
+        (0..2).for_each(|index| cluster.install_disk(index, &originals[index]));
+        cluster.simulation.restart_process(cluster.machines[2]);
+        cluster.run_for_ms(10_000);
+        for index in 0..2 {
+            let role = cluster.get_status(index).role.to_string();
+            assert!(role.contains("has discarded the data of replicas [0, 1]"), "{role}");
+        }
+        (0..2).for_each(|index| cluster.install_disk(index, &SimulatedDisk::default()));
         cluster.assert_converged(&[0, 1, 2]);
     });
 }

@@ -6,6 +6,8 @@ use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store};
 use bytes::Bytes;
 
 const COUNT_KEY: &[u8] = b"count";
+/// Only a command of this length is irrevocable.
+pub const IRREVOCABLE_COMMAND_BYTES: usize = 2345;
 
 pub struct History {
     /// Kept only in memory between flushes.
@@ -70,6 +72,10 @@ impl StateMachine for History {
         store.put(&build_key(self.command_count), &encode(&location));
         self.command_count += 1;
         self.command_count - 1
+    }
+
+    fn is_irrevocable(command: &[u8]) -> bool {
+        command.len() == IRREVOCABLE_COMMAND_BYTES
     }
 
     fn find_offload_limit(&self, _: &Store) -> u64 {
