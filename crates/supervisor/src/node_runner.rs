@@ -95,13 +95,16 @@ fn find_saved_record(state_directory: &Path) -> Option<NodeRecord> {
         .ok()?
 }
 
-/// Data without a saved record may be newer than the installed layout, so it is only renamed.
+/// Data without a saved record may be newer than the installed layout, so it is only renamed. So is
+/// any other directory, such as the data of another history that the replica has kept.
 fn discard_state(directory: &Path) -> Result<(), DeploymentError> {
     // A hidden directory is an unfinished copy.
     let is_data = |name: &String| !name.starts_with('.') && directory.join(name).is_dir();
+    let is_retained = |name: &String| {
+        is_data(name) && (name != DATA_DIRECTORY || find_saved_record(directory).is_none())
+    };
     if !directory.exists()
-        || find_saved_record(directory).is_some()
-        || !list_names(directory).with_path("list", directory)?.iter().any(is_data)
+        || !list_names(directory).with_path("list", directory)?.iter().any(is_retained)
     {
         return remove_path(directory);
     }
@@ -113,7 +116,24 @@ fn discard_state(directory: &Path) -> Result<(), DeploymentError> {
 
 #[cfg(test)]
 mod tests {
+    use buttonwood_transport::testing::TestNetwork;
+
     use super::*;
+
+    #[test]
+    fn a_diverged_directory_outlives_the_release_of_its_replica() {
+        let signed = TestNetwork::default().add_node(NodeId::Operator, 1, "node.invalid:1");
+        for (other_name, expected_count) in [(".copy", 0), ("data.diverged-1", 1)] {
+            let root = tempfile::tempdir().unwrap();
+            let directory = root.path().join("chain-0-replica-0");
+            let data_path = directory.join(DATA_DIRECTORY);
+            fs::create_dir_all(&data_path).unwrap();
+            fs::create_dir(directory.join(other_name)).unwrap();
+            save_record(&**Host::real().get_file_system(), &data_path, &signed.record).unwrap();
+            discard_state(&directory).unwrap();
+            assert_eq!(list_names(root.path()).unwrap().len(), expected_count, "{other_name}");
+        }
+    }
 
     #[test]
     fn data_without_a_saved_record_is_renamed_instead_of_deleted() {
