@@ -27,6 +27,14 @@ that it inherits, so any two replicas can tell up to which id their logs mean th
 The log stores the history at the start of each segment, so a change is durable before any later entry. The file `history`
 covers a lost log. The watermark's checksum includes the id.
 
+## Two gaps in the first version
+
+Two original disks formed a quorum even after `accept-loss`. On real processes, `recovery/original_disks_after_accepted_loss.py`
+then read a discarded balance and got a receipt. A history now records its first *irrevocable* entry, which for the aggregator
+is a checkpoint. One replica with that mark stops any quorum of an ancestor. The model has a counterexample without the mark.
+
+The supervisor deleted a renamed directory together with a replica that had moved. It now keeps both.
+
 ## Rejected
 
 | Option | Why not |
@@ -61,6 +69,10 @@ lost disks for good, and the model identifies an entry by its term and index, wh
 
 - Recoveries by 0.2.0 and earlier made no id, so their discarded disks and backups are not recognized.
 - Raw copies of two disks carry their votes, so they create no history.
-- Two original disks form a quorum even after `accept-loss`. The third replica keeps the accepted history.
+- Only the aggregator marks entries as irrevocable, and only a replica that has the mark stops original disks.
 
-**Tests.** `crates/replication/tests/group/histories.rs`, and the model.
+**Tests.** `crates/replication/tests/group/histories.rs`, and the model. With the old gate, seven of the first nine tests
+there fail; the other two check what must keep working.
+
+A test of the object store required five objects after a retry. The new start changed its random timing, so that the first
+segment was short and a sixth held the archive's tail. It now compares the names, and requires every object in the manifest.
