@@ -415,12 +415,6 @@ fn concurrent_creations_and_a_reboot_are_safe() {
 #[test]
 fn a_discarded_history_stays_stopped_only_with_the_irrevocable_mark() {
     let faults = &[Fault::Restore(0), Fault::Restore(1), Fault::PutBack(1), Fault::PutBack(0)];
-    let bounds = Bounds {
-        faults,
-        max_entry_count: 3,
-        has_paired_faults: true,
-        is_irrevocable: true,
-        ..BOUNDS
-    };
+    let bounds = Bounds { faults, has_paired_faults: true, is_irrevocable: true, ..BOUNDS };
     assert_safe_only_without(bounds, &[Weakening::NoIrrevocableMark]);
 }
