@@ -22,16 +22,19 @@ that it inherits, so any two replicas can tell up to which id their logs mean th
 | Otherwise all three continue the most recent log in a new history | Two disks are lost, so ids may repeat |
 | The new id is a hash of a random version of each process, and a peer adopts it only in that version | Concurrent creators agree, and a delayed probe changes nothing |
 | A running replica that finds both peers in another history restarts its process | Raft has started with the old floors |
-| A diverged replica renames its directory only if both peers run, and its own incarnation has never passed the gate on it | Restores and rebuilds need no operator, and original disks can return one at a time |
+| A diverged replica renames its directory only if both peers run in an irrevocable history, and its own incarnation has never passed the gate on it | Restores and rebuilds need no operator, and original disks can return one at a time |
 
 The log stores the history at the start of each segment, so a change is durable before any later entry. The file `history`
 covers a lost log. The watermark's checksum includes the id.
 
-## Two gaps in the first version
+## Three gaps in the first version
 
 Two original disks formed a quorum even after `accept-loss`. On real processes, `recovery/original_disks_after_accepted_loss.py`
-then read a discarded balance and got a receipt. A history now records its first *irrevocable* entry, which for the aggregator
-is a checkpoint. One replica with that mark stops any quorum of an ancestor. The model has a counterexample without the mark.
+then read a discarded balance and got a receipt. A history now records its first *irrevocable* entry, a checkpoint
+or an epoch. One replica with that mark stops any quorum of an ancestor. The model has a counterexample without the mark.
+
+A replica renamed its directory even before `accept-loss`. An independent tester, a model, restored a later backup host by host
+(`leads/rolling_restore_keeps_other_cut.py`), and each replica returned to the earlier cut. The rename now needs that mark too.
 
 The supervisor deleted a renamed directory together with a replica that had moved. It now keeps both.
 
@@ -69,7 +72,7 @@ lost disks for good, and the model identifies an entry by its term and index, wh
 
 - Recoveries by 0.2.0 and earlier made no id, so their discarded disks and backups are not recognized.
 - Raw copies of two disks carry their votes, so they create no history.
-- Only the aggregator marks entries as irrevocable, and only a replica that has the mark stops original disks.
+- Only a replica that has the irrevocable mark stops original disks.
 
 **Tests.** `crates/replication/tests/group/histories.rs`, and the model. With the old gate, seven of the first nine tests
 there fail; the other two check what must keep working.

@@ -148,6 +148,8 @@ impl<'a> GateRounds<'a> {
     ) -> Result<(), Restarting> {
         let context = self.context;
         let is_discarded = |index: &u8| reports[usize::from(*index)].is_discarded(&reports);
+        // Until the peers' history is irrevocable, the operator may be restoring this one host by host.
+        let is_own_discarded = is_discarded(&context.peers.own_index);
         let role = Role::Diverged {
             discarded_replicas: (0..REPLICA_COUNT).filter(is_discarded).collect(),
             history_ids: reports.map(|report| report.state.get_id()).into(),
@@ -158,7 +160,11 @@ impl<'a> GateRounds<'a> {
             context.set_role(role);
         }
         let running_count = self.reports.lock().iter().filter(|it| it.has_passed_gate).count();
-        if has_peer_quorum && running_count > 1 && may_discard_data(context).await {
+        if is_own_discarded
+            && has_peer_quorum
+            && running_count > 1
+            && may_discard_data(context).await
+        {
             match rename_directory(context).await {
                 Ok(()) => {
                     restart_process(context);

@@ -105,7 +105,9 @@ impl RaftLogStorage<Types> for LogStorage {
         let completion = Completion(Some(callback));
         let entries = Vec::from_iter(entries.into_iter().map(Entry::from));
         for Entry { id, payload } in &entries {
-            if matches!(payload, Payload::Command(command) if self.1.is_irrevocable(command)) {
+            if !self.0.history.is_irrevocable()
+                && matches!(payload, Payload::Command(command) if self.1.is_irrevocable(command))
+            {
                 self.0.history.mark_irrevocable(*id);
             }
         }

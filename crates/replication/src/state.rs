@@ -23,7 +23,8 @@ pub trait StateMachine: Send + Sized + 'static {
     }
 
     /// Returns whether a recovery can no longer be undone once its log holds `command`. One replica
-    /// that has it then keeps two disks from before that recovery from running.
+    /// that has it then keeps two disks from before that recovery from running. It is called only until
+    /// it has returned true in a history.
     fn is_irrevocable(_command: &[u8]) -> bool {
         false
     }

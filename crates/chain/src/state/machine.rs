@@ -335,6 +335,11 @@ impl StateMachine for ChainMachine {
     /// `None` for a policy, an abandonment, and for an epoch that was built on another header.
     type Output = Option<Arc<Epoch>>;
 
+    /// Every command that adds or discards an epoch.
+    fn is_irrevocable(command: &[u8]) -> bool {
+        !matches!(Command::decompress(command), Command::SetPolicy(_) | Command::Migrate(_))
+    }
+
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output {
         let prepared = self.prepared_epochs.upgrade().and_then(|epochs| epochs.take_epoch(command));
         let (decoded, derived) = prepared.unzip();

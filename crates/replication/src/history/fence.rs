@@ -70,6 +70,10 @@ impl HistoryFence {
         is_changed
     }
 
+    pub fn is_irrevocable(&self) -> bool {
+        self.state.lock().stored.history.is_irrevocable()
+    }
+
     /// Called before the entry `id` is appended, so that the log stores the mark first.
     pub fn mark_irrevocable(&self, id: LogId) {
         let mut state = self.state.lock();

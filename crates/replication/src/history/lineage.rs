@@ -48,11 +48,14 @@ impl History {
         Self { ancestors, current: Branch { id, base_log_id }, irrevocable_log_id }
     }
 
+    /// Returns whether the current branch has an irrevocable entry.
+    pub fn is_irrevocable(&self) -> bool {
+        self.irrevocable_log_id > self.current.base_log_id
+    }
+
     /// Records that the entry `id` must not be undone by a return to an earlier history.
     pub fn mark_irrevocable(&mut self, id: LogId) {
-        if self.irrevocable_log_id <= self.current.base_log_id
-            && self.current.base_log_id < Some(id)
-        {
+        if !self.is_irrevocable() && self.current.base_log_id < Some(id) {
             self.irrevocable_log_id = Some(id);
         }
     }

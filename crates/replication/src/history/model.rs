@@ -236,7 +236,9 @@ impl Group {
                 backup.stored.history.get_id() == 0 && self.has_recovered();
             let is_held = |later: &Disk| {
                 let mut logs = self.processes.iter().map(|process| &process.log);
-                later.stored.history.get_id() != 0 && logs.any(|log| log.starts_with(&later.log))
+                later.stored.history.get_id() != 0
+                    && later.log.get_last_id() > later.stored.history.get_base_log_id()
+                    && logs.any(|log| log.starts_with(&later.log))
             };
             self.has_ignored_later_entry |=
                 backup.stored.history.get_id() == 0 && self.backups.iter().any(is_held);

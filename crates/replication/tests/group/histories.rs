@@ -52,6 +52,13 @@ impl Cluster {
         self.assert_converged(&[0, 1, 2]);
     }
 
+    fn accept_loss(&mut self) {
+        let leader = self.wait_for_leader(&[0, 1, 2]);
+        let proposal = self.spawn_proposal(leader, IRREVOCABLE_COMMAND_BYTES);
+        self.wait_for_task(proposal).unwrap();
+        self.assert_converged(&[0, 1, 2]);
+    }
+
     fn has_diverged(&self, machine: usize) -> bool {
         matches!(self.get_role(machine), Some(Role::Diverged { .. }))
     }
@@ -76,6 +83,7 @@ fn a_backup_of_a_discarded_history_is_renamed_and_overwrites_nothing() {
         cluster.advance_history();
         let discarded = cluster.restore_backup(0, 0);
         cluster.recover_group(&backups);
+        cluster.accept_loss();
         cluster.install_disk(0, &discarded);
         cluster.run_for_ms(5000);
         cluster.assert_converged(&[1, 2]);
@@ -91,12 +99,30 @@ fn a_replacement_on_a_disk_of_a_discarded_history_restarts_empty() {
         cluster.advance_history();
         let originals = cluster.copy_disks();
         cluster.recover_group(&backups);
+        cluster.accept_loss();
         cluster.simulation.fail_machine(cluster.machines[2], Failure::PowerLoss);
         let replacement = cluster.add_replacement(2);
         cluster.install_disk(replacement, &originals[2]);
         cluster.restart_after_exit(replacement);
         cluster.assert_converged(&[0, 1, replacement]);
         assert_eq!(cluster.count_renamed_directories(replacement), 1);
+    });
+}
+
+#[test]
+fn a_later_backup_replaces_an_unaccepted_recovery_one_replica_at_a_time() {
+    run_variants(|mut cluster, backups| {
+        cluster.commit_commands(0, 20);
+        let later_backups = [0, 1, 2].map(|index| cluster.restore_backup(0, index));
+        let acknowledged = cluster.acknowledged.lock().unwrap().clone();
+        cluster.recover_group(&backups);
+        for (index, disk) in later_backups.iter().enumerate() {
+            cluster.install_disk(index, disk);
+            cluster.run_for_ms(5000);
+            assert_eq!(cluster.count_renamed_directories(index), 0);
+        }
+        *cluster.acknowledged.lock().unwrap() = acknowledged;
+        cluster.assert_converged(&[0, 1, 2]);
     });
 }
 
@@ -147,10 +173,7 @@ fn two_original_disks_stop_beside_an_irrevocable_command_of_a_later_history() {
         cluster.advance_history();
         let originals = cluster.copy_disks();
         cluster.recover_group(&backups);
-        let leader = cluster.wait_for_leader(&[0, 1, 2]);
-        let proposal = cluster.spawn_proposal(leader, IRREVOCABLE_COMMAND_BYTES);
-        cluster.wait_for_task(proposal).unwrap();
-        cluster.assert_converged(&[0, 1, 2]);
+        cluster.accept_loss();
         cluster.run_for_ms(1000);
         (0..2).for_each(|index| cluster.install_disk(index, &originals[index]));
         cluster.simulation.restart_process(cluster.machines[2]);
