@@ -295,6 +295,12 @@ impl Model for Bounds {
             has_resumed_original: false,
             has_ignored_later_entry: false,
         };
+        if self.is_irrevocable {
+            // Without an entry that replica 2 lacks, the original disks would join its history.
+            let mut group = build_group(0);
+            group.processes[..2].iter_mut().for_each(|process| process.log.0.push((1, u8::MAX)));
+            return vec![group];
+        }
         [0, 2].map(build_group).into()
     }
 
