@@ -59,6 +59,7 @@ lost disks for good, and the model identifies an entry by its term and index, wh
 |---|---|---|
 | Three restores | 1,662,221 | The old gate |
 | Two restores, and both disks put back | 2,360,084 | The old gate; no fence; a quorum before catching up |
+| Two restores at once, both disks put back at once, irrevocable entries | 2,740,370 | No irrevocable mark |
 | Two restores, a reboot, two creations (ignored test) | 6,936,101 | Not tried |
 
 ## Cost
