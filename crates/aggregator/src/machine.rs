@@ -138,9 +138,9 @@ impl StateMachine for Machine {
 
     /// Every command that makes a checkpoint.
     fn is_irrevocable(command: &[u8]) -> bool {
-        !matches!(
+        matches!(
             RecoveryCommand::from_bytes(command),
-            Some(RecoveryCommand::Halt { .. } | RecoveryCommand::ApplyEntry(_))
+            None | Some(RecoveryCommand::Resume { .. } | RecoveryCommand::ResumeWithRevert { .. })
         )
     }
 
