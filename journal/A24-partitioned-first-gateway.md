@@ -16,3 +16,9 @@ exited 2, and `find-wallet` never asked the healthy gateway.
 
 Another independent tester, a model, saw a search discard all results when its gateway could not confirm the registry, and so failed the last page.
 Printing the earlier pages fixes that too.
+
+A third tester, a model, listed commands that 0.2.0 answered without the aggregator. The rerun of a payout whose rows have all settled does so again:
+it rests on receipts, and on listings, which never change. `token list` keeps the cost, as do `policy show` and `policy set --refuse` for a chain that accepts
+the listed tokens. Their answer is the whole list, and a stale registry would omit tokens.
+
+**Test.** "only a finished payout is answered without a confirmed registry".

@@ -53,14 +53,28 @@ impl Signer {
         arguments: &SignerArguments,
         options: &GlobalOptions,
     ) -> Result<Self, Failure> {
+        let signer = Self::open_unconfirmed(arguments, options).await?;
+        signer.confirm_chain().await?;
+        Ok(signer)
+    }
+
+    /// The client's registry may be stale until [`Self::confirm_chain`] returns.
+    pub async fn open_unconfirmed(
+        arguments: &SignerArguments,
+        options: &GlobalOptions,
+    ) -> Result<Self, Failure> {
         let wallet = KeyFile::read(&arguments.key)?.unlock_wallet(&arguments.passphrase)?;
-        let (client, chain) = (connect(options).await?, arguments.chain);
-        if confirm_registry(&client).await?.get_chain(chain).is_none() {
+        Ok(Self { client: connect(options).await?, wallet, chain: arguments.chain })
+    }
+
+    pub async fn confirm_chain(&self) -> Result<(), Failure> {
+        let (client, chain) = (&self.client, self.chain);
+        if confirm_registry(client).await?.get_chain(chain).is_none() {
             let message = format!("chain {chain} is not in the registry");
             return Err(Failure::from_code(ErrorCode::UnknownChain, message));
         }
-        warn_if_paused(&client, chain);
-        Ok(Self { client, wallet, chain })
+        warn_if_paused(client, chain);
+        Ok(())
     }
 
     pub fn build_query(&self, transfer_id: TransferId) -> TransferQuery {

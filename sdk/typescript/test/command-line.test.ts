@@ -70,6 +70,31 @@ test("a receipt that omits an exit does not make a payout's row unpaid", async (
   await assert.rejects(dryRun, { code: 4, stdout: /INVALID_RESPONSE.*omits some/ });
 });
 
+test("only a finished payout is answered without a confirmed registry", async (context) => {
+  const recipient = await generateAddress();
+  const writeRow = (token: string) =>
+    writeFile(
+      join(devnet.temporaryDirectory, "b.csv"),
+      `destination,recipient,token,amount\n1,${recipient},${token},1`,
+    );
+  const payout = ["transfer", ...KEY, "--chain", "0", "--file", "b.csv", "--name", "july"];
+  await writeRow("DEV0");
+  await devnet.runCommand(...payout);
+  const urls = await startProxy(context, (upstream) => ({
+    getNetworkInfo: async (request) => ({
+      ...(await upstream.getNetworkInfo(request)),
+      encodedCheckpoint: new Uint8Array(),
+    }),
+  }));
+  const report = await devnet.runCommand(...payout, ...urls);
+  assert.equal((report as { settled_count: number }).settled_count, 1);
+  // The latest registry may list this symbol.
+  await writeRow("UNKNOWN");
+  await assert.rejects(devnet.runCommand(...payout, ...urls, "--timeout-seconds", "3"), {
+    code: 4,
+  });
+});
+
 test("a policy change keeps a token that the first gateway does not know", async (context) => {
   await devnet.runCommand(
     ..."operator list-token 0:7 --symbol NEW --decimals 0 --force".split(" "),

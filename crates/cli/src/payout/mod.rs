@@ -7,9 +7,11 @@ mod run;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use buttonwood_client::payout::{
-    DecimalSeparator, EntryOptions, MAX_FILE_BYTES, Payout, PayoutFile, PayoutName, PayoutOptions,
+    DecimalSeparator, EntryOptions, MAX_FILE_BYTES, PaymentStatus, Payout, PayoutFile, PayoutName,
+    PayoutOptions,
 };
 use buttonwood_input::parse_token;
 use clap::{Args, ValueEnum};
@@ -22,6 +24,9 @@ use crate::failure::{Failure, IoContext};
 use crate::output::check_overwrite;
 use crate::signer::Signer;
 use crate::transfer::TransferArguments;
+
+/// The aggregator usually confirms the registry within this time, which saves a second look-up.
+const UNCONFIRMED_LOOKUP_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, ValueEnum)]
 enum SeparatorName {
@@ -60,8 +65,7 @@ pub async fn run_payout(
     arguments: &TransferArguments,
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
-    let PayoutArguments { name, repeat_of, decimal_separator, results_file, .. } =
-        &arguments.payout;
+    let PayoutArguments { name, results_file, .. } = &arguments.payout;
     let to_failure = |error| explain_error(path, error);
     let mut bytes = Vec::new();
     File::open(path)
@@ -74,7 +78,29 @@ pub async fn run_payout(
         return Err(refuse_file(path, "--results-file would overwrite it"));
     }
     check_overwrite(&results_path, None)?;
-    let signer = &Signer::open(&arguments.signer, options).await?;
+    let signer = &Signer::open_unconfirmed(&arguments.signer, options).await?;
+    // Listings never change, so a stale registry reads a row as the latest does, or refuses it.
+    let find_finished_payout = async {
+        tokio::time::sleep(UNCONFIRMED_LOOKUP_DELAY).await;
+        let payout = build_payout(path, file, arguments, signer).ok()?;
+        payout.look_up().await.ok()?;
+        (payout.count_rows(PaymentStatus::Settled) == file.get_rows().len()).then_some(payout)
+    };
+    let payout = tokio::select! {
+        result = signer.confirm_chain() => result.and_then(|()| build_payout(path, file, arguments, signer))?,
+        Some(payout) = Box::pin(find_finished_payout) => payout,
+    };
+    let lock = ResultsLock::open(&results_path, options.get_timeout())?;
+    PayoutCommand { arguments, signer, path, file, payout, results_path, lock }.run_steps().await
+}
+
+fn build_payout(
+    path: &Path,
+    file: &PayoutFile,
+    arguments: &TransferArguments,
+    signer: &Signer,
+) -> Result<Payout, Failure> {
+    let PayoutArguments { name, repeat_of, decimal_separator, .. } = &arguments.payout;
     let registry = &signer.client.get_registry();
     let entry_options = EntryOptions {
         default_chain: arguments.destination,
@@ -90,12 +116,9 @@ pub async fn run_payout(
         sender: Some(signer.wallet.get_address()),
     };
     let payout_options = PayoutOptions { name: name.clone(), repeat_of: repeat_of.clone() };
-    let payout = file
-        .parse_rows(signer.chain, registry, entry_options)
+    file.parse_rows(signer.chain, registry, entry_options)
         .and_then(|rows| {
             Payout::new(&signer.client, &signer.wallet, signer.chain, &rows, payout_options)
         })
-        .map_err(to_failure)?;
-    let lock = ResultsLock::open(&results_path, options.get_timeout())?;
-    PayoutCommand { arguments, signer, path, file, payout, results_path, lock }.run_steps().await
+        .map_err(|error| explain_error(path, error))
 }
