@@ -33,3 +33,6 @@ bytes. A corrupt log counted as a lost disk, of which a group had one at a time.
 the seeded runs do not.
 
 **Tests.** Six in `replication/src/log/tests.rs`, from `a_write_that_garbles_its_blocks_loses_no_synced_entry` on.
+
+**Still open.** A later tester showed that damage to the first batch of the oldest segment loses that segment (`storage/first_batch_discards_segment.py`), because no earlier batch gives the salt.
+The expected failure is `the_batches_after_a_corrupt_one_are_recovered_from_a_later_oldest_segment`. Keeping the salt outside the segment has not been tried.

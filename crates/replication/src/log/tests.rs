@@ -238,6 +238,27 @@ async fn the_batches_after_a_corrupt_one_are_recovered() {
     }
 }
 
+/// An expected failure: a known issue of the README.
+#[tokio::test]
+#[should_panic(expected = "lost the entries after corrupt batch 0")]
+async fn the_batches_after_a_corrupt_one_are_recovered_from_a_later_oldest_segment() {
+    let (sequence, mut bytes, mut previous_id) = (1, Vec::new(), None);
+    let entries = Vec::from_iter((0..4).map(|index| build_entry(1, index, 300)));
+    for entry in entries.clone() {
+        let trailer = record::BatchTrailer { start_offset: bytes.len() as u64, salt: 7 };
+        let record = Record::Entry { previous_id: previous_id.replace(entry.id), entry };
+        record::encode_record(sequence, &record, &mut bytes);
+        record::encode_padding(sequence, trailer, &mut bytes);
+    }
+    for index in [1, 0] {
+        let (disk, path) = (create_disk(), segment::get_segment_path(DIRECTORY.as_ref(), sequence));
+        disk.write_file_atomically(&path, &bytes).unwrap();
+        disk.corrupt_byte(&path, index as u64 * BLOCK_BYTES + 100).unwrap();
+        let recovered = OpenLog::open(disk, Some(entries[index].id)).await.read_all().await;
+        assert!(recovered == entries[index + 1..], "lost the entries after corrupt batch {index}");
+    }
+}
+
 #[tokio::test]
 async fn a_batch_without_the_logs_salt_is_ignored() {
     let open = OpenLog::create_filled(1, 300).await;
