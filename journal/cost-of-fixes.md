@@ -1,0 +1,11 @@
+# What the correctness fixes cost at the peak
+
+`peak --seed 3101 --duration-s 30`, so 300 chains at 15,000 transfers/s, on one 32-core AMD EPYC virtual machine. Each comparison alternates three runs with three of release 0.2.0.
+Every run passed every check. Other guests shared the host, and the p99 follows that.
+
+| Commit | p99, ms | Cores of the aggregator and the checkers | Bytes written for each row |
+|---|---|---|---|
+| `71e131e` (0.2.0) | 188, 136, 149 | 2.07, 2.04, 2.11 | 9,932, 9,973, 10,016 |
+| `6dae98a`, which lacks the padding of log batches | 144, 214, 138 | 2.31, 2.19, 2.30 | 10,010, 9,898, 9,932 |
+
+The hub's added CPU is probably the confirmation of checkpoints (L7). The fixes were measured only together.
